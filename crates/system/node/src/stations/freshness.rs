@@ -28,6 +28,11 @@ impl Freshness {
         self.clear_at
     }
 
+    /// Takes it for clear as it comes to be watched, long after it was accepted.
+    pub(super) fn begin_at(&mut self, now: Instant) {
+        self.clear_at = now;
+    }
+
     pub(super) fn is_in_doubt(&self) -> bool {
         self.proof.is_some()
     }

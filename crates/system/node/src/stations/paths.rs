@@ -17,6 +17,8 @@ use crate::clock;
 
 /// What one turn may do, at a few dozen microseconds each.
 const LOOKS_MAX: usize = 16;
+/// The machines that one loop watches. Each takes about 0.05% of a core.
+const PATHS_MAX: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Paths {
@@ -94,6 +96,9 @@ impl Stations {
             return;
         }
         let Paths { all, by_host, probes, .. } = &mut self.paths;
+        if all.len() == PATHS_MAX && !by_host.contains_key(&host) {
+            return;
+        }
         let path = *by_host.entry(host).or_insert_with(|| {
             let watch = PathWatch::new(clear_at, round_trip(&tcp_info(connection.socket())));
             probes.insert((now, all.vacant_key()));

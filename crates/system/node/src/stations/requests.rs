@@ -97,7 +97,10 @@ impl Stations {
         let connection = &mut self.connections[slot];
         if connection.identity.is_none() {
             connection.identity = Some(self.ports[connection.port].identify(connection.station));
-            self.watch_path(now, slot);
+            if connection.path.is_none() {
+                connection.freshness.begin_at(now);
+                self.watch_path(now, slot);
+            }
         }
         if let Some(path) = self.connections[slot].path {
             self.paths.catch_up(now, path, &self.connections);
