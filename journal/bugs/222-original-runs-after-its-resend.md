@@ -15,6 +15,7 @@ The leader goes by the controller's deadline, and notes the index afterwards. An
 
 ## Test
 `original_in_a_paused_node_does_not_follow_its_resend_within_its_controllers_deadline` in the simulator's `retries.rs` was seen to fail before the fix and to pass after it.
+`original_outlives_its_resends_leader` in `tools/faults/cases` shows what is left, and is expected to fail.
 
 ## Cost
 The leader keeps one small entry for each connection's first write for that longer time.

@@ -218,3 +218,17 @@ fn command_under_a_constant_id_stays_replaced_when_the_next_is_lost_with_the_lea
     world.run_for(ms(100));
     assert_eq!(deliveries(&passes(world), on), 2);
 }
+
+#[test]
+fn repeat_under_an_opening_id_runs_if_its_follower_died_just_after_answering() {
+    let mut world = plant_with(&[Ids::Constant]);
+    let first = opening_write(&mut world, B);
+    while !world.history().requests[first].heard {
+        world.run_for(us(1));
+    }
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(1_500));
+    world.repeat(first);
+    world.run_for(ms(100));
+    assert_eq!(deliveries(&passes(world), first), 2);
+}

@@ -116,6 +116,12 @@ impl Ingress {
                 self.relay.handle_cleared(host, sequence, may_go);
             }
         }
+        while let Some(sequence) = self.relay.next_leaving() {
+            // No resend can have its answer, so the leader's verdict on that index is not awaited.
+            for link in links {
+                host.link_mut(link).post(self.cell, &Message::Answering { sequence, index: 0 });
+            }
+        }
         while let Some(sequence) = self.relay.next_owed() {
             for link in links {
                 host.link_mut(link).post(self.cell, &Message::Owed { sequence });

@@ -172,6 +172,10 @@ impl Relay {
         }
     }
 
+    pub(in crate::gate) fn next_leaving(&mut self) -> Option<u64> {
+        self.leaving.pop()
+    }
+
     pub(in crate::gate) fn next_owed(&mut self) -> Option<u64> {
         self.untold_owed.pop()
     }
@@ -230,6 +234,13 @@ impl Relay {
         }
         // The station of a node that has been away may have left, to resend through another.
         let was_away = age >= PATIENCE && arrival <= self.stranded_at.max(host.woke_at);
+        // Its station's next command may have the same bytes, so a follower says so at once.
+        if ids == Ids::Opening
+            && !was_away
+            && !matches!(self.route, Route::Leader { peer: None, .. })
+        {
+            self.leaving.push(sequence);
+        }
         let event = if ids != Ids::Counting && was_away {
             let subject = Offered::Write { sequence };
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell: self.cell, subject }))

@@ -63,6 +63,8 @@ pub(in crate::gate) struct Relay {
     /// The writes whose repeats are owed their answers, and until when.
     owed: Vec<(u64, Instant)>,
     untold_owed: Vec<u64>,
+    /// The writes under an opening id whose answers are leaving, until the peers have been told.
+    leaving: SmallVec<[u64; 2]>,
     /// The frames that the leader has dropped as duplicates, each with its connection's count of earlier ones.
     duplicates: VecDeque<(Ticket, Pdu, u32)>,
     rerouted_at: Instant,
@@ -110,6 +112,7 @@ impl Relay {
             held: Vec::new(),
             owed: Vec::new(),
             untold_owed: Vec::new(),
+            leaving: SmallVec::new(),
             duplicates: VecDeque::new(),
             rerouted_at: now,
             peer_lost_at: now,
@@ -152,7 +155,10 @@ impl Relay {
     }
 
     pub(super) fn has_news_of_answers(&self) -> bool {
-        !(self.held.is_empty() && self.untold_owed.is_empty() && self.duplicates.is_empty())
+        !(self.held.is_empty()
+            && self.untold_owed.is_empty()
+            && self.duplicates.is_empty()
+            && self.leaving.is_empty())
     }
 
     pub(super) fn next_duplicate(&mut self) -> Option<(Ticket, Pdu, u32)> {
@@ -372,6 +378,7 @@ impl Relay {
         self.held.shrink_to(4);
         self.owed.shrink_to_fit();
         self.untold_owed.shrink_to_fit();
+        self.leaving.shrink_to_fit();
         self.duplicates.shrink_to_fit();
     }
 

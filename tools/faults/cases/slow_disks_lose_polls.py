@@ -1,0 +1,51 @@
+"""Two nodes' disks keep stalling. Stations on those nodes send a write, a poll of the same register
+and another write together.
+
+The right result is that every poll is answered, since the controller is prompt.
+"""
+
+import contextlib
+import time
+
+from ...blackbox.wire import Frame
+from ..case import Expect, background, folder, shell, verdict
+from ..modbus import Device, Station, read, receive, write
+from ..plant import DEVICE, Plant
+
+BUG = 81
+EXPECT = Expect.FAULT_AT_TIMES
+POLLS = 250
+
+
+def listen(station: Station, answered: set[int]) -> None:
+    with contextlib.suppress(OSError):
+        while True:
+            answered.add(receive(station.sock).transaction)
+
+
+def run(trigger: bool) -> None:
+    _device, plant = Device(DEVICE), Plant(settings="")
+    disks = [folder() for _ in "bc"]
+    plant.start("a")
+    for node, disk in zip("bc", disks, strict=True):
+        shell(f"truncate -s 400M {disk}.img; mkfs.ext4 -q {disk}.img; mount {disk}.img {disk}")
+        plant.start(node, f"{disk}/data")
+    plant.await_health()
+    stations = {plant.station(node): set[int]() for node in "bc"}
+    for station, answered in stations.items():
+        background(listen, station, answered)
+    for disk in disks if trigger else []:
+        stall = f"fsfreeze -f {disk}; sleep 0.45; fsfreeze -u {disk}"
+        background(shell, f"for _ in $(seq 10); do {stall}; done")
+    for poll in range(1, 3 * POLLS, 3):
+        frames = [
+            Frame(poll - 1, 1, write(1)),
+            Frame(poll, 1, read()),
+            Frame(poll + 1, 1, write(1)),
+        ]
+        for station in stations:
+            station.sock.sendall(b"".join(frame.encode() for frame in frames))
+        time.sleep(0.02)
+    time.sleep(4)
+    lost = sum(len(set(range(1, 3 * POLLS, 3)) - answered) for answered in stations.values())
+    verdict(lost, f"{lost} of {2 * POLLS} polls got no answer")
