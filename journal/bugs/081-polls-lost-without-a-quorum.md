@@ -23,6 +23,7 @@ In a simulated flood of 21 cells with two nodes killed, paused or cut off, the l
 
 ## Test
 The simulator's `no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing`, and the tests of `order.rs` for a dropped write, a write that is never answered, and a flood.
+`slow_disks_lose_polls` in `tools/faults/cases` shows what is left, and is expected to fail.
 
 ## Cost
 The room for polls is no longer one fixed number. It grows with the logarithm of the number of connections that flood.
@@ -31,3 +32,4 @@ The room for polls is no longer one fixed number. It grows with the logarithm of
 Our first rule spared a poll for good once a write had passed it in vain. If that poll waited for a write of unknown fate, it would have cost its station a second of writes.
 
 On the last code, the script with two slow disks lost 1.4 and 1.7% of its polls in two runs on a busy machine, against its limit of 1%. So that part is still open.
+Most of the lost polls were sent as a disk came back. The likely cause is a write that passes a poll of its registers and then does commit, which gives that poll up. Never passing such a poll would drop the write in its place, and was not tried.
