@@ -37,7 +37,7 @@ The survivors see the same log and the same bytes at the same moments. The same 
 | Drop it in silence (chosen) | Runs once, and its station sees a timeout | Doesn't run, and its station sees a timeout |
 
 Only the last gives no wrong result. The leader decides, with one look-up for each write while any lost write is listed, so it needs to know nothing about connections.
-Two kinds of evidence end the silence early. The lost node may come back and report its reply. It withholds an answer from a closed connection, and then says that the answer is owed, which overrules the report.
+The silence lasts 10 s, and two kinds of evidence end it early. The lost node may come back and report its reply. It withholds an answer from a closed connection, and then says that the answer is owed, which overrules the report.
 Or the host sends other bytes under the same id, as a heartbeat that toggles does. A client that counts its ids never does that, and needs no such way out.
 
 # The second design

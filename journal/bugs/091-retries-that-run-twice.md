@@ -12,12 +12,12 @@ Only a lost node's answered writes could be resent.
 ## Fix
 A node lists its own writes that a lost leader has left unanswered for over a deadline, and screens the next frame on their connections. The repeat of a write in doubt gets silence. The list holds twice what a node can have under way.
 
-The list now also has the writes under a connection's opening id. And the leader compares every write with it, wherever that stood in its connection. A repeat that screening has let pass is dropped as `duplicate`, in silence, and is never confirmed.
+The list now also has the writes under a connection's opening id. And the leader compares every write with it, wherever that stood in its connection. A repeat that screening has let pass is dropped as `duplicate`, in silence, for 10 s after the loss, and is never confirmed.
 [The design](../resends.md) shows why nothing better is possible.
 
 A follower tells its peers of an answer under an opening id just before it sends that, so a command that was answered can be repeated at once.
 
-Three ways are left for such a retry to run twice. It can reach the leader within milliseconds of its original, before the leader knows of the loss, and on a healthy cell those two frames are two commands.
+Four ways are left for such a retry to run twice. It can come after those 10 s. It can reach the leader within milliseconds of its original, before the leader knows of the loss, and on a healthy cell those two frames are two commands.
 Its node can be lost in the microseconds between telling its peers and answering. And its station can send other bytes under the same id first, which ends the silence.
 
 ## Test
@@ -26,10 +26,11 @@ Its node can be lost in the microseconds between telling its peers and answering
 
 ## Cost
 A write that a dead leader had only queued is in doubt too. Its retry with the same id gets silence until that node is back, or for a minute.
-A station that reuses its ids can't repeat a command that was under way at a loss for up to a minute, unless it sends another command under that id. A follower's write under an opening id also costs a packet to each peer. The silence can trip a watchdog that is fed one unchanging frame.
+A station that reuses its ids can't repeat a command that was under way at a loss for 10 s, unless it sends another command under that id. A follower's write under an opening id also costs a packet to each peer. The silence can trip a watchdog that is fed one unchanging frame.
 
 ## Attempts
 This was first left open, because silence stops such a client's repeats. But silence costs only time, and a second dose is a wrong result.
 The first version waited for the usual report, which is up to 5 ms late. A command that was answered just before a crash then got silence for a minute.
 That is still so if the leader was the station's node. Having it tell its peers at once too shifted its heartbeats, and a leader that was cut off for 60 ms then took longer to end its successor's hold in 10 of 300 seeds.
+The silence first lasted the whole minute, which stopped a client that connects for each write, as mbpoll does, for too long.
 Giving the first answer would confirm a new command that never ran. Ending the silence after a few tries would run the retry of any station that tries until it is answered.

@@ -16,9 +16,9 @@ The first case is fixed: a node needs an answer to a probe of its own. Overheard
 answer each other's first probes.
 The second is fixed from the moment that the host can be heard. For ten minutes after a node has seen an address without a holder, it goes on probing. If a host answers,
 the node announces the address in that host's name, under the epoch 0. That sends the stations back, and makes all three nodes give the address up.
-A node that starts while a peer holds the address has no such probation, so a restart doesn't hand a later rival the address.
+A node that starts while a peer holds the address has no such probation, so a restart doesn't hand a later rival the address. For the same reason, restarting all three nodes in turn ends the probation early. That is open, and has no test of its own.
 
-Two things are left, and no rule can mend either. While the link is blocked, the network is the same as one without that host, in which the cell must take its address.
+Two more things are left, and no rule can mend either. While the link is blocked, the network is the same as one without that host, in which the cell must take its address.
 And a host that was hidden for longer than the probation looks just like one that was set up later. Yielding to that would send the cell's own stations to a wrong device, unlogged.
 
 ## Test

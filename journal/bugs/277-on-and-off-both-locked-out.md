@@ -16,7 +16,7 @@ A lost write also counts as replaced if a later loss has left other bytes under 
 `command_under_a_constant_id_stays_replaced_when_the_next_is_lost_with_the_leader` in the simulator's `retries.rs`, which was not run on the old code. The first script was seen to pass.
 
 ## Cost
-If both commands were under way on one lost node, both still get silence for the minute, since either repeat may be a retry.
+If both commands were under way on one lost node, both still get silence for 10 s, since either repeat may be a retry.
 
 ## Attempts
 None failed.

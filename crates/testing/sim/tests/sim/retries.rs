@@ -72,12 +72,12 @@ fn retry_under_a_constant_id_is_not_run_after_its_leader_left_it_in_doubt() {
 }
 
 #[test]
-fn repeat_under_a_constant_id_runs_after_another_command_or_a_minute() {
+fn repeat_under_a_constant_id_runs_after_another_command_or_ten_seconds() {
     for has_moved_on in [true, false] {
         let mut world = plant_with(&[Ids::Constant]);
         let first = opening_write(&mut world, B);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
-        world.run_for(if has_moved_on { ms(60) } else { ms(61_000) });
+        world.run_for(if has_moved_on { ms(60) } else { ms(10_500) });
         if has_moved_on {
             world.follow(first, &[6, 0, 1, 0, 1]);
             world.run_for(ms(60));

@@ -4,11 +4,17 @@
 //! since it connected. Screening gives such a frame no answer, since that could confirm a command
 //! that never ran. The leader doesn't run it either, unless the station is known to have moved on.
 
+use std::time::Duration;
+
 use qgate_chain::{Origin, Write};
-use qgate_consensus::{Instant, Log};
+use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
 use super::{Key, Resends};
 use crate::wire::Handing;
+
+/// How long after a loss such a repeat is dropped. That outlasts a client's usual retries, and one
+/// that reuses its ids has no other way to get the command through.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 impl Resends {
     /// Whether a write that is about to be logged repeats one whose station may have had no reply.
@@ -39,7 +45,10 @@ impl Resends {
             let was_replaced = alike.last().is_some_and(|(_, last)| {
                 last.origin.incarnation != lost.origin.incarnation && last.record().pdu != other.pdu
             });
-            if !is_earlier || was_replaced {
+            // Under a new name even a sure resend comes here, and has the whole window.
+            let has_lapsed = other.controller == frame.controller
+                && lost.until + SILENCE_MAX <= now + RESEND_WINDOW;
+            if !is_earlier || was_replaced || has_lapsed {
                 continue;
             }
             let handing = lost.handing.max(own(lost.origin).unwrap_or_default());
