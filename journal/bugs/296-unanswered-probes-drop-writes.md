@@ -20,3 +20,4 @@ A machine that ignores the probes has only the rule for long cuts, and nothing r
 
 ## Attempts
 I had made answering the default, for fear that a busy machine would never be seen to answer. Its reports of duplicates show that even then.
+The first probe then went out at once, even on a connection that had just been handed over. `an_idle_station_keeps_its_connection_through_a_rolling_restart` failed in 3 of 9 runs, most likely because the answer went to the former holder. Such a connection now waits 150 ms.

@@ -172,6 +172,10 @@ impl Stations {
         };
         let connection = &mut self.connections[slot_in(id)];
         let info = tcp_info(connection.socket());
+        // Just after a handover the answer would go to the former holder, whose kernel resets it.
+        if info.tcpi_segs_in == 0 && now < connection.freshness.clear_at() + 2 * PROBE_INTERVAL {
+            return;
+        }
         watch.set_round_trip(round_trip(&info));
         *probe = Some(Probe {
             connection: id,
