@@ -94,11 +94,13 @@ impl Relay {
 
     /// Ends a write that may have been carried out.
     pub(super) fn give_silence(&mut self, host: &mut Host, ending: Ending) {
-        if self.was_disturbed(host, ending) {
+        // A broadcast never gets an answer, so it is over once it has been forwarded.
+        let is_over = ending.ticket.unit == 0 && ending.waited.is_some();
+        // Its station misses nothing then, and one that reuses its ids means each repeat as new.
+        if self.was_disturbed(host, ending) && !(is_over && ending.ids == Ids::Opening) {
             self.owe(host.instant(), ending.sequence);
         }
-        // A broadcast never gets an answer, so it is over once it has been forwarded.
-        if ending.ticket.unit == 0 && ending.waited.is_some() {
+        if is_over {
             self.ended.push(((ending.ticket.connection, ending.sequence), true));
         }
         let event =
