@@ -21,6 +21,7 @@ And a new leader doesn't know what its predecessor was owed, so a takeover amid 
 ## Test
 `stalls_in_a_row_shift_no_answer`, `nor_do_they_if_the_stalls_come_in_a_row` and their neighbours, in `device-io/tests/line/model/late_replies.rs`, fail without the second fix and pass with it.
 The fault case `two_stalls_shift_answers` now passes. `many_stalls_confirm_wrong_write` shows what is open.
+The simulator's `RightReplies` excuses a poll's answer after a stall of two timeouts only if the leader changed too.
 
 ## Cost
 Nothing if the probe's answer is unmistakable. Otherwise one answer is withheld, and the line waits for another `timeout_ms`. A dead unit's first failure costs two timeouts where it cost one.

@@ -40,7 +40,7 @@ Each excuse is narrowed, or has its reason in the checker. "Kept" marks what is 
 | 24 | Black box | Every `in_doubt`, and a missing answer. | An answered write has its answer in the log, and is amended if its node ran on. |
 | 25 | Black box | Any stall of any cable, and 300 ms more. | It must be the sender's cable or the controllers'. Kept: the 300 ms in which the held packets drain. |
 | 26 | Black box | With captures, a logged wait beyond the deadline. | It is a finding. |
-| 27 | Black box | Resends: two frames, function 16, a stopped follower. | Any number of frames and any function, after any node's kill or pause. Kept: a cut is timed only to a second. |
+| 27 | Black box | Resends: two frames, function 16, a stopped follower. | Any number of frames and any function, after any node's kill or pause. After a kill, another node's pause excuses nothing. Kept: a cut is timed only to a second. |
 | 28 | Black box | Exception 10 only if every try got it. | Each frame that got it must not have run. |
 | 29 | Black box | Missing records near any fault. | Another node's fault excuses no pipelined write. Kept: the 2 s around its own node's, since faults are timed only to a second. |
 | 30 | Black box | A floating station's backlog. | It is checked after any node's cut. |
@@ -49,6 +49,14 @@ Each excuse is narrowed, or has its reason in the checker. "Kept" marks what is 
 | 33 | Black box | Doubt after exception 10 through two whole faults. | The leader must have failed after the write had come. |
 | 34 | Black box | Two deadlines of outage, no floating stations, and a second's hold with a source address. | Such a hold may take one deadline. Other checks allow nothing for a harmless fault, and follow floating stations. |
 | 35 | Black box | Any stop within 0.5 s excused a missing mark. | A pause must overlap the stall, and a planned stop excuses nothing. |
+| 36 | Simulator | After a flood, any heap for 61 s, and as long for late outcomes. | There is no such wait. An engine may hold 2 MiB for each cell, and 512 bytes for each write in doubt. |
+| 37 | Simulator | With no fault, a duplicate whose twin was answered up to a deadline before it. | The two must arrive within a deadline. Kept: beside a fault, either may be held up on its way to the leader. |
+| 38 | Simulator | Any new term counted as the loss of a leader. | A fault, a move or an accepted loss must lie within 500 ms before it or while the write is under way. |
+| 39 | Simulator | Without ids, another's answer after any stall of two timeouts, or a hang-up beside any change of leader. | The stall needs a change of leader, which is bug 19. The hang-up needs a deposed leader that was cut from both peers, which is bug 265. |
+| 40 | Plant | In a run that listed no faults, any doubt once there was a second term or a disconnection. | That excuse is gone. Whoever kills a node lists the fault. |
+
+Rows 36 to 40 are excuses that came in with the other rows, and that a second model found by reading. It also took a duplicate's twin on the same connection for a new excuse.
+That was a mistake: each simulated request has a port of its own, so the old comparison of sources let the same twins through.
 
 The simulator's controllers queue each connection's requests under `--scans`, and stand behind a gateway without ids under `--no-ids`. Its stations reuse ids in four ways.
 No run may confirm two commands, whatever the faults. A new command that can't be told from a resend may still get the answer of an earlier one that nobody heard, which is then its only run.
@@ -66,9 +74,22 @@ It now allows what the record admits, but only for a write that was on time by i
 A million fresh seeds ran on four builds while the checkers and the engine were being mended, 100,000 of them with `--scans` and as many with `--no-ids`. Of those, 62 failed.
 The last 180,000 ran on the finished engine, and five failed. Two were the checker's mistake about a device that is sent four requests at once, and three are listed with bug 264.
 
+These seeds are leads that nobody has traced. A change to the engine gives a seed another course, so each needs its build.
+
+| seed | build | finding |
+| --- | --- | --- |
+| 501010852 | ccac3e7 | `OneReply`: a node that left its cell in a move exited as drained, with a write unanswered. |
+| 501060866 | ccac3e7 | `LateWritesMarked`: a write arrived 0.08 ms late with no mark. The rule for `MaybeLate` may lack an allowance for the clocks' drift. |
+| 100722 | Not recorded. It passes on ccac3e7. | `OnlyResendsAbsorbed`: request 94 was dropped as `duplicate`, and the checker found no twin. |
+| 15914 with `--no-ids` | cd1c657 | `OneReply`: a node exited as drained, with a poll unanswered. |
+| 11402 | cd1c657 | `OnlyResendsAbsorbed`: a frame was answered from the log though its connection had carried a new request, as in bug 264. |
+
+The first two were the only failures of 80,000 more fresh seeds.
+
 ## Test
 The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.
 Those for rows 1, 2, 10, 11, 15 to 18, 20 to 22, 24, 25, 27, 29, 30 and 33 to 35 were run against the checkers of commit 373e9f8, which let them through.
+The spoiled records for rows 36 to 39 and for the pause in row 27 fail against the checkers as they were just before. Row 40 reverses a test that expected the excuse.
 The planted bug `trust-the-first-reply` shows that the device without ids can give a wrong answer.
 
 ## Cost
@@ -78,7 +99,7 @@ None to the product.
 Demanding a reply from every process that outlived a request by 400 ms was wrong, since a possible resend may wait for the controller's timeout.
 So was counting on peace alone, since a cell that waits for an operator has no fault in force and no quorum.
 
-The plant's check of doubts at first failed a test that kills a node without listing that fault. It now stands back in a run that lists no faults and shows one.
+The plant's check of doubts at first failed a test that kills a node without listing that fault. Standing back in such a run hid too much, since a healthy cell moves its lead too. The test now lists its faults.
 A gateway as quick as the other devices hid the planted bug from 600 seeds, since no reply outlasted an election.
 
 A bound of two changes of leader between faults was wrong: the lead returns to the first node, follows the stations, and returns again when they stop.

@@ -11,7 +11,8 @@ A new leader waits `timeout_ms` for replies that its predecessor is owed. But a 
 And a leader that is cut from its peers goes on asking for a moment, so a gateway that hangs up then can give each leader the other's reply.
 
 ## Fix
-None. `RightReplies` excuses a poll's answer for a second after such a fault. In one seed of about 100,000, the exception to an old write that came out of a stall was logged as a newer write's answer, which is not excused.
+None. `RightReplies` excuses a poll's answer for a second after such a fault. A hang-up counts only if a leader that was cut from both its peers was replaced in the 100 ms before it, or during it.
+[The manual](../../docs/devices.md#replies-without-ids) lists both cases. In one seed of about 100,000, the exception to an old write that came out of a stall was logged as a newer write's answer, which is not excused.
 
 ## Test
 `old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one` in the simulator's `failover.rs` is marked as expected to fail.

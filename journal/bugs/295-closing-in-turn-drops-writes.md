@@ -14,6 +14,7 @@ A connection's counts are read as it closes. And a probe that gets no answer is 
 
 ## Test
 `closing_in_turn_drops_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
+A busy machine may spoil a round, so it tries for 90 s to get three clean rounds in a row. Before the fix, each of 36 rounds lost a write.
 
 ## Cost
 A cut of the probed connection alone is no longer noticed early, if the machine has another.

@@ -14,6 +14,7 @@ Silence counts only from a machine that has been seen to answer a probe. A probe
 
 ## Test
 `ignored_probes_drop_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
+A busy machine may spoil a round, so it tries for 90 s, from a new address each time. Before the fix, each of 16 rounds lost a write.
 
 ## Cost
 A machine that ignores the probes has only the rule for long cuts, and nothing reports that. So has a stack without selective acknowledgements, until one of its connections has been idle for 150 ms.

@@ -362,7 +362,10 @@ def resends_due_an_answer(trace: Trace) -> Iterator[tuple[Request, Request]]:
             continue
         (first, resend), journey = requests[:2], trace.logged[key][0]
         logged, pauses = journey.logged, trace.outages(first.node)
-        killed = {it["node"]: it["time"] for it in kills if abs(it["time"] - first.time) < 1}
+        near = [it for it in kills if abs(it["time"] - first.time) < 1]
+        stopped = {it["node"]: it["time"] for it in near if it["kind"] != "pause"}
+        # After a kill, no pause is an excuse.
+        killed = stopped if first.node in stopped else {it["node"]: it["time"] for it in near}
         if (
             set(killed) == {first.node}
             and first.time < killed[first.node] < first.time + PATIENCE * trace.record.deadline

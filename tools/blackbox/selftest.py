@@ -382,6 +382,10 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     ),
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_kill(r, "a")]),
     (checks.a_resend_after_a_crash_is_not_carried_out, [lambda r: resend_after_a_pause(r, 0.5)]),
+    (
+        checks.a_resend_after_a_crash_is_not_carried_out,
+        [lambda r: resend_after_a_kill(r, "b"), lambda r: fail(r, "pause", "a", 3.6, 0.1)],
+    ),
     (checks.refusals_are_true, [lambda r: forgotten_refusal(r, "reboot", "a", 2)]),
     (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "a", 1.06), with_source_address]),
     (passages.late_writes_are_marked, [*LATE, lambda r: fail(r, "pause", "a", 0.4, 1)]),

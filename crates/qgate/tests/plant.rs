@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use qgate_plant::{Cluster, Spec, now_ns, temporary_dir};
+use qgate_plant::{Cluster, Fault, Kind, Spec, now_ns, temporary_dir};
 use serde_json::Value;
 
 const QGATE: &str = env!("CARGO_BIN_EXE_qgate");
@@ -118,16 +118,21 @@ fn each_host_checks_its_own_cells_and_the_reports_merge() {
 fn cells_go_on_after_a_leader_is_paused_and_after_one_is_killed() {
     // At the default deadline, a busy machine would lose as many writes as a cell that is stuck.
     let mut cluster = Cluster::launch(QGATE, "--seconds 7 --deadline-ms 500").unwrap();
-    let load = cluster.start_load().unwrap();
+    let mut load = cluster.start_load().unwrap();
     let until = |ms: u64| load.watch(load.start_ns + ms * 1_000_000, drop).unwrap();
+    let ended = |fault| Fault { end: now_ns() as f64 / 1e9 + 0.5, ..fault };
     let leader = cluster.leader(0).unwrap();
     until(500);
+    let pause = Fault::begin(Kind::Pause, vec![cluster.nodes[leader].name.clone()]);
     cluster.nodes[leader].pause();
     until(1500);
     cluster.nodes[leader].resume();
+    let pause = ended(pause);
     until(2500);
     let leader = cluster.leader(0).unwrap();
+    let kill = Fault::begin(Kind::Kill, vec![cluster.nodes[leader].name.clone()]);
     cluster.nodes[leader].kill();
+    load.faults.extend([pause, ended(kill)]);
 
     let report = cluster.finish(load).unwrap();
     assert!(report.is_clean() && report.counts.leader_changes >= 2, "{report}");

@@ -6,19 +6,21 @@ The right result is that the node blames no write on a cut.
 import time
 
 from ..abandoning import SCREEN, Abandoning
-from ..case import Expect, verdict
+from ..case import Expect, verdict, within
 from ..modbus import Station, write
 from ..plant import PORT
 
 BUG = 295
 EXPECT = Expect.SOUND
-ROUNDS = 6
+CLEAN_ROUNDS = 3
 
 
 def run(trigger: bool) -> None:
     site = Abandoning()
-    to, spoilt = (site.plant.address("a"), PORT), 0
-    for _ in range(ROUNDS):
+    to = (site.plant.address("a"), PORT)
+    losses: list[int] = []
+
+    def has_clean_rounds() -> bool:
         stations = [Station(to, SCREEN) for _ in range(40)]
         time.sleep(0.3)
         lost = 0
@@ -27,6 +29,9 @@ def run(trigger: bool) -> None:
             if trigger:
                 station.sock.close()
             time.sleep(0.02)
-        spoilt += lost > 0
-    # A stall of this machine is a pause of the node, and may rightly spoil a round.
-    verdict(spoilt > 1, f"{spoilt} of {ROUNDS} rounds lost a write")
+        losses.append(lost)
+        return losses[-CLEAN_ROUNDS:] == [0] * CLEAN_ROUNDS
+
+    # A stall of this machine is a pause of the node, and may rightly spoil any number of rounds.
+    # The bug spoils nearly all.
+    verdict(not within(90, has_clean_rounds), f"the rounds lost {losses} of 40 writes")

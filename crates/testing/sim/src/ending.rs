@@ -17,7 +17,6 @@ use crate::world::World;
 const PATIENCE: Duration = ms(5_000);
 /// A run with more requests than this was a flood.
 const FLOOD: usize = 1_000;
-const RESEND_WINDOW: Duration = ms(61_000);
 
 impl World {
     /// Ends all faults, waits for the plant to serve writes and agree, and returns its history.
@@ -45,13 +44,6 @@ impl World {
             if self.env.history.agreed_at.is_some() {
                 self.await_agreement();
             }
-            self.gather();
-        }
-        // A lost node's writes that stay in doubt are remembered for as long as they can be resent.
-        let history = &self.env.history;
-        if history.requests.len() > FLOOD && check::doubts(history) > FLOOD {
-            self.run_for(RESEND_WINDOW);
-            self.await_agreement();
             self.gather();
         }
         for mut process in self.machines.into_iter().filter_map(|machine| machine.process) {

@@ -180,8 +180,7 @@ impl Inquiry<'_> {
         let is_counted = |it: &Trace| it.logged.is_none() && self.node_of(it) == node;
         // A lost write is the only sign of a fault that nobody listed, such as a busy machine's stall.
         let may_be_absorbed = command.attempts.iter().any(|it| it.is_resend != 0);
-        let is_sign =
-            |it: &Trace| it.arrived_ns.is_none() && (may_be_absorbed || self.has_unlisted_faults());
+        let is_sign = |it: &Trace| it.arrived_ns.is_none() && may_be_absorbed;
         !nearby.iter().any(|it| is_counted(it) || is_sign(it))
             && !self.checker.faults.iter().any(disturbs)
     }

@@ -58,15 +58,6 @@ impl Inquiry<'_> {
         trace.sent.fate == Sent::ANSWERED
             && trace.logged.is_some_and(|logged| logged.outcome == Outcome::InDoubt)
             && !self.checker.faults.iter().any(may_forget)
-            && !self.has_unlisted_faults()
-    }
-
-    /// Whether a node has failed in a run that lists no faults, so that nobody knows which or when.
-    pub(super) fn has_unlisted_faults(&self) -> bool {
-        let chain = self.evidence.logs.as_ref().and_then(CellLogs::longest);
-        let has_failed_over = chain.is_some_and(|(_, chain)| chain.terms.len() > 1);
-        self.checker.faults.is_empty()
-            && (has_failed_over || self.evidence.stations.disconnections > 0)
     }
 
     fn check_chains(&mut self, logs: &CellLogs) {

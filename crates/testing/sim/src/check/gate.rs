@@ -4,6 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use qgate_chain::Outcome;
+
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::fault::Fault;
@@ -13,6 +15,8 @@ use crate::fault::Fault;
 pub(super) const RECOVERY_MAX: Duration = ms(2_500);
 /// What an engine at rest may hold for each cell.
 const HEAP_BYTES_PER_CELL_MAX: u64 = 2 << 20;
+/// A write that stays in doubt is remembered for as long as it can be resent.
+const HEAP_BYTES_PER_DOUBT_MAX: u64 = 512;
 /// How much log may wait for a slow disk: the engine's 8 MiB, and what one turn adds.
 const UNFLUSHED_BYTES_MAX: usize = 9 << 20;
 /// No command outlives a cut of its node's own cable that lasts this long,
@@ -110,8 +114,11 @@ pub(super) fn bounded_log(evidence: &Evidence<'_>) -> Finding {
 }
 
 pub(super) fn bounded_memory(evidence: &Evidence<'_>) -> Finding {
-    let limit = HEAP_BYTES_PER_CELL_MAX * evidence.history.cells.len() as u64;
+    let outcomes = evidence.writes.values().map(|write| write.outcomes.last());
+    let doubts = outcomes.filter(|&it| it == Some(&Outcome::InDoubt)).count() as u64;
+    let limit = HEAP_BYTES_PER_CELL_MAX * evidence.history.cells.len() as u64
+        + HEAP_BYTES_PER_DOUBT_MAX * doubts;
     let most = evidence.history.processes.iter().filter_map(|process| process.heap_bytes).max();
-    ensure!(most <= Some(limit), "an engine holds {most:?} bytes");
+    ensure!(most <= Some(limit), "an engine holds {most:?} bytes, with {doubts} writes in doubt");
     Ok(())
 }

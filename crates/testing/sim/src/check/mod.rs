@@ -9,8 +9,6 @@ mod stations;
 
 use std::fmt;
 
-use qgate_chain::Outcome;
-
 use self::evidence::Evidence;
 use crate::history::History;
 
@@ -157,12 +155,6 @@ pub fn all(history: &History) -> Result<(), Violation> {
 /// Checks the promises that more waiting could still fulfil.
 pub(crate) fn at_rest(history: &History) -> Result<(), Violation> {
     several(history, &[Promise::KnownOutcomes, Promise::Accounted])
-}
-
-/// How many writes are in doubt at the end.
-pub(crate) fn doubts(history: &History) -> usize {
-    let writes = Evidence::new(history).writes;
-    writes.values().filter(|it| it.outcomes.last() == Some(&Outcome::InDoubt)).count()
 }
 
 fn several(history: &History, promises: &[Promise]) -> Result<(), Violation> {

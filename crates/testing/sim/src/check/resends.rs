@@ -21,6 +21,8 @@ const WINDOW: Duration = ms(60_000);
 const NOTICE: Duration = ms(40);
 /// A peer has noted a loss on its disk after this long.
 const NOTED_WITHIN: Duration = ms(500);
+/// The election that a fault causes is over this long after the fault.
+const ELECTED_WITHIN: Duration = ms(500);
 
 /// What a resend has in common with its original.
 type Key<'a> = (IpAddr, usize, u16, &'a [u8]);
@@ -43,6 +45,8 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             let is_twin = |(other, it): (usize, &Request)| {
                 let [first, second] =
                     if it.arrived <= request.arrived { [other, number] } else { [number, other] };
+                // Each request has a `source` of its own, so comparing those would say no more. The
+                // manual lets a retry on the same connection be dropped, but only after a loss.
                 other != number
                     && key(it) == key(request)
                     && it.arrived.abs_diff(request.arrived) <= WINDOW.mul_f64(1.1)
@@ -169,12 +173,15 @@ fn may_be_resent(history: &History, write: &Request) -> bool {
     opening.is_some_and(|it| it.ticket.transaction != write.ticket.transaction)
 }
 
-/// Whether two frames went through two nodes at the same moment. The leader can't tell how far a
-/// pipeline that follows them reaches, so that moment lasts a deadline beyond the first one's reply.
+/// Whether two frames went through two nodes at the same moment, which is within a deadline. A fault
+/// can hold either up on its way to the leader, so it then lasts a deadline beyond the first's reply.
 fn is_race(history: &History, first: usize, second: usize) -> bool {
     let [first, second] = [first, second].map(|it| &history.requests[it]);
     let is_recent = |(at, _): &(Time, Reply)| second.arrived <= *at + history.deadline;
-    first.process != second.process && first.replies.first().is_none_or(is_recent)
+    let is_held_up = history.is_disturbed(first.arrived.saturating_sub(NOTICE)..second.arrived)
+        && first.replies.first().is_none_or(is_recent);
+    first.process != second.process
+        && (second.arrived - first.arrived <= history.deadline || is_held_up)
 }
 
 /// From just before a request's arrival until its node's peers have heard of the reply.
@@ -207,7 +214,8 @@ fn was_given(history: &History, resend: usize) -> bool {
 }
 
 /// Whether a write's leader was lost and left it unanswered for over a deadline. It is lost if it
-/// is parted from the write's node or from both its peers, or if another takes its place.
+/// is parted from the write's node or from both its peers, or if a fault has another take its
+/// place. A handover on a healthy cell loses nothing.
 fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
     let (history, write) = (evidence.history, &evidence.history.requests[number]);
     let Some(logged) = evidence.write_of(number) else { return false };
@@ -224,7 +232,8 @@ fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
     write.replies.first().is_none_or(|(at, _)| *at > write.arrived + history.deadline)
         && (node != leader && is_parted(node)
             || others(leader).into_iter().all(is_parted)
-            || is_replaced)
+            || is_replaced
+                && history.is_disturbed(span.start.saturating_sub(ELECTED_WITHIN)..span.end))
 }
 
 /// What came between a repeat that was dropped and its next try doesn't count. After a leader's

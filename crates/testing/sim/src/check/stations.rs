@@ -10,6 +10,8 @@ use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::fault::Fault;
 use crate::history::{Delivery, Request};
+use crate::name::Name;
+use crate::others;
 
 /// How long a fault may go on costing polls, while TCP backs off and the line dials again.
 const AFTERMATH: Duration = ms(1_000);
@@ -58,25 +60,37 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
 }
 
 /// Whether a line without ids met one of the cases in which, by the manual, no node can tell whose
-/// reply it has. Its device stalled for two timeouts in a row, or an earlier leader's poll came to
-/// it from a pause or a stalled path after the successor had begun. Or it hung up while a deposed
-/// leader was still asking, and so lost track of whose reply was whose.
+/// reply it has. Each needs a change of leader.
 fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let (history, plc) = (evidence.history, evidence.history.requests[number].controller);
     let has_new_leader = |during: &Range<Time>| {
         evidence.changes_of_leader(history.cell_of(number)).any(|(_, at)| during.contains(&at))
     };
+    let is_cut_off = |node, at: Time| {
+        others(node).into_iter().all(|peer| history.may_be_parted(node, peer, &(at..at)))
+    };
     let confuses = |(fault, during): (Fault, &Range<Time>)| match fault {
+        // Bug 19: the successor doesn't know what a device that stalled for two timeouts still owes.
         Fault::StallController(it) | Fault::StallSide(it) => {
-            it == plc && during.end - during.start > 2 * history.timeout
+            it == plc
+                && during.end - during.start > 2 * history.timeout
+                && has_new_leader(&(during.start..at))
         }
+        // Bug 265: an earlier leader's poll comes to the device after the successor has begun.
         Fault::Pause(..) | Fault::StallPath(_) | Fault::StallCable(_) => {
             during.end <= at
                 && during.end - during.start > history.timeout
                 && has_new_leader(during)
         }
+        // Bug 265: the gateway hangs up while a leader that is cut from its peers is still asking.
         Fault::HangUp(it) => {
-            it == plc && has_new_leader(&(during.start.saturating_sub(ms(100))..during.end))
+            let around = during.start.saturating_sub(ms(100))..during.end;
+            let mut changes = evidence.changes_of_leader(history.cell_of(number));
+            it == plc
+                && changes.any(|(deposed, at)| {
+                    around.contains(&at)
+                        && Name::parse(deposed).is_some_and(|it| is_cut_off(it.node, at))
+                })
         }
         _ => false,
     };

@@ -262,13 +262,47 @@ fn resend_of_a_write_that_ran_is_refused() {
     });
 }
 
+fn drop_as_duplicate(history: &mut History) {
+    let (mut list, (index, _)) = (Vec::new(), logged(history, 1).unwrap());
+    Outcome::<&[u8]>::Dropped(DropReason::Duplicate).encode(index, &mut list);
+    append(history, Record::Outcomes(Outcomes::parse(&list).unwrap()).to_body());
+}
+
 #[test]
 fn new_command_dropped_as_a_duplicate() {
-    breaks(Promise::OnlyResendsAbsorbed, |history| {
-        let (mut list, (index, _)) = (Vec::new(), logged(history, 1).unwrap());
-        Outcome::<&[u8]>::Dropped(qgate_chain::DropReason::Duplicate).encode(index, &mut list);
-        append(history, Record::Outcomes(qgate_chain::Outcomes::parse(&list).unwrap()).to_body());
-    });
+    breaks(Promise::OnlyResendsAbsorbed, drop_as_duplicate);
+}
+
+#[test]
+fn duplicate_whose_twin_is_over_a_deadline_away_with_no_fault() {
+    for (gap, has_handover, has_fault, is_excused) in [
+        (ms(50), false, false, true),
+        (ms(51), false, false, false),
+        (ms(51), false, true, true),
+        (ms(1_000), true, false, false),
+        (ms(1_000), true, true, true),
+    ] {
+        let history = &mut CLEAN.clone();
+        drop_as_duplicate(history);
+        let arrived = history.requests[1].arrived;
+        history.requests[1].replies[0].0 = arrived + ms(200);
+        let mut twin =
+            Request { process: C, arrived: arrived + gap, ..history.requests[1].clone() };
+        twin.source.set_port(u16::MAX);
+        twin.replies[0].0 += gap;
+        history.requests.push(twin);
+        if has_handover {
+            append(history, Record::Term { term: 2, time: WallTime(0), leader: "b" }.to_body());
+            let cell = &mut history.cells[0];
+            let last = WriteRef { index: cell.chain().len() as u64, tag: 0 };
+            cell.commits.push(Commit { at: arrived + ms(100), node: B, last });
+        }
+        if has_fault {
+            befall(history, Fault::StallDisk(A));
+        }
+        let found = Promise::OnlyResendsAbsorbed.check(history);
+        assert_eq!(found.is_ok(), is_excused, "{gap:?}, {has_fault}: {found:?}");
+    }
 }
 
 #[test]
@@ -310,6 +344,12 @@ fn plant_that_does_not_come_back() {
 fn engine_that_hoards() {
     assert!(CLEAN.processes.iter().all(|process| process.heap_bytes > Some(1_000)));
     breaks(Promise::BoundedMemory, |history| history.processes[0].heap_bytes = Some(64 << 20));
+    for (extra, is_allowed) in [(512, true), (513, false)] {
+        let mut history = CLEAN.clone();
+        relabel(&mut history, &[Outcome::InDoubt]);
+        history.processes[0].heap_bytes = Some(((history.cells.len() as u64) << 21) + extra);
+        assert_eq!(Promise::BoundedMemory.check(&history).is_ok(), is_allowed);
+    }
 }
 
 /// Kills a node's process once the cell has had two seconds of peace since request 0.
@@ -533,9 +573,25 @@ fn write_that_is_held_or_finds_no_quorum_on_a_cell_in_service() {
 
 #[test]
 fn poll_gets_anothers_answer_on_a_line_without_ids() {
-    for (stall, is_excused) in [(ms(700), false), (ms(900), true)] {
+    let (stall, hang_up) = (Fault::StallController(0), Fault::HangUp(0));
+    for (faults, span, has_new_leader, is_excused) in [
+        (&[stall][..], ms(700), true, false),
+        (&[stall], ms(900), false, false),
+        (&[stall], ms(900), true, true),
+        (&[hang_up], ms(900), true, false),
+        (&[hang_up, Fault::Isolate(A)], ms(900), true, true),
+    ] {
         let mut history = History { lacks_ids: true, ..CLEAN.clone() };
-        history.faults.push((Fault::StallController(0), ms(0)..stall));
+        history.faults.extend(faults.iter().map(|&fault| (fault, ms(0)..span)));
+        if has_new_leader {
+            append(
+                &mut history,
+                Record::Term { term: 2, time: WallTime(0), leader: "b" }.to_body(),
+            );
+            let cell = &mut history.cells[0];
+            let last = WriteRef { index: cell.chain().len() as u64, tag: 0 };
+            cell.commits.push(Commit { at: history.requests[1].arrived, node: B, last });
+        }
         let is_poll =
             |&at: &usize| !history.requests[at].is_write && history.requests[at].controller == 0;
         let polls = Vec::from_iter((0..history.requests.len()).filter(is_poll));

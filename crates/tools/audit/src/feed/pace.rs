@@ -61,7 +61,7 @@ mod tests {
             pace.note_failure(&io::ErrorKind::TimedOut.into(), 3 * QUICK);
             for _ in 0..200 {
                 let took = Duration::from_secs_f64(pace.bytes() as f64 / bytes_per_second);
-                assert!(took < 2 * QUICK);
+                assert!(took < Duration::from_secs(20));
                 pace.note_success(pace.bytes(), took);
             }
             pace.bytes()

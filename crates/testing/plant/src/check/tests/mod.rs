@@ -212,8 +212,8 @@ fn an_answered_write_stays_in_doubt_only_if_its_own_node_failed() {
     assert!(found("g1-b").is_empty());
     assert_eq!(found("g1-a")[&Rule::NeedlessDoubt].count, 1);
     assert_finds(&[Rule::NeedlessDoubt], |e| e.writes()[4].outcome = Outcome::InDoubt);
-    // A node was killed, and the checker was not told.
-    assert_finds(&[], |e| {
+    // Only a listed fault excuses it.
+    assert_finds(&[Rule::NeedlessDoubt], |e| {
         (e.writes()[4].outcome, e.stations.disconnections) = (Outcome::InDoubt, 1)
     });
 }
