@@ -31,3 +31,51 @@ This is what the other nodes' stations lost, in ms of their writes, as the media
 | Longest gap at a controller, without | 85, 57, 68 | 1,041, 1,038, 1,041 |
 
 The cost without a source address is that of bug 31. A hold used to end when the old leader's machine answered a ping, which says nothing of the path on which its write lies.
+
+## After the later fixes
+
+Three more alternating runs compared 49e09ef with 2c64596, by the same method on a machine of the same kind. Every verdict was clean.
+The flood runs without the logs, so its verdict covers only what the stations and controllers saw.
+
+### The flood
+
+| | 49e09ef | 2c64596 |
+| --- | --- | --- |
+| Median, ms | 1.62, 1.61, 1.47 | 1.68, 1.63, 1.61 |
+| 99th percentile, ms | 3.04, 3.01, 2.50 | 4.00, 4.19, 3.46 |
+| 99.9th percentile, ms | 7.36, 6.33, 5.73 | 9.79, 11.01, 7.52 |
+| Slowest, ms | 18.4, 15.0, 10.4 | 17.0, 20.2, 14.1 |
+| Cores | 5.63, 5.58, 5.21 | 5.76, 5.61, 5.59 |
+| Writes or polls lost | none | none |
+
+The 99th percentile is 1.0 to 1.2 ms above that of 49e09ef in each pair of runs. Two runs of 49e09ef were themselves slower than before,
+so these runs don't show whether the later fixes added to the cost.
+
+### The other nodes' stations
+
+The first four rows give the ms of writes lost in the cells that the node led, as the median and the worst of four faults.
+
+| | 49e09ef | 2c64596 |
+| --- | --- | --- |
+| Paused, with a source address | 1.3/1.8, 1.8/2.4, 2.1/2.1 | 1.6/1.6, 1.8/3.2, 2.1/2.1 |
+| Killed, with a source address | 1.6/1.9, 1.3/1.3, 1.1/1.3 | 1.9/2.3, 2.4/2.6, 2.6/2.7 |
+| Paused, without | 1.6/2.1, 1.6/2.4, 1.3/1.3 | 40/65, 48/52, 59/69 |
+| Killed, without | 1.6/2.1, 1.6/1.9, 1.0/1.2 | 176/177, 224/235, 159/261 |
+| Longest gap at a controller in ms, with | 72, 57, 138 | 65, 97, 82 |
+| Longest gap at a controller in ms, without | 98, 51, 76 | 1,041, 1,041, 1,042 |
+| Polls lost, with | 0, 2, 0 | 0, 0, 0 |
+| Polls lost, without | 0, 0, 0 | 0, 0, 721 |
+
+In the third run of 2c64596 without a source address, these stations also lost 58 writes in cells that the killed node only followed. The worst kill cost 7.9 ms there.
+No other run lost a write of theirs in such cells, and we did not find out why this one did.
+
+### The failed node's own stations
+
+This is the longest unbroken run of lost writes to one controller, in ms, in the runs with a source address.
+
+| | 49e09ef | 2c64596 |
+| --- | --- | --- |
+| Paused for 300 ms | 314, 321, 320 | 362, 372, 405 |
+| Killed and restarted | 723, 727, 699 | 907, 807, 852 |
+
+The outage is 48 to 85 ms longer after a pause, and 80 to 184 ms longer after a kill. We did not trace either to a fix.
