@@ -56,7 +56,9 @@ fn a_slow_controller_is_retrofitted_ruled_released_and_guarded_again() {
     rig.plant.cells[0].rules = RuleMode::Enforce;
     reload(&rig);
     resume(&stations);
-    assert_eq!(failures(), at_cut_over);
+    let unforwarded =
+        || Vec::from_iter(rig.writes(0).into_iter().filter(|it| it["outcome"] != "forwarded"));
+    assert_eq!(failures(), at_cut_over, "{:?}", unforwarded());
     let intruder = rig.lan().floor.run(|| Station::plain(GATE, 9));
     eventually("a write outside the rules is denied", || {
         rig.writes(0).into_iter().find(|it| it["address"] == 9 && it["reason"] == "denied")
