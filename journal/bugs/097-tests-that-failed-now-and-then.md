@@ -17,10 +17,10 @@ long pipeline failed under load. Three other tests had each failed once.
 The pipeline's test now has a long timeout, and still demands every answer.
 The script still fails. By the code, a tail is rewritten once 512 KiB of it is superseded, which bounds the padding to
 22 MB for 42 cells. A run of 48 minutes grew by 0.85 GB a day throughout, and ended before any tail had been rewritten,
-so that bound has not been seen.
+so that bound has not been seen on a real node. The store's own test now shows it, so the script's figure is what 20 s of padding extrapolate to, and no lasting growth.
 
 ## Test
-None for the denied host. The unit test of its budget counts records, and not padding.
+`the_padding_of_many_small_flushes_does_not_add_up`, in the history's tests, fails if the rewrite is taken out. The unit test of a denied host's budget counts its records.
 
 ## Cost
 None.

@@ -224,6 +224,16 @@ fn the_tail_stays_small_however_long_the_history_grows() {
 }
 
 #[test]
+fn the_padding_of_many_small_flushes_does_not_add_up() {
+    let (bodies, (folder, mut history)) = (bodies(300, 3), empty());
+    for run in bodies[..400].chunks(1) {
+        history.append(run).unwrap();
+        history.sync().unwrap();
+        assert!(fs::metadata(path(&folder, FileName::Tail)).unwrap().len() < 700 << 10);
+    }
+}
+
+#[test]
 fn a_damaged_tail_is_mended_from_memory_or_salvaged_from_the_segment() {
     let bodies = bodies(5_000, 4);
     let (folder, mut history) = filled(&bodies);

@@ -15,6 +15,9 @@ const UNKNOWN_EFFECT: &str = "used a function that doesn't say which addresses i
     such writes, search without an address";
 const FORMER_CONTROLLER: &str = "went to a controller under a name that the plant file no longer \
     has. If this one was renamed, search for its former name too";
+const REMOVED: &str = "the cell has left the plant, and the nodes that are left lack its records, or \
+    can't confirm the last ones. Search its former nodes' folders or the archive. If it never ran, \
+    run `qgate init --forget` with its name";
 const BROADCAST: &str = "went to unit 0, which may be a broadcast to this unit too. To see such \
     writes, search for unit 0";
 const UNNAMED: &str = "can't be told by a station's name, since the log has none for the host at \
@@ -152,12 +155,7 @@ impl fmt::Display for Note {
             Gap::Behind { .. } => {
                 write!(f, "these copies lack the newest committed records. Read another node's")
             }
-            Gap::Removed => write!(
-                f,
-                "the cell has left the plant, and the nodes that are left lack its records, or can't \
-                 confirm the last ones. Search its former nodes' folders or the archive. If it \
-                 never ran, run `qgate init --forget` with its name"
-            ),
+            Gap::Removed => f.write_str(REMOVED),
             Gap::Lost => write!(
                 f,
                 "an operator accepted a loss of records, so writes of this time may be missing. Its \
