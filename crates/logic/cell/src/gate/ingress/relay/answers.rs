@@ -16,7 +16,7 @@ use crate::gate::route::Route;
 use crate::host::Host;
 use crate::request::{Event, Offer, Offered, Pdu, Reply, Ticket};
 use crate::slab::{Ids, Pending};
-use crate::wire::Handing;
+use crate::wire::{Condition, Handing};
 
 /// How many writes are remembered as owed, for peers that were away when they were told.
 const OWED_MAX: usize = 1024;
@@ -30,6 +30,8 @@ pub(super) struct Ending {
     pub(super) arrival: Instant,
     pub(super) reply_by: Instant,
     waited: Option<Duration>,
+    /// It came by a floating address.
+    is_floating: bool,
 }
 
 impl Ending {
@@ -43,6 +45,7 @@ impl Ending {
             arrival,
             reply_by: *reply_by,
             waited,
+            is_floating: matches!(write.record.condition, Condition::Floating { .. }),
         })
     }
 }
@@ -231,6 +234,12 @@ impl Relay {
         let (Ending { sequence, ticket, ids, arrival, waited, .. }, now) = (ending, host.instant());
         let age = now.since(arrival);
         self.ended.push(((ticket.connection, sequence), true));
+        // The address moves after so long a pause, and its next holder resets the connection. This
+        // node's socket would still take the answer, which would then count as given.
+        let has_moved = ending.is_floating && arrival + host.timing.cutoff() <= host.woke_at;
+        if has_moved && ids != Ids::Counting {
+            return self.give_silence(host, ending);
+        }
         if ids == Ids::Counting && age > host.timing.deadline && self.was_disturbed(host, ending) {
             self.owe(now, sequence);
         }
