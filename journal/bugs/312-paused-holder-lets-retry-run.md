@@ -5,20 +5,21 @@ A model that had written none of the product, as it tried the fixes for resends.
 
 ## How it showed
 The holder was paused under a write, and the next holder reset the station's connection. A client that reuses its ids, or polls before it retries,
-then had the write run twice in 7 of 10 tries. This is a part of bug 91.
+then had the write run twice in 7 of 10 tries.
 
 ## Cause
-The old holder wakes, finds its own socket still open, and writes the answer into it. It reports that the station may have had it, and `may_be_retry`
-then lets the repeat run.
+The old holder woke, found its own socket still open, and wrote the answer into it. It reported that the station might have had it, so the repeat
+counted as a new command.
 
 ## Fix
-Open. An answer to a connection of an address's earlier epoch should count as not given.
+A node that wakes more than a cutoff after such a write came by a floating address keeps its answer back, and tells its peers that it is owed.
 
 ## Test
-None. The cases of bug 91 show its other parts.
+The case `paused_holder_lets_retry_run` failed without the fix, and passes with it. The finder's script passes with all three of its clients.
 
 ## Cost
-None, since the code is unchanged.
+If the address has not moved after all, that station gets no answer to a write that ran.
 
 ## Attempts
-None was made.
+Sending the answer and calling it owed as well would keep that answer. But a repeat could then be confirmed from it, though the station had heard the
+first.

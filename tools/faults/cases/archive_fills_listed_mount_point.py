@@ -18,15 +18,17 @@ def run(trigger: bool) -> None:
     share = plant.folder / "the share"
     share.mkdir()
     (plant.folder / "the link").symlink_to(share)
-    listed = f"#old {plant.folder} nfs\nshare {plant.folder}/the\\040link/ tmpfs defaults 0 0\n"
-    (plant.folder / "fstab").write_text(listed)
+    table = plant.folder / "fstab"
+    table.touch()
     shell("mount --bind fstab /etc/fstab", cwd=plant.folder)
 
     def archive() -> int:
         return plant.qgate("archive", FILE, "a", "--to", share.name).returncode
 
-    if trigger and (status := archive()) != 2:
-        verdict(True, f"`archive` exits with {status} on the bare mount point")
+    for name in ("the\\040share", "the\\040link/"):
+        table.write_text(f"#old {plant.folder} nfs\nshare {plant.folder}/{name} tmpfs rw 0 0\n")
+        if trigger and (status := archive()) != 2:
+            verdict(True, f"`archive` exits with {status} on the bare mount point {name}")
     require(not any(share.iterdir()), "the refused run left files")
     shell("mount share", cwd=plant.folder)
     is_filled = within(PATIENCE, lambda: archive() == 0 and (share / CELL).exists())

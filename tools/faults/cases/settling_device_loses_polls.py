@@ -6,9 +6,9 @@ The right result is that each poll is answered.
 
 import time
 
-from ..case import Expect, verdict, within
+from ..case import Expect, verdict
 from ..modbus import Device, read
-from ..plant import DEVICE, PATIENCE, Plant, cell, controller
+from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 304
 EXPECT = Expect.SOUND
@@ -26,6 +26,9 @@ def run(trigger: bool) -> None:
             time.sleep(0.5)
         return all(answers)
 
-    # The first rounds may meet a leader's takeover.
-    is_served = within(PATIENCE, are_answered)
+    # A new leader's takeover rightly costs such polls, for four timeouts.
+    leader, is_served = None, False
+    while leader != (leader := plant.leader()):
+        time.sleep(9)
+        is_served = are_answered()
     verdict(not is_served, f"four polls in a row are answered: {is_served}")

@@ -193,6 +193,13 @@ mod tests {
         assert!(run(&format!("d---k---k---k{}---", "a".repeat(64))).ends_with('!'));
     }
 
+    /// This is a known issue, and a part of bug 90.
+    #[test]
+    #[should_panic(expected = "the cut goes unnoticed")]
+    fn a_cut_is_noticed_soon_after_such_a_machine_answers_again() {
+        assert!(run("d---k---k---k-----aaaaaa---").ends_with('!'), "the cut goes unnoticed");
+    }
+
     #[test]
     fn a_machine_that_dozes_between_its_answers_is_left_alone() {
         assert!(!run(&"d----".repeat(10))[16..].contains('!'));
