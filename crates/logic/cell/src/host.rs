@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut, Range};
 use qgate_consensus::wire::{self, Item};
 use qgate_consensus::{CellKey, CellNumber, Fifo, Instant, Journal, PeerId};
 
-use crate::dispatch::Requester;
+use crate::dispatch::{Requester, STANDSTILL_MAX};
 use crate::request::Event;
 use crate::slab::{OpenPoll, Pending, Slab};
 use crate::wire::Message;
@@ -25,6 +25,8 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     reports: Vec<Vec<(CellNumber, (u64, u64))>>,
     /// When this process last woke from a pause that its peers may have noticed.
     pub(crate) woke_at: Instant,
+    /// When that pause began.
+    pub(crate) slept_from: Instant,
     /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],
     /// How many of these cells' floating addresses each node holds, by its name.
@@ -66,6 +68,7 @@ impl<J> Host<J> {
             replied: Vec::new(),
             reports: Vec::new(),
             woke_at: Instant::default(),
+            slept_from: Instant::default(),
             buffers: Default::default(),
             addresses_held: BTreeMap::new(),
             turns: 0,
@@ -91,6 +94,13 @@ impl Host {
     /// be out of date, though it has yet to notice.
     pub(crate) fn has_slept_since(&self, time: Instant) -> bool {
         time <= self.woke_at
+    }
+
+    /// Whether its last pause, or a wait for a route until `resumed_at`, has made the answer to a
+    /// request too late for a station without ids.
+    pub(crate) fn has_held_up(&self, came_at: Instant, resumed_at: Instant) -> bool {
+        came_at + STANDSTILL_MAX <= resumed_at
+            || came_at.max(self.slept_from) + STANDSTILL_MAX <= self.woke_at
     }
 
     /// Has `peer` told that a cell's writes with these sequences have had their replies.

@@ -68,6 +68,8 @@ impl<Q: RequestSource> Channel<Q> {
         if matches!(trouble, Trouble::MissedFence) {
             return step.note(trouble);
         }
+        // A device may close on a read that it lacks, and take writes all the same.
+        let was_precaution = was_probing && step.device.probe.is_precaution();
         if was_probing && !matches!(trouble, Trouble::SingleUse | Trouble::Unacknowledged) {
             step.device.probe.note_failure();
         }
@@ -78,7 +80,7 @@ impl<Q: RequestSource> Channel<Q> {
             _ => {
                 self.was_turned_away = true;
                 self.dialer.back_off(now);
-                if self.carries_writes() {
+                if self.carries_writes() && !was_precaution {
                     step.device.probe.demand();
                 }
             }

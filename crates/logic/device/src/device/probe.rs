@@ -66,6 +66,10 @@ impl Probe {
         self.is_precaution = is_precaution;
     }
 
+    pub(crate) fn is_precaution(&self) -> bool {
+        self.is_precaution
+    }
+
     /// Only the answer to a read that was sent in the present turn counts.
     pub(crate) fn turn(&self) -> u64 {
         self.turn

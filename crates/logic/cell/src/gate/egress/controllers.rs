@@ -51,8 +51,8 @@ pub(crate) struct Controller {
     pub(in crate::gate) holds: Holds,
     /// When it was last seen to have a hold that is [to blame](Holds::is_to_blame) for drops.
     pub(super) held_at: Instant,
-    /// Until then, its line may be shut because this node has taken it over.
-    pub(super) taken_over_until: Instant,
+    /// Until then, its line may be shut after a takeover or a lost answer.
+    pub(super) may_be_shut_until: Instant,
     pub(in crate::gate) reach: Reach,
     pub(super) permits_out: u32,
     /// The writes before this index may have come from another source port than the present one.
@@ -71,7 +71,7 @@ impl Controller {
             holds: Holds::default(),
             reach: Reach::default(),
             held_at: Instant::default(),
-            taken_over_until: Instant::default(),
+            may_be_shut_until: Instant::default(),
             permits_out: 0,
             same_port_from: 0,
             place: None,

@@ -19,6 +19,10 @@ impl Egress {
         answer: Option<&[u8]>,
     ) {
         let slot = poll.controller.slot;
+        if answer.is_none() {
+            let controller = &mut self.controllers[slot];
+            controller.may_be_shut_until = host.instant() + 4 * controller.config.timeout;
+        }
         self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll);
         while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
             self.reply_to_poll(host, asker, answer);

@@ -245,8 +245,8 @@ impl Egress {
             };
             self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
         }
-        let Controller { reach, taken_over_until, .. } = &self.controllers[slot];
-        let may_be_shut = reach.is_down() || now < *taken_over_until;
+        let Controller { reach, may_be_shut_until, .. } = &self.controllers[slot];
+        let may_be_shut = reach.is_down() || now < *may_be_shut_until;
         while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now, may_be_shut) {
             self.reply_to_poll(host, asker, None);
         }

@@ -26,7 +26,7 @@ use self::resends::{Knowledge, Resends, Screening};
 use super::egress::Controllers;
 use super::route::{Route, has_ended_peer, has_lost_both_peers};
 use super::untold::Untold;
-use crate::dispatch::{Asker, Requester, STANDSTILL_MAX};
+use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
 use crate::report::Counters;
 use crate::request::{Access, Event, Pdu, Reply, Request, Ticket};
@@ -44,7 +44,8 @@ pub(crate) struct Ingress {
     /// Nothing can have been committed without it since it last had a leader.
     is_up_to_date: bool,
     is_stranded: bool,
-    rerouted_at: Instant,
+    /// When it last took a new route, or got its quorum back.
+    resumed_at: Instant,
     pub(in crate::gate) relay: Relay,
     /// Of the unreported writes.
     pub(in crate::gate) untold: Untold,
@@ -67,7 +68,7 @@ impl Ingress {
             polls_unanswered: 0,
             is_up_to_date: false,
             is_stranded: false,
-            rerouted_at: now,
+            resumed_at: now,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
             resends: Resends::default(),
@@ -186,7 +187,8 @@ impl Ingress {
                     && let Some(poll) =
                         self.order.end_poll(&mut host.polls, (connection, turn), answered_at)
                 {
-                    let answer = answer.filter(|_| !self.was_held_up(host, &poll));
+                    let is_late = poll.lacks_ids && host.has_held_up(poll.came_at, self.resumed_at);
+                    let answer = answer.filter(|_| !is_late);
                     self.answer_poll(host, poll.ticket, answer);
                 }
             }
@@ -302,7 +304,7 @@ impl Ingress {
 
     /// Has all that is under way sent again, since the old route may have lost it.
     pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
-        self.rerouted_at = now;
+        self.resumed_at = now;
         self.order.reroute();
         self.relay.reroute(now, route);
     }
@@ -316,6 +318,9 @@ impl Ingress {
 
     /// Notes whether the node is without a quorum, as far as it can tell.
     pub(in crate::gate) fn set_stranded(&mut self, host: &mut Host, is_stranded: bool) {
+        if self.is_stranded && !is_stranded {
+            self.resumed_at = host.instant();
+        }
         self.order.set_stranded(is_stranded, host.next_turn());
         self.is_stranded = is_stranded;
         if is_stranded {
@@ -438,11 +443,6 @@ impl Ingress {
         let requester = Requester { peer: None, origin: host.origin(turn) };
         let asker = Asker { requester, host: station, connection, term, lacks_ids };
         Some(Local::Poll { slot, unit, pdu: Pdu::from_slice(pdu), asker })
-    }
-
-    /// Whether a pause or a change of route has made an answer too late for a station without ids.
-    fn was_held_up(&self, host: &Host, poll: &OpenPoll) -> bool {
-        poll.lacks_ids && poll.came_at + STANDSTILL_MAX <= self.rerouted_at.max(host.woke_at)
     }
 
     fn answer_poll(&mut self, host: &mut Host, ticket: Ticket, answer: Option<&[u8]>) {

@@ -156,3 +156,16 @@ fn a_device_that_is_stalled_from_the_upgrade_on_gets_no_write() {
     rig.run_for(10 * TIMEOUT);
     assert!(device.log.receipts(&write).is_empty(), "a write was sent to the stalled device");
 }
+
+#[test]
+fn a_device_that_closes_on_the_probe_gets_writes_again_after_an_upgrade() {
+    let device = Device::on_connection(async |mut peer| {
+        while let Some(request) = peer.request().await.filter(|it| it.pdu[0] == 6) {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.waiting.push_back(Dispatch::ProbeAny);
+    rig.run_for(10 * TIMEOUT);
+    assert_eq!(rig.write(1), Fate::Answered);
+}

@@ -32,6 +32,8 @@ pub(super) struct Ending {
     waited: Option<Duration>,
     /// It came by a floating address.
     is_floating: bool,
+    /// Its id repeats the last on its connection, as that of every RTU request does.
+    lacks_ids: bool,
 }
 
 impl Ending {
@@ -45,6 +47,7 @@ impl Ending {
             arrival,
             reply_by: *reply_by,
             waited,
+            lacks_ids: write.earlier > 0 && !write.is_counted,
             is_floating: matches!(write.record.condition, Condition::Floating { .. }),
         })
     }
@@ -237,7 +240,10 @@ impl Relay {
         // The address moves after so long a pause, and its next holder resets the connection. This
         // node's socket would still take the answer, which would then count as given.
         let has_moved = ending.is_floating && arrival + host.timing.cutoff() <= host.woke_at;
-        if has_moved && ids != Ids::Counting {
+        // A station without ids would take so late an answer for that of its next request.
+        let is_late =
+            ending.lacks_ids && host.has_held_up(arrival, self.rerouted_at.max(self.stranded_at));
+        if (has_moved || is_late) && ids != Ids::Counting {
             return self.give_silence(host, ending);
         }
         if ids == Ids::Counting && age > host.timing.deadline && self.was_disturbed(host, ending) {
