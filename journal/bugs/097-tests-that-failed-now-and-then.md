@@ -11,7 +11,8 @@ long pipeline failed under load. Three other tests had each failed once.
 - The script measures the history's files over 20 s. Each sync pads a cell's `tail` to a whole sector, and that padding
   was 83% of the growth in one measured minute. The rest came to about 90 MB a day.
 - The pipeline's polls used up their timeout in the queue when cores were short.
-- The others were not traced.
+- The others were not traced. Nor were two more that failed only at a load of 50 to 100 on 32 cores. `a_move_that_was_cut_short_goes_on` lost one write in one of 25 runs, and
+  `a_slow_controller_is_retrofitted_ruled_released_and_guarded_again` had a station fail in two of 23.
 
 ## Fix
 The pipeline's test now has a long timeout, and still demands every answer.

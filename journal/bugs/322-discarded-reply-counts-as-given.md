@@ -12,8 +12,7 @@ The connection discards the reply, by the fixes of bugs 248 and 305, but doesn't
 passes for a new command.
 
 ## Fix
-The fix of bug 320 has the engine keep back the answer itself after a pause of 300 ms, and call it owed. A reply that only the connection discards is
-still open.
+Open. The finder's script still fails after the fix of bug 320, which keeps back other answers in the engine and calls them owed. The connection should report what it discards in the same way.
 
 ## Test
 None in the project.
