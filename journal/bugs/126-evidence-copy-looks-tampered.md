@@ -16,10 +16,12 @@ and a cut that a witness exposes still give 1.
 
 ## Test
 `tests/audit/live_copies.rs`. `live_copy_looks_tampered` in `tools/faults/cases` shows the fault on commit 373e9f8, and passes now.
+`a_copy_that_missed_a_new_segment_is_unproved` shows what is left, and is expected to fail.
 
 ## Cost
 Someone who sets a killed node's log or tail back to an earlier state gets 2 instead of 1. By setting both back they always got 0.
 
 ## Attempts
 Such a copy can't be made to pass, since it does lack records that it shows signed. No order of copying helps, since heads move ahead of the log while records move from the log into the history.
-A copy that loses a whole file, because the node renamed or made it meanwhile, still gives 1.
+A copy that loses a whole file, because the node renamed or made it meanwhile, still gives 1. Its files are byte for byte those of a killed node's folder from which
+somebody deleted that file, which must give 1, so no reader can tell the two apart.

@@ -44,6 +44,17 @@ pub struct Exemption {
     pub since: u64,
 }
 
+/// What a [`Record::Layout`] says of the controllers' names before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Names {
+    /// Each still means the same device.
+    Kept = 0,
+    /// One may be gone, or mean another device.
+    Changed = 1,
+    /// No change was seen, but no earlier record says which device each one meant.
+    Unknown = 2,
+}
+
 /// What a [`Record::Layout`] says of the writes after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Layout {

@@ -20,7 +20,7 @@ mod topic;
 mod unread;
 mod write;
 
-pub use assignments::{Exemption, Holder, Layout, Members};
+pub use assignments::{Exemption, Holder, Layout, Members, Names};
 pub use bytes::DecodeError;
 pub use fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime};
 pub use link::{Hash, WriteRef};

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use crate::assignments::Names;
 use crate::bytes::{DecodeError, Reader, put_address, put_counted, put_host};
 use crate::fields::{Origin, WallTime, origin, put_head, time};
 use crate::kind::*;
@@ -138,8 +139,8 @@ pub enum Record<'a> {
         digest: u64,
         /// The longest deadline in the list, in microseconds.
         deadline_us: u32,
-        /// Whether a name of the list before may be gone, or mean another device.
-        renames: bool,
+        /// What has become of the names of the list before.
+        names: Names,
     },
 }
 
@@ -265,7 +266,12 @@ impl<'a> Record<'a> {
                 time: time(reader)?,
                 digest: reader.u64()?,
                 deadline_us: reader.u32()?,
-                renames: reader.bool()?,
+                names: match reader.u8()? {
+                    0 => Names::Kept,
+                    1 => Names::Changed,
+                    2 => Names::Unknown,
+                    _ => return Err(DecodeError::Invalid("names")),
+                },
             },
             _ => return Err(DecodeError::Invalid("kind")),
         };
@@ -332,12 +338,12 @@ impl<'a> Record<'a> {
                 out.push(is_exempt.into());
                 out.extend(device.as_bytes());
             }
-            Self::Layout { time, digest, deadline_us, renames } => {
+            Self::Layout { time, digest, deadline_us, names } => {
                 out.push(LAYOUT);
                 out.extend(time.0.to_be_bytes());
                 out.extend(digest.to_be_bytes());
                 out.extend(deadline_us.to_be_bytes());
-                out.push(renames.into());
+                out.push(names as u8);
             }
         }
     }

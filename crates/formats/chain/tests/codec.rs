@@ -7,8 +7,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use qgate_chain::{
-    Answer, DecodeError, DropReason, Hash, Origin, Outcome, Outcomes, PDU_BYTES_MAX, Record, Topic,
-    WallTime, Write, WriteVersion,
+    Answer, DecodeError, DropReason, Hash, Names, Origin, Outcome, Outcomes, PDU_BYTES_MAX, Record,
+    Topic, WallTime, Write, WriteVersion,
 };
 
 fn pdu() -> impl Strategy<Value = Vec<u8>> {
@@ -104,7 +104,7 @@ impl Fields {
                 time,
                 digest: number,
                 deadline_us: !number as u32,
-                renames: self.flag,
+                names: [Names::Kept, Names::Changed, Names::Unknown][(number % 3) as usize],
             },
             _ => Record::Members { origin, time, nodes: ["a", &self.name, "c"] },
         }

@@ -1,8 +1,8 @@
 //! What a summary remembers, and that it stays small.
 
 use qgate_chain::{
-    Answer, DropReason, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write, WriteRef,
-    WriteVersion,
+    Answer, DropReason, Names, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write,
+    WriteRef, WriteVersion,
 };
 
 fn apply(summary: &mut Summary, record: &Record<'_>) -> WriteRef {
@@ -51,7 +51,7 @@ fn a_doubt_can_be_amended_and_a_final_outcome_cannot() {
 fn an_unanswered_write_is_remembered_until_its_controller_answers_a_later_one() {
     let summary = &mut Summary::default();
     let time = WallTime(0);
-    apply(summary, &Record::Layout { time, digest: 1, deadline_us: 1, renames: false });
+    apply(summary, &Record::Layout { time, digest: 1, deadline_us: 1, names: Names::Kept });
     let unread = |summary: &Summary| Vec::from_iter(summary.unread().map(|it| it.write));
     let writes = [1, 2, 3].map(|sequence| write(summary, 1, sequence));
     assert_eq!(unread(summary), writes);

@@ -74,6 +74,13 @@ impl Span {
         Write::decode(pdu).map(|write| write.span).or_else(|| Self::read_by(pdu))
     }
 
+    /// What function 23 reads after it has written, which may have such side effects too.
+    pub fn read_after_write(pdu: &[u8]) -> Option<Self> {
+        let is_exchange =
+            pdu.first() == Some(&WRITE_READ_REGISTERS) && Write::decode(pdu).is_some();
+        is_exchange.then(|| Self::new(Table::HoldingRegisters, word(pdu, 1), word(pdu, 3)))
+    }
+
     /// How many addresses there are.
     pub fn count(&self) -> u32 {
         u32::from(self.last - self.start) + 1

@@ -2,7 +2,7 @@
 
 use qgate_audit::export;
 use qgate_audit::log::Window;
-use qgate_audit::search::{Account, Bounds, Item, Remote, Replica, Request, Searcher};
+use qgate_audit::search::{Account, Bounds, Gap, Item, Remote, Replica, Request, Searcher};
 use qgate_audit::tags::Tags;
 use qgate_chain::Hash;
 use qgate_config::Plant;
@@ -50,4 +50,22 @@ fn an_abandoned_chain_is_never_read_in_place_of_the_cells() {
     nodes.say_of_paint("b", Replica { has_quorum: false, ..sound });
     nodes.say("c", Account::Failed);
     assert_eq!(found(nodes.remote()), Some(10));
+}
+
+#[test]
+fn a_chain_that_may_be_abandoned_is_read_with_a_note_that_says_so() {
+    let bodies = traffic(10);
+    let site = Site::honest(&["a"], &bodies);
+    let nodes = FolderNodes::of(&site);
+    ["b", "c"].iter().for_each(|node| nodes.say(node, Account::Failed));
+    let notes = |is_halted| {
+        let alone = Replica { has_quorum: false, is_halted, ..in_quorum(bodies.len() as u64) };
+        nodes.say_of_paint("a", alone);
+        let cells = [("paint".into(), Bounds::default())].into();
+        let items = nodes.remote().search(&Request { cells, ..Request::default() }).unwrap();
+        let gap = |item| if let Ok(Item::Gap(_, gap)) = item { Some(gap) } else { None };
+        Vec::from_iter(items.filter_map(gap))
+    };
+    assert_eq!(notes(false), [Gap::NoQuorum]);
+    assert_eq!(notes(true), [Gap::Contested]);
 }

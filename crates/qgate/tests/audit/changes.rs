@@ -116,3 +116,38 @@ fn a_write_that_got_no_answer_leaves_no_certain_value() {
     let unanswered = Outcome::Forwarded { waited_us: 5, answer: Answer::Unknown };
     assert_eq!(twice(1, |it| _ = set(it, 1, 100, unanswered)), UNKNOWN);
 }
+
+#[test]
+fn a_repeat_is_shown_if_its_answer_has_another_value() {
+    let last = |answer: &[u8]| {
+        let mut bodies = traffic(0);
+        set(&mut bodies, 1, 100, CONFIRMED);
+        set(&mut bodies, 1, 100, Outcome::Forwarded { waited_us: 5, answer: Answer::Pdu(answer) });
+        last_change(&bodies)
+    };
+    assert_eq!(last(&[6, 0, 40, 0, 80]), Some(json!(100)));
+    assert_eq!(last(&[6, 0, 40, 0, 100]), None);
+}
+
+/// The log doesn't say which ranges a read clears, and function 23 is logged wherever it reads.
+#[test]
+fn what_function_23_reads_has_no_certain_value() {
+    let exchange = |read: u8, written: [u8; 2]| {
+        move |bodies: &mut Bodies| {
+            let pdu = [23, 0, read, 0, 1, written[0], written[1], 0, 1, 2, 0, 100];
+            let answer = Answer::Pdu(&[23, 2, 0, 100][..]);
+            let write = Write { unit: 1, ..command("oven", 0, &pdu) };
+            settle(bodies, write, Outcome::Forwarded { waited_us: 5, answer });
+        }
+    };
+    for written in [[0, 40], [0, 41], [100, 0]] {
+        assert_eq!(twice(1, exchange(40, written)), UNKNOWN, "{written:?}");
+        assert_eq!(twice(1, exchange(42, written)), HIDDEN, "{written:?}");
+    }
+    let mut bodies = traffic(0);
+    set(&mut bodies, 1, 100, CONFIRMED);
+    exchange(40, [100, 0])(&mut bodies);
+    set(&mut bodies, 1, 100, CONFIRMED);
+    let words = "log a --cell paint --register 40 --changes --format jsonl";
+    assert_eq!(Site::honest(&["a"], &bodies).qgate(words).json().len(), 2);
+}

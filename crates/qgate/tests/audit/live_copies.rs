@@ -9,6 +9,7 @@ use qgate_store::Demand;
 use crate::site::{NODES, Site, traffic};
 
 const PARTED: &str = "NOT PROVED from record";
+const SEGMENT: &str = "history/paint/0000000000000000.seg";
 
 /// Has a killed node `a` with `len` records in its history, and a log that goes on from there.
 fn killed(len: usize) -> Site {
@@ -51,12 +52,20 @@ fn a_history_that_is_older_than_the_log_is_unproved_unless_it_was_cut() {
 
 #[test]
 fn a_segment_that_is_older_than_the_tail_is_unproved_unless_it_was_cut() {
-    const SEGMENT: &str = "history/paint/0000000000000000.seg";
     let (site, older) = (killed(9_000), Site::honest(&["a"], &traffic(9_000)[..5_000]));
     fs::copy(older.path("a").join(SEGMENT), site.path("a").join(SEGMENT)).unwrap();
     site.qgate("verify plant a").expect(2, "NOT PROVED from record 4096");
     shorten(&site, SEGMENT, 5_000);
     site.qgate("verify plant a").expect(1, "missing");
+}
+
+/// This is a known issue. The node made the segment after the copy had listed the folder.
+#[test]
+#[should_panic(expected = "missing")]
+fn a_copy_that_missed_a_new_segment_is_unproved() {
+    let site = killed(5_000);
+    fs::remove_file(site.path("a").join(SEGMENT)).unwrap();
+    site.qgate("verify plant a").expect(2, PARTED);
 }
 
 #[test]

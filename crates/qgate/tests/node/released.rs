@@ -162,6 +162,9 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
             other => Err(format!("{other:?}")),
         });
     }
+    // The older records don't say which device a name meant, and the upgrade may have swapped two.
+    let change = parse(&output(dir, "log a --cell paint --changes --last 1 --format jsonl"));
+    assert_eq!(change[0]["old_values"].to_string(), "[null]");
     (release.while_running)(dir);
     drop(running);
 

@@ -190,8 +190,9 @@ impl Witness {
         let keepers = standing.candidates.iter().filter(|it| it.keeps);
         let answered = keepers.filter(|it| states.iter().any(|(node, _)| **node == it.node));
         let signed = reach(known.clone().map(|head| head.len));
+        let lacks_quorum = standing.doubt.is_some_and(Gap::is_passing);
         // A removed cell may never have been copied to new disks, so one silent node may have it all.
-        let may_be_elsewhere = standing.is_removed && standing.doubt == Some(Gap::NoQuorum);
+        let may_be_elsewhere = standing.is_removed && lacks_quorum;
         // A node may hold a removed cell that it doesn't list, so then all the disks must say so.
         let have_answered = match standing.is_gone {
             true => states.len() == standing.candidates.len(),
@@ -208,7 +209,7 @@ impl Witness {
         let keepers = standing.candidates.iter().filter(|it| it.keeps && it.is_fit);
         let strangers = keepers.filter(|it| !signers.keys.contains_key(&it.node)).count();
         let blind_spots = [
-            (standing.doubt == Some(Gap::NoQuorum), "no quorum of its nodes answered"),
+            (lacks_quorum, "no quorum of its nodes answered"),
             (strangers >= SIGNERS_MIN, "it has moved; get the key folder's public files again"),
             (len < standing.owed.max(signed), "no node that answered has its newest records"),
             (!longest.is_none_or(is_compared), "no node could read the last witnessed record"),

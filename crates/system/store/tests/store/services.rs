@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 use qgate_cell::{Ballot, CellId, Journal};
-use qgate_chain::{Origin, Record, Topic, WallTime};
+use qgate_chain::{Names, Origin, Record, Topic, WallTime};
 use qgate_history::{FileName, Folder, History, SignedHead};
 use qgate_store::Error;
 
@@ -122,7 +122,7 @@ fn heads_of_a_loss_that_an_earlier_release_accepted_prove_no_new_one() {
         let note = Record::Note { origin, time: WallTime(1), topic, node: "a", text: "" };
         let kept = lost[..20].iter().map(|record| record.1.to_vec());
         let layout =
-            Record::Layout { time: WallTime(1), digest: 1, deadline_us: 1, renames: false };
+            Record::Layout { time: WallTime(1), digest: 1, deadline_us: 1, names: Names::Kept };
         let added = [note].into_iter().chain(is_newer.then_some(layout)).map(|it| it.to_body());
         let machine = Machine::new("a");
         let mut node = machine.start();

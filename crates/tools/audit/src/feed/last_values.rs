@@ -33,6 +33,8 @@ impl LastValues {
         };
         let old = (span.start..=span.last).map(|address| values.get(&write, span.table, address));
         let old = Vec::from_iter(old);
+        let read = Span::read_after_write(write.pdu).filter(|&read| !values.covers(&write, read));
+        *addresses += read.map_or(0, |read| read.count() as usize);
         values.add_later(&write, &entry.resolution);
         if values.covers(&write, span) {
             *addresses += old.iter().filter(|value| value.is_none()).count();

@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use qgate_chain::{Outcome, Outcomes, Record};
+use qgate_chain::{Names, Outcome, Outcomes, Record};
 use serde::Serialize;
 
 use super::text::{Utc, csv_row, printable, spreadsheet_text};
@@ -54,9 +54,10 @@ impl<'a> EventLine<'a> {
                 let verb = if is_exempt { "is" } else { "is no longer" };
                 (None, format!("{device} {verb} exempt from the source address"))
             }
-            Record::Layout { digest, deadline_us, renames, .. } => {
+            Record::Layout { digest, deadline_us, names, .. } => {
                 let deadline = format!("with deadlines up to {} ms", deadline_us.div_ceil(1000));
-                let names = if renames { ", whose names may have changed" } else { "" };
+                let names =
+                    if names == Names::Changed { ", whose names may have changed" } else { "" };
                 (None, format!("controllers {digest:016x}, {deadline}{names}"))
             }
             Record::Outcomes(outcomes) => (None, amendments(outcomes, &entry.amended)),

@@ -18,6 +18,8 @@ const FORMER_CONTROLLER: &str = "went to a controller under a name that the plan
 const REMOVED: &str = "the cell has left the plant, and the nodes that are left lack its records, or \
     can't confirm the last ones. Search its former nodes' folders or the archive. If it never ran, \
     run `qgate init --forget` with its name";
+const CONTESTED: &str = "a node has halted because its chain contradicts its peers', and no quorum \
+    says which is the cell's. These records may be of an abandoned chain, or lack the newest";
 const BROADCAST: &str = "went to unit 0, which may be a broadcast to this unit too. To see such \
     writes, search for unit 0";
 const UNNAMED: &str = "can't be told by a station's name, since the log has none for the host at \
@@ -147,6 +149,7 @@ impl fmt::Display for Note {
                  newest records may be missing, or all if its disk is new, and writes that are \
                  refused now are logged once there is a quorum"
             ),
+            Gap::Contested => f.write_str(CONTESTED),
             Gap::Behind { held, owed } if self.cells.len() == 1 => write!(
                 f,
                 "this copy has only {held} of {owed} committed records, so the newest are missing. \

@@ -1,6 +1,7 @@
 //! Gives writes their old values, and so tells those that change something.
 
 use qgate_chain::Record;
+use qgate_modbus::Exception;
 
 use super::earlier::Earlier;
 use super::item::{Entry, Gap};
@@ -8,7 +9,7 @@ use super::outcomes::Resolved;
 use super::pages::{Page, Pages};
 use super::request::Filter;
 use super::room::{Room, no_room};
-use super::values::{Value, Values, ends_old_values, span_of};
+use super::values::{Value, Values, ends_old_values, is_usual, span_of};
 use crate::error::Error;
 
 /// Follows a cell's values through consecutive pages.
@@ -129,7 +130,10 @@ pub(crate) fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
     if entry.has_unsigned_old_values {
         return false;
     }
-    let effect = entry.write().and_then(|write| qgate_modbus::Write::decode(write.pdu));
+    let Some(pdu) = entry.write().map(|write| write.pdu) else { return false };
+    let answer = entry.resolution.answer(pdu).filter(|it| Exception::of_reply(it).is_none());
+    let effect =
+        qgate_modbus::Write::decode(pdu).filter(|_| answer.is_none_or(|it| is_usual(pdu, it)));
     let Some((effect, old_values)) = effect.zip(entry.old_values.as_ref()) else { return false };
     let is_asked = |address| filter.span().is_none_or(|span| span.contains(address));
     let mut pairs = (effect.span.start..=effect.span.last).zip(old_values);

@@ -117,6 +117,8 @@ pub enum Gap {
     Lost,
     /// No quorum could say how long the chain is, so the copy may lack the newest records.
     NoQuorum,
+    /// The same, and a node has halted since the cell has two chains. The copy may be of either.
+    Contested,
     /// The copy has fewer records than are known to be committed.
     Behind { held: u64, owed: u64 },
     /// The cell has left the plant, and so have its nodes.
@@ -162,7 +164,7 @@ impl Gap {
 
     /// Whether it is about the newest records, which a later search may yet find.
     pub fn is_passing(self) -> bool {
-        matches!(self, Self::NoQuorum | Self::Behind { .. } | Self::Unanswered)
+        matches!(self, Self::NoQuorum | Self::Contested | Self::Behind { .. } | Self::Unanswered)
     }
 }
 

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Record, WallTime, Write};
+use qgate_chain::{Category, Names, Record, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
@@ -203,9 +203,10 @@ impl Pages {
                     gaps.push(Gap::Counted { count, from: time, until });
                     false
                 }
-                Record::Layout { renames, .. } if *kinds == Kinds::Writes => {
+                Record::Layout { names, .. } if *kinds == Kinds::Writes => {
                     gaps.extend(
-                        (renames && self.request.filter.goes_by_names()).then_some(Gap::Renamed),
+                        (names == Names::Changed && self.request.filter.goes_by_names())
+                            .then_some(Gap::Renamed),
                     );
                     false
                 }

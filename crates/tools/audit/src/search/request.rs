@@ -222,8 +222,9 @@ impl Filter {
         const REACH: u16 = 8 * u8::MAX as u16;
         let is_near = |Span { table, start, last }| {
             let (start, last) = (start.saturating_sub(REACH), last.saturating_add(REACH));
-            Span::changed_by(write.pdu)
-                .is_none_or(|span| span.overlaps(&Span { table, start, last }))
+            let overlaps = |span: Span| span.overlaps(&Span { table, start, last });
+            Span::changed_by(write.pdu).is_none_or(overlaps)
+                || Span::read_after_write(write.pdu).is_some_and(overlaps)
         };
         self.admits_controller(write)
             && self.unit.is_none_or(|unit| may_be_one_unit(unit, write.unit))

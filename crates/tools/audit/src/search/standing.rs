@@ -195,7 +195,8 @@ impl Homes {
         let doubt = if has_left || is_stranded {
             (has_left || lacks_records).then_some(Gap::Removed)
         } else {
-            (!is_vouched).then_some(Gap::NoQuorum)
+            let is_contested = replicas.iter().any(|replica| replica.is_halted);
+            (!is_vouched).then_some(if is_contested { Gap::Contested } else { Gap::NoQuorum })
         };
         let mut lens = Vec::from_iter(in_quorum().map(|replica| replica.len));
         lens.sort_unstable();

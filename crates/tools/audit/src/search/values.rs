@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use qgate_chain::{Outcome, Record, Write};
+use qgate_chain::{Names, Outcome, Record, Write};
 use qgate_modbus::{Exception, Span, Table};
 
 use super::holes::hole_in;
@@ -86,8 +86,10 @@ impl Values {
             true => group.set_by_wildcard,
             false => group.set_for(write.unit),
         };
+        let has_all = |span| self.has_all(write, span, mask);
         self.unsettled_beside(write).iter().any(|&unit| unit == write.unit || is_wildcard(unit))
-            || Span::changed_by(write.pdu).is_some_and(|span| self.has_all(write, span, mask))
+            || Span::changed_by(write.pdu).is_some_and(has_all)
+                && Span::read_after_write(write.pdu).is_none_or(has_all)
     }
 
     fn has_all(&self, write: &Write<'_>, span: Span, mask: impl Fn(&Group) -> u64) -> bool {
@@ -101,14 +103,16 @@ impl Values {
     /// Takes in a write that came after all so far.
     pub(crate) fn add_later(&mut self, write: &Write<'_>, resolution: &Resolution) {
         // Whatever becomes of a pending repeat, the values stay as they are.
-        if resolution.outcome.is_none() && self.holds_already(write) {
+        let read = Span::read_after_write(write.pdu);
+        if resolution.outcome.is_none() && read.is_none() && self.holds_already(write) {
             return;
         }
         if had_no_effect(write, resolution) {
             return;
         }
         if let Some(span) = Span::changed_by(write.pdu) {
-            return self.update(write, span, true, left_by(write, resolution));
+            self.update(write, span, true, left_by(write, resolution));
+            return read.into_iter().for_each(|read| self.update(write, read, true, |_| None));
         }
         self.unsettle(write);
         let groups = self.controllers.get_mut(write.controller).into_iter().flatten();
@@ -137,8 +141,13 @@ impl Values {
 
     /// Takes in a write that came before all so far.
     pub(super) fn add_earlier(&mut self, write: &Write<'_>, resolution: &Resolution) {
+        if had_no_effect(write, resolution) {
+            return;
+        }
+        if let Some(read) = Span::read_after_write(write.pdu) {
+            self.fill(write, read, |_| None);
+        }
         match Span::changed_by(write.pdu) {
-            _ if had_no_effect(write, resolution) => {}
             Some(span) if self.is_unsettled(write) => self.fill(write, span, |_| None),
             Some(span) => self.fill(write, span, left_by(write, resolution)),
             None => self.unsettle(write),
@@ -231,7 +240,8 @@ pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
     hole_in(record).is_some()
         || matches!(
             record,
-            Record::Late { overtaken: true, .. } | Record::Layout { renames: true, .. }
+            Record::Late { overtaken: true, .. }
+                | Record::Layout { names: Names::Changed | Names::Unknown, .. }
         )
 }
 
@@ -262,15 +272,19 @@ fn had_no_effect(write: &Write<'_>, resolution: &Resolution) -> bool {
         || resolution.exception(write.pdu).is_some_and(|it| REJECTIONS.contains(&it))
 }
 
-/// What a write left at each address. Only the answer that the specification gives proves that:
-/// a device that clamps a value, or takes fewer than it was sent, may say so in its answer.
+/// Whether an answer is the one that the specification gives to a write that was carried out.
+/// A device that clamps a value, or takes fewer than it was sent, may say so in its answer.
+pub(super) fn is_usual(request: &[u8], answer: &[u8]) -> bool {
+    match request {
+        [5 | 6, ..] => answer == request,
+        [15 | 16, ..] => Some(answer) == request.get(..5),
+        _ => answer.first() == request.first(),
+    }
+}
+
+/// What a write is known to have left at each address.
 fn left_by<'a>(write: &Write<'a>, resolution: &Resolution) -> impl Fn(u16) -> Value + use<'a> {
-    let is_usual = |answer: &[u8]| match write.pdu {
-        [5 | 6, ..] => answer == write.pdu,
-        [15 | 16, ..] => Some(answer) == write.pdu.get(..5),
-        _ => answer.first() == write.pdu.first(),
-    };
-    let is_certain = resolution.answer(write.pdu).is_some_and(is_usual);
+    let is_certain = resolution.answer(write.pdu).is_some_and(|it| is_usual(write.pdu, it));
     let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| is_certain);
     move |address| effect?.value_at(address)
 }

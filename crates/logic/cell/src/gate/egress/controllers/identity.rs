@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::{FORMAT_VERSION, Hash, Layout, Record};
+use qgate_chain::{FORMAT_VERSION, Hash, Layout, Names, Record};
 use qgate_consensus::{Consensus, micros};
 
 use super::{Controller, Controllers};
@@ -128,9 +128,13 @@ impl Controllers {
         if logged.is_none_or(|layout| layout.digest != self.digest) {
             let listed = self.slots.iter().filter(|it| it.place.is_some());
             let deadline_us = micros(listed.map(|it| it.config.deadline).max().unwrap_or_default());
-            let renames = !self.keeps_names_of(logged);
+            let names = match logged {
+                _ if !self.keeps_names_of(logged) => Names::Changed,
+                Some(_) => Names::Kept,
+                None => Names::Unknown,
+            };
             let (time, digest) = (host.now.wall, self.digest);
-            consensus.propose_record(host, &Record::Layout { time, digest, deadline_us, renames });
+            consensus.propose_record(host, &Record::Layout { time, digest, deadline_us, names });
         }
     }
 
