@@ -38,3 +38,8 @@ Taking over the old leader's address would cure all three, and that is what a so
 We then built the only other rule, that a hold ends on proof and never on time. `long_stall_reorders` passed with it, but only because "set 200" was never sent.
 On real processes, a cell whose leader was killed with a write in its cable then took no write for that controller in the 15 s that we waited, and five of the simulator's 49 tests of stalls and failovers failed.
 So we took it out. The two live nodes see the same thing whether that write is gone or will still arrive, and a cell must go on after the loss of one node.
+
+No other rule is left, by this argument. Take two runs in which the leader loses power with "set 100" unacknowledged. In one the packet is lost, and in the other a switch delivers it at some time T.
+Until T, the two live nodes and the controller have exactly the same inputs in both runs, so they act alike. If they send "set 200" in the first run, they do so in the second for any later T.
+The order then holds only if something they did has made the controller refuse the old packet. Modbus has no request that ends another connection, and TCP accepts a segment by its addresses, ports and sequence number alone.
+So it takes the old leader's address, or a device that evicts its clients. The half-close that settled [bug 193](193-rename-forgets-unread-write.md) is no help: it shows what the device has read, and not what is yet to arrive.

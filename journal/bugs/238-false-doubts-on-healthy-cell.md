@@ -16,7 +16,7 @@ A node takes no doubt, its own or a peer's, about a write that one of its connec
 The simulator's `write_that_a_sound_connection_still_carries_is_not_called_in_doubt` fails without the fix and passes with it. So does the script that found it.
 
 ## Cost
-A write in a stalled path stays `pending` until its connection ends, for up to `timeout_ms`.
+A write in a stalled path stayed `pending` until its connection ended, which was [bug 313](313-cut-keeps-write-pending.md).
 
 ## Attempts
 None failed.

@@ -11,14 +11,19 @@ A new leader waits `timeout_ms` for replies that its predecessor is owed. But a 
 And a leader that is cut from its peers goes on asking for a moment, so a gateway that hangs up then can give each leader the other's reply.
 
 ## Fix
-None. `RightReplies` excuses a poll's answer for a second after such a fault. A hang-up counts only if a leader that was cut from both its peers was replaced in the 100 ms before it, or during it.
-[The manual](../../docs/devices.md#replies-without-ids) lists both cases. In one seed of about 100,000, the exception to an old write that came out of a stall was logged as a newer write's answer, which is not excused.
+The two leaders no longer overlap. A leader asks a device without ids only while it holds a peer's lease, and its successor sends nothing for the length of a lease.
+The old leader's last request can then be on its way for `transit_max_ms` more, so no silence of the takeover ends before that. The probes that follow are queued behind it.
+
+A request that lies in the network for longer than `transit_max_ms` is [bug 31](031-order-without-a-source-address.md), and `RightReplies` excuses only that. It no longer excuses a hang-up or a pause.
 
 ## Test
-`old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one` in the simulator's `failover.rs` is marked as expected to fail.
+The simulator's `old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one` and `gateway_that_hangs_up_during_a_takeover_gives_neither_leader_the_others_reply`
+both showed a wrong answer without the fix, and pass with it. 30,000 seeds without ids then had no wrong answer.
 
 ## Cost
-None.
+A change of leader costs such a line 35 ms more by default. If `transit_max_ms` is longer than `timeout_ms`, it also costs the difference, even with a source address and at a planned handover.
+The checkers `RightReplies` and `Progress` allow for that difference. A leader that has heard from neither peer for 35 ms makes the line's requests wait.
 
 ## Attempts
-None was made. The first case would end if a new leader served such a line only after `transit_max_ms` and a timeout, which by default doubles what a change of leader costs it.
+One hang-up did not show the bug in a script, since the simulator's probe has another function than its polls. The test has two.
+Waiting for `transit_max_ms` and then a timeout would double the cost by default. It isn't needed, since the probes after a silence already allow for one reply that is still to come.

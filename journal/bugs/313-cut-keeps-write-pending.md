@@ -10,13 +10,13 @@ With `timeout_ms = 60000`, a neighbour's write reached the feed after 60 s, wher
 A write that a connection still carries is not called in doubt, even when pings fail. The feed sends a cell's lines in order, so it waits.
 
 ## Fix
-Open. Nothing false is recorded, and the default timeout is not affected.
+Only a connection whose path works is waited for. Once its hold has ended and pings go unanswered, the write is called in doubt, and is amended if the answer comes after all.
 
 ## Test
-None.
+The simulator's `write_in_a_cut_cable_is_in_doubt_long_before_its_timeout` fails without the fix and passes with it.
 
 ## Cost
-None, since the code is unchanged.
+None. A write that the controller has acknowledged still waits for its answer, for up to `timeout_ms`.
 
 ## Attempts
-None was made.
+The first one worked.

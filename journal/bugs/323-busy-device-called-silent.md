@@ -11,13 +11,14 @@ The fix of bug 99 had caused this.
 Silence is judged by the usual time for an answer, which the polls keep short. Linux delays its acknowledgement of the slow write by about 40 ms.
 
 ## Fix
-Open.
+A write is judged by the longest time that the device has lately taken for a write, and a read by that for a read. Until it has answered a write, it gets the 500 ms that TCP allows.
 
 ## Test
-None in the project. The finder's script shows it.
+The simulator's `drop_behind_a_slow_write_is_put_down_to_a_busy_controller_though_its_polls_are_quick` fails without the fix and passes with it.
 
 ## Cost
-None, since the code is unchanged.
+If a link stalls under a leader's very first write to a controller, the drops behind it are logged as `controller_busy` or `held`.
+A device whose writes are mostly quick can still be called silent on a rare slow one that it doesn't acknowledge, which looks just like a stall.
 
 ## Attempts
-None was made.
+The first one worked.

@@ -1,6 +1,7 @@
 //! What goes out to a controller, and what the connection to it reports back.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, WriteRef};
 use qgate_consensus::{Instant, PeerId};
@@ -44,15 +45,20 @@ pub struct Backlog {
     pub expired_writes: u64,
     /// The unit id of the latest request.
     pub last_unit: Option<u8>,
+    /// That of the first poll in its queue.
+    pub polled_unit: Option<u8>,
     /// When to ask again for a request that is being kept back, unless that is past.
     pub due_at: Instant,
     /// Whether this node leads, and so may use all the connections that the device allows.
     pub leads: bool,
     /// Whether the cell is past its first term, and so may have had another leader.
     pub has_predecessor: bool,
-    /// If this node leads, when its last lease from a peer ends. A process that has been paused
-    /// for long after that may not have heard of its successor yet.
+    /// If this node leads, when its last lease from a peer ends. A successor may be asking from then on.
     pub lease_ends_at: Option<Instant>,
+    /// How long a predecessor's lease can outlast this node's election.
+    pub overlap: Duration,
+    /// How long a request can lie in the network.
+    pub transit_max: Duration,
     /// Whether another node may have taken the lead without this one's help.
     pub is_deposed: bool,
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_cell::{Accepts, Instant, Now, WriteSource};
+use qgate_cell::{Accepts, Backlog, Instant, Now, WriteSource};
 use qgate_config::Controller;
 
 use crate::channel::{Channel, ChannelMode};
@@ -199,7 +199,8 @@ impl<Q: RequestSource> Connections<Q> {
             && is_alone
             && step.backlog().has_predecessor
         {
-            step.device.debts.take_over();
+            let Backlog { overlap, transit_max, .. } = step.backlog();
+            step.device.debts.take_over(step.instant() + overlap, transit_max);
         }
     }
 
@@ -213,7 +214,10 @@ impl<Q: RequestSource> Connections<Q> {
             return ChannelMode::Rest;
         }
         let accepts = if self.polls.take_polls(step) { Accepts::Writes } else { Accepts::Anything };
-        match self.source {
+        // The end that closes first may not use its port again for a minute, so it's not the shared one.
+        let source =
+            if step.device.probe.wants_close() { WriteSource::Pending } else { self.source };
+        match source {
             WriteSource::Own => ChannelMode::Serve(accepts, None),
             WriteSource::Pending => ChannelMode::Serve(Accepts::Polls(SocketId::WRITES.0), None),
             WriteSource::Shared(source) => ChannelMode::Serve(accepts, Some(source)),
@@ -294,11 +298,11 @@ impl<Q: RequestSource> Connections<Q> {
 
     /// Tells the queue from when nothing shows that a request in its way is with the device.
     fn report_silence(&mut self, step: &mut Step<'_, Q>) {
-        let since = self.writes.connection.as_ref().and_then(|it| it.unacknowledged_since());
-        let from = since.map_or(Instant::NEVER, |since| {
+        let oldest = self.writes.connection.as_ref().and_then(|it| it.oldest_unacknowledged());
+        let from = oldest.map_or(Instant::NEVER, |flight| {
             // A slow device may save its acknowledgement for its answer.
-            let usual = 2 * step.device.speed.answer_time();
-            since + usual.max(step.queue.timing_of(step.key).cutoff() / 4)
+            let usual = step.device.speed.answered_within(flight.job.is_write());
+            flight.sent_at + usual.max(step.queue.timing_of(step.key).cutoff() / 4)
         });
         if std::mem::replace(&mut self.silent_from, from) != from {
             step.queue.handle_silence(step.key, from);

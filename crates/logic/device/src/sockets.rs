@@ -63,6 +63,9 @@ pub trait Sockets {
     /// How many of the bytes taken for sending have never left the socket.
     fn unsent_bytes(&self, socket: SocketId) -> u64;
 
+    /// Tells the device that no more requests will come. The socket can still be read.
+    fn half_close(&mut self, socket: SocketId) -> io::Result<()>;
+
     /// Resets the connection. What it has not sent is never sent.
     fn close(&mut self, socket: SocketId);
 

@@ -269,6 +269,10 @@ impl Sockets for TcpSockets {
         sys::unsent_bytes(&self.get(id).stream)
     }
 
+    fn half_close(&mut self, id: SocketId) -> io::Result<()> {
+        self.get(id).stream.shutdown(std::net::Shutdown::Write)
+    }
+
     fn close(&mut self, id: SocketId) {
         let Some(open) = self.open[id.0].take() else { return };
         if open.is_silenced {

@@ -225,6 +225,10 @@ impl Sockets for ModelledSockets<'_> {
         self.env.disconnect(socket, Duration::ZERO);
     }
 
+    fn half_close(&mut self, _: SocketId) -> io::Result<()> {
+        unreachable!("only a chain from an older format calls for that")
+    }
+
     fn silence(&mut self, id: SocketId) {
         self.socket_mut(id).is_silenced = true;
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::WriteRef;
-use qgate_consensus::{CellId, Instant, Journal, Now, PEERS, Timing};
+use qgate_consensus::{CellId, Instant, Journal, Now, PEERS, Timing, drift};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -41,12 +41,14 @@ impl<J: Journal> Engine<J> {
 
     /// What waits for a controller.
     pub fn backlog(&self, ControllerId { cell, slot }: ControllerId) -> Backlog {
+        let lease = self.host.base.timing.lease();
         let backlog = |it: &Replica| Backlog {
             leads: it.consensus.is_leader(),
             has_predecessor: it.consensus.term() > 1,
             lease_ends_at: (PEERS.into_iter().filter(|_| it.consensus.is_leader()))
                 .map(|peer| self.host.link(it.consensus.peer_id(peer)).lease.held_until())
                 .max(),
+            overlap: lease + drift(lease),
             is_deposed: it.is_deposed(&self.host),
             ..it.gate.controllers().backlog(slot)
         };

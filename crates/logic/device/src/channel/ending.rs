@@ -36,6 +36,10 @@ impl<Q: RequestSource> Channel<Q> {
         let waiting_since = connection.flights().next().map(|flight| flight.sent_at);
         let was_probing = connection.flights().any(|flight| flight.job.is_probe());
         let ending = match ending {
+            Ending::Failed(_) if peer_closed && connection.closes_by.is_some() => {
+                step.device.probe.note_close();
+                Ending::Spent
+            }
             Ending::Failed(trouble) if peer_closed => explain_close(step, &connection, trouble),
             other => other,
         };

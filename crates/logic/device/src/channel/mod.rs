@@ -124,6 +124,7 @@ impl<Q: RequestSource> Channel<Q> {
         };
         [
             accepted_at,
+            connection.closes_by.unwrap_or(Instant::NEVER),
             device.probe.next_at,
             keep_alive_at(connection, device),
             spent_at(connection, device),
@@ -154,7 +155,13 @@ impl<Q: RequestSource> Channel<Q> {
             match self.dialer.advance(step.now.instant, step.sockets, goal, wait) {
                 Ok(Some(handshake)) => handshake,
                 Ok(None) => return,
-                Err(error) => return self.note_outage(step, error.into()),
+                Err(error) => {
+                    // The device may admit only the shared address, and the lead must not move for that.
+                    if self.carries_writes() && step.device.probe.wants_close() {
+                        step.device.probe.forget_failures();
+                    }
+                    return self.note_outage(step, error.into());
+                }
             };
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
@@ -209,6 +216,11 @@ impl<Q: RequestSource> Channel<Q> {
         }
         // A write that expires at the last moment leaves its room to the next request.
         while let Some(accepts) = self.intake(step, connection, mode) {
+            if connection.closes_by.is_some()
+                || self.carries_writes() && step.device.probe.wants_close()
+            {
+                return await_close(step, connection);
+            }
             if let Some(restart) = self.restart(step, connection, accepts) {
                 self.batch.push(restart);
             } else if connection.requests == 0 || !step.device.is_single_use() {
@@ -254,15 +266,32 @@ impl<Q: RequestSource> Channel<Q> {
     }
 }
 
+/// Closes our half once nothing is in flight, and goes back to probing if the device keeps its own open.
+fn await_close<Q: RequestSource>(
+    step: &mut Step<'_, Q>,
+    connection: &mut DeviceConnection<Q>,
+) -> Result<Option<Ending>, Trouble> {
+    match connection.closes_by {
+        None if connection.is_idle() => {
+            connection.closes_by = Some(step.instant() + step.settings().timeout);
+            step.sockets.half_close(connection.stream.socket)?;
+        }
+        Some(by) if step.instant() >= by => {
+            step.device.probe.forget_failures();
+            return Ok(Some(Ending::Retired));
+        }
+        _ => {}
+    }
+    Ok(None)
+}
+
 /// Whether a request without an id might cross with those of a later leader.
 fn may_have_successor<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
     if step.settings().has_ids() {
         return false;
     }
-    // For its first timeout, a leader that this one hasn't heard of expects replies to others.
-    let is_long_over = |ends_at| step.sockets.now() > ends_at + step.settings().timeout / 2;
-    let backlog = step.backlog();
-    backlog.lease_ends_at.is_some_and(is_long_over) || !backlog.leads && backlog.writes > 0
+    let (backlog, now) = (step.backlog(), step.sockets.now());
+    backlog.lease_ends_at.is_some_and(|at| now >= at) || !backlog.leads && backlog.writes > 0
 }
 
 fn has_worked<Q: RequestSource>(connection: &DeviceConnection<Q>, now: Instant) -> bool {

@@ -1,6 +1,6 @@
 //! What a channel sends next: the queue's requests, and reads of the line's own.
 
-use qgate_cell::{Accepts, Dispatch, Instant, WriteResult};
+use qgate_cell::{Accepts, Backlog, Dispatch, Instant, WriteResult};
 use qgate_chain::DropReason;
 use qgate_modbus::function::RESTART_COMMUNICATIONS;
 
@@ -171,8 +171,10 @@ fn probe_for_debts<Q: RequestSource>(step: &mut Step<'_, Q>) -> Option<Job<Q>> {
     if step.device.codec() == Codec::Ids || !step.settings().answers_reads || !may_probe(step) {
         return None;
     }
-    let wanted = step.backlog().last_unit.filter(|&unit| !step.device.is_broadcast(unit));
-    let unit = step.device.debts.take_probe(wanted)?;
+    let Backlog { last_unit, polled_unit, .. } = step.backlog();
+    let [wanted, polled] =
+        [last_unit, polled_unit].map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
+    let unit = step.device.debts.take_probe(wanted, polled)?;
     Some(Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 

@@ -43,6 +43,8 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     /// When a request was last sent or answered.
     pub(crate) active_at: Instant,
     pub(crate) first_answer_at: Option<Instant>,
+    /// Once our half has been closed, until when the device may take to close its own.
+    pub(crate) closes_by: Option<Instant>,
     /// How many requests have been sent, and how many answered.
     pub(crate) requests: u64,
     pub(crate) answers: u64,
@@ -101,6 +103,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             probation: if device.settings.answers_reads { REACTION_MAX } else { UNREACHABLE_AFTER },
             active_at: now + device.settings.settle,
             first_answer_at: None,
+            closes_by: None,
             requests: 0,
             answers: 0,
             codec: device.codec(),
@@ -165,12 +168,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         if self.is_idle() { self.active_at } else { Instant::NEVER }
     }
 
-    /// When the oldest request left, if it's not known to have arrived.
-    pub(crate) fn unacknowledged_since(&self) -> Option<Instant> {
-        self.flights
-            .front()
-            .filter(|it| it.bytes.end > self.stream.acknowledged)
-            .map(|it| it.sent_at)
+    /// The oldest request, if it's not known to have arrived.
+    pub(crate) fn oldest_unacknowledged(&self) -> Option<&Flight<Q>> {
+        self.flights.front().filter(|it| it.bytes.end > self.stream.acknowledged)
     }
 
     /// Whether the newest write that has had no answer is on this connection.

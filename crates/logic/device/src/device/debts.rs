@@ -15,7 +15,7 @@ use qgate_cell::Instant;
 
 use super::Lead;
 
-/// For how many timeouts after a takeover a unit that we have never asked may owe a reply.
+/// For how many timeouts after a takeover a unit that we have never asked is likely to owe a reply.
 const TAKEOVER_TIMEOUTS: u32 = 3;
 /// Beyond this many requests, any reply of the unit is taken to be owed.
 const REQUESTS_MAX: usize = 64;
@@ -31,6 +31,8 @@ pub(crate) struct Debts {
     /// What has led each unit to answer a probe of another size.
     proofs: BTreeMap<u8, Lead>,
     takeover: Option<Takeover>,
+    /// The units that have been asked or heard since the last takeover, if there has been one.
+    met: Option<BTreeSet<u8>>,
     silence: Option<Silence>,
     probe_due: Option<u8>,
 }
@@ -72,10 +74,12 @@ enum Unknown {
 }
 
 struct Takeover {
+    /// An earlier leader may send until then, and a gateway might mix up its replies and ours.
+    alone_at: Instant,
+    /// Its last request may be on its way until then, and come in behind any of ours.
+    arrived_by: Instant,
     /// Set once there is a connection to listen on.
     ends_at: Option<Instant>,
-    /// The units whose unknown debt has been entered.
-    met: BTreeSet<u8>,
 }
 
 /// A reply that has gone to nobody.
@@ -110,14 +114,16 @@ impl Silence {
 }
 
 impl Debts {
-    /// Notes that another node may have been asking until now.
-    pub(crate) fn take_over(&mut self) {
-        self.takeover = Some(Takeover { ends_at: None, met: BTreeSet::new() });
+    /// Notes that another node may have been asking until `alone_at`.
+    pub(crate) fn take_over(&mut self, alone_at: Instant, transit_max: Duration) {
+        let arrived_by = alone_at + transit_max;
+        self.takeover = Some(Takeover { alone_at, arrived_by, ends_at: None });
+        self.met = Some(BTreeSet::new());
     }
 
     /// Notes that a request goes to `unit`, or that a reply bears its id.
     pub(crate) fn meet(&mut self, unit: u8) {
-        if self.takeover.as_mut().is_some_and(|it| it.met.insert(unit)) {
+        if self.met.as_mut().is_some_and(|it| it.insert(unit)) && self.takeover.is_some() {
             self.by_unit.entry(unit).or_default().unknown = Unknown::Likely;
         }
     }
@@ -326,23 +332,30 @@ impl Debts {
 
     /// Nothing may be sent before this.
     pub(crate) fn silent_until(&self) -> Instant {
-        self.silence.as_ref().map_or(Instant::default(), |it| it.ends_at)
+        let alone_at = self.takeover.as_ref().map(|it| it.alone_at);
+        self.silence_ends_at().max(alone_at).unwrap_or_default()
+    }
+
+    /// A silence shows nothing while an earlier leader's request may still be on its way.
+    fn silence_ends_at(&self) -> Option<Instant> {
+        let arrived_by = self.takeover.as_ref().map(|it| it.arrived_by).unwrap_or_default();
+        self.silence.as_ref().map(|it| it.ends_at.max(arrived_by))
     }
 
     /// When [`Self::advance`] has something to conclude.
     pub(crate) fn due_at(&self) -> Instant {
         let takeover = self.takeover.as_ref().map(|it| it.ends_at.unwrap_or_default());
-        takeover
-            .into_iter()
-            .chain(self.silence.as_ref().map(|it| it.ends_at))
-            .fold(Instant::NEVER, Ord::min)
+        takeover.into_iter().chain(self.silence_ends_at()).fold(Instant::NEVER, Ord::min)
     }
 
     /// Call this only when a connection has been read up to `now`.
     pub(crate) fn advance(&mut self, now: Instant, timeout: Duration, has_probes: bool) {
-        self.takeover
-            .take_if(|it| now >= *it.ends_at.get_or_insert(now + timeout * TAKEOVER_TIMEOUTS));
-        let Some(silence) = self.silence.take_if(|it| now >= it.ends_at) else { return };
+        self.takeover.take_if(|it| {
+            let first_ends_at = it.arrived_by.max(now + timeout);
+            now >= *it.ends_at.get_or_insert(first_ends_at + timeout * (TAKEOVER_TIMEOUTS - 1))
+        });
+        let is_over = self.silence_ends_at().is_some_and(|at| now >= at);
+        let Some(silence) = self.silence.take_if(|_| is_over) else { return };
         let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, .. } = silence.withheld;
         // A dead unit never proves anything, and mustn't keep the others in doubt.
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
@@ -383,9 +396,16 @@ impl Debts {
         proof.or(self.by_unit.get(&unit).map(|it| it.lead)).unwrap_or_default()
     }
 
-    /// The unit to probe, so that a station's request needn't lose its answer. `wanted` has been asked for.
-    pub(crate) fn take_probe(&mut self, wanted: Option<u8>) -> Option<u8> {
-        let is_new = |unit: &u8| self.takeover.as_ref().is_some_and(|it| !it.met.contains(unit));
-        self.probe_due.take().or(wanted.filter(is_new))
+    /// The unit to probe, so that a station's request needn't lose its answer. `wanted` has been
+    /// asked for, and `polled` has the next poll.
+    pub(crate) fn take_probe(&mut self, wanted: Option<u8>, polled: Option<u8>) -> Option<u8> {
+        let is_new = |unit: &u8| self.met.as_ref().is_some_and(|it| !it.contains(unit));
+        if self.probe_due.is_some() || self.takeover.is_some() {
+            return self.probe_due.take().or(wanted.filter(is_new));
+        }
+        // The takeover has been its silence. A write is spared the probes, since its reply has an address.
+        let unit = polled.filter(is_new)?;
+        self.by_unit.entry(unit).or_default().unknown = Unknown::Unlikely;
+        Some(unit)
     }
 }

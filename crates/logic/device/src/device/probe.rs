@@ -5,6 +5,9 @@
 //! each connection in each scan, so an answered read shows only that one of the old requests is
 //! gone. It takes one read after another for each that the old connection may hold. No length of
 //! silence shows anything, so a demand for reads never lapses while a write is in question.
+//!
+//! Where no write is known, the device may just be one that ignores reads. Unlike a stalled one, it
+//! closes a connection once it has read its end, and each such close counts like an answer.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -29,7 +32,7 @@ pub(crate) struct Probe {
     turn: u64,
     /// Whether they are owed because of a write that may lie unread.
     is_draining: bool,
-    /// Nothing shows that there is such a write, so a round of failures ends the demand.
+    /// Nothing shows that there is such a write, so after a round of failures a close will do.
     is_precaution: bool,
     /// The unit of that write, if it's known.
     pub(super) suspect: Option<u8>,
@@ -147,10 +150,17 @@ impl Probe {
 
     pub(crate) fn note_failure(&mut self) {
         (self.failures, self.proven) = (self.failures.checked_add(1).unwrap_or(ROUND), None);
-        if self.is_precaution && self.failures >= ROUND {
-            self.owed = 0;
-            self.forget_if_done();
-        }
+    }
+
+    /// Whether to end our half of a connection, and see if the device ends its own.
+    pub(crate) fn wants_close(&self) -> bool {
+        self.is_precaution && self.failures >= ROUND
+    }
+
+    /// Notes that it has.
+    pub(crate) fn note_close(&mut self) {
+        self.owed -= usize::from(self.wants_close());
+        self.forget_if_done();
     }
 
     /// Notes that there is reason to hope for an answer again.

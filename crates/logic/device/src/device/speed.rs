@@ -98,6 +98,14 @@ impl Speed {
         slowest.map_or(ACK_DELAY_MAX, |it| (2 * it).clamp(ACK_DELAY_USUAL, ACK_DELAY_MAX))
     }
 
+    /// The time in which a sound device would answer or acknowledge a request of this kind. Quick
+    /// reads say nothing of its writes, which it may have to store.
+    pub(crate) fn answered_within(&self, is_write: bool) -> Duration {
+        let [reads, writes] = self.answer_times;
+        let longest = if is_write { writes } else { reads.or(writes) };
+        longest.map_or(ACK_DELAY_MAX, |it| (2 * it).min(ACK_DELAY_MAX))
+    }
+
     /// Whether it answers requests of this kind so soon that half the usual wait is a sign of trouble.
     pub(crate) fn is_prompt(&self, is_write: bool) -> bool {
         self.answer_times[usize::from(is_write)].is_some_and(|it| it < ACK_DELAY_USUAL / 4)

@@ -229,6 +229,10 @@ impl RequestSource for Script {
             writes,
             polls,
             last_unit,
+            polled_unit: self.waiting.iter().find_map(|it| match it {
+                Dispatch::Poll(order) => Some(order.unit),
+                _ => None,
+            }),
             leads,
             has_predecessor,
             lease_ends_at: self.lease_ends_at,

@@ -102,7 +102,9 @@ pub(super) fn progress(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     let took = history.served_at.map(|served| served - history.healed_at);
     ensure!(took.is_some(), "writes were never served again");
-    ensure!(took <= Some(RECOVERY_MAX), "writes were served again only after {took:?}");
+    // Without ids, the lead's return to its first choice costs the wait for old requests once more.
+    let wait = history.transit_max.saturating_sub(history.timeout) * u32::from(history.lacks_ids);
+    ensure!(took <= Some(RECOVERY_MAX + wait), "writes were served again only after {took:?}");
     ensure!(history.agreed_at.is_some(), "the nodes never came to rest");
     Ok(())
 }

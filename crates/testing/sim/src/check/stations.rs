@@ -10,8 +10,6 @@ use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::fault::Fault;
 use crate::history::{Delivery, Request};
-use crate::name::Name;
-use crate::others;
 
 /// How long a fault may go on costing polls, while TCP backs off and the line dials again.
 const AFTERMATH: Duration = ms(1_000);
@@ -66,9 +64,6 @@ fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let has_new_leader = |during: &Range<Time>| {
         evidence.changes_of_leader(history.cell_of(number)).any(|(_, at)| during.contains(&at))
     };
-    let is_cut_off = |node, at: Time| {
-        others(node).into_iter().all(|peer| history.may_be_parted(node, peer, &(at..at)))
-    };
     let confuses = |(fault, during): (Fault, &Range<Time>)| match fault {
         // Bug 19: the successor doesn't know what a device that stalled for two timeouts still owes.
         Fault::StallController(it) | Fault::StallSide(it) => {
@@ -76,21 +71,11 @@ fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
                 && during.end - during.start > 2 * history.timeout
                 && has_new_leader(&(during.start..at))
         }
-        // Bug 265: an earlier leader's poll comes to the device after the successor has begun.
-        Fault::Pause(..) | Fault::StallPath(_) | Fault::StallCable(_) => {
+        // Bug 31: an earlier leader's request lies in the network for longer than is assumed.
+        Fault::StallPath(_) | Fault::StallCable(_) => {
             during.end <= at
-                && during.end - during.start > history.timeout
+                && during.end - during.start > history.timeout.max(history.transit_max)
                 && has_new_leader(during)
-        }
-        // Bug 265: the gateway hangs up while a leader that is cut from its peers is still asking.
-        Fault::HangUp(it) => {
-            let around = during.start.saturating_sub(ms(100))..during.end;
-            let mut changes = evidence.changes_of_leader(history.cell_of(number));
-            it == plc
-                && changes.any(|(deposed, at)| {
-                    around.contains(&at)
-                        && Name::parse(deposed).is_some_and(|it| is_cut_off(it.node, at))
-                })
         }
         _ => false,
     };
@@ -111,9 +96,9 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let is_crowded_out = waited > history.deadline && waited < BUSY_GAP * served.count() as u32;
     // A line without ids serves nobody while an earlier leader's reply may yet come, as at any start.
     let mut changes = evidence.changes_of_leader(history.cell_of(number)).chain([("", Time::ZERO)]);
+    let takeover = history.timeout.max(history.transit_max) + 4 * history.timeout;
     let is_handed_over = history.lacks_ids
-        && changes
-            .any(|(_, changed)| changed <= at && poll.arrived < changed + 5 * history.timeout);
+        && changes.any(|(_, changed)| changed <= at && poll.arrived < changed + takeover);
     history.may_overload
         || is_handed_over
         || is_crowded_out

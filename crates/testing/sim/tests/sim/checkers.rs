@@ -579,7 +579,7 @@ fn poll_gets_anothers_answer_on_a_line_without_ids() {
         (&[stall], ms(900), false, false),
         (&[stall], ms(900), true, true),
         (&[hang_up], ms(900), true, false),
-        (&[hang_up, Fault::Isolate(A)], ms(900), true, true),
+        (&[hang_up, Fault::Isolate(A)], ms(900), true, false),
     ] {
         let mut history = History { lacks_ids: true, ..CLEAN.clone() };
         history.faults.extend(faults.iter().map(|&fault| (fault, ms(0)..span)));

@@ -411,8 +411,9 @@ fn leader_that_never_commits_does_not_serve_a_poll_after_the_write_that_followed
 #[test]
 fn reply_that_a_gateway_owed_the_old_leader_goes_to_no_poll_of_the_new_one() {
     for seed in 0..4 {
+        let (controller_timeout, transit_max) = (ms(100), ms(100));
         let settings =
-            Settings { lacks_ids: true, controller_timeout: ms(100), ..Settings::default() };
+            Settings { lacks_ids: true, controller_timeout, transit_max, ..Settings::default() };
         let mut world = plant(settings, seed);
         world.run_for(ms(500));
         let first = world.poll(B, 0).unwrap();
@@ -429,9 +430,7 @@ fn reply_that_a_gateway_owed_the_old_leader_goes_to_no_poll_of_the_new_one() {
     }
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "a poll got another's answer")]
 fn old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one() {
     let (controller_timeout, service_time) = (ms(100), ms(7));
     let settings =
@@ -449,9 +448,36 @@ fn old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one() {
     world.run_for(ms(399));
     let last = world.repeat(poll).unwrap();
     world.run_for(ms(500));
+    let later = world.repeat(poll).unwrap();
+    world.run_for(ms(100));
     let history = passes(world);
+    assert!(history.requests[later].answer().is_some());
     let (asked, answer) = (&history.requests[last].pdu, history.requests[last].answer());
     let source =
         history.deliveries.iter().find(|it| answer.is_some() && it.answer.as_deref() == answer);
     assert!(source.is_none_or(|it| it.pdu == *asked), "a poll got another's answer");
+}
+
+#[test]
+fn gateway_that_hangs_up_during_a_takeover_gives_neither_leader_the_others_reply() {
+    let (controller_timeout, service_time) = (ms(250), ms(7));
+    for (first_ms, gap_ms) in (18..40).flat_map(|it| [(it, 3), (it, 8), (it, 13), (it, 18)]) {
+        let settings =
+            Settings { lacks_ids: true, controller_timeout, service_time, ..Settings::default() };
+        let mut world = plant(settings, first_ms);
+        world.run_for(ms(1_500));
+        let (own, other) = (world.poll(A, 0).unwrap(), world.poll(B, 0).unwrap());
+        world.run_for(ms(100));
+        (0..12).for_each(|register| _ = world.follow(own, &[3, 0, register, 0, 20]));
+        (40..43).for_each(|register| _ = world.follow(other, &[3, 0, register, 0, 20]));
+        [B, C].into_iter().for_each(|peer| world.inject(Fault::CutLink(A, peer), ms(300)));
+        for wait_ms in [first_ms, gap_ms] {
+            world.run_for(ms(wait_ms));
+            world.inject(Fault::HangUp(0), ms(0));
+        }
+        world.run_for(ms(300));
+        let history = passes(world);
+        let polls = history.deliveries.iter().filter(|it| it.pdu[0] == 3 && it.pdu[4] == 20);
+        assert!(polls.map(|it| it.pdu[2] >= 40).is_sorted(), "both leaders were asking");
+    }
 }

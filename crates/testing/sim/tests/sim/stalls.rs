@@ -5,8 +5,8 @@ use qgate_chain::{DropReason, Record};
 use qgate_sim::{Fault, Load, Moment, Settings, World, ms};
 
 use crate::{
-    A, B, C, FOR_GOOD, deliveries, forwards, logged, on_loopback, on_one_cell, passes, plant,
-    records, write,
+    A, B, C, FOR_GOOD, deliveries, forwards, logged, on_loopback, on_one_cell, outcomes, passes,
+    plant, records, write,
 };
 
 /// Has `A` send a write into a link that stalls at that very moment.
@@ -364,5 +364,37 @@ fn no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller() {
             assert!(!has(DropReason::ControllerBusy));
             assert!(has(DropReason::ControllerSilent) || !polls_first);
         });
+    }
+}
+
+#[test]
+fn drop_behind_a_slow_write_is_put_down_to_a_busy_controller_though_its_polls_are_quick() {
+    let usual = Settings { ack_delay: ms(60), retransmit_after: None, ..Settings::default() };
+    let mut world = plant(Settings { window: 1, ..usual }, 0);
+    for round in 0..6 {
+        for _ in 0..3 {
+            world.poll(A, 0);
+            world.run_for(ms(20));
+        }
+        world.inject(Fault::StallController(0), ms(100));
+        world.write(A, 0);
+        let behind = world.write(B, 0).unwrap();
+        world.run_for(ms(200));
+        let reply = &world.history().requests[behind].replies[0].1;
+        assert_eq!(*reply, Reply::Dropped(DropReason::ControllerBusy), "in round {round}");
+    }
+}
+
+#[test]
+fn write_in_a_cut_cable_is_in_doubt_long_before_its_timeout() {
+    for usual in [Settings::default(), on_loopback()] {
+        let mut world = plant(Settings { controller_timeout: ms(60_000), ..usual }, 0);
+        (0..4).for_each(|_| assert!(forwards(&mut world, A)));
+        world.inject(Fault::StallSide(0), ms(4_000));
+        let request = world.write(A, 0).unwrap();
+        world.run_for(ms(2_000));
+        assert_eq!(world.status(A, 0).unwrap().counters.in_doubt, 1);
+        world.run_for(ms(2_500));
+        assert_eq!(outcomes(&world.finish(), request), ["in_doubt", "forwarded"]);
     }
 }

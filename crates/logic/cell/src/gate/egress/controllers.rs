@@ -128,7 +128,8 @@ impl Controllers {
     }
 
     pub(crate) fn backlog(&self, slot: usize) -> Backlog {
-        self.slots[slot].queue.backlog()
+        let Controller { queue, config, .. } = &self.slots[slot];
+        Backlog { transit_max: config.transit_max, ..queue.backlog() }
     }
 
     pub(crate) fn ready_requests(&self, slot: usize, log: &Log) -> usize {

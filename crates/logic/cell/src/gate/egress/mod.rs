@@ -127,7 +127,10 @@ impl Egress {
             self.controllers[slot].queue.wake();
         }
         for write in self.outcomes.take_due_doubts(host.instant()) {
-            self.learn(consensus.log(), write, Outcome::InDoubt, true);
+            match self.is_on_a_sound_line(write) {
+                true => self.doubt_later(host, write),
+                false => self.learn(consensus.log(), write, Outcome::InDoubt, true),
+            }
         }
     }
 

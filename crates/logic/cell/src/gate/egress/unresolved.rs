@@ -188,8 +188,9 @@ impl Egress {
         for Hold { write, unit, expires, cause, .. } in ended {
             self.controllers[slot].queue.wake();
             match cause {
-                // If its connection breaks, it gets another hold.
-                Cause::StalledHere if self.is_on_a_line(write) => {}
+                Cause::StalledHere if self.is_on_a_sound_line(write) => {
+                    self.doubt_later(host, write)
+                }
                 Cause::StalledHere => {
                     self.outcomes.learn(log, write, Outcome::InDoubt, true);
                 }
@@ -200,9 +201,16 @@ impl Egress {
         }
     }
 
-    /// Whether a connection of this process still carries `write`, and so will tell its fate.
-    pub(super) fn is_on_a_line(&self, write: WriteRef) -> bool {
-        self.controllers.slots().any(|slot| self.controllers[slot].queue.is_in_flight(write))
+    /// Whether a connection of this process still carries `write` over a path that works, and so
+    /// will soon tell its fate.
+    pub(super) fn is_on_a_sound_line(&self, write: WriteRef) -> bool {
+        let mut all = self.controllers.slots().map(|slot| &self.controllers[slot]);
+        all.any(|it| it.queue.is_in_flight(write) && !it.reach.is_down())
+    }
+
+    /// Looks at such a write again in a while, since the path may yet turn out to be cut.
+    pub(super) fn doubt_later(&mut self, host: &Host, write: WriteRef) {
+        self.outcomes.doubt_from(host.instant() + host.timing.doubt_delay(), write);
     }
 
     /// Whether a later leader has forwarded a write to the controller of the one at `index`.

@@ -130,7 +130,7 @@ impl Egress {
         outcome: Outcome<&[u8]>,
         tell: bool,
     ) {
-        if !outcome.is_final() && self.is_on_a_line(write) {
+        if !outcome.is_final() && self.is_on_a_sound_line(write) {
             return;
         }
         if self.controllers.may_resolve(&outcome)

@@ -9,7 +9,7 @@ use qgate_device::LineState;
 use super::Rig;
 use super::device::{Device, Peer};
 use crate::requests::answer_to;
-use crate::rig::{AMPLE, Fate};
+use crate::rig::{AMPLE, Fate, MS};
 
 #[test]
 fn a_host_name_is_resolved_and_a_bad_one_is_diagnosed() {
@@ -93,4 +93,20 @@ fn more_bytes_than_one_read_takes_are_read_to_the_line_s_limit() {
         peer.behave();
     });
     Rig::new(device.address, |_| {}).run_until(|rig| rig.report().connects >= 2);
+}
+
+#[test]
+fn a_device_that_ignores_the_probe_shows_by_closing_that_it_reads() {
+    let device = Device::at("127.0.0.1:0", |mut peer| {
+        while let Some(request) = peer.request() {
+            if request.pdu[0] == 6 {
+                peer.answer_with(&request, &answer_to(&request.pdu));
+            }
+        }
+    });
+    let shared = TcpListener::bind("127.77.0.3:0").unwrap().local_addr().unwrap();
+    let mut rig = Rig::new(device.address, |it| it.timeout = 250 * MS);
+    rig.line.set_write_source(WriteSource::Shared(shared));
+    rig.queue.waiting.push_back(Dispatch::ProbeAny);
+    assert!(matches!(rig.write(1), Fate::Answered | Fate::Delivered));
 }

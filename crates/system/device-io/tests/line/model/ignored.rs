@@ -5,7 +5,7 @@ use std::cell::Cell;
 use qgate_cell::Dispatch;
 use qgate_config::Protocol::{RtuOverTcp, Tcp};
 
-use super::clock::{now, sleep};
+use super::clock::{now, sleep, until};
 use super::device::Device;
 use super::{Rig, TIMEOUT};
 use crate::rig::{Fate, MS, Order, Permit};
@@ -145,16 +145,26 @@ fn a_device_that_ignores_the_probe_waits_only_a_while_for_a_write_that_nobody_kn
     }
 }
 
-/// This is a known issue. A write from before the upgrade may still lie unread in that device.
+/// A write from before the upgrade may still lie unread in that device.
 #[test]
-#[should_panic(expected = "a write was sent to the stalled device")]
-fn a_device_that_is_stalled_from_the_upgrade_on_gets_no_write() {
-    let device = Device::on_request(async |_, _| {});
-    let mut rig = Rig::new(device.address, |_| {});
-    rig.queue.waiting.push_back(Dispatch::ProbeAny);
-    let write = rig.queue_write(1, 20 * TIMEOUT);
-    rig.run_for(10 * TIMEOUT);
-    assert!(device.log.receipts(&write).is_empty(), "a write was sent to the stalled device");
+fn a_device_that_is_stalled_from_the_upgrade_on_gets_no_write_until_it_reads_again() {
+    for answers_probes in [true, false] {
+        let wakes_at = now() + 20 * TIMEOUT;
+        let device = Device::on_connection(async move |mut peer| {
+            until(|| now() >= wakes_at).await;
+            while let Some(request) = peer.request().await {
+                if answers_probes || request.pdu[0] == 6 {
+                    peer.answer(&request);
+                }
+            }
+        });
+        let mut rig = Rig::new(device.address, |_| {});
+        rig.queue.waiting.push_back(Dispatch::ProbeAny);
+        let write = rig.queue_write(1, 30 * TIMEOUT);
+        rig.run_for(20 * TIMEOUT);
+        assert!(matches!(rig.queue.waiting.back(), Some(Dispatch::Write(_))), "it was sent");
+        assert_eq!(rig.fate(&write), Fate::Answered);
+    }
 }
 
 #[test]

@@ -52,6 +52,23 @@ fn a_new_leader_gives_nobody_the_reply_that_its_predecessor_was_owed() {
 }
 
 #[test]
+fn nor_does_it_if_that_reply_comes_long_after_the_takeover() {
+    for protocol in FRAMINGS {
+        for asks_at in (0..8).map(|eighths| 4 * TIMEOUT + TIMEOUT / 8 * eighths) {
+            let (bus, pause) = stalling(protocol, true);
+            let mut old = bus.leader(|_| {}).in_step();
+            pause.set(5 * TIMEOUT);
+            old.queue_poll(2, 1);
+            old.run_for(MS);
+            drop(old);
+            let mut new = bus.leader(|_| {});
+            new.run_for(asks_at);
+            assert_own_answers(&mut new, 2);
+        }
+    }
+}
+
+#[test]
 fn a_stall_of_a_new_leader_s_first_probe_shifts_no_answer() {
     for protocol in FRAMINGS {
         let (bus, pause) = stalling(protocol, true);
@@ -241,7 +258,7 @@ fn one_unit_s_answer_says_nothing_of_what_another_owes() {
         for takes in [TIMEOUT + 100 * MS, 2 * TIMEOUT + 100 * MS] {
             let (bus, pause) = stalling(protocol, false);
             let mut rig = bus.leader(|_| {}).in_step();
-            assert_eq!(rig.read(1), Fate::Answered);
+            assert_eq!([rig.read(2), rig.read(1)], [Fate::Answered, Fate::Answered]);
             pause.set(takes);
             assert_eq!(rig.read(2), Fate::Silence);
             assert_own_answers(&mut rig, 2);

@@ -50,7 +50,7 @@ struct State {
     refuses_bytes: bool,
     is_cut: bool,
     is_reset: bool,
-    is_reset_by_node: bool,
+    is_ended_by_node: bool,
     has_news: bool,
 }
 
@@ -76,7 +76,7 @@ impl Stream {
 
     pub(super) fn is_open(&self) -> bool {
         let state = self.0.borrow();
-        !state.refuses_bytes && !state.is_reset_by_node
+        !state.refuses_bytes && !state.is_ended_by_node
     }
 
     /// Takes all that has arrived.
@@ -240,9 +240,14 @@ impl Sockets for Memory {
         0
     }
 
+    fn half_close(&mut self, socket: SocketId) -> io::Result<()> {
+        self.stream(socket).0.borrow_mut().is_ended_by_node = true;
+        Ok(())
+    }
+
     fn close(&mut self, socket: SocketId) {
         if let Some(Some(stream)) = self.open.remove(&socket.0) {
-            stream.0.borrow_mut().is_reset_by_node = true;
+            stream.0.borrow_mut().is_ended_by_node = true;
         }
     }
 

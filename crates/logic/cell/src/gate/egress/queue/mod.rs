@@ -119,7 +119,16 @@ impl Queue {
     pub(super) fn backlog(&self) -> Backlog {
         let Self { expired_writes, last_unit, due_at, .. } = *self;
         let (writes, polls) = (self.writes.len(), self.polls.len());
-        Backlog { writes, polls, expired_writes, last_unit, due_at, ..Backlog::default() }
+        let polled_unit = self.polls.front().map(WaitingPoll::unit);
+        Backlog {
+            writes,
+            polls,
+            expired_writes,
+            last_unit,
+            polled_unit,
+            due_at,
+            ..Backlog::default()
+        }
     }
 
     pub(super) fn ready_requests(&self, committed: u64) -> usize {

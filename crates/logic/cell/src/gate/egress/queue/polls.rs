@@ -32,6 +32,12 @@ pub(super) struct WaitingPoll {
     round: u64,
 }
 
+impl WaitingPoll {
+    pub(super) fn unit(&self) -> u8 {
+        self.poll.unit
+    }
+}
+
 /// The stations that have just had a shared answer, and have yet to ask again.
 #[derive(Default)]
 pub(super) struct Returning {
