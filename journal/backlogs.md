@@ -56,9 +56,16 @@ A stalled link may keep old answers ahead of the command, and nothing in an answ
 Most stacks report the probe's byte as a duplicate, which the kernel counts in `tcpi_dsack_dups`. Others show it by a bare segment in each of two rounds in which nothing else called for one.
 A machine that then shows only brief signs of life after three silences has stopped answering or dozes, and is left to the slower rules until it has answered steadily for five seconds.
 
-Only one connection of each machine is probed, and another takes over as soon as that one misses a probe. A server that talks to a hall has 168 connections to a node, and probing each would cost it 2,200 packets a second for every such server.
+**A cut loses probes, and a sleep only delays them.** So the node counts the answers that end a silence. If all have come, no older one can be left in the link, and the doubt ends as soon as no byte is missing.
+That machine's silence then means nothing until it has been steady for six rounds. Its lapses are remembered after its last connection, since a wireless panel may connect anew for each job.
+
+**Each connection answers for itself.** An address is no machine, since a NAT router gives one to many, and a firewall can cut a single connection. But a server that talks to a hall has 168 connections to a node, and probing each would take 2,200 packets a second.
+So where an address has over eight, or the loop's 128 probes a round don't suffice, one connection's answer vouches for the others. Its silence condemns none of them: they are all asked in the next round.
+
+We looked again for one rule about the write in hand, and found none. A repeat has a new timestamp and a new acknowledgement. A station that gives up need not close. And a question that is put once the write has come gets the same answer
+from a healed link as from one that was never cut, while a dozing station answers only after the deadline. Only a probe from before the write can date it.
 
 ## Left
 No rule can be complete. Let a cut begin after one probe's answer and end before the next probe. In one run the station sends a command into the cut, gives up, and its TCP repeats it after the cut and before that probe.
 In another the station is idle, and sends the same command for the first time at the moment of that repeat. The node gets the same segments at the same times in both, and must forward the second.
-More probes only shorten the cut. The same holds for a longer cut of only some of a machine's connections, for a stalled link that takes over 300 ms to drain, for a cut inside a handshake, and for one that two holders of an address each see a part of.
+More probes only shorten the cut. The same holds for a longer cut of only those connections that another vouches for, for a stalled link that takes over 300 ms to drain, for a cut inside a handshake, and for one that two holders of an address each see a part of.

@@ -12,16 +12,16 @@ The station's TCP keeps what it couldn't deliver, and sends it again when the cu
 only from probes that go unanswered, and Linux sends at most one a second.
 
 ## Fix
-Fixed for a cut of 300 ms or more between the two machines. The node probes each station's machine every 75 ms. If that goes unseen, its writes are dropped until its TCP has shown that it holds nothing back.
-The same happens if the probed connection answers but some of its bytes keep missing, and to a write whose FIN has overtaken it.
-A shorter cut is still open, and so is one of under 3 s that spares another of that machine's connections. [The design](../backlogs.md) has the rule, and the proof that no rule can be complete.
+Fixed for a cut of 300 ms or more. The node probes each station's connections every 75 ms. If one goes unseen, its writes are dropped until its TCP has shown that it holds nothing back.
+The same happens if a connection answers but some of its bytes keep missing, and to a write whose FIN has overtaken it.
+A shorter cut is still open. So is one of under 3 s that spares some connections of a machine with over eight. [The design](../backlogs.md) has the rule, and the proof that no rule can be complete.
 
 ## Test
-`short_cut_runs_abandoned`, `lost_segment_runs_abandoned` and `close_overtakes_abandoned` in `tools/faults/cases` were seen to fail before the fix and to pass after it. The rules have unit tests in `qgate-backlog`.
-`one_connection_cut_runs_abandoned` is expected to fail.
+`short_cut_runs_abandoned`, `lost_segment_runs_abandoned`, `close_overtakes_abandoned` and `one_connection_cut_runs_abandoned` in `tools/faults/cases` were seen to fail before their fix and to pass after it. The rules have unit tests in `qgate-backlog`.
+`brief_cut_runs_abandoned` loses a single packet, and is expected to fail every time.
 
 ## Cost
-Each event loop sends each station's machine 13 small segments a second. A machine that was out of reach loses its writes for 300 ms more, and a small stack may lose one write.
+Each event loop sends 13 small segments a second on up to 128 connections. A machine that was out of reach loses its writes for 300 ms more, and a small stack may lose one write.
 A command that a cut of over 300 ms held up is now dropped even if its station still waits for it.
 
 ## Attempts

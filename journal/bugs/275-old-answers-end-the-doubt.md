@@ -13,7 +13,7 @@ Any bare segment passed for the answer to the latest probe. Old answers lay in t
 After a silence, the answers of the first 300 ms prove nothing.
 
 ## Test
-`the_first_answers_after_a_silence_prove_nothing` in `qgate-backlog`, which was not run on the old code. The first script was seen to fail before the fix and to pass after it.
+`the_first_answers_after_a_silence_prove_nothing` in `qgate-backlog`, which was not run on the old code. The first script was seen to fail before the fix and to pass after it. `stalled_link_runs_abandoned` in `tools/faults/cases` stages the same.
 
 ## Cost
 After a cut, writes on the older connections are dropped for 300 ms more. A link that takes longer than that to drain can still deliver an abandoned command.

@@ -10,14 +10,14 @@ A server wrote on each of 60 connections in turn and closed it. About 7% of its 
 The oldest connection was probed, and its answer was thrown away if it had closed by the next look. So the machine seemed silent while it talked all the time.
 
 ## Fix
-A connection's counts are read as it closes. And a probe that gets no answer is followed by one on the next connection.
+A connection's counts are read as it closes. And a probe that gets no answer is followed by one on each of the machine's connections.
 
 ## Test
 `closing_in_turn_drops_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
-A busy machine may spoil a round, so it tries for 90 s to get three clean rounds in a row. Before the fix, each of 36 rounds lost a write.
+Before the fix, each of 36 rounds lost a write. A loss is excused only in a round in which another host's polls showed a stall of 150 ms.
 
 ## Cost
-A cut of the probed connection alone is no longer noticed early, if the machine has another.
+A cut of the probed connection alone is no longer noticed early, if the machine has over eight.
 
 ## Attempts
 None failed.

@@ -14,10 +14,10 @@ Silence counts only from a machine that has been seen to answer a probe. A probe
 
 ## Test
 `ignored_probes_drop_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
-A busy machine may spoil a round, so it tries for 90 s, from a new address each time. Before the fix, each of 16 rounds lost a write.
+Before the fix, each of 16 rounds lost a write. A loss is excused only in a round in which another host's polls showed a stall of 150 ms.
 
 ## Cost
-A machine that ignores the probes has only the rule for long cuts, and nothing reports that. So has a stack without selective acknowledgements, until one of its connections has been idle for 150 ms.
+A machine that ignores the probes has only the rule for long cuts, and nothing reports that.
 
 ## Attempts
 I had made answering the default, for fear that a busy machine would never be seen to answer. Its reports of duplicates show that even then.

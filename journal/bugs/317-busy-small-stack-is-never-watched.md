@@ -11,13 +11,13 @@ A station that polled every 40 ms from its connect on gave up a write in a cut o
 A machine is known to answer probes only from a duplicate SACK, or from two idle rounds in a row. This one shows neither.
 
 ## Fix
-Open.
+A machine that shows life, and is not yet known to answer probes, gets three short rounds of 1 to 16 ms after each usual one. The first probe's answer acknowledges the last reply, and the next two come on an idle connection.
 
 ## Test
-None in the project. The finder's script shows it.
+`busy_station_runs_abandoned` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
 
 ## Cost
-None, since the code is unchanged.
+A busy machine that ignores probes gets up to four times as many. One without SACK that never leaves 3 ms between its replies is still not watched.
 
 ## Attempts
-None was made.
+Counting the bare segments beyond one for each reply was set aside. A stack may send a window update after each acknowledgement, and would pass for one that answers.

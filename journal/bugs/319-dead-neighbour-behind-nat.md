@@ -10,13 +10,13 @@ Five or six writes were dropped as `late`, in two bursts. The fix of bug 90 had 
 Both machines have one address. The probe walks through the dead one's connections, and the live one's traffic counts for nothing.
 
 ## Fix
-Open. We kept the fix of bug 90, since a dropped write does less harm than an abandoned one that runs.
+Each connection of a machine with up to eight is probed in every round. Where one is probed for many, its silence has all of them probed at once, and one that answers takes its place.
 
 ## Test
-None in the project. The finder's script shows it.
+`dead_neighbour_drops_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
 
 ## Cost
-None, since the code is unchanged.
+A silent machine gets a probe on each connection from its first silent round on. It used to get those only after 300 ms.
 
 ## Attempts
-None was made.
+Moving on to the connection that was heard last was set aside. An idle live one may have been quiet for longer than the dead ones.

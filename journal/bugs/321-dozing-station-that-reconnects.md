@@ -11,13 +11,15 @@ had missed it.
 One answered probe puts a machine under watch. The three lapses that end the watch are forgotten as soon as it has no connection.
 
 ## Fix
-Open. The node should remember a machine's lapses for some time after its last connection.
+The node counts the answers that end a silence. If every probe is answered, the link kept them and lost nothing. Silence from that machine then means nothing until it has been steady, and a doubt ends as soon as no byte is missing.
+The node also remembers a machine's lapses after its last connection.
 
 ## Test
-None in the project. The finder's script shows it.
+`dozing_station_loses_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it. We also tried wake periods of 205, 307 and 600 ms, with three lengths of the waking time and three kinds of station.
+The old code lost 39 of those 432 writes, and the new code none. `stalled_link_runs_abandoned` shows that a link which keeps a command doesn't profit from the rule.
 
 ## Cost
-None, since the code is unchanged.
+After a stall that loses nothing, the watch is off for six rounds, or 450 ms. A loop remembers up to 4,096 machines.
 
 ## Attempts
-None was made.
+The first two versions of the case passed on the old code. The handshake's wait for a beacon had counted as the round trip, until a poll showed a shorter one.

@@ -1,10 +1,13 @@
 """The plant of the cases in which a station gives up on a command during a cut."""
 
 import contextlib
+import time
+from collections.abc import Callable
+from itertools import pairwise
 from typing import NoReturn
 
-from .case import require, verdict, within
-from .modbus import Device, Station, write
+from .case import background, require, verdict, within
+from .modbus import Device, Station, read, write
 from .network import plug
 from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
 
@@ -13,6 +16,8 @@ SCREENS_CABLE = (f'iifname "{SCREEN}-eth0"', f'oifname "{SCREEN}-eth0"')
 # Two headers, the option for timestamps, and a write of one register.
 COMMANDS = f"{SCREENS_CABLE[0]} ip length 64"
 OLD, NEW = 100, 200
+# A node that stands still for less than this has no cause to suspect a cut.
+STALL_MIN = 0.15
 
 
 class Abandoning:
@@ -36,6 +41,29 @@ class Abandoning:
         require(not screen.ask(write(OLD), wait=0.3), "a write passed the cut")
         with contextlib.suppress(OSError):
             screen.sock.close()
+
+    def judge_rounds(self, count_lost: Callable[[], int], rounds: int = 1) -> NoReturn:
+        """For a plant with no fault, in which `count_lost` writes through node a. A stall of this
+        machine is a pause of that node, so a loss is excused if another host's polls showed one."""
+        probe, answers = self.plant.station("a"), [time.monotonic()]
+
+        def poll() -> None:
+            while True:
+                if probe.ask(read()):
+                    answers.append(time.monotonic())
+                time.sleep(0.01)
+
+        background(poll)
+        excused, give_up_at = 0, time.monotonic() + 90
+        while rounds:
+            require(time.monotonic() < give_up_at, f"stalls spoilt {excused} rounds")
+            first = len(answers) - 1
+            lost = count_lost()
+            stall = max(b - a for a, b in pairwise([*answers[first:], time.monotonic()]))
+            if lost and stall < STALL_MIN:
+                verdict(True, f"{lost} writes were lost, and no stall took over {stall:.3f} s")
+            excused, rounds = (excused + 1, rounds) if lost else (excused, rounds - 1)
+        verdict(False, f"no write was lost, apart from {excused} rounds with a stall")
 
     def judge(self, node: str) -> NoReturn:
         """Call this once the cut has healed. Another station then writes through `node`."""

@@ -6,21 +6,19 @@ The right result is that the node blames no write on a cut.
 import time
 
 from ..abandoning import SCREEN, Abandoning
-from ..case import Expect, verdict, within
+from ..case import Expect
 from ..modbus import Station, write
 from ..plant import PORT
 
 BUG = 295
 EXPECT = Expect.SOUND
-CLEAN_ROUNDS = 3
 
 
 def run(trigger: bool) -> None:
     site = Abandoning()
     to = (site.plant.address("a"), PORT)
-    losses: list[int] = []
 
-    def has_clean_rounds() -> bool:
+    def count_lost() -> int:
         stations = [Station(to, SCREEN) for _ in range(40)]
         time.sleep(0.3)
         lost = 0
@@ -29,9 +27,6 @@ def run(trigger: bool) -> None:
             if trigger:
                 station.sock.close()
             time.sleep(0.02)
-        losses.append(lost)
-        return losses[-CLEAN_ROUNDS:] == [0] * CLEAN_ROUNDS
+        return lost
 
-    # A stall of this machine is a pause of the node, and may rightly spoil any number of rounds.
-    # The bug spoils nearly all.
-    verdict(not within(90, has_clean_rounds), f"the rounds lost {losses} of 40 writes")
+    site.judge_rounds(count_lost, 3)

@@ -11,12 +11,12 @@ from ..case import Expect
 from ..network import lose
 
 BUG = 90
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
     site = Abandoning()
-    _probed, screen = (site.screen(site.plant.address("a")) for _ in range(2))
+    _spared, screen = (site.screen(site.plant.address("a")) for _ in range(2))
     port = screen.sock.getsockname()[1]
     lose(f"tcp sport {port}", f"tcp dport {port}")
     site.give_up(screen)

@@ -4,11 +4,12 @@
 //! the station has long given up on it. Such commands look fresh, and nothing can date them. So the
 //! node drops the writes of a connection that a cut may have hit:
 //!
-//! - **A short cut.** A [`PathWatch`] probes each station's machine. Once that has gone unseen for
-//!   [`UNSEEN_MAX`], its connections are in doubt, each until a [`Proof`] has cleared it.
+//! - **A short cut.** A [`PathWatch`] follows the probes of a connection, or of a machine that has
+//!   many. A connection that has gone unseen for [`UNSEEN_MAX`] is in doubt, until a [`Proof`] has
+//!   cleared it.
 //!
 //! And it resets, unread, each connection whose station is shown to have been out of reach. These
-//! rules need no privileges, and the first also sees a cut of one connection alone:
+//! rules need no privileges, and the first sees a cut of any one connection:
 //!
 //! - **A long cut.** The kernel sends a keepalive probe after each [`KEEPALIVE_INTERVAL`] of
 //!   silence. A connection that stays silent for [`STATION_SILENCE_MAX`] is reset.
@@ -20,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod proof;
+mod rounds;
 mod watch;
 
 use std::time::Duration;
@@ -27,7 +29,8 @@ use std::time::Duration;
 use qgate_cell::Instant;
 
 pub use self::proof::{Missing, Proof, ProofStep, Stream};
-pub use self::watch::{Counts, Echoes, PROBE_INTERVAL, PathWatch, UNSEEN_MAX};
+pub use self::rounds::{Counts, Echoes, Round, Rounds, Sign};
+pub use self::watch::{PROBE_INTERVAL, PathWatch, UNSEEN_MAX};
 
 /// The shortest keepalive interval that Linux offers.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);

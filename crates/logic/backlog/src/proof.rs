@@ -124,6 +124,12 @@ impl Proof {
         ProofStep::Probe
     }
 
+    /// Whether the last answer showed that nothing is held back. That settles it if no older probe
+    /// is still under way, and nothing lies unread.
+    pub fn is_borne_out(&self, now: Instant, stream: Stream) -> bool {
+        now >= self.hides_until && stream.has_reached(stream.expected)
+    }
+
     /// When to call [`Self::look`] next.
     pub fn look_at(&self, now: Instant) -> Instant {
         let waited = self.probe.map_or(Duration::ZERO, |(sent_at, _)| now.since(sent_at));

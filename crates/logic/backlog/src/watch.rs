@@ -1,124 +1,109 @@
-//! Watches the path to one station's machine, by probing one of its connections.
+//! Watches the path to a station, by the answers to probes.
 
 use std::time::Duration;
 
 use qgate_cell::Instant;
+
+use crate::rounds::{LAPSE_ROUNDS, Round, Sign};
 
 /// A path that hasn't been seen to work for this long may have been cut.
 pub const UNSEEN_MAX: Duration = Duration::from_millis(300);
 /// An answer is seen at the next probe, so one may be lost.
 pub const PROBE_INTERVAL: Duration = UNSEEN_MAX.checked_div(4).unwrap();
 
-/// So many probes in a row without an answer are a lapse.
-const LAPSE_PROBES: u32 = 2;
 /// A machine that shows life after so many lapses, and only briefly, ignores probes or dozes.
 const LAPSES_MAX: u32 = 3;
 /// So many rounds in a row with a sign of life are more than brief.
 const STEADY_ROUNDS: u32 = 6;
 /// Once it has been left alone it takes this many, which no run of beacons and requests reaches.
 const REFORMED_ROUNDS: u32 = 64;
-/// One segment on an idle connection may be a keepalive. So many rounds in a row with one are answers.
-const IDLE_ANSWERS: u32 = 2;
+/// A busy station's first answer also acknowledges its reply, so it takes a few to show an idle one.
+const SHORT_ROUNDS: u32 = 3;
+/// They last 1 to 16 ms in turn, since a slow stack needs long ones and a fast poller short ones.
+const SHORT_ROUND_LENGTHS: u32 = 5;
 
-/// The counts of a connection that rise only if its station hears this node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Echoes {
-    /// The segments without data that have come.
-    pub bare_segments: u32,
-    /// The bytes that the station has acknowledged.
-    pub bytes_acked: u64,
-}
-
-/// What the kernel knows of a connection that tells about its probes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counts {
-    /// The signs of life.
-    pub echoes: Echoes,
-    /// When its last segment came.
-    pub heard_at: Instant,
-    /// How often the station has reported bytes that came twice.
-    pub duplicates: u32,
-    /// How many segments the kernel has repeated, each of which may explain such a report.
-    pub repeats: u32,
-    /// Whether it has other cause for a bare segment: bytes to acknowledge, or a close.
-    pub is_busy: bool,
-}
-
-/// When the path to one machine was last seen to work in both directions.
+/// When the path of one connection, or to one machine, was last seen to work in both directions.
 ///
 /// Unlike [`NetworkContact`](crate::NetworkContact) it goes by the time, so it takes a pause of
 /// the node for a cut. A [`Proof`](crate::Proof) settles that without a reset. Silence means
-/// nothing until the machine has been seen to answer probes.
-#[derive(Clone, Debug)]
+/// nothing unless the station is known to answer probes, and to do so promptly.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct PathWatch {
     seen_at: Instant,
     round_trip: Duration,
     answers_probes: bool,
-    /// The last rounds in a row without a sign of life, with one, and with one that nothing else explains.
+    /// Its last lapse lost no probe, and it has not been steady since.
+    sleeps: bool,
+    /// The last rounds in a row without a sign of life, and with a timely one.
     unanswered: u32,
     lively: u32,
-    idle_answers: u32,
     lapses: u32,
+    /// How many rounds have shown life while it was not known to answer probes.
+    unexplained: u32,
 }
 
 impl PathWatch {
-    /// Starts from a handshake.
-    pub fn new(seen_at: Instant, round_trip: Duration) -> Self {
-        let (answers_probes, unanswered, lively, idle_answers, lapses) = Default::default();
-        Self { seen_at, round_trip, answers_probes, unanswered, lively, idle_answers, lapses }
+    /// Starts from a handshake. It keeps only the lapses, which may be those of earlier connections.
+    pub fn begin(self, seen_at: Instant, round_trip: Duration) -> Self {
+        Self { seen_at, round_trip, answers_probes: false, unanswered: 0, ..self }
     }
 
     /// The same watch, for a connection that it has not covered since `clear_at`.
     pub fn since(&self, clear_at: Instant) -> Self {
-        Self { seen_at: clear_at, ..self.clone() }
+        Self { seen_at: clear_at, ..*self }
     }
 
-    /// Whether a cut may have hit a connection whose station held nothing back at `clear_at`. Ask
-    /// this for all of them before handing in a sign of life.
-    pub fn may_have_been_cut(&self, now: Instant, clear_at: Instant) -> bool {
-        self.answers_probes && now.since(self.seen_at.max(clear_at)) >= UNSEEN_MAX + self.round_trip
+    /// From when on a cut may have hit a connection whose station held nothing back at `clear_at`.
+    /// Ask this for all of them before handing in a sign of life.
+    pub fn doubt_at(&self, clear_at: Instant) -> Instant {
+        match self.expects_answers() {
+            true => self.seen_at.max(clear_at) + UNSEEN_MAX + self.round_trip,
+            false => Instant::NEVER,
+        }
     }
 
     /// Whether it has been too long since the last sign of life.
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.may_have_been_cut(now, self.seen_at)
+        now >= self.doubt_at(self.seen_at)
     }
 
-    /// Takes a connection's counts at a probe, and at any time since.
-    pub fn note_answer(&mut self, before: Counts, after: Counts) {
-        // Most stacks say that the probe's byte came twice.
-        self.answers_probes |= after.duplicates != before.duplicates && self.lapses < LAPSES_MAX;
+    /// Notes that a probe has been answered.
+    pub fn note_answer(&mut self) {
+        self.answers_probes = !self.is_left_alone();
     }
 
-    /// Takes a connection's counts at a probe that was sent at `sent_at`, and one interval later.
-    /// Says whether they show that the path works.
-    pub fn handle_probed(&mut self, sent_at: Instant, before: Counts, after: Counts) -> bool {
-        let is_alive = before.echoes != after.echoes;
-        let was_idle = !(before.is_busy || after.is_busy)
-            && before.echoes.bytes_acked == after.echoes.bytes_acked;
-        let count = |run: u32, goes_on| if goes_on { run.saturating_add(1) } else { 0 };
-        self.lively = count(self.lively, is_alive);
-        self.idle_answers = count(self.idle_answers, is_alive && was_idle);
-        match is_alive {
-            true => self.handle_seen(sent_at.max(after.heard_at)),
-            false => self.unanswered = self.unanswered.saturating_add(1),
+    /// Takes the result of a round, and says how long the next should last.
+    pub fn handle_round(&mut self, Round { sign, at }: Round) -> Duration {
+        let is_timely = matches!(sign, Sign::Life | Sign::Answer);
+        self.lively = if is_timely { self.lively.saturating_add(1) } else { 0 };
+        self.sleeps |= sign == Sign::LateAnswers;
+        match sign {
+            Sign::Silence => self.unanswered = self.unanswered.saturating_add(1),
+            _ => self.handle_seen(at),
         }
-        if self.lively >= if self.lapses < LAPSES_MAX { STEADY_ROUNDS } else { REFORMED_ROUNDS } {
-            self.lapses = 0;
+        if self.lively >= if self.is_left_alone() { REFORMED_ROUNDS } else { STEADY_ROUNDS } {
+            (self.lapses, self.sleeps) = (0, false);
         }
-        self.answers_probes |= self.idle_answers >= IDLE_ANSWERS && self.lapses < LAPSES_MAX;
-        if before.repeats == after.repeats {
-            self.note_answer(before, after);
+        if sign >= Sign::LateAnswers {
+            self.note_answer();
         }
-        is_alive
+        if sign != Sign::Life || self.answers_probes || self.has_lapsed() {
+            return PROBE_INTERVAL;
+        }
+        self.unexplained = self.unexplained.wrapping_add(1);
+        if self.unexplained.is_multiple_of(SHORT_ROUNDS + 1) {
+            return PROBE_INTERVAL;
+        }
+        let length = self.unexplained / (SHORT_ROUNDS + 1) % SHORT_ROUND_LENGTHS;
+        (Duration::from_millis(1 << length) + self.round_trip).min(PROBE_INTERVAL)
     }
 
     /// Notes that the path worked at that time or later.
     pub fn handle_seen(&mut self, at: Instant) {
         self.seen_at = self.seen_at.max(at);
-        if std::mem::take(&mut self.unanswered) >= LAPSE_PROBES {
+        if std::mem::take(&mut self.unanswered) >= LAPSE_ROUNDS {
             self.lapses = self.lapses.saturating_add(1);
-            self.answers_probes &= self.lapses < LAPSES_MAX;
+            self.answers_probes &= !self.is_left_alone();
         }
     }
 
@@ -132,39 +117,67 @@ impl PathWatch {
         self.unanswered > 0
     }
 
-    /// Whether an answer comes well within one interval.
-    pub fn is_near(&self) -> bool {
-        self.round_trip < PROBE_INTERVAL / 2
+    /// Whether its silence means anything.
+    pub fn expects_answers(&self) -> bool {
+        self.answers_probes && !self.sleeps
+    }
+
+    /// Whether the last round ended a lapse with an answer to every probe.
+    pub fn has_caught_up(&self) -> bool {
+        self.sleeps && self.lively == 0 && !self.is_silent()
     }
 
     /// Whether probes tell nothing about this machine, so that only the slower rules apply to it.
     pub fn is_blind(&self) -> bool {
         !self.answers_probes
     }
+
+    /// Whether it has lapsed so often that its answers no longer count.
+    pub fn is_left_alone(&self) -> bool {
+        self.lapses >= LAPSES_MAX
+    }
+
+    /// Whether there is anything that [`Self::begin`] would keep.
+    pub fn has_lapsed(&self) -> bool {
+        self.lapses > 0 || self.sleeps
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rounds::{Counts, Rounds};
 
     const START: Instant = Instant(0);
 
-    /// Probes once for each letter. At `d` the answer reports a duplicate, at `a` it is a bare
-    /// segment, at `k` a reply is acknowledged, and at `-` nothing comes. Returns a `!` for each
-    /// look at which the path was overdue.
+    fn new_watch() -> PathWatch {
+        PathWatch::default().begin(START, Duration::from_millis(1))
+    }
+
     fn run(script: &str) -> String {
-        let mut watch = PathWatch::new(START, Duration::from_millis(1));
-        let look = |(turn, letter)| {
-            let sent_at = START + PROBE_INTERVAL * turn;
-            let is_overdue = watch.is_overdue(sent_at + PROBE_INTERVAL + Duration::from_millis(2));
-            let bare_segments = u32::from(letter != '-');
-            let echoes = Echoes { bare_segments, bytes_acked: u64::from(letter == 'k') };
-            let after =
-                Counts { echoes, duplicates: u32::from(letter == 'd'), ..Counts::default() };
-            watch.handle_probed(sent_at, Counts::default(), after);
+        run_on(&mut new_watch(), script)
+    }
+
+    /// Probes once for each letter. At `d` the answer reports a duplicate, at `a` it is a bare
+    /// segment, at `k` a reply is acknowledged, and at `-` nothing comes. At `D` and `A` the probes
+    /// of the silence before are answered too. Returns a `!` for each look at which the path was
+    /// overdue.
+    fn run_on(watch: &mut PathWatch, script: &str) -> String {
+        let (mut counts, mut kept) = (Counts::default(), 0);
+        let mut rounds = Rounds::new(START, counts);
+        let look = |(turn, letter): (u32, char)| {
+            let now = START + PROBE_INTERVAL * turn;
+            let is_overdue = watch.is_overdue(now + Duration::from_millis(2));
+            let segments = if letter.is_uppercase() { kept + 1 } else { u32::from(letter != '-') };
+            kept = if letter == '-' { kept + 1 } else { 0 };
+            counts.probes += 1;
+            counts.echoes.bare_segments += segments;
+            counts.echoes.bytes_acked += u64::from(letter == 'k');
+            counts.duplicates += if "dD".contains(letter) { segments } else { 0 };
+            watch.handle_round(rounds.look(now, counts));
             if is_overdue { '!' } else { '.' }
         };
-        (0..).zip(script.chars()).map(look).collect()
+        (1..).zip(script.chars()).map(look).collect()
     }
 
     #[test]
@@ -176,10 +189,10 @@ mod tests {
 
     #[test]
     fn a_pause_puts_only_older_connections_in_doubt() {
-        let (mut watch, now) = (PathWatch::new(START, Duration::ZERO), START + 2 * UNSEEN_MAX);
-        watch.note_answer(Counts::default(), Counts { duplicates: 1, ..Counts::default() });
-        assert!(watch.may_have_been_cut(now, now - UNSEEN_MAX));
-        assert!(!watch.may_have_been_cut(now, now - PROBE_INTERVAL));
+        let (mut watch, now) = (PathWatch::default(), START + 2 * UNSEEN_MAX);
+        watch.note_answer();
+        assert!(now >= watch.doubt_at(now - UNSEEN_MAX));
+        assert!(now < watch.doubt_at(now - PROBE_INTERVAL));
     }
 
     #[test]
@@ -208,5 +221,36 @@ mod tests {
     #[test]
     fn cuts_do_not_add_up_on_a_busy_connection() {
         assert!(run(&format!("aa{}---", "---kkkkkk".repeat(5))).ends_with('!'));
+    }
+
+    #[test]
+    fn late_answers_excuse_the_next_silence_and_lost_ones_do_not() {
+        assert!(!run(&"----D".repeat(10)).contains('!'));
+        assert!(!run("d----D----D----D")[6..].contains('!'));
+        assert!(!run("aa----A----A----A")[7..].contains('!'));
+        assert!(run("d----d---").ends_with('!'));
+        assert!(run("d----Ddddddd---").ends_with('!'));
+    }
+
+    /// This is a known issue, and a part of bug 276.
+    #[test]
+    #[should_panic(expected = "it passes for a cut")]
+    fn the_first_sleep_of_a_machine_that_has_been_prompt_costs_no_write() {
+        assert!(!run("dddddd----D").contains('!'), "it passes for a cut");
+    }
+
+    #[test]
+    fn a_machine_that_dozed_on_its_last_connection_may_do_so_on_the_next() {
+        let mut watch = new_watch();
+        run_on(&mut watch, "d----D");
+        assert!(!run_on(&mut watch.begin(START, Duration::ZERO), "d----D").contains('!'));
+    }
+
+    #[test]
+    fn a_busy_machine_gets_short_rounds_until_it_is_known_to_answer() {
+        let mut watch = new_watch();
+        let mut is_short = |sign| watch.handle_round(Round { sign, at: START }) < PROBE_INTERVAL;
+        assert_eq!([Sign::Life; 5].map(&mut is_short), [true, true, true, false, true]);
+        assert_eq!([Sign::Silence, Sign::Answer, Sign::Life].map(is_short), [false; 3]);
     }
 }

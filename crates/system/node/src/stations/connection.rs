@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use qgate_address::Parked;
-use qgate_backlog::{PathWatch, STATION_SILENCE_MAX};
+use qgate_backlog::{PathWatch, Round, STATION_SILENCE_MAX};
 use qgate_cell::{IdleConnection, Instant, Now, Ticket, Timing};
 use qgate_config::{Controller, Protocol};
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
@@ -305,15 +305,20 @@ impl Connection {
         self.freshness.doubt(now, path, &self.stream)
     }
 
-    /// Sends its path's probe, and says whether earlier answers have now put it in doubt.
+    /// Ends a round, if it is being probed.
+    pub(super) fn look(&mut self, now: Instant) -> Option<Round> {
+        self.freshness.look(now, &self.stream)
+    }
+
+    /// Sends the probe of a round, and says whether earlier answers have now put it in doubt.
     pub(super) fn probe(&mut self, now: Instant, info: &libc::tcp_info) -> io::Result<bool> {
         self.freshness.probe(now, &self.stream, info)
     }
 
     /// Works on ending that doubt, and says when to go on.
-    pub(super) fn prove(&mut self, now: Instant) -> io::Result<Option<Instant>> {
+    pub(super) fn prove(&mut self, now: Instant, path: &PathWatch) -> io::Result<Option<Instant>> {
         let is_drained = self.input == Input::Empty && self.partial.is_empty();
-        self.freshness.prove(now, &self.stream, is_drained)
+        self.freshness.prove(now, path, &self.stream, is_drained)
     }
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.

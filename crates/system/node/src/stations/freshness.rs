@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use qgate_address::Position;
-use qgate_backlog::{Counts, Echoes, Missing, PathWatch, Proof, ProofStep, Stream};
+use qgate_backlog::{Counts, Echoes, Missing, PathWatch, Proof, ProofStep, Round, Rounds, Stream};
 use qgate_cell::Instant;
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 
@@ -15,13 +15,16 @@ pub(super) struct Freshness {
     /// Set while it may.
     proof: Option<Box<Proof>>,
     missing: Missing,
+    probes: u32,
+    /// Set while it is probed in every round.
+    own: Option<Box<(Rounds, PathWatch)>>,
 }
 
 impl Freshness {
     /// For a connection that has yet to be sent anything. It may have waited long to be accepted.
     pub(super) fn new(now: Instant, info: &libc::tcp_info) -> Self {
         let clear_at = now - Duration::from_millis(info.tcpi_last_data_sent.into());
-        Self { clear_at, proof: None, missing: Missing::default() }
+        Self { clear_at, proof: None, missing: Missing::default(), probes: 0, own: None }
     }
 
     pub(super) fn clear_at(&self) -> Instant {
@@ -37,19 +40,51 @@ impl Freshness {
         self.proof.is_some()
     }
 
-    /// Puts it in doubt if a cut of `path` may have hit it, and says whether that is news.
-    pub(super) fn doubt(&mut self, now: Instant, path: &PathWatch, socket: &TcpStream) -> bool {
-        path.may_have_been_cut(now, self.clear_at)
-            && self.begin_proof(now, socket, path.is_silent())
+    /// From when on a cut may have hit it, or all of its machine's `path`.
+    pub(super) fn doubt_at(&self, path: &PathWatch) -> Instant {
+        let own = self.watch().filter(|_| path.expects_answers()).unwrap_or(path);
+        own.doubt_at(self.clear_at).min(path.doubt_at(self.clear_at))
     }
 
-    /// Sends its path's probe, and says whether earlier answers have now put it in doubt.
+    /// Ends a round, if it is being probed.
+    pub(super) fn look(&mut self, now: Instant, socket: &TcpStream) -> Option<Round> {
+        let (rounds, watch) = self.own.as_deref_mut()?;
+        let info = tcp_info(socket);
+        let round = rounds.look(now, counts(now, &info, self.probes));
+        watch.set_round_trip(round_trip(&info));
+        watch.handle_round(round);
+        Some(round)
+    }
+
+    /// Whether its station has reported a duplicate since the last round ended.
+    pub(super) fn has_report(&self, now: Instant, socket: &TcpStream) -> bool {
+        let own = self.own.as_ref();
+        own.is_some_and(|it| it.0.has_report(counts(now, &tcp_info(socket), self.probes)))
+    }
+
+    /// Leaves it to another connection's probes to vouch for it.
+    pub(super) fn stop_probing(&mut self) {
+        self.own = None;
+    }
+
+    /// Puts it in doubt if a cut of `path` may have hit it, and says whether that is news.
+    pub(super) fn doubt(&mut self, now: Instant, path: &PathWatch, socket: &TcpStream) -> bool {
+        let was_silent = path.is_silent() || self.watch().is_some_and(PathWatch::is_silent);
+        now >= self.doubt_at(path) && self.begin_proof(now, socket, was_silent)
+    }
+
+    /// Sends the probe of a round, and says whether earlier answers have now put it in doubt.
     pub(super) fn probe(
         &mut self,
         now: Instant,
         socket: &TcpStream,
         info: &libc::tcp_info,
     ) -> io::Result<bool> {
+        self.own.get_or_insert_with(|| {
+            let watch = PathWatch::default().begin(now, round_trip(info));
+            Box::new((Rounds::new(now, counts(now, info, self.probes)), watch))
+        });
+        self.probes = self.probes.wrapping_add(1);
         let position = position(socket, info)?;
         position.probe()?;
         Ok(self.missing.is_overdue(now, stream(info, &position))
@@ -62,29 +97,42 @@ impl Freshness {
         }
     }
 
-    /// Ends the doubt without a proof, since there can be none.
-    pub(super) fn give_up(&mut self) {
-        self.proof = None;
-    }
-
     /// Works on the proof if the socket `is_drained`, and says when to go on, unless it is done.
     pub(super) fn prove(
         &mut self,
         now: Instant,
+        path: &PathWatch,
         socket: &TcpStream,
         is_drained: bool,
     ) -> io::Result<Option<Instant>> {
+        if path.is_blind() || self.watch().is_some_and(PathWatch::is_left_alone) {
+            // There can be no proof.
+            self.proof = None;
+        }
+        let has_all_answers = self.watch().is_some_and(PathWatch::has_caught_up);
         let Some(proof) = &mut self.proof else { return Ok(None) };
         if is_drained {
             let info = tcp_info(socket);
             let position = position(socket, &info)?;
-            match proof.look(now, stream(&info, &position)) {
-                ProofStep::Probe => position.acknowledge().and_then(|()| position.probe())?,
+            let stream = stream(&info, &position);
+            let step = match has_all_answers && proof.is_borne_out(now, stream) {
+                true if !has_input(socket) => ProofStep::Clear(now),
+                _ => proof.look(now, stream),
+            };
+            match step {
+                ProofStep::Probe => {
+                    self.probes = self.probes.wrapping_add(1);
+                    position.acknowledge().and_then(|()| position.probe())?;
+                }
                 ProofStep::Wait => {}
                 ProofStep::Clear(at) => (self.clear_at, self.proof) = (at, None),
             }
         }
         Ok(self.proof.as_ref().map(|it| it.look_at(now)))
+    }
+
+    fn watch(&self) -> Option<&PathWatch> {
+        self.own.as_ref().map(|it| &it.1)
     }
 
     fn begin_proof(&mut self, now: Instant, socket: &TcpStream, was_silent: bool) -> bool {
@@ -106,11 +154,15 @@ pub(super) fn echoes(info: &libc::tcp_info) -> Echoes {
     Echoes { bare_segments, bytes_acked: info.tcpi_bytes_acked }
 }
 
-pub(super) fn counts(now: Instant, info: &libc::tcp_info) -> Counts {
+fn counts(now: Instant, info: &libc::tcp_info, probes: u32) -> Counts {
     let is_busy = info.tcpi_unacked > 0 || !is_established(info);
     let (duplicates, repeats) = (info.tcpi_dsack_dups, info.tcpi_total_retrans);
     let heard_at = now - Duration::from_millis(info.tcpi_last_ack_recv.into());
-    Counts { echoes: echoes(info), heard_at, duplicates, repeats, is_busy }
+    Counts { probes, echoes: echoes(info), heard_at, duplicates, repeats, is_busy }
+}
+
+fn has_input(socket: &TcpStream) -> bool {
+    socket.peek(&mut [0]).is_ok_and(|len| len > 0)
 }
 
 fn is_established(info: &libc::tcp_info) -> bool {

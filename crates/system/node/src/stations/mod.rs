@@ -274,8 +274,8 @@ impl Stations {
 
     fn close(&mut self, slot: usize) {
         self.count_unread(slot);
-        let connection = self.connections.remove(slot);
-        self.paths.remove(&connection);
+        let mut connection = self.connections.remove(slot);
+        self.paths.remove(&mut connection);
         self.room.give_back();
         self.ports[connection.port].connections -= 1;
         self.busy -= usize::from(connection.outstanding > 0);

@@ -1,31 +1,40 @@
-//! Probes each station's machine, and puts its connections in doubt when it goes unseen. The rules
-//! are in [`qgate_backlog`].
+//! Probes the stations' connections, and puts those in doubt that go unseen. The rules are in
+//! [`qgate_backlog`].
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use foldhash::HashMap;
-use qgate_backlog::{Counts, PROBE_INTERVAL, PathWatch};
+use qgate_backlog::{PROBE_INTERVAL, PathWatch, Round, Sign};
 use qgate_cell::Instant;
 use qgate_device_io::tcp_info;
 use slab::Slab;
 
 use super::connection::Connection;
-use super::freshness::{counts, round_trip};
+use super::freshness::round_trip;
 use super::{Stations, slot_in};
 use crate::clock;
 
 /// What one turn may do, at a few dozen microseconds each.
 const LOOKS_MAX: usize = 16;
-/// The machines that one loop watches. Each takes about 0.05% of a core.
+/// The machines that one loop watches, and the probes of its rounds while they all answer. Each
+/// takes about 0.05% of a core.
 const PATHS_MAX: usize = 128;
+/// A machine with more connections has one probed for all.
+const OWN_PROBES_MAX: usize = 8;
+/// The machines without a connection whose lapses are remembered.
+const LAPSED_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Paths {
     all: Slab<Path>,
     by_host: HashMap<IpAddr, usize>,
-    /// When to probe each path next.
-    probes: BTreeSet<(Instant, usize)>,
+    /// A wireless station that connects for each job still dozes.
+    lapsed: HashMap<IpAddr, PathWatch>,
+    /// When each path's round ends.
+    rounds: BTreeSet<(Instant, usize)>,
+    /// The connections that are owed a probe, and since when.
+    probes: BTreeSet<(Instant, u64)>,
     /// When to go on with the proof of each connection in doubt.
     proofs: BTreeSet<(Instant, u64)>,
 }
@@ -35,23 +44,12 @@ struct Path {
     watch: PathWatch,
     /// Their ids, so the oldest comes first.
     connections: BTreeSet<u64>,
-    probe: Option<Probe>,
-}
-
-struct Probe {
-    connection: u64,
-    sent_at: Instant,
-    before: Counts,
-    /// Set if its connection has closed since.
-    at_close: Option<Counts>,
-}
-
-impl Probe {
-    fn counts(&self, connections: &Slab<Connection>) -> Counts {
-        self.at_close.unwrap_or_else(|| {
-            counts(clock::instant(), &tcp_info(connections[slot_in(self.connection)].socket()))
-        })
-    }
+    /// Those that are probed in this round.
+    probed: BTreeSet<u64>,
+    /// The result of those that have closed in it.
+    of_closed: Option<Round>,
+    /// When it began.
+    round_at: Instant,
 }
 
 impl Paths {
@@ -60,29 +58,49 @@ impl Paths {
     }
 
     /// Takes the last that a connection has to tell, as it is closed.
-    pub(super) fn remove(&mut self, connection: &Connection) {
+    pub(super) fn remove(&mut self, connection: &mut Connection) {
         let Some(path) = connection.path.map(|path| &mut self.all[path]) else { return };
         path.connections.remove(&connection.id);
-        if let Some(probe) = path.probe.as_mut().filter(|it| it.connection == connection.id) {
-            probe.at_close = Some(counts(clock::instant(), &tcp_info(connection.socket())));
-        }
+        path.probed.remove(&connection.id);
+        let round = connection.look(clock::instant());
+        path.of_closed = round.into_iter().chain(path.of_closed).reduce(Round::or);
     }
 
     /// Looks for a machine's first answer, which the node may have been paused too soon to see.
     /// The kernel's repeats don't discredit it then, since they may all have gone into a cut.
     pub(super) fn catch_up(&mut self, now: Instant, path: usize, connections: &Slab<Connection>) {
-        let Path { watch, probe, .. } = &mut self.all[path];
-        if let Some(probe) =
-            probe.as_ref().filter(|it| watch.is_blind() && now >= it.sent_at + 2 * PROBE_INTERVAL)
+        let Path { watch, probed, of_closed, round_at, .. } = &mut self.all[path];
+        let mut probed = probed.iter().map(|&id| &connections[slot_in(id)]);
+        if watch.is_blind()
+            && now >= *round_at + 2 * PROBE_INTERVAL
+            && (of_closed.is_some_and(|it| it.sign == Sign::Answer)
+                || probed.any(|it| it.freshness.has_report(now, it.socket())))
         {
-            watch.note_answer(probe.before, probe.counts(connections));
+            watch.note_answer();
         }
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let (probe, proof) =
-            (self.probes.first().map(|it| it.0), self.proofs.first().map(|it| it.0));
-        probe.into_iter().chain(proof).fold(Instant::NEVER, Instant::min)
+        let round = self.rounds.first().map(|it| it.0);
+        let others = [&self.probes, &self.proofs].map(|timers| timers.first().map(|it| it.0));
+        others.into_iter().chain([round]).flatten().fold(Instant::NEVER, Instant::min)
+    }
+
+    fn probes_each(&self, path: usize) -> bool {
+        self.all[path].connections.len() <= OWN_PROBES_MAX.min(PATHS_MAX / self.all.len())
+    }
+
+    fn forget(&mut self, path: usize) {
+        let Path { host, watch, .. } = self.all.remove(path);
+        self.by_host.remove(&host);
+        if watch.has_lapsed() {
+            if let Some(&any) =
+                self.lapsed.keys().next().filter(|_| self.lapsed.len() == LAPSED_MAX)
+            {
+                self.lapsed.remove(&any);
+            }
+            self.lapsed.insert(host, watch);
+        }
     }
 }
 
@@ -95,17 +113,23 @@ impl Stations {
         if connection.path.is_some() || connection.is_local || host.is_loopback() || is_shut_out {
             return;
         }
-        let Paths { all, by_host, probes, .. } = &mut self.paths;
+        let Paths { all, by_host, lapsed, rounds, .. } = &mut self.paths;
         if all.len() == PATHS_MAX && !by_host.contains_key(&host) {
             return;
         }
         let path = *by_host.entry(host).or_insert_with(|| {
-            let watch = PathWatch::new(clear_at, round_trip(&tcp_info(connection.socket())));
-            probes.insert((now, all.vacant_key()));
-            all.insert(Path { host, watch, connections: BTreeSet::new(), probe: None })
+            let past = lapsed.remove(&host).unwrap_or_default();
+            let watch = past.begin(clear_at, round_trip(&tcp_info(connection.socket())));
+            rounds.insert((now + PROBE_INTERVAL, all.vacant_key()));
+            let (connections, probed, of_closed) = Default::default();
+            all.insert(Path { host, watch, connections, probed, of_closed, round_at: now })
         });
         connection.path = Some(path);
         all[path].connections.insert(connection.id);
+        if self.paths.probes_each(path) {
+            self.paths.all[path].probed.insert(connection.id);
+            self.paths.probes.insert((now, connection.id));
+        }
         self.paths.catch_up(now, path, &self.connections);
         let (connection, Paths { all, proofs, .. }) =
             (&mut self.connections[slot], &mut self.paths);
@@ -122,8 +146,14 @@ impl Stations {
     /// Sends the probes that are due.
     pub(crate) fn probe_paths(&mut self, now: Instant) {
         for _ in 0..LOOKS_MAX {
-            let Some(path) = pop_due(&mut self.paths.probes, now) else { break };
-            self.probe_path(now, path);
+            // A round ends only once its probes have left.
+            while self.paths.probes.is_empty()
+                && let Some(path) = pop_due(&mut self.paths.rounds, now)
+            {
+                self.end_round(now, path);
+            }
+            let Some(id) = pop_due(&mut self.paths.probes, now) else { break };
+            self.probe(now, id);
         }
         for _ in 0..LOOKS_MAX {
             let Some(id) = pop_due(&mut self.paths.proofs, now) else { break };
@@ -148,41 +178,59 @@ impl Stations {
         }
     }
 
-    fn probe_path(&mut self, now: Instant, index: usize) {
+    fn end_round(&mut self, now: Instant, index: usize) {
         self.paths.catch_up(now, index, &self.connections);
         self.doubt_path(now, index);
-        let Path { host, watch, connections, probe } = &mut self.paths.all[index];
-        if connections.is_empty() {
-            self.paths.by_host.remove(host);
-            self.paths.all.remove(index);
-            return;
+        let probed = std::mem::take(&mut self.paths.all[index].probed);
+        let (mut result, mut witness) = (self.paths.all[index].of_closed.take(), None);
+        for &id in &probed {
+            self.doubt(now, slot_in(id));
+            let connection = &mut self.connections[slot_in(id)];
+            let Some(round) = connection.look(now) else { continue };
+            result = Some(round.or(result.unwrap_or_default()));
+            if !connection.has_ended() && witness.is_none_or(|(sign, _)| sign < round.sign) {
+                witness = Some((round.sign, id));
+            }
         }
-        self.paths.probes.insert((now + PROBE_INTERVAL, index));
-        let mut from = 0;
-        if let Some(last) = probe.take() {
-            let is_alive =
-                watch.handle_probed(last.sent_at, last.before, last.counts(&self.connections));
-            // That connection alone may be dead. A distant machine's answer may yet come on it.
-            let moves_on = !is_alive && (watch.is_near() || watch.is_overdue(now));
-            from = last.connection + u64::from(moves_on);
+        let path = &mut self.paths.all[index];
+        let length = result.map_or(PROBE_INTERVAL, |it| path.watch.handle_round(it));
+        if path.connections.is_empty() {
+            return self.paths.forget(index);
         }
-        let mut in_turn = connections.range(from..).chain(connections.range(..from));
-        let Some(&id) = in_turn.find(|&&id| !self.connections[slot_in(id)].has_ended()) else {
+        let chosen = self.choose_probed(index, witness.map(|it| it.1));
+        for &id in probed.difference(&chosen) {
+            self.connections[slot_in(id)].freshness.stop_probing();
+        }
+        self.paths.probes.extend(chosen.iter().map(|&id| (now, id)));
+        self.paths.rounds.insert((now + length, index));
+        let path = &mut self.paths.all[index];
+        (path.probed, path.round_at) = (chosen, now);
+    }
+
+    /// Each connection answers for itself, unless there are too many and a `witness` answers for
+    /// them. Its silence says nothing of the others, since machines may share an address.
+    fn choose_probed(&self, path: usize, witness: Option<u64>) -> BTreeSet<u64> {
+        let Path { watch, connections, .. } = &self.paths.all[path];
+        let mut open =
+            connections.iter().copied().filter(|&id| !self.connections[slot_in(id)].has_ended());
+        if self.paths.probes_each(path) || (watch.expects_answers() && watch.is_silent()) {
+            open.collect()
+        } else {
+            witness.or_else(|| open.next()).into_iter().collect()
+        }
+    }
+
+    fn probe(&mut self, now: Instant, id: u64) {
+        let Some(connection) = self.slot_of(id).map(|slot| &mut self.connections[slot]) else {
             return;
         };
-        let connection = &mut self.connections[slot_in(id)];
+        let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
         let info = tcp_info(connection.socket());
         // Just after a handover the answer would go to the former holder, whose kernel resets it.
         if info.tcpi_segs_in == 0 && now < connection.freshness.clear_at() + 2 * PROBE_INTERVAL {
             return;
         }
-        watch.set_round_trip(round_trip(&info));
-        *probe = Some(Probe {
-            connection: id,
-            sent_at: now,
-            before: counts(now, &info),
-            at_close: None,
-        });
+        self.paths.all[path].watch.set_round_trip(round_trip(&info));
         // A node without privileges gets no answer, and so concludes nothing.
         if connection.probe(now, &info).unwrap_or(false) {
             self.paths.proofs.insert((now, id));
@@ -194,11 +242,8 @@ impl Stations {
             return;
         };
         let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
-        if self.paths.watch(path).is_blind() {
-            return connection.freshness.give_up();
-        }
-        let look_at = connection.prove(now).unwrap_or(Some(now + PROBE_INTERVAL));
-        self.paths.proofs.extend(look_at.map(|at| (at, id)));
+        let look_at = connection.prove(now, self.paths.watch(path));
+        self.paths.proofs.extend(look_at.unwrap_or(Some(now + PROBE_INTERVAL)).map(|at| (at, id)));
     }
 }
 

@@ -118,7 +118,8 @@ impl Stations {
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
         let is_in_doubt = connection.freshness.is_in_doubt() || connection.was_left_behind();
         let path = connection.path.map(|path| self.paths.watch(path));
-        let (clear_at, mut has_doubted) = (connection.freshness.clear_at(), false);
+        let doubt_at = path.map_or(Instant::NEVER, |it| connection.freshness.doubt_at(it));
+        let mut has_doubted = false;
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
         let (mut admitted, mut age, mut has_backlog) = (0, Duration::ZERO, false);
@@ -133,8 +134,7 @@ impl Stations {
             let now = clock::later(now, at);
             let kind = port.judge(now.instant, station, &identity, arrived.frame);
             if matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite))
-                && (is_in_doubt
-                    || path.is_some_and(|it| it.may_have_been_cut(now.instant, clear_at)))
+                && (is_in_doubt || now.instant >= doubt_at)
             {
                 // Its deadline may have passed in the station's TCP.
                 (request.arrival.instant, has_doubted) = (at.instant - timing.deadline, true);

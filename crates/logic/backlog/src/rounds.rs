@@ -1,0 +1,139 @@
+//! Reads from a connection's counts what has become of its probes.
+
+use qgate_cell::Instant;
+
+/// So many rounds in a row without an answer are a lapse.
+pub(crate) const LAPSE_ROUNDS: u32 = 2;
+/// One segment on an idle connection may be a keepalive. So many rounds in a row with one are answers.
+const IDLE_ANSWERS: u32 = 2;
+
+/// The counts of a connection that rise only if its station hears this node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Echoes {
+    /// The segments without data that have come.
+    pub bare_segments: u32,
+    /// The bytes that the station has acknowledged.
+    pub bytes_acked: u64,
+}
+
+/// What is known of a connection that tells about its probes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    /// How many probes it has been sent.
+    pub probes: u32,
+    /// The signs of life.
+    pub echoes: Echoes,
+    /// When its last segment came.
+    pub heard_at: Instant,
+    /// How often the station has reported bytes that came twice. Most stacks so report a probe.
+    pub duplicates: u32,
+    /// How many segments the kernel has repeated, each of which may explain such a report.
+    pub repeats: u32,
+    /// Whether it has other cause for a bare segment: bytes to acknowledge, or a close.
+    pub is_busy: bool,
+}
+
+impl Counts {
+    fn reports_since(&self, then: &Self) -> u32 {
+        let repeats = self.repeats.wrapping_sub(then.repeats);
+        self.duplicates.wrapping_sub(then.duplicates).saturating_sub(repeats)
+    }
+
+    fn idle_segments_since(&self, then: &Self) -> u32 {
+        let was_idle =
+            !(then.is_busy || self.is_busy) && then.echoes.bytes_acked == self.echoes.bytes_acked;
+        if was_idle { self.echoes.bare_segments.wrapping_sub(then.echoes.bare_segments) } else { 0 }
+    }
+}
+
+/// What came back in one round. A machine is judged by the greatest among its connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sign {
+    /// Nothing.
+    #[default]
+    Silence,
+    /// Something that may have had another cause than the probe.
+    Life,
+    /// The answers to all the probes of a lapse, which were therefore kept and not lost.
+    LateAnswers,
+    /// An answer.
+    Answer,
+}
+
+/// The result of one round.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Round {
+    /// What came back.
+    pub sign: Sign,
+    /// It came at this time or later.
+    pub at: Instant,
+}
+
+impl Round {
+    /// That of two connections to one machine.
+    pub fn or(self, other: Self) -> Self {
+        Self { sign: self.sign.max(other.sign), at: self.at.max(other.at) }
+    }
+}
+
+/// The counts when something last came, and the rounds without it since.
+#[derive(Clone, Copy, Debug)]
+struct Wait(Counts, u32);
+
+impl Wait {
+    /// Whether so many answers end a lapse in which no probe was lost. One may still be on its way.
+    fn is_made_up_by(&self, answers: u32, counts: &Counts) -> bool {
+        self.1 >= LAPSE_ROUNDS && answers + 1 >= counts.probes.wrapping_sub(self.0.probes)
+    }
+
+    fn count(&mut self, has_ended: bool, counts: Counts) {
+        *self = if has_ended { Self(counts, 0) } else { Self(self.0, self.1.saturating_add(1)) };
+    }
+}
+
+/// The rounds of one connection that is being probed.
+#[derive(Clone, Debug)]
+pub struct Rounds {
+    looked_at: Instant,
+    last: Counts,
+    for_life: Wait,
+    for_report: Wait,
+    idle_answers: u32,
+}
+
+impl Rounds {
+    /// Starts from the counts before the first probe.
+    pub fn new(now: Instant, counts: Counts) -> Self {
+        let wait = Wait(counts, 0);
+        Self { looked_at: now, last: counts, for_life: wait, for_report: wait, idle_answers: 0 }
+    }
+
+    /// Whether the station has reported a duplicate in this round, whatever the cause.
+    pub fn has_report(&self, counts: Counts) -> bool {
+        counts.duplicates != self.last.duplicates
+    }
+
+    /// Ends a round.
+    pub fn look(&mut self, now: Instant, counts: Counts) -> Round {
+        let is_alive = counts.echoes != self.last.echoes;
+        let is_idle_answer = counts.idle_segments_since(&self.last) > 0;
+        self.idle_answers = if is_idle_answer { self.idle_answers.saturating_add(1) } else { 0 };
+        let Self { for_life, for_report, .. } = self;
+        let sign = if !is_alive {
+            Sign::Silence
+        } else if for_report.is_made_up_by(counts.reports_since(&for_report.0), &counts)
+            || for_life.is_made_up_by(counts.idle_segments_since(&for_life.0), &counts)
+        {
+            Sign::LateAnswers
+        } else if counts.reports_since(&self.last) > 0 || self.idle_answers >= IDLE_ANSWERS {
+            Sign::Answer
+        } else {
+            Sign::Life
+        };
+        let at = if is_alive { self.looked_at.max(counts.heard_at) } else { Instant::default() };
+        self.for_life.count(is_alive, counts);
+        self.for_report.count(self.has_report(counts), counts);
+        (self.looked_at, self.last) = (now, counts);
+        Round { sign, at }
+    }
+}

@@ -1,0 +1,46 @@
+"""A host on a wireless link that saves power."""
+
+import fcntl
+import os
+import select
+import struct
+import time
+
+from .case import background, shell
+from .network import plug
+
+TUNSETIFF, TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
+
+
+def tap(switch: str) -> int:
+    """A port of `switch` whose frames this process reads and writes."""
+    port = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(
+        port, TUNSETIFF, struct.pack("16sH22x", f"{switch}-tap".encode(), TAP_WITHOUT_HEADER)
+    )
+    shell(f"ip link set {switch}-tap up master {switch}")
+    return port
+
+
+def plug_dozing(host: str, address: str, period: float, awake: float) -> None:
+    """The host sends at any time, but gets its frames only for `awake` seconds of each `period`."""
+    plug(host, address, "air")
+    wired, air = tap("front"), tap("air")
+
+    def relay() -> None:
+        kept: list[bytes] = []
+        wakes_at = time.monotonic()
+        while True:
+            ready, _, _ = select.select([wired, air], [], [], max(0, wakes_at - time.monotonic()))
+            if air in ready:
+                os.write(wired, os.read(air, 2048))
+            if wired in ready:
+                kept.append(os.read(wired, 2048))
+            now = time.monotonic()
+            if now >= wakes_at:
+                wakes_at = now + period
+            if now <= wakes_at - period + awake:
+                while kept:
+                    os.write(air, kept.pop(0))
+
+    background(relay)
