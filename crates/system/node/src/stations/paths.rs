@@ -33,8 +33,9 @@ pub(super) struct Paths {
     lapsed: HashMap<IpAddr, PathWatch>,
     /// When each path's round ends.
     rounds: BTreeSet<(Instant, usize)>,
-    /// The connections that are owed a probe, and since when.
-    probes: BTreeSet<(Instant, u64)>,
+    /// The connections that are owed a probe, and whether only because their witness is silent.
+    /// Those come last, or one dead server would make the probes of all other machines late.
+    probes: BTreeSet<(bool, u64)>,
     /// When to go on with the proof of each connection in doubt.
     proofs: BTreeSet<(Instant, u64)>,
 }
@@ -81,9 +82,10 @@ impl Paths {
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let round = self.rounds.first().map(|it| it.0);
-        let others = [&self.probes, &self.proofs].map(|timers| timers.first().map(|it| it.0));
-        others.into_iter().chain([round]).flatten().fold(Instant::NEVER, Instant::min)
+        let (round, proof) =
+            (self.rounds.first().map(|it| it.0), self.proofs.first().map(|it| it.0));
+        let probe = self.probes.first().map(|_| Instant::default());
+        [round, proof, probe].into_iter().flatten().fold(Instant::NEVER, Instant::min)
     }
 
     fn probes_each(&self, path: usize) -> bool {
@@ -128,7 +130,7 @@ impl Stations {
         all[path].connections.insert(connection.id);
         if self.paths.probes_each(path) {
             self.paths.all[path].probed.insert(connection.id);
-            self.paths.probes.insert((now, connection.id));
+            self.paths.probes.insert((false, connection.id));
         }
         self.paths.catch_up(now, path, &self.connections);
         let (connection, Paths { all, proofs, .. }) =
@@ -146,13 +148,11 @@ impl Stations {
     /// Sends the probes that are due.
     pub(crate) fn probe_paths(&mut self, now: Instant) {
         for _ in 0..LOOKS_MAX {
-            // A round ends only once its probes have left.
-            while self.paths.probes.is_empty()
-                && let Some(path) = pop_due(&mut self.paths.rounds, now)
-            {
-                self.end_round(now, path);
-            }
-            let Some(id) = pop_due(&mut self.paths.probes, now) else { break };
+            let Some(path) = pop_due(&mut self.paths.rounds, now) else { break };
+            self.end_round(now, path);
+        }
+        for _ in 0..LOOKS_MAX {
+            let Some((_, id)) = self.paths.probes.pop_first() else { break };
             self.probe(now, id);
         }
         for _ in 0..LOOKS_MAX {
@@ -197,11 +197,14 @@ impl Stations {
         if path.connections.is_empty() {
             return self.paths.forget(index);
         }
-        let chosen = self.choose_probed(index, witness.map(|it| it.1));
+        let (witness, probes_each) = (witness.map(|it| it.1), self.paths.probes_each(index));
+        let chosen = self.choose_probed(index, witness);
         for &id in probed.difference(&chosen) {
             self.connections[slot_in(id)].freshness.stop_probing();
         }
-        self.paths.probes.extend(chosen.iter().map(|&id| (now, id)));
+        let witness = witness.or(chosen.first().copied());
+        let is_extra = |id| !probes_each && Some(id) != witness;
+        self.paths.probes.extend(chosen.iter().map(|&id| (is_extra(id), id)));
         self.paths.rounds.insert((now + length, index));
         let path = &mut self.paths.all[index];
         (path.probed, path.round_at) = (chosen, now);
@@ -225,6 +228,9 @@ impl Stations {
             return;
         };
         let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
+        if !self.paths.all[path].probed.contains(&id) {
+            return;
+        }
         let info = tcp_info(connection.socket());
         // Just after a handover the answer would go to the former holder, whose kernel resets it.
         if info.tcpi_segs_in == 0 && now < connection.freshness.clear_at() + 2 * PROBE_INTERVAL {
