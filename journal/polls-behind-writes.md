@@ -23,4 +23,4 @@ No poll that came while the node had no quorum is now given up, and three runs o
 that waits for another write, since it would cost writes at a slow controller on a normal day.
 
 That rule needs the node to notice that it has no quorum, and two slow disks cost over half of the polls before it did. So a write now passes a poll without giving it up,
-and the poll is lost only if the write may have run. See [bug 81](bugs/081-polls-lost-without-a-quorum.md).
+and the poll is lost only if the write may have run. That still lost a poll each time that the disks came back, so slow commits now extend a write's wait for its polls. See [bug 81](bugs/081-polls-lost-without-a-quorum.md).

@@ -15,6 +15,7 @@ A model that had written none of the product, on commit 49e09ef.
 
 ## Fix
 1. A write passes such a poll without giving it up. The poll is given up only if the write may have run. If the write is dropped, the poll goes ahead of the next one.
+   And no write passes a poll while one of the node's writes has waited 22 ms for its commit. Once that is over, the polls get as long again as it was late by, up to the cutoff.
 2. A poll now has [two timeouts](112-polls-share-one-timeout.md).
 3. Once that room is full, only a connection that has more than an even share of it is refused.
 
@@ -23,13 +24,15 @@ In a simulated flood of 21 cells with two nodes killed, paused or cut off, the l
 
 ## Test
 The simulator's `no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing`, and the tests of `order.rs` for a dropped write, a write that is never answered, and a flood.
-`slow_disks_lose_polls` in `tools/faults/cases` shows what is left, and is expected to fail.
+The simulator's `no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back` tries stalls of 20 to 450 ms, and was seen to fail before the last rule and to pass with it.
+`slow_disks_lose_polls` in `tools/faults/cases` stages the same on real disks.
 
 ## Cost
 The room for polls is no longer one fixed number. It grows with the logarithm of the number of connections that flood.
+A write behind a poll of its registers can be dropped as the disks come back, where it used to cost that poll its answer.
 
 ## Attempts
 Our first rule spared a poll for good once a write had passed it in vain. If that poll waited for a write of unknown fate, it would have cost its station a second of writes.
 
-On the last code, the script with two slow disks lost 1.4 and 1.7% of its polls in two runs on a busy machine, against its limit of 1%. So that part is still open.
-Most of the lost polls were sent as a disk came back. The likely cause is a write that passes a poll of its registers and then does commit, which gives that poll up. Never passing such a poll would drop the write in its place, and was not tried.
+With only the first rule, the script with two slow disks still lost 1.4 and 1.7% of its polls. They were sent as a disk came back. A write had passed a poll that waited for an uncommitted write, and then both writes committed.
+Never passing a poll that waits for a write was set aside again, since it would cost writes at a slow controller. So was sparing such a poll for good: a follower hears of a commit up to 20 ms late, and would take that for a stall.

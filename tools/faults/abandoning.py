@@ -3,13 +3,13 @@
 import contextlib
 import time
 from collections.abc import Callable
-from itertools import pairwise
 from typing import NoReturn
 
-from .case import background, require, verdict, within
-from .modbus import Device, Station, read, write
+from .case import require, verdict, within
+from .modbus import Device, Station, write
 from .network import plug
 from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
+from .pulse import Pulse
 
 SCREEN, SCREEN_ADDRESS = "screen", "10.9.0.21"
 SCREENS_CABLE = (f'iifname "{SCREEN}-eth0"', f'oifname "{SCREEN}-eth0"')
@@ -45,21 +45,13 @@ class Abandoning:
     def judge_rounds(self, count_lost: Callable[[], int], rounds: int = 1) -> NoReturn:
         """For a plant with no fault, in which `count_lost` writes through node a. A stall of this
         machine is a pause of that node, so a loss is excused if another host's polls showed one."""
-        probe, answers = self.plant.station("a"), [time.monotonic()]
-
-        def poll() -> None:
-            while True:
-                if probe.ask(read()):
-                    answers.append(time.monotonic())
-                time.sleep(0.01)
-
-        background(poll)
+        pulse = Pulse(self.plant.station("a"))
         excused, give_up_at = 0, time.monotonic() + 90
         while rounds:
             require(time.monotonic() < give_up_at, f"stalls spoilt {excused} rounds")
-            first = len(answers) - 1
+            start = time.monotonic()
             lost = count_lost()
-            stall = max(b - a for a, b in pairwise([*answers[first:], time.monotonic()]))
+            stall = pulse.longest_gap(start, time.monotonic())
             if lost and stall < STALL_MIN:
                 verdict(True, f"{lost} writes were lost, and no stall took over {stall:.3f} s")
             excused, rounds = (excused + 1, rounds) if lost else (excused, rounds - 1)

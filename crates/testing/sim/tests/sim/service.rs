@@ -45,3 +45,25 @@ fn no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing() {
         assert_eq!(polls, [0; 0], "on node {node}");
     }
 }
+
+#[test]
+fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
+    let mut losses = Vec::new();
+    for (seed, node) in (0..).zip([A, B, C]) {
+        let mut world = plant(Settings::default(), seed);
+        let mut polls = Vec::new();
+        for stall in (20..130).step_by(3).chain([450]) {
+            [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(stall)));
+            for _ in 0..stall / 20 + 10 {
+                let write = world.write(node, 0).unwrap();
+                polls.extend(world.follow(write, &[3, 0, 0, 0, 20]).map(|poll| (stall, poll)));
+                world.follow(write, &[6, 0, 0, 0, 1]);
+                world.run_for(ms(20));
+            }
+        }
+        let history = passes(world);
+        polls.retain(|&(_, poll)| history.requests[poll].answer().is_none());
+        losses.extend(polls.iter().map(|&(stall, _)| (node, stall)));
+    }
+    assert_eq!(losses, []);
+}

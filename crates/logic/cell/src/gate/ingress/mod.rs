@@ -334,6 +334,7 @@ impl Ingress {
         self.order.sweep(host.instant());
         self.list_orphans(host, consensus.log());
         self.relay.sweep(host, consensus.log().applied(), is_leaving);
+        self.order.set_commit_wait(host.instant(), self.relay.commit_wait(), &host.timing);
         let is_running = |incarnation| {
             let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
             links.any(|link| link.liveness.is_alive() && link.incarnation() == Some(incarnation))

@@ -6,7 +6,8 @@
 //! - A write waits briefly for its connection's earlier polls, and longer for those of its registers.
 //!   If it passes one of those, the poll's answer might show its effect. So that poll waits, and is
 //!   given up unless the write is dropped. It then goes first, if no earlier write keeps it back.
-//!   No write passes a poll that came while the node had no quorum.
+//!   No write passes a poll that came while the node had no quorum, or that slow commits may have
+//!   kept back.
 //! - Writes never pass each other, and neither do polls.
 //!
 //! A request that is *released* can then go to any leader, which needs to know nothing of this.
@@ -14,7 +15,9 @@
 #[cfg(test)]
 mod tests;
 
-use qgate_consensus::{InlineFifo, Instant};
+use std::time::Duration;
+
+use qgate_consensus::{InlineFifo, Instant, Timing};
 use qgate_modbus::Span;
 use qgate_prefetch::{prefetch, prefetch_end};
 use smallvec::SmallVec;
@@ -39,6 +42,9 @@ pub(super) struct ConnectionOrder {
     due_at: Instant,
     /// No write passes a poll of its registers with this turn or an earlier one.
     spared: Turn,
+    /// Nor does it pass any before this, and by how much commits were last seen to be late.
+    spares_until: Instant,
+    commit_delay: Duration,
 }
 
 /// What may now happen to a request.
@@ -104,8 +110,17 @@ struct Effect {
 
 impl ConnectionOrder {
     pub(super) fn new() -> Self {
-        let (ids, connections, ready) = Default::default();
-        Self { ids, connections, ready, len: 0, due_at: Instant::NEVER, spared: 0 }
+        let (ids, connections, ready, spares_until, commit_delay) = Default::default();
+        Self {
+            ids,
+            connections,
+            ready,
+            len: 0,
+            due_at: Instant::NEVER,
+            spared: 0,
+            spares_until,
+            commit_delay,
+        }
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -125,6 +140,14 @@ impl ConnectionOrder {
     /// Notes whether the node is without a quorum, now that requests have come up to this `turn`.
     pub(super) fn set_stranded(&mut self, is_stranded: bool, turn: Turn) {
         self.spared = if is_stranded { Turn::MAX } else { self.spared.min(turn) };
+    }
+
+    /// Notes for how long a write has waited for its commit. The polls behind it get back the time
+    /// by which that is late, from when it is seen to be over.
+    pub(super) fn set_commit_wait(&mut self, now: Instant, wait: Duration, timing: &Timing) {
+        let delay = wait.saturating_sub(timing.fair_chance()).min(timing.cutoff());
+        let delay = delay.max(std::mem::replace(&mut self.commit_delay, delay));
+        self.spares_until = self.spares_until.max(now + delay);
     }
 
     /// Takes a poll, and says whether there was room.
@@ -256,6 +279,7 @@ impl ConnectionOrder {
             let at = self.place_of(id).expect("a listed connection is kept");
             let connection = &mut self.connections[at];
             let spared = if has_leader { self.spared } else { Turn::MAX };
+            let spared = (spared, self.spares_until);
             let release = connection.next(polls, now, spared, sequence, &mut self.due_at);
             if let Some(release) = release {
                 self.len -= usize::from(!matches!(release, Release::Poll(..)));
@@ -346,7 +370,7 @@ impl ConnectionState {
         &mut self,
         polls: &mut Slab<OpenPoll>,
         now: Instant,
-        spared: Turn,
+        (spared, spares_until): (Turn, Instant),
         sequence: u64,
         due_at: &mut Instant,
     ) -> Option<Release> {
@@ -389,7 +413,7 @@ impl ConnectionState {
                 Some(&(turn, _)) if !has_come(write.cutoff) => {
                     let is_free = self.released.first().is_none_or(|it| it.effect.turn > turn);
                     let is_spared = turn <= spared || turn < self.spared && is_free;
-                    if is_spared || !has_come(write.patient_until) {
+                    if is_spared || !has_come(write.patient_until.max(spares_until)) {
                         return None;
                     }
                     has_passed = true;

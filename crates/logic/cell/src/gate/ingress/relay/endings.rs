@@ -105,33 +105,39 @@ impl Relay {
         self.sweep_at =
             now + SWEEP_GAP_PER_REQUEST * (self.pending.len() + self.abandoned.len()) as u32;
         let (counters, mut replies) = (&mut self.counters, Vec::new());
-        self.expired = 0;
-        self.pending.retain(|Listed { sequence, handle, proposals, is_awaited, .. }| {
-            let (origin, pending) = (host.origin(*sequence), &mut host.records[*handle]);
-            let (deadline, awaits_outcome) = (pending.record.deadline, pending.awaits_outcome());
-            let mut end = (pending.reply_by <= now).then_some(None);
-            if let (true, 0, Err(reason)) = (awaits_outcome, proposals, deadline.at(now)) {
-                counters.dropped[reason as usize] += 1;
-                (pending.awaits, end) = (Awaits::Commit, Some(Some(pending.refusal(reason))));
-            }
-            if let Some(refusal) = end {
-                replies.extend(Ending::of(*sequence, pending, None).map(|it| (it, refusal)));
-                pending.ticket = None;
-            }
-            *is_awaited = pending.ticket.is_some();
-            let is_logged =
-                chain.has_reached(pending.inherited.as_deref().map_or(origin, |&it| it));
-            self.expired += usize::from(deadline.cutoff <= now && !is_logged);
-            let is_kept = *is_awaited || !is_logged;
-            if !is_kept && pending.awaits_outcome() {
-                let place = self.abandoned.partition_point(|(other, _)| other < sequence);
-                self.abandoned.insert(place, (*sequence, pending.reply_by + MEMORY));
-            }
-            if !is_kept {
-                host.records.remove(*handle);
-            }
-            is_kept
-        });
+        (self.expired, self.commit_wait) = (0, Duration::ZERO);
+        self.pending.retain(
+            |Listed { sequence, handle, in_time_at, proposals, is_awaited, .. }| {
+                let (origin, pending) = (host.origin(*sequence), &mut host.records[*handle]);
+                let (deadline, awaits_outcome) =
+                    (pending.record.deadline, pending.awaits_outcome());
+                let mut end = (pending.reply_by <= now).then_some(None);
+                if let (true, 0, Err(reason)) = (awaits_outcome, proposals, deadline.at(now)) {
+                    counters.dropped[reason as usize] += 1;
+                    (pending.awaits, end) = (Awaits::Commit, Some(Some(pending.refusal(reason))));
+                }
+                if let Some(refusal) = end {
+                    replies.extend(Ending::of(*sequence, pending, None).map(|it| (it, refusal)));
+                    pending.ticket = None;
+                }
+                *is_awaited = pending.ticket.is_some();
+                let is_logged =
+                    chain.has_reached(pending.inherited.as_deref().map_or(origin, |&it| it));
+                self.expired += usize::from(deadline.cutoff <= now && !is_logged);
+                if !is_logged {
+                    self.commit_wait = self.commit_wait.max(now.since(*in_time_at));
+                }
+                let is_kept = *is_awaited || !is_logged;
+                if !is_kept && pending.awaits_outcome() {
+                    let place = self.abandoned.partition_point(|(other, _)| other < sequence);
+                    self.abandoned.insert(place, (*sequence, pending.reply_by + MEMORY));
+                }
+                if !is_kept {
+                    host.records.remove(*handle);
+                }
+                is_kept
+            },
+        );
         for (ending, refusal) in replies {
             match refusal {
                 Some(reply) => self.refuse(host, ending, reply),

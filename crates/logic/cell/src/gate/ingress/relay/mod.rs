@@ -10,6 +10,7 @@ mod forbidden;
 mod refusals;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
@@ -52,6 +53,8 @@ pub(in crate::gate) struct Relay {
     committed: Fifo<(u64, u64)>,
     /// How many pending writes were past their deadline and uncommitted at the last sweep.
     expired: usize,
+    /// How long the oldest that had been in time had then waited for its commit.
+    commit_wait: Duration,
     sweep_at: Instant,
     forbidden: ForbiddenBudget,
     refusals: Option<Refusals>,
@@ -82,6 +85,8 @@ pub(in crate::gate) struct Relay {
 struct Listed {
     sequence: u64,
     handle: Handle<Pending>,
+    /// When it was listed, if it's a write that could then still be forwarded, and else never.
+    in_time_at: Instant,
     /// How many times it has gone to a leader that may yet forward it.
     proposals: u16,
     /// Whether its station has yet to get its reply.
@@ -104,6 +109,7 @@ impl Relay {
             abandoned: Fifo::default(),
             committed: Fifo::default(),
             expired: 0,
+            commit_wait: Duration::ZERO,
             sweep_at: now,
             forbidden: ForbiddenBudget::new(),
             refusals: None,
@@ -174,6 +180,10 @@ impl Relay {
         assert!(!self.has_outgoing(), "a process's records are logged in the order of their ids");
         self.next_sequence += 1;
         self.next_sequence - 1
+    }
+
+    pub(super) fn commit_wait(&self) -> Duration {
+        self.commit_wait
     }
 
     pub(super) fn counters(&self) -> Counters {
@@ -278,7 +288,7 @@ impl Relay {
         if self.pending.len() < 2 * PENDING_MAX {
             let record = make(host.origin(self.next_sequence));
             let body = encode(host, &record);
-            self.list(host.records.insert(Pending::note(body)), false);
+            self.list(host.records.insert(Pending::note(body)), false, Instant::NEVER);
         }
     }
 
@@ -286,7 +296,7 @@ impl Relay {
     pub(super) fn inherit(&mut self, host: &mut Host, id: Origin, reason: DropReason, body: &[u8]) {
         let mut record = Pending::note(Body::from_slice(body));
         (record.inherited, record.record.deadline) = (Some(id.into()), Deadline::passed(reason));
-        self.list(host.records.insert(record), false);
+        self.list(host.records.insert(record), false, Instant::NEVER);
     }
 
     /// Whether the chain has yet to show such a record.
@@ -422,14 +432,17 @@ impl Relay {
     fn list_write(&mut self, host: &mut Host, handle: Handle<Pending>) {
         let (origin, write) = (host.origin(self.next_sequence), &mut host.records[handle]);
         origin.set_in_write(&mut write.record.body);
-        self.list(handle, write.ticket.is_some());
+        let is_in_time = host.base.instant() < write.record.deadline.cutoff;
+        let in_time_at = if is_in_time { host.base.instant() } else { Instant::NEVER };
+        self.list(handle, write.ticket.is_some(), in_time_at);
     }
 
-    fn list(&mut self, handle: Handle<Pending>, is_awaited: bool) {
+    fn list(&mut self, handle: Handle<Pending>, is_awaited: bool, in_time_at: Instant) {
         let sequence = self.next_sequence;
         self.pending.push_back(Listed {
             sequence,
             handle,
+            in_time_at,
             proposals: 0,
             is_awaited,
             is_offered: false,
