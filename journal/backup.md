@@ -22,6 +22,7 @@ write the time of their last good round to a file for node_exporter, and open no
 It compares hashes with the archive at the end of the shorter of the two, and adds nothing if they differ. After an accepted loss the archive may be the only copy of the lost records.
 
 A share that isn't mounted looks like an empty archive. A marker in the archive would need a command to make it, and every existing archive lacks one. So the node's folder
-remembers each place that it has used, in a file's name, which takes no block on a full disk. The very first run can't tell, but the next one on the true archive finds the gap.
+remembers each place that it has used, in a file's name, which takes no block on a full disk. The very first run can't tell, so it may copy into a bare mount point.
+Deleting needs more: a mount right on the folder, or [a file that an operator has made there](bugs/016-archive-hides-or-deletes-history.md).
 
 Reading every archived segment in each hourly run would take days on a busy plant. Each run reads the parts and four segments of each cell, chosen by the hour.

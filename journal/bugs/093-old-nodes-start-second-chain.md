@@ -29,3 +29,4 @@ While a move is pending, a start on a new folder waits up to a few seconds for e
 ## Attempts
 - The roster's list of cells that have run doesn't help. It stops three empty disks, and here two disks hold a sound start of the chain.
 - Waiting for the new nodes' word would keep a cell from recovering for as long as a move is planned to nodes that don't exist yet. That was bug 74.
+- The new nodes could call the old ones until they answer. That only shortens the second chain: the old nodes can't wait for a call that a plant without a move never gets.

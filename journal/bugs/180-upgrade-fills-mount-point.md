@@ -19,4 +19,4 @@ The case `archive_fills_listed_mount_point` failed without the fix, and passes w
 Two small files are read in each run.
 
 ## Attempts
-See [bug 16](016-archive-hides-or-deletes-history.md), which also has what is left.
+See [bug 16](016-archive-hides-or-deletes-history.md).

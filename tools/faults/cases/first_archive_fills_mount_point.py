@@ -12,7 +12,7 @@ from ..modbus import write
 from ..plant import CELL, FILE, NODES, PATIENCE, Plant, cell, controller
 
 BUG = 16
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 SEGMENT = f"{CELL}/{0:016}.seg"
 EXCEPTION_BYTES = 9
 BATCH = 256
@@ -52,5 +52,6 @@ def run(trigger: bool) -> None:
         shell(mount, cwd=plant.folder)
     is_archived = (plant.folder / "share" / SEGMENT).exists()
     require(trigger or is_archived, f"nothing was archived: {done.stderr}")
+    require(trigger or not segment.exists(), f"nothing was released: {done.stderr}")
     copies = segment.exists() + is_archived
     verdict(not copies, f"`archive` exits with {done.returncode}, and leaves {copies} copies")

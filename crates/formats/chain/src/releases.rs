@@ -63,6 +63,12 @@ impl Releases {
         self.ended_at.map(WallTime)
     }
 
+    /// When a release began whose end no note shows.
+    pub fn open_since(&self) -> Option<WallTime> {
+        let last = self.periods.last().map(|period| period.from);
+        last.filter(|&from| Some(from) > self.ended_at).map(WallTime)
+    }
+
     fn add(&mut self, new: Period) {
         let touches = |other: &mut Period| other.from <= new.until && new.from <= other.until;
         let joined = self.periods.extract_if(.., touches).fold(new, Period::join);

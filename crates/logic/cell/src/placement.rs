@@ -152,6 +152,7 @@ mod tests {
             bridges: false,
             lacks_source: false,
             released_since: None,
+            release_noted_since: None,
             release_ended_at: None,
             unreached: ControllerSet::default(),
             reached: ControllerSet::default(),

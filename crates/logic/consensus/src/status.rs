@@ -103,6 +103,8 @@ pub struct Health {
     pub lacks_source: bool,
     /// When an operator took the cell out of its stations' way, if it still is on the sender.
     pub released_since: Option<WallTime>,
+    /// When a release began that the sender's chain shows no end of.
+    pub release_noted_since: Option<WallTime>,
     /// When the sender's chain last says that a release ended.
     pub release_ended_at: Option<WallTime>,
     /// The controllers that the sender failed to reach while it led.

@@ -54,10 +54,16 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(!chosen.is_empty(), "no cell is waiting for a loss to be accepted");
 
     let mut code = ExitCode::SUCCESS;
-    for Chain { cell, incomplete_disks, .. } in &chosen {
-        let verdict = match &incomplete_disks[..] {
-            [] => Err("nothing changed: it isn't waiting for a loss to be accepted".to_owned()),
-            nodes => client.accept_loss(cell, nodes).map(|()| nodes).map_err(|it| it.to_string()),
+    for Chain { cell, incomplete_disks, doubt, .. } in &chosen {
+        let verdict = match (&incomplete_disks[..], doubt) {
+            // One node's consent takes the others along, so none is told.
+            (_, Some(doubt)) => Err(format!("nothing changed: {doubt}")),
+            ([], _) => {
+                Err("nothing changed: it isn't waiting for a loss to be accepted".to_owned())
+            }
+            (nodes, _) => {
+                client.accept_loss(cell, nodes).map(|()| nodes).map_err(|it| it.to_string())
+            }
         };
         match verdict {
             Ok(nodes) => {

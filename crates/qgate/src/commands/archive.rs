@@ -23,7 +23,8 @@ pub(crate) struct Args {
     /// An existing folder, or s3://BUCKET/PREFIX. All nodes may share one
     #[arg(long, value_name = "PLACE")]
     to: Location,
-    /// Then delete the node's own copy of segments whose records are all older than this
+    /// Then delete the node's own copy of segments whose records are all older than this. A folder
+    /// must be a mount point for that, or hold a file named qgate-archive
     #[arg(long, value_name = "DAYS")]
     keep_days: Option<u16>,
 }
@@ -46,6 +47,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             Err(
                 error @ (Failure::Other(Error::Damaged { .. })
                 | Failure::OtherChain { .. }
+                | Failure::Superseded { .. }
                 | Failure::SetAside { .. }),
             ) => {
                 eprintln!("error: {error}");
@@ -57,6 +59,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
             Err(error) => return Err(error.into()),
         }
+    }
+    if release_before.is_some() && code == ExitCode::SUCCESS {
+        archiver.check_proven()?;
     }
     Ok(code)
 }

@@ -26,7 +26,7 @@ fn a_folder_takes_over_old_segments() {
     let site = sealed();
     site.qgate("archive plant a --to shelf").expect(2, "shelf: No such file");
     site.qgate("archive plant a --to a/history --keep-days 0").expect(2, "inside a node's data");
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     takes_over(&site, "shelf");
     fs::remove_file(site.path(ARCHIVED)).unwrap();
     assert_eq!(site.qgate("verify plant a --archive shelf").located("a"), (0, 0));
@@ -35,7 +35,7 @@ fn a_folder_takes_over_old_segments() {
 #[test]
 fn a_quiet_cell_is_archived_as_it_grows() {
     let (bodies, site) = (traffic(12_000), Site::new());
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     let mut archived = 0;
     for len in [10, 10, 900, 4_096, 9_000, 9_001, 20_000] {
         site.fill("a", &bodies[..len], &site.sign(&NODES, &bodies[..len]));
@@ -62,7 +62,7 @@ fn a_quiet_cell_is_archived_as_it_grows() {
 #[test]
 fn records_that_two_nodes_have_not_signed_stay_out_of_the_archive() {
     let (bodies, site) = (traffic(1_000), Site::new());
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.fill("a", &bodies, &site.sign(&NODES[..1], &bodies));
     site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 0;");
     site.fill("a", &bodies, &site.sign(&NODES, &bodies[..500]));
@@ -78,7 +78,7 @@ fn the_newest_segment_of_a_removed_cell_is_archived_however_young() {
     bodies
         .push(Record::Note { origin, time, topic: Topic::Operator, node: "a", text: "" }.to_body());
     let site = Site::honest(&["a"], &bodies);
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("init plant").expect(0, "");
     site.qgate("archive plant a --to shelf").expect(0, "records copied: 0; segments copied: 1");
     let file = fs::read_to_string(site.path("plant")).unwrap();
@@ -96,7 +96,7 @@ fn a_record_from_the_future_keeps_its_segment_only_until_later_ones_are_old() {
     bodies.truncate(SEGMENT_RECORDS as usize - 1);
     bodies.extend([note(1, now + 365 * 86_400 * SECOND), note(2, now - 3 * 86_400 * SECOND)]);
     let site = Site::honest(&["a"], &bodies);
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant a --to shelf --keep-days 4").expect(0, "too recent");
     site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
 }
@@ -104,7 +104,7 @@ fn a_record_from_the_future_keeps_its_segment_only_until_later_ones_are_old() {
 #[test]
 fn a_released_segment_that_is_missing_from_the_middle_of_the_archive_is_reported() {
     let site = Site::honest(&["a"], &traffic(1_800_000));
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 3");
     site.qgate("archive plant a --to shelf").expect(0, "copied: 0");
     fs::remove_file(site.path(&format!("shelf/paint/{SEGMENT_RECORDS:016}.seg"))).unwrap();
@@ -114,7 +114,7 @@ fn a_released_segment_that_is_missing_from_the_middle_of_the_archive_is_reported
 #[test]
 fn a_copy_of_an_archive_opens_as_a_history() {
     let site = sealed();
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant a --to shelf").expect(0, "segments copied: 1");
     let open = |folder| History::open(&site.path(folder)).unwrap().0.summary().clone();
     assert_eq!(open("shelf/paint"), open("a/history/paint"));
@@ -182,7 +182,7 @@ fn a_node_with_a_slow_clock_hides_no_archived_record_from_a_search_by_time() {
 #[test]
 fn nothing_damaged_is_copied_and_nothing_goes_without_a_sound_copy() {
     let site = sealed();
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.flip(LOCAL, 5_000_000);
     site.qgate("archive plant a --to shelf --keep-days 0").expect(1, "paint in a is not intact");
     assert!(!site.path(ARCHIVED).exists());
@@ -198,7 +198,7 @@ fn nothing_damaged_is_copied_and_nothing_goes_without_a_sound_copy() {
 #[test]
 fn a_run_copies_what_was_signed_when_it_began() {
     let (bodies, site) = (traffic(300), Site::new());
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.fill("a", &bodies[..500], &site.sign(&NODES, &bodies[..500]));
     let (plant, data) = (Plant::load(site.path("plant")).unwrap(), site.path("a"));
     let shelf = site.path("shelf").as_path().into();
@@ -214,7 +214,7 @@ fn an_archive_of_another_chain_is_left_as_it_is() {
     let (truth, site) = (traffic(1_000), Site::new());
     let mut rival = traffic(2_000);
     rival[500] = rival[1].clone();
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.fill("a", &truth, &site.sign(&NODES, &truth));
     site.qgate("archive plant a --to shelf").expect(0, "");
     for len in [600, rival.len()] {
@@ -227,7 +227,7 @@ fn an_archive_of_another_chain_is_left_as_it_is() {
 #[test]
 fn a_place_that_lacks_what_was_archived_gets_nothing_and_frees_nothing() {
     let site = sealed();
-    ["shelf", "new"].iter().for_each(|place| fs::create_dir(site.path(place)).unwrap());
+    ["shelf", "new"].iter().for_each(|place| make_archive(&site, place));
     site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
     fs::rename(site.path("shelf/paint"), site.path("unmounted")).unwrap();
     site.qgate("archive plant a --to shelf --keep-days 0").expect(2, "mount it");
@@ -239,9 +239,21 @@ fn a_place_that_lacks_what_was_archived_gets_nothing_and_frees_nothing() {
 }
 
 #[test]
+fn nothing_is_released_into_a_folder_that_may_be_a_bare_mount_point() {
+    let site = sealed();
+    fs::create_dir(site.path("shelf")).unwrap();
+    for _ in 0..2 {
+        site.qgate("archive plant a --to shelf --keep-days 0").expect(2, "shelf/qgate-archive");
+        assert!(site.path(LOCAL).exists() && site.path(ARCHIVED).exists());
+    }
+    fs::write(site.path("shelf/qgate-archive"), "").unwrap();
+    site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
+}
+
+#[test]
 fn archived_files_are_read_again_and_never_replaced() {
     let (site, heads) = (sealed(), ARCHIVED.replace("seg", "heads"));
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
     for (file, at) in [(&*heads, 1_000), (ARCHIVED, 5_000_000)] {
         site.flip(file, at);
@@ -271,7 +283,7 @@ fn a_segment_of_an_abandoned_chain_is_never_read_and_never_lost() {
     site.fill("b", &abandoned, &[]);
     let bodies = traffic(600_000);
     site.fill("a", &bodies, &site.sign(&NODES, &bodies));
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant a --to shelf --keep-days 0").expect(0, "released: 1");
     fs::copy(site.path(&LOCAL.replacen('a', "b", 1)), site.path(LOCAL)).unwrap();
     let abandoned = fs::read(site.path(LOCAL)).unwrap();
@@ -290,7 +302,8 @@ fn a_segment_of_an_abandoned_chain_is_never_read_and_never_lost() {
 fn root_frees_a_full_disk_and_leaves_files_that_their_users_can_read() {
     let site = sealed();
     let script = format!(
-        "mkdir disk shelf && mount -t tmpfs -o size=200M none disk && cp -r a disk/ && \
+        "mkdir disk shelf && touch shelf/qgate-archive && \
+         mount -t tmpfs -o size=200M none disk && cp -r a disk/ && \
          chown -R 4242 disk/a && chown 0:900 shelf && chmod 770 shelf && umask 077 && \
          ! cat /dev/zero > disk/other && {} archive plant disk/a --to shelf --keep-days 0 && \
          stat -c %u disk/a/history/paint/released && stat -c %g:%a shelf/paint {ARCHIVED}",
@@ -307,7 +320,7 @@ fn root_frees_a_full_disk_and_leaves_files_that_their_users_can_read() {
 #[test]
 fn segments_that_a_peer_calls_archived_stay_until_the_archive_is_seen_to_hold_them() {
     let site = Site::honest(&["a", "b"], &traffic(1_200_000));
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant b --to shelf").expect(0, "copied: 2");
     let segment = fs::read(site.path(LOCAL)).unwrap();
     Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
@@ -331,7 +344,7 @@ fn an_archive_never_ends_where_its_node_missed_the_signatures() {
     let mut heads = site.sign(&NODES, &bodies);
     heads.retain(|head| !(900_000..1_100_000).contains(&head.len));
     site.fill("a", &bodies, &heads);
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("verify plant a").expect(0, "Intact");
     site.qgate("archive plant a --to shelf --keep-days 0")
         .expect(0, "copied: 0, released: 0, because this copy lacks two nodes' signatures");
@@ -341,7 +354,7 @@ fn an_archive_never_ends_where_its_node_missed_the_signatures() {
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_checks_an_archive() {
     let site = sealed();
-    fs::create_dir(site.path("shelf")).unwrap();
+    make_archive(&site, "shelf");
     site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
     site.python("shelf/paint --keys keys")
         .expect(0, "Intact up to record 1142027")
@@ -416,6 +429,11 @@ fn sealed() -> Site {
     let oddities = oddities(100);
     bodies.splice(100..100 + oddities.len(), oddities);
     Site::honest(&["a"], &bodies)
+}
+
+fn make_archive(site: &Site, place: &str) {
+    fs::create_dir(site.path(place)).unwrap();
+    fs::write(site.path(place).join("qgate-archive"), "").unwrap();
 }
 
 fn takes_over(site: &Site, archive: &str) {

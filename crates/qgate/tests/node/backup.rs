@@ -8,16 +8,21 @@ use crate::rig::{QGATE, Rig, eventually};
 
 #[test]
 fn a_cell_goes_on_from_its_archive_after_all_three_disks_are_lost() {
-    restore(false);
+    restore(false, 3);
 }
 
 #[test]
 fn no_loss_is_accepted_while_an_archive_lies_unread_beside_a_running_node() {
-    restore(true);
+    restore(true, 3);
 }
 
-/// If it `starts_early`, the nodes already run when the archive is copied.
-fn restore(starts_early: bool) {
+#[test]
+fn no_loss_is_accepted_while_an_archive_lies_unread_beside_only_one_node() {
+    restore(true, 1);
+}
+
+/// If it `starts_early`, the nodes already run when so many `copies` of the archive are made.
+fn restore(starts_early: bool, copies: usize) {
     let mut rig = Rig::start();
     let mut station = rig.station(0, 0);
     (1..=5).for_each(|value| station.set(value));
@@ -47,7 +52,7 @@ fn restore(starts_early: bool) {
             rig.await_snapshot(node, |it| it.cells[0].status.incomplete_disks.len() == 3);
         }
     }
-    for node in &rig.cluster.nodes {
+    for node in &rig.cluster.nodes[..copies] {
         let histories = node.data.join("history");
         fs::create_dir_all(&histories).unwrap();
         run(Command::new("cp").arg("-r").arg(archive.path().join(&cell)).arg(histories)).unwrap();

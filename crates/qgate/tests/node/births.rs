@@ -10,7 +10,7 @@ use qgate_cell::Phase;
 use qgate_config::Cell;
 
 use crate::one_chain::{add_node, assert_succeeds, qgate};
-use crate::rig::{Rig, Running, eventually};
+use crate::rig::{DEADLINE, Rig, Running, eventually};
 
 /// The nodes that [`add_spares`] lists.
 const SPARES: [usize; 3] = [3, 4, 5];
@@ -117,6 +117,18 @@ fn a_cell_begins_although_its_marks_cannot_be_written() {
     run_once(&rig);
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it has begun a second chain")]
+fn three_empty_disks_do_not_begin_again_where_no_mark_can_be_written() {
+    let rig = Rig::prepare();
+    (0..3).for_each(|node| fs::create_dir(marks(&rig, node)).unwrap());
+    run_once(&rig);
+    lose_disks(&rig);
+    let _running = [0, 1, 2].map(|node| start(&rig, node));
+    assert_waits(&rig, [0, 1, 2]);
+}
+
 #[test]
 fn no_chain_begins_before_its_mark_is_on_disk() {
     let mut rig = Rig::prepare();
@@ -129,8 +141,17 @@ fn no_chain_begins_before_its_mark_is_on_disk() {
     }
     rig.cluster.nodes.iter().for_each(|node| node.resume());
     (0..3).for_each(|node| await_cell(&rig, node, |it| it.status.phase == Phase::Active));
-    thread::sleep(Duration::from_secs(1));
+    thread::sleep(DEADLINE);
     (0..3).for_each(|node| await_cell(&rig, node, |it| it.status.term == 0));
+
+    // Each node is waiting at its pipe, and nothing else holds the chain back.
+    for node in 0..3 {
+        let pipe = marks(&rig, node).with_extension("pipe");
+        fs::rename(marks(&rig, node), &pipe).unwrap();
+        let mut open = Command::new("timeout");
+        assert_succeeds(open.args(["30", "tee"]).arg(pipe).stdin(Stdio::null()));
+    }
+    await_cell(&rig, 0, |it| it.status.writable);
 }
 
 #[test]
@@ -236,6 +257,49 @@ fn forgetting_a_cell_again_settles_no_doubt_but_accepting_a_loss_does() {
     init(&rig, &["--forget", cell(&rig)]);
     let _spares = start_waiting_spares(&rig);
     accept_loss(&rig, 3);
+}
+
+/// The spares have begun the cell again, on an operator's word that its first nodes are gone.
+fn give_up_first_nodes(rig: &Rig) -> [Running; 3] {
+    let spares = start_waiting_spares(rig);
+    accept_loss(rig, 3);
+    spares
+}
+
+#[test]
+fn nodes_whose_chain_was_given_up_do_not_take_it_up_again() {
+    let rig = forget(true);
+    let _spares = give_up_first_nodes(&rig);
+    let _first = [0, 1, 2].map(|node| start(&rig, node));
+    for node in 0..3 {
+        rig.await_snapshot(node, |it| {
+            assert!(it.cells.is_empty(), "it guards the cell beside the new nodes");
+            true
+        });
+    }
+}
+
+#[test]
+fn nodes_whose_chain_was_given_up_stop_once_they_reach_the_new_ones() {
+    let rig = forget(true);
+    drop(give_up_first_nodes(&rig));
+    let _first = [0, 1, 2].map(|node| start(&rig, node));
+    await_cell(&rig, 0, |_| true);
+    let _spares = SPARES.map(|node| start(&rig, node));
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells.is_empty()));
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it guards the cell beside the new nodes")]
+fn nodes_that_an_old_key_folder_did_not_know_of_do_not_take_up_a_chain_that_was_given_up() {
+    let rig = restore_keys(true);
+    let _spares = give_up_first_nodes(&rig);
+    let _first = [0, 1, 2].map(|node| start(&rig, node));
+    rig.await_snapshot(0, |it| {
+        assert!(it.cell(cell(&rig)).is_none(), "it guards the cell beside the new nodes");
+        true
+    });
 }
 
 /// Moves the cell off its first two nodes. Those then come back from older copies of their whole

@@ -98,6 +98,15 @@ impl Site {
     }
 }
 
+impl Drop for Site {
+    /// A station only sees silence, and the chain says why.
+    fn drop(&mut self) {
+        if thread::panicking() {
+            _ = Command::new(QGATE).args(["log", "--events"]).arg(self.data(1)).status();
+        }
+    }
+}
+
 #[track_caller]
 fn assert_succeeds(output: Output) -> String {
     assert!(output.status.success(), "{output:?}");
@@ -445,4 +454,64 @@ fn files_from_before_a_move_still_pass_the_check_of_a_reload() {
     assert!(!site.qgate("init").output().unwrap().status.success());
     std::fs::remove_file(keys.join("roster")).unwrap();
     assert_succeeds(check());
+}
+
+#[test]
+fn a_former_node_adds_no_lost_records_to_the_archive() {
+    let mut site = Site::start(1);
+    site.await_signed(&[1]);
+    let (cell, archive) = (site.rig.plant.cells[0].name.clone(), tempfile::tempdir().unwrap());
+    let archive_from = |site: &Site, node| {
+        site.qgate("archive").arg(site.data(node)).arg("--to").arg(archive.path()).output().unwrap()
+    };
+    assert_succeeds(archive_from(&site, 1));
+    site.rig.station(0, 0).set(2);
+    site.await_signed(&[0]);
+    assert_succeeds(site.move_cell());
+    site.await_cells(0, 0);
+
+    site.added[0] = None;
+    site.rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    for data in (1..4).map(|node| site.data(node)) {
+        std::fs::remove_dir_all(&data).unwrap();
+        std::fs::create_dir_all(data.join("history")).unwrap();
+        let mut copy = Command::new("cp");
+        copy.arg("-r").arg(archive.path().join(&cell)).arg(data.join("history"));
+        assert_succeeds(copy.output().unwrap());
+    }
+    site.rig.cluster.nodes[1..].iter_mut().for_each(|node| node.start().unwrap());
+    site.added[0] = Some(site.run(3));
+    site.accept_loss();
+    site.await_cells(1, 1);
+    let mut station = site.rig.station(1, 0);
+    (3..30).for_each(|value| station.set(value));
+    site.await_signed(&[1]);
+
+    assert_succeeds(archive_from(&site, 0));
+    assert_succeeds(archive_from(&site, 1));
+    let output = archive_from(&site, 0);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has left this node"), "{output:?}");
+}
+
+#[test]
+fn a_halted_node_takes_its_alarms_along_when_it_is_moved_out() {
+    let mut site = Site::start(1);
+    let (data, away) = (site.data(0), site.data(0).with_extension("away"));
+    let (leader, _) = site.rig.keep_two_nodes();
+    let mut station = site.rig.station(leader, 0);
+    (2..100).for_each(|value| station.set(value));
+    site.await_signed(&[0]);
+    site.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    std::fs::rename(&data, &away).unwrap();
+    std::fs::remove_dir_all(site.data(1)).unwrap();
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    site.accept_loss();
+    (0..3).for_each(|node| site.await_cells(node, 1));
+    site.rig.cluster.nodes[0].kill();
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&away, &data).unwrap();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.rig.await_snapshot(1, |it| !it.cells[0].damage.is_empty());
+    assert_succeeds(site.move_cell());
+    (1..4).for_each(|node| site.rig.await_snapshot(node, |it| it.cells[0].damage.is_empty()));
 }

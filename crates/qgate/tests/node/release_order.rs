@@ -6,7 +6,7 @@ use std::process::Command;
 use qgate_admin::Client;
 use serde_json::Value;
 
-use crate::rig::{Device, QGATE, Rig, eventually, write};
+use crate::rig::{DEADLINE, Device, QGATE, Rig, eventually, read, write};
 
 /// The exit code, and all that was printed.
 fn release(rig: &Rig, options: &[&str]) -> (Option<i32>, String) {
@@ -216,4 +216,46 @@ fn a_node_with_a_new_disk_learns_of_a_release_from_its_peers() {
     assert_eq!(code, Some(0), "{said}");
     rig.station(2, 0).set(1);
     assert_eq!(rig.devices[0].values(), [1]);
+}
+
+#[test]
+fn a_release_outlasts_two_new_disks() {
+    let mut rig = Rig::start();
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    for node in &mut rig.cluster.nodes[1..] {
+        std::fs::remove_dir_all(&node.data).unwrap();
+        node.start().unwrap();
+    }
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].released));
+}
+
+#[test]
+fn a_node_with_a_new_disk_heeds_a_release_while_its_other_peer_is_down() {
+    let mut rig = Rig::start();
+    assert_eq!(release(&rig, &[]).0, Some(0));
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    std::fs::remove_dir_all(&rig.cluster.nodes[2].data).unwrap();
+    rig.cluster.nodes[2].start().unwrap();
+    rig.await_snapshot(2, |it| it.peers.iter().any(|peer| peer.connected));
+    std::thread::sleep(DEADLINE);
+    rig.station(2, 0).send(&read(7));
+    std::thread::sleep(DEADLINE);
+    assert!(!rig.devices[0].received().contains(&read(7)));
+}
+
+#[test]
+fn a_release_that_only_the_chain_still_has_outlasts_two_new_disks() {
+    let mut rig = Rig::start();
+    miss_a_node(&mut rig, &[]);
+    eventually(|| (!notes(&rig, 0).is_empty()).then_some(()).ok_or("no note".into()));
+    [0, 2].into_iter().for_each(|node| rig.cluster.nodes[node].kill());
+    for node in [0, 2] {
+        std::fs::remove_dir_all(&rig.cluster.nodes[node].data).unwrap();
+        rig.cluster.nodes[node].start().unwrap();
+    }
+    let mut accept = crate::one_chain::qgate("accept-loss", &rig.plant_file());
+    accept.arg("--all");
+    eventually(|| accept.output().unwrap().status.success().then_some(()).ok_or(String::new()));
+    rig.await_snapshot(2, |it| it.cells[0].released);
 }

@@ -70,6 +70,13 @@ impl AdminBackend {
         Ok(all)
     }
 
+    fn check_archive_is_read(&self, cell: &str) -> Result<(), BackendError> {
+        match self.surroundings.store.has_unread_archive(CellId::of(cell)).map_err(refused)? {
+            true => Err(refused("it has not read the archive in its folder; restart the node")),
+            false => Ok(()),
+        }
+    }
+
     fn order<T>(
         &self,
         order: impl FnOnce(Sender<Result<T, BackendError>>) -> Order,
@@ -115,6 +122,9 @@ impl Backend for AdminBackend {
             let history = stats.cells.get(&cell.name).cloned().unwrap_or_default();
             (cell.signed, cell.damage) = (history.signed, Vec::from_iter(history.trouble));
             cell.is_past_unknown = setup.past_of(&cell.name) == qgate_cell::Past::Unknown;
+            // Only then is it worth waiting for the disk.
+            cell.has_unread_archive = !cell.status.incomplete_disks.is_empty()
+                && self.check_archive_is_read(&cell.name).is_err();
             cell.awaited = setup.roster.awaited(&cell.name).into_iter().map(Into::into).collect();
         }
         snapshot.cells.sort_by(|one, other| one.name.cmp(&other.name));
@@ -129,6 +139,9 @@ impl Backend for AdminBackend {
 
     fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError> {
         let Declaration { cell, node, accept_loss, rehearsal } = declaration.clone();
+        if accept_loss {
+            self.check_archive_is_read(&cell)?;
+        }
         answer(&self.loops.of(&declaration.cell).with_engine(move |engine, now| {
             let id = CellId::of(&cell);
             if engine.members(id).is_none() {
@@ -143,9 +156,7 @@ impl Backend for AdminBackend {
     }
 
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
-        if self.surroundings.store.has_unread_archive(CellId::of(cell)).map_err(refused)? {
-            return Err(refused("it has not read the archive in its folder; restart the node"));
-        }
+        self.check_archive_is_read(cell)?;
         let (handle, cell) = (self.loops.of(cell), cell.to_owned());
         answer(&handle.with_engine(move |engine, now| {
             engine.accept_loss(now, CellId::of(&cell)).map_err(refused)?;

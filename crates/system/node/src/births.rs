@@ -19,7 +19,7 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 /// The pause between two rounds of asking the nodes that could know of an earlier chain.
 const ASK_GAP: Duration = Duration::from_millis(500);
 
-/// Two threads, which sleep while every cell has run.
+/// Two threads, which sleep while every cell has run, and none may have begun again elsewhere.
 pub(crate) struct BirthWatch([Thread; 2]);
 
 impl BirthWatch {
@@ -40,7 +40,7 @@ impl BirthWatch {
         };
         let ask = move |setup: &Setup| {
             let awaited = unmarked(setup).flat_map(|cell| setup.roster.awaited(&cell.name));
-            for node in BTreeSet::from_iter(awaited) {
+            for node in BTreeSet::from_iter(awaited.chain(setup.successors())) {
                 if let Some(theirs) = roster::ask(setup, node) {
                     _ = to_hear.send(Order::Hear(node.to_owned(), Box::new(theirs)));
                 }
@@ -64,7 +64,7 @@ fn repeat(
     let run = move || {
         loop {
             let setup = shared.current();
-            if unmarked(&setup).next().is_none() {
+            if unmarked(&setup).next().is_none() && setup.successors().is_empty() {
                 drop(setup);
                 thread::park();
                 continue;
@@ -83,6 +83,9 @@ fn unmarked(setup: &Setup) -> impl Iterator<Item = &Cell> {
 
 fn begun_cells(setup: &Setup, loops: &Loops) -> Vec<String> {
     let cells = Vec::from_iter(unmarked(setup).map(|cell| cell.name.clone()));
+    if cells.is_empty() {
+        return cells;
+    }
     let answers = Vec::from_iter(loops.iter().map(|event_loop| {
         let mut cells = cells.clone();
         event_loop.with_engine(move |engine, _| {

@@ -66,11 +66,20 @@ pub(crate) fn tell(setup: &Setup, mut stream: Inbound) -> io::Result<()> {
     stream.flush()
 }
 
+/// A cell that was forgotten may have begun again on other nodes, after an accepted loss.
+fn learn_of_rebirths(mut setup: Setup) -> Result<Setup, Error> {
+    let answer = |node: &str| Some((node.to_owned(), ask(&setup, node)?));
+    for (node, theirs) in Vec::from_iter(setup.successors().into_iter().filter_map(answer)) {
+        setup.roster.hear(&node, &theirs);
+    }
+    setup.placed()
+}
+
 /// A node that was installed afresh may have been given the bundle from before a move, and so may
 /// the others that held the cell then. The nodes that the file names for it know better.
 pub(crate) fn learn_of_moves(mut setup: Setup, data: &Path) -> Result<Setup, Error> {
     if Roster::load(data)?.is_some() {
-        return Ok(setup);
+        return learn_of_rebirths(setup);
     }
     let mut rosters = HashMap::new();
     for PendingMove { cell, from, to } in setup.moves.clone() {
@@ -81,7 +90,7 @@ pub(crate) fn learn_of_moves(mut setup: Setup, data: &Path) -> Result<Setup, Err
             }
         }
     }
-    setup.placed()
+    learn_of_rebirths(setup.placed()?)
 }
 
 /// Three new machines under the old names would begin a chain of their own. So a node on a new

@@ -1,6 +1,6 @@
 //! The plant file and keys that a node runs on.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -30,6 +30,8 @@ pub(crate) struct Setup {
     pub(crate) left: BTreeMap<String, Instant>,
     /// The cells that the file wants on other nodes.
     pub(crate) moves: Vec<PendingMove>,
+    /// The cells that the key folder has forgotten, although they have run on this node.
+    contested: BTreeSet<String>,
     pub(crate) fingerprint: Fingerprint,
     pub(crate) keys: PublicKeys,
     known_keys: KnownKeys,
@@ -55,6 +57,10 @@ impl Setup {
         if roster::is_restored(&options.data)? {
             plant.cells_of(&name).for_each(|cell| roster.note_run(&cell.name));
         }
+        let given = Roster::load(&plant.keys)?.unwrap_or_default();
+        let is_contested = |cell: &String| given.forgotten_at(cell) > roster.forgotten_at(cell);
+        let contested =
+            plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
         let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());
         Self {
             name,
@@ -65,6 +71,7 @@ impl Setup {
             roster,
             left,
             moves,
+            contested,
             keys,
             known_keys,
             secret,
@@ -133,6 +140,13 @@ impl Setup {
         } else {
             Past::Unknown
         }
+    }
+
+    /// The nodes on which an operator may have had one of this node's cells begin again.
+    pub(crate) fn successors(&self) -> BTreeSet<&str> {
+        let moves = self.moves.iter().filter(|it| self.contested.contains(&it.cell));
+        let new = moves.flat_map(|it| it.to.iter().filter(|node| !it.from.contains(node)));
+        new.map(String::as_str).collect()
     }
 
     /// This node's cells.

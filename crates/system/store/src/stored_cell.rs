@@ -293,6 +293,14 @@ impl StoredCell {
         self.findings.lock().values().next().cloned()
     }
 
+    /// Forgets what was found of any node but `peers`, since nothing could put that right.
+    pub(crate) fn keep_findings_of(&self, peers: &[String]) {
+        self.findings.lock().retain(|kind, _| match kind {
+            FindingKind::Fork(node) | FindingKind::Unvouched(node) => peers.contains(node),
+            FindingKind::Segment(_) => true,
+        });
+    }
+
     /// Sets what `status` shows of one concern. If it's news, reports it and says so.
     pub(crate) fn set_finding(&self, kind: FindingKind, trouble: Option<String>) -> bool {
         let Some(trouble) = trouble else {

@@ -132,6 +132,9 @@ pub struct CellSnapshot {
     /// Whether this node's roster doesn't say if the cell has run.
     #[serde(default)]
     pub is_past_unknown: bool,
+    /// Whether it waits for a loss to be accepted, and an archive was copied in since it started.
+    #[serde(default)]
+    pub has_unread_archive: bool,
     /// Its source address and floating addresses.
     #[serde(default)]
     pub addresses: Vec<AddressStatus>,

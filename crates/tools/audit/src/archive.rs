@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use qgate_chain::{Hash, WallTime};
+use qgate_config::keys::Roster;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
     Block, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead, Snapshot,
@@ -36,6 +37,9 @@ const PARTS_AFTER: Duration = Duration::from_hours(12);
 /// How many of a cell's archived segments each run reads again. All of them could take days.
 const RECHECKED_SEGMENTS: usize = 4;
 
+/// An operator makes this file in a folder to say that it is the archive. A bare mount point lacks it.
+const ARCHIVE_MARK: &str = "qgate-archive";
+
 /// Archives the cells of one node's folder.
 pub struct Archiver<'a> {
     plant: &'a Plant,
@@ -48,6 +52,10 @@ pub struct Archiver<'a> {
     archive: &'a Location,
     /// An empty file in the node's folder, whose name says that the archive's folder has been used.
     used_mark: Option<PathBuf>,
+    /// Whether the archive is known not to be a bare mount point.
+    is_proven: bool,
+    /// The node's own account of where its cells are.
+    roster: Roster,
 }
 
 /// What was done for one cell.
@@ -75,6 +83,10 @@ pub enum Kept {
     Recent(WallTime),
     #[error("nothing is released without --keep-days")]
     NotAsked,
+    #[error("the archive may be a bare mount point")]
+    Unproven,
+    #[error("the cell has left this node, so only its present nodes add to the archive")]
+    Moved,
 }
 
 /// Why one cell wasn't archived.
@@ -93,6 +105,10 @@ pub enum Failure {
         "{place} had other records from {first} on than the cell's chain; they may be of a chain that was given up, and are now in its folder `damaged`; run this again"
     )]
     SetAside { place: String, first: u64 },
+    #[error(
+        "{cell} has left this node, whose copy of it differs from {place}; after an accepted loss this may be the only copy of some records, so move history/{cell} out of the data folder to a safe place"
+    )]
+    Superseded { cell: String, place: String },
     #[error(transparent)]
     Other(#[from] Error),
 }
@@ -110,7 +126,7 @@ impl<'a> Archiver<'a> {
         if !source::is_node_folder(data) {
             return Err(qgate_store::Error::NotAFolder(data.to_owned()).into());
         }
-        let (folders, mut used_mark) = (archive.folders()?, None);
+        let (folders, mut used_mark, mut is_proven) = (archive.folders()?, None, true);
         if let Some(path) = archive.path() {
             let path = path.canonicalize().map_err(at(archive))?;
             if path.ancestors().any(source::is_node_folder) {
@@ -120,6 +136,8 @@ impl<'a> Archiver<'a> {
                 let point = point.display();
                 return Err(Error::Refused(format!("{point} is in /etc/fstab but isn't mounted")));
             }
+            is_proven = path.join(ARCHIVE_MARK).is_file()
+                || mounts::is_mount_point(&path).map_err(at(archive))?;
             let place = Hash::ZERO.link(path.as_os_str().as_encoded_bytes()).tag();
             used_mark = Some(data.join(format!("archived-to-{place:016x}")));
         }
@@ -141,7 +159,25 @@ impl<'a> Archiver<'a> {
                 heads.insert(cell.clone(), snapshot.newest_heads().to_vec());
             }
         }
-        Ok(Self { plant, keys, data, source: source.reopen()?, heads, archive, used_mark })
+        let (source, roster) = (source.reopen()?, Roster::load(data)?.unwrap_or_default());
+        Ok(Self { plant, keys, data, source, heads, archive, used_mark, is_proven, roster })
+    }
+
+    /// Refuses an archive to which nothing is released, since a share may be missing from it.
+    pub fn check_proven(&self) -> Result<(), Error> {
+        let archive = self.archive;
+        self.is_proven.then_some(()).ok_or_else(|| {
+            Error::Refused(format!(
+                "nothing is mounted on {archive}, so nothing is released to it; mount the share, or \
+                 if that folder is the archive, make an empty file {archive}/{ARCHIVE_MARK}"
+            ))
+        })
+    }
+
+    /// A node that a cell has left would never hear that its copy was given up in a loss.
+    fn has_left(&self, cell: &str) -> bool {
+        let known = self.roster.placement(cell).zip(self.source.owner());
+        known.is_some_and(|(placement, owner)| !placement.has(&owner.node))
     }
 
     /// The cells in the folder.
@@ -181,17 +217,28 @@ impl<'a> Archiver<'a> {
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
         let present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
-        check_same_chain(&chain, &storage, &present)?;
+        let has_left = self.has_left(cell);
+        check_same_chain(&chain, &storage, &present).map_err(|failure| match failure {
+            Failure::OtherChain { place, .. } if has_left => {
+                Failure::Superseded { cell: cell.to_owned(), place }
+            }
+            other => other,
+        })?;
+        let last_archived = segments_in(&present).last().copied();
         let (mut copied, mut released) = (0, 0);
-        if release_before.is_some() {
+        if release_before.is_some() && self.is_proven {
             released = release_leftovers(&chain, &folder, &storage, &present)?;
         }
         let (mut kept, mut archived_len) = (None, chain.range().start);
         for first in chain.segments(0..archivable_len(&chain)?) {
             let end = first + SEGMENT_RECORDS;
+            if has_left && Some(first) > last_archived {
+                break;
+            }
             let latest = latest_time(&chain, first)?;
             kept = kept.or(match release_before {
                 None => Some(Kept::NotAsked),
+                Some(_) if !self.is_proven => Some(Kept::Unproven),
                 Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
             });
             let absent = !present.contains(&FileName::Segment(first));
@@ -221,9 +268,10 @@ impl<'a> Archiver<'a> {
             }
         }
         let is_removed = self.plant.cells.iter().all(|listed| listed.name != cell);
-        let recent = copy_part(&chain, &signers, &storage, is_removed)?;
+        let recent = if has_left { 0 } else { copy_part(&chain, &signers, &storage, is_removed)? };
         recheck(&chain, &storage, &present)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
+            _ if has_left => Kept::Moved,
             end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
             _ => Kept::Unsealed(chain.range().end - archived_len),
         });

@@ -5,9 +5,16 @@ use std::{fs, io};
 
 use qgate_durable::if_present;
 
+const MOUNTED: &str = "/proc/self/mounts";
+
+/// Whether something is mounted right on `path`, which has no symbolic links.
+pub(crate) fn is_mount_point(path: &Path) -> io::Result<bool> {
+    Ok(points_in(MOUNTED)?.iter().any(|point| point == path))
+}
+
 /// A folder at or above `path` that the machine means to mount something on, and hasn't.
 pub(crate) fn find_unmounted(path: &Path) -> io::Result<Option<PathBuf>> {
-    let (meant, mounted) = (points_in("/etc/fstab")?, points_in("/proc/self/mounts")?);
+    let (meant, mounted) = (points_in("/etc/fstab")?, points_in(MOUNTED)?);
     let is_above = |point: &PathBuf| point.parent().is_some() && path.starts_with(point);
     let unmounted = meant.into_iter().filter(|point| !mounted.contains(point));
     // The table may name a folder through a symbolic link.

@@ -41,8 +41,15 @@ impl Roster {
         }
     }
 
-    /// Takes in what `node`'s roster says of the cells that await it.
+    /// Takes in what `node`'s roster says of the cells that await it, and of those that it has begun
+    /// again since they were forgotten.
     pub fn hear(&mut self, node: &str, theirs: &Self) {
+        let is_reborn = |cell: &&String| {
+            theirs.has_run(cell) && theirs.forgotten_at(cell) > self.forgotten_at(cell)
+        };
+        for cell in Vec::from_iter(self.cells.keys().filter(is_reborn).cloned()) {
+            self.merge_cell(theirs, &cell);
+        }
         let cells = self.new.keys().filter(|cell| self.awaited(cell).contains(node));
         for cell in Vec::from_iter(cells.cloned()) {
             self.merge_cell(theirs, &cell);

@@ -180,7 +180,7 @@ impl Replica {
         let Gate { ingress, egress, addresses, .. } = &mut self.gate;
         addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
         let route = self.gate.route();
-        let is_barred = matches!(self.release, Release::Heard(_));
+        let is_barred = self.may_be_released(host);
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route, is_barred);
         self.is_steady = !is_stuck
             && self.may_relay()
@@ -569,6 +569,7 @@ impl Replica {
                 && controllers.could_bridge(host, &self.consensus),
             lacks_source: self.gate.addresses.lacks_source(),
             released_since: self.release.since(),
+            release_noted_since: self.release_noted_since(),
             release_ended_at: self.release_ended_at(),
             unreached: controllers.unreached(now),
             reached: controllers.reached(),

@@ -61,6 +61,11 @@ impl Replica {
         self.consensus.log().applied().releases().and_then(Releases::ended_at)
     }
 
+    /// When a release began that this node's chain shows no end of.
+    pub(super) fn release_noted_since(&self) -> Option<WallTime> {
+        self.consensus.log().applied().releases().and_then(Releases::open_since)
+    }
+
     /// One peer's word is enough, unless a chain shows that it has only missed the release's end.
     pub(super) fn hear_of_release(&mut self, host: &mut Host) {
         if let Release::Adopted(since, until) = self.release
@@ -68,19 +73,33 @@ impl Replica {
         {
             self.release = Release::Applied(since);
         }
-        if self.release != Release::None || self.consensus.phase() != Phase::Recovering {
-            return;
-        }
-        let Some(healths) = self.peers_healths() else { return };
-        let ends = healths.iter().map(|health| health.release_ended_at);
-        let ended_at = ends.fold(self.release_ended_at(), Option::max);
-        let starts = || healths.iter().map(|health| health.released_since);
-        // An end that both peers have missed has not taken effect.
-        let stands = |&since: &WallTime| Some(since) > ended_at || starts().all(|it| it.is_some());
-        if let Some(since) = starts().flatten().max().filter(stands) {
+        // A peer that has yet to be heard may know that the release has ended.
+        if let Some(since) = self.reported_release(host).filter(|_| self.has_heard_peers()) {
             self.release = Release::Heard(since);
             host.keep(self.key.id, key(since), Some(&[]));
         }
+    }
+
+    /// Whether this node must keep away from the controllers on its peers' word.
+    pub(super) fn may_be_released(&self, host: &Host) -> bool {
+        matches!(self.release, Release::Heard(_)) || self.reported_release(host).is_some()
+    }
+
+    /// A release that this node lacks as it recovers, by the peers that it has heard so far.
+    fn reported_release(&self, host: &Host) -> Option<WallTime> {
+        if self.release != Release::None || self.consensus.phase() != Phase::Recovering {
+            return None;
+        }
+        let healths = || self.peers_healths().flatten();
+        let ends = healths().map(|health| health.release_ended_at);
+        let ended_at = ends.fold(self.release_ended_at(), Option::max);
+        // Once two disks are lost, the chain may be all that is left of the order.
+        let is_loss = !self.consensus.incomplete_disks(host).is_empty();
+        let noted = healths().filter_map(|health| health.release_noted_since).filter(|_| is_loss);
+        let since = healths().filter_map(|health| health.released_since).chain(noted).max();
+        // An end that both peers have missed has not taken effect.
+        let is_everywhere = healths().all(|health| health.released_since.is_some());
+        since.filter(|_| since > ended_at || is_everywhere && self.has_heard_peers())
     }
 
     /// The leader may have missed a release that this node has lost with its disk, or just heard of.
@@ -88,17 +107,21 @@ impl Replica {
         let has_forgotten =
             self.consensus.phase() == Phase::Recovering && !self.consensus.is_whole();
         match self.release {
-            Release::None => !has_forgotten || self.peers_healths().is_some(),
+            Release::None => !has_forgotten || self.has_heard_peers(),
             Release::Heard(_) | Release::Adopted(..) => false,
             // It still relays the notes on its release.
             Release::Applied(_) => true,
         }
     }
 
-    /// What each peer that isn't lost says of itself, once all have.
-    fn peers_healths(&self) -> Option<Vec<Health>> {
+    fn has_heard_peers(&self) -> bool {
+        self.peers_healths().all(|health| health.is_some())
+    }
+
+    /// What each peer that isn't lost says of itself, if it has been heard.
+    fn peers_healths(&self) -> impl Iterator<Item = Option<Health>> {
         let peers = PEERS.into_iter().filter(|&peer| self.consensus.lost_peer() != Some(peer));
-        peers.map(|peer| self.consensus.known(peer).map(|status| status.health)).collect()
+        peers.map(|peer| self.consensus.known(peer).map(|status| status.health))
     }
 }
 

@@ -159,6 +159,7 @@ impl EventLoop {
                 damage: Vec::new(),
                 awaited: Vec::new(),
                 is_past_unknown: false,
+                has_unread_archive: false,
                 addresses: self.addresses.statuses(&self.engine, &self.stations, id),
                 controllers: Vec::from_iter(
                     cell.controllers

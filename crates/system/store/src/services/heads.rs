@@ -42,6 +42,7 @@ pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
             }
             let mut reaches = vec![signed_by(&stored, &node)];
             let peers = context.network.peers(&stored.name);
+            stored.keep_findings_of(&peers);
             *stored.place.lock() =
                 Some(peers.iter().filter(|&peer| *peer < node).count() as Place % 3);
             for peer in peers {

@@ -20,6 +20,7 @@ pub(super) struct Archiver {
 impl Archiver {
     pub(super) fn new(cluster: &Cluster, node: &NodeProcess, archive: &Path) -> Result<Self> {
         fs::create_dir_all(archive).or_cannot_at("create", archive)?;
+        fs::write(archive.join("qgate-archive"), "").or_cannot_at("mark", archive)?;
         let mut command = Command::new(&cluster.setup.qgate);
         command.arg("archive").args([&cluster.scenario.plant_file(), &node.data]);
         command.args(["--keep-days", "0", "--to"]).arg(archive);

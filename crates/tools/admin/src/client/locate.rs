@@ -15,6 +15,8 @@ pub struct Chain {
     pub incomplete_disks: Vec<String>,
     /// Whether each of its nodes says the same of that.
     pub is_agreed: bool,
+    /// Why one of those disks may hold records after all.
+    pub doubt: Option<String>,
 }
 
 impl Client {
@@ -43,6 +45,7 @@ impl Client {
         let chain = |cell| Chain {
             incomplete_disks: overview::incomplete_disks(&cell, &reports),
             is_agreed: overview::agree_on_disks(&cell, &reports),
+            doubt: overview::doubt_about_loss(&cell, &reports),
             cell,
         };
         cells.map(chain).collect()

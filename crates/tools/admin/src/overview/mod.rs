@@ -237,6 +237,18 @@ pub(crate) fn incomplete_disks(cell: &Cell, reports: &Reports) -> Vec<String> {
     Views::of_chain(cell, reports).incomplete_disks().to_vec()
 }
 
+/// Why the loss that a cell waits on may be smaller than it seems.
+pub(crate) fn doubt_about_loss(cell: &Cell, reports: &Reports) -> Option<String> {
+    let views = Views::of_chain(cell, reports);
+    views.incomplete_disks().iter().find_map(|node| match views.of_node(node) {
+        None => Some(format!("{node} doesn't answer, so nobody can tell what its folder holds")),
+        Some(view) if view.has_unread_archive => {
+            Some(format!("{node} has not read the archive in its folder; restart the node"))
+        }
+        Some(_) => None,
+    })
+}
+
 /// Whether all three nodes of a cell's chain answer, and name the same incomplete disks.
 pub(crate) fn agree_on_disks(cell: &Cell, reports: &Reports) -> bool {
     let views = Views::of_chain(cell, reports);

@@ -159,6 +159,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
         damage: Vec::new(),
         awaited: Vec::new(),
         is_past_unknown: false,
+        has_unread_archive: false,
         addresses: Vec::new(),
         controllers: Vec::from_iter(cell.controllers.iter().map(|controller| ControllerSnapshot {
             name: controller.name.clone(),
