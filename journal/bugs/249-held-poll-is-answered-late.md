@@ -14,10 +14,11 @@ The gate kept a poll for up to `timeout_ms` while its line was down or being tak
 The poll of a station that speaks RTU or repeats its id is dropped once it has waited 300 ms, beyond `gap_ms`, with nothing in flight. Waiting behind
 other requests doesn't count, since a gateway would have queued it too.
 Since [bug 304](304-standstill-drops-healthy-polls.md), it counts only while the controller is down or being taken over.
+[One rule](../late-answers.md) has since replaced this.
 
 ## Test
 The case `held_poll_is_answered_late` failed without the fix, and passes with it.
-`a_poll_without_ids_waits_for_other_requests_but_not_for_a_line_at_a_standstill` has the rule. The finder's script passes with both of its faults.
+The simulator's `late_answers.rs` has the rule. The finder's script passes with both of its faults.
 
 ## Cost
 Such a station loses the polls that an outage used to delay, even if its timeout is long. Nothing on the wire shows a station's timeout, so one that

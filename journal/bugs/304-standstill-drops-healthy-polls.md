@@ -13,6 +13,7 @@ probes.
 
 ## Fix
 The wait counts only while the line reports the controller as down, or for four `timeout_ms` after this node was elected.
+[One rule](../late-answers.md) has since replaced this.
 
 ## Test
 The case `settling_device_loses_polls` failed without the fix, and passes with it. The finder's script passes with all four of its devices, and those

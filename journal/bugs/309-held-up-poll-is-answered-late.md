@@ -14,6 +14,7 @@ failover.
 ## Fix
 The station's own node withholds the answer if it woke, or found a new route, 300 ms or more after the poll came. A first poll counts if its id is 0,
 as that of every RTU request is.
+[One rule](../late-answers.md) has since replaced this.
 
 ## Test
 The case `paused_node_answers_late` failed without the fix, and passes with it. The finder's script passes with all four of its faults.

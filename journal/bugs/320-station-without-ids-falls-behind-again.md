@@ -14,10 +14,12 @@ writes nor a leader that keeps its route without a quorum.
 ## Fix
 A poll that ends unanswered marks its line as possibly shut for four `timeout_ms`. A write's answer is kept back by the same rule as a poll's, and the
 quorum's return counts like a new route.
+[One rule](../late-answers.md) has since replaced this.
 
 ## Test
 The case `paused_node_confirms_late` failed without the fix, and passes with it. The other two parts have only the finder's script, which failed and
 now passes with all three faults.
+At first the case's device answered only once the node had woken, so the whole delay was the device's. It now answers at once.
 
 ## Cost
 On a line with a dead unit, such a station loses the polls that wait out its silences. After such a pause it gets no answer to a write that ran.

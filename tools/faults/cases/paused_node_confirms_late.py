@@ -3,8 +3,8 @@
 The right result is that it gets no confirmation, which it would take for its next request's answer.
 """
 
-import time
 from signal import SIGCONT, SIGSTOP
+from threading import Timer
 
 from ...blackbox.wire import Frame
 from ..case import Expect, require, verdict
@@ -23,8 +23,7 @@ def run(trigger: bool) -> None:
     def answer(request: Frame) -> bytes | None:
         if request.pdu == write(7):
             plant.signal(node, SIGSTOP)
-            time.sleep(2)
-            plant.signal(node, SIGCONT)
+            Timer(2, plant.signal, (node, SIGCONT)).start()
         return usual_answer(request)
 
     device.answer, station = answer, plant.station(node)

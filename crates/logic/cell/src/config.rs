@@ -43,8 +43,6 @@ pub struct ControllerConfig {
     pub transit_max: Duration,
     /// How long a poll may wait its turn, and how long the device may take to answer.
     pub timeout: Duration,
-    /// The pause that it needs between requests.
-    pub gap: Duration,
     /// How many requests it takes at once on a connection, and so in one packet.
     pub max_in_flight: usize,
     /// Whether a node without a leader may poll it over a connection of its own.
@@ -95,7 +93,6 @@ impl ControllerConfig {
             deadline: Duration::from_millis(50),
             transit_max: Duration::from_secs(1),
             timeout: Duration::from_secs(1),
-            gap: Duration::ZERO,
             max_in_flight: 1,
             polls_without_leader: true,
         }

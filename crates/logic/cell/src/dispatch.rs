@@ -9,10 +9,6 @@ use qgate_consensus::{Instant, PeerId};
 use crate::config::ControllerId;
 use crate::request::Pdu;
 
-/// How long an outage may hold up the poll of a station without ids. Without the gate that poll would
-/// have been lost, and common clients give up after 500 ms.
-pub(crate) const STANDSTILL_MAX: std::time::Duration = std::time::Duration::from_millis(300);
-
 /// What a controller's connection can take at the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Accepts {
@@ -109,6 +105,8 @@ pub struct Permit {
     pub(crate) deadline: Instant,
     pub(crate) send_by: Instant,
     pub(crate) arrival: Instant,
+    /// What its controller's work clock read once only that controller kept it waiting.
+    pub(crate) worked: Duration,
     pub(crate) unit: u8,
     pub(crate) pdu: Pdu,
     pub(crate) requester: Requester,
@@ -143,8 +141,8 @@ pub(crate) struct Asker {
     pub(crate) connection: u64,
     /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
     pub(crate) term: u64,
-    /// Its station speaks RTU or repeats its id, and would take a late answer for its next poll's.
-    pub(crate) lacks_ids: bool,
+    /// What its controller's work clock read when it was queued.
+    pub(crate) worked: Duration,
 }
 
 /// What a connection knows of a write when it's done with it.

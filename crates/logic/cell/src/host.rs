@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};
+use std::time::Duration;
 
 use qgate_consensus::wire::{self, Item};
 use qgate_consensus::{CellKey, CellNumber, Fifo, Instant, Journal, PeerId};
 
-use crate::dispatch::{Requester, STANDSTILL_MAX};
+use crate::dispatch::Requester;
 use crate::request::Event;
 use crate::slab::{OpenPoll, Pending, Slab};
 use crate::wire::Message;
+
+/// How long the gate may hold up the answer to a station without ids. Common clients give up after 500 ms.
+const DELAY_MAX: Duration = Duration::from_millis(300);
 
 /// The time, the links and the disk, with what only the gates share.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
@@ -25,8 +29,8 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     reports: Vec<Vec<(CellNumber, (u64, u64))>>,
     /// When this process last woke from a pause that its peers may have noticed.
     pub(crate) woke_at: Instant,
-    /// When that pause began.
-    pub(crate) slept_from: Instant,
+    /// The length of all such pauses.
+    pub(crate) slept: Duration,
     /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],
     /// How many of these cells' floating addresses each node holds, by its name.
@@ -68,7 +72,7 @@ impl<J> Host<J> {
             replied: Vec::new(),
             reports: Vec::new(),
             woke_at: Instant::default(),
-            slept_from: Instant::default(),
+            slept: Duration::ZERO,
             buffers: Default::default(),
             addresses_held: BTreeMap::new(),
             turns: 0,
@@ -96,11 +100,20 @@ impl Host {
         time <= self.woke_at
     }
 
-    /// Whether its last pause, or a wait for a route until `resumed_at`, has made the answer to a
-    /// request too late for a station without ids.
-    pub(crate) fn has_held_up(&self, came_at: Instant, resumed_at: Instant) -> bool {
-        came_at + STANDSTILL_MAX <= resumed_at
-            || came_at.max(self.slept_from) + STANDSTILL_MAX <= self.woke_at
+    /// The time on a clock that stands still in those pauses.
+    pub(crate) fn time_awake(&self) -> Instant {
+        self.instant() - self.slept
+    }
+
+    /// Whether an answer is too late for a station without ids, if the gate is to blame for all
+    /// the time since `delayed_from`.
+    pub(crate) fn has_held_up(&self, delayed_from: Instant) -> bool {
+        delayed_from + DELAY_MAX <= self.instant()
+    }
+
+    /// Moves that time on by a span which is the controller's.
+    pub(crate) fn excuse(&self, delayed_from: Instant, worked_us: u32) -> Instant {
+        self.instant().min(delayed_from + Duration::from_micros(worked_us.into()))
     }
 
     /// Has `peer` told that a cell's writes with these sequences have had their replies.

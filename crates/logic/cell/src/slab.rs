@@ -36,9 +36,12 @@ pub(crate) struct OpenPoll {
     pub(crate) span: Option<Span>,
     pub(crate) reply_by: Instant,
     pub(crate) timeout: Duration,
-    /// See [`Asker::lacks_ids`](crate::dispatch::Asker::lacks_ids).
+    /// Its station speaks RTU or repeats its id, and would take a late answer for its next poll's.
     pub(crate) lacks_ids: bool,
-    pub(crate) came_at: Instant,
+    /// When it came, plus the time that it has since waited for its controller.
+    pub(crate) delayed_from: Instant,
+    /// No other poll of its connection was open when it came.
+    pub(crate) came_alone: bool,
 }
 
 /// A write, or one of the node's own records.
@@ -48,6 +51,8 @@ pub(crate) struct Pending {
     pub(crate) reply_by: Instant,
     pub(crate) awaits: Awaits,
     pub(crate) record: Outgoing,
+    /// When a write came, plus the time that it has since waited for its controller.
+    pub(crate) delayed_from: Instant,
     /// When a write arrived.
     pub(crate) time: WallTime,
     /// The length of a write's PDU, with which its body ends.
@@ -135,6 +140,7 @@ impl Pending {
                 slot: 0,
                 device: DeviceId::default(),
             },
+            delayed_from: Instant::default(),
             time: WallTime(0),
             pdu_len: 0,
             ids: Ids::Opening,

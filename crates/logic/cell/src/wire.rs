@@ -29,6 +29,8 @@ pub(crate) enum Message<'a> {
         write: Option<WriteRef>,
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
+        /// For how long its controller was at work on it, or on the requests before it.
+        worked_us: u32,
     },
     /// The sender has dropped a proposed write, whose record isn't committed yet.
     Withdrawn { sequence: u64 },
@@ -41,6 +43,8 @@ pub(crate) enum Message<'a> {
         turn: u64,
         #[serde(borrow, with = "serde_bytes")]
         answer: Option<&'a [u8]>,
+        /// As for a write.
+        worked_us: u32,
     },
     /// An outcome that the receiver's log may lack.
     Outcome {
@@ -135,7 +139,6 @@ pub(crate) struct RelayedPoll<'a> {
     pub(crate) turn: u64,
     pub(crate) host: IpAddr,
     pub(crate) connection: u64,
-    pub(crate) lacks_ids: bool,
     pub(crate) device: DeviceId,
     /// The sender's slot for it, which is most likely the receiver's too.
     pub(crate) slot: usize,

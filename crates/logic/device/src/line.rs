@@ -45,6 +45,8 @@ struct Connections<Q: RequestSource> {
     reached: Option<(bool, u64)>,
     /// The same, of the time from which the device counts as silent.
     silent_from: Instant,
+    /// The same, of whether the line is in working order.
+    is_working: Option<bool>,
     /// The counts of answers and of expired writes when the device's speed was last judged.
     judged_at: (u64, u64),
 }
@@ -64,6 +66,7 @@ impl<Q: RequestSource> Line<Q> {
             is_released: false,
             reached: None,
             silent_from: Instant::NEVER,
+            is_working: None,
             judged_at: (0, 0),
         };
         let device = Device { settings, ..Device::default() };
@@ -169,6 +172,7 @@ impl<Q: RequestSource> Connections<Q> {
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
         self.report_silence(step);
+        self.report_working(step);
         self.judge_speed(step, mode);
 
         let (now, device) = (step.instant(), &*step.device);
@@ -306,6 +310,18 @@ impl<Q: RequestSource> Connections<Q> {
         });
         if std::mem::replace(&mut self.silent_from, from) != from {
             step.queue.handle_silence(step.key, from);
+        }
+    }
+
+    /// Tells the queue whether requests wait for the device, or for the line to get over a fault.
+    /// A sound line's handshakes, pauses and probes count as the device's time.
+    fn report_working(&mut self, step: &mut Step<'_, Q>) {
+        let is_up = matches!(self.reached, Some((true, _))) && self.writes.has_been_accepted();
+        let is_working = !self.open().any(DeviceConnection::is_stalled)
+            && (is_up && !self.writes.is_recovering(step)
+                || self.open().flat_map(DeviceConnection::flights).any(|it| !it.job.is_probe()));
+        if self.is_working.replace(is_working) != Some(is_working) {
+            step.queue.handle_working(step.now, step.key, is_working);
         }
     }
 

@@ -37,6 +37,8 @@ pub trait RequestSource {
     /// Only a queue that keeps a log needs these two.
     fn handle_maybe_late(&mut self, _: Now, _: &Self::Permit, _: Duration) {}
     fn handle_silence(&mut self, _: Self::Key, _: Instant) {}
+    /// Only a queue that serves stations needs this.
+    fn handle_working(&mut self, _: Now, _: Self::Key, _: bool) {}
     /// Only a queue that shares polls needs this.
     fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
 }
@@ -112,6 +114,10 @@ impl<J: Journal> RequestSource for Engine<J> {
 
     fn handle_silence(&mut self, key: ControllerId, from: Instant) {
         self.handle_silence(key, from);
+    }
+
+    fn handle_working(&mut self, now: Now, key: ControllerId, is_working: bool) {
+        self.handle_working(now, key, is_working);
     }
 
     fn handle_answer_time(&mut self, key: ControllerId, time: Duration) {

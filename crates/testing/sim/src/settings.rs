@@ -242,7 +242,6 @@ impl Settings {
                 deadline: self.controller_deadline.unwrap_or(self.timing.deadline),
                 transit_max: self.transit_max,
                 timeout: self.controller_timeout,
-                gap: Duration::ZERO,
                 max_in_flight: self.window,
                 polls_without_leader: !self.one_connection && !self.lacks_ids,
             })

@@ -163,6 +163,14 @@ impl<J: Journal> Engine<J> {
         }
     }
 
+    /// Reports a change in whether a line is in working order. While it is, a request waits only for
+    /// what it would wait for without a gate.
+    pub fn handle_working(&mut self, now: Now, controller: ControllerId, is_working: bool) {
+        self.traffic(now, controller.cell.number, |it, host| {
+            it.gate.controllers_mut().handle_working(host, controller.slot, is_working)
+        });
+    }
+
     /// Reports a change in whether this node's network path to a controller is cut, as found
     /// without connecting to it. At first it's taken to be whole.
     pub fn handle_path(

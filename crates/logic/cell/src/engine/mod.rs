@@ -189,7 +189,8 @@ impl<J: Journal> Engine<J> {
     fn set_time(&mut self, now: Now) {
         // A running engine is woken at least once a beat.
         if now.instant > self.host.now.instant + self.host.timing.suspicion() {
-            (self.host.slept_from, self.host.woke_at) = (self.host.now.instant, now.instant);
+            self.host.slept += now.instant.since(self.host.now.instant);
+            self.host.woke_at = now.instant;
         }
         self.host.now = Now { instant: now.instant.max(self.host.now.instant), ..now };
     }

@@ -135,7 +135,6 @@ fn config(cell: usize) -> CellConfig {
         deadline: DEADLINE,
         transit_max: Duration::ZERO,
         timeout: Duration::from_secs(1),
-        gap: Duration::ZERO,
         max_in_flight: 1,
         polls_without_leader: true,
     };

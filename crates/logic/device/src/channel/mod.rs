@@ -101,6 +101,18 @@ impl<Q: RequestSource> Channel<Q> {
         self.dialer.failing_since.is_none()
     }
 
+    /// Whether it keeps requests waiting because of a lost reply, an unanswered write or another leader.
+    pub(crate) fn is_recovering(&self, step: &Step<'_, Q>) -> bool {
+        let Device { debts, probe, .. } = &*step.device;
+        let mut flights = self.connection.iter().flat_map(|it| it.flights());
+        // Such a write may be a broadcast, and a poll can follow it on its own connection.
+        let is_here = self.connection.as_ref().is_some_and(|it| it.has_unanswered_write());
+        probe.is_draining() && step.device.holds_writes() && !is_here
+            || step.instant() < debts.silent_until()
+            || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
+            || may_have_successor(step)
+    }
+
     /// Since when its connection has had nothing to do, or [`Instant::NEVER`].
     pub(crate) fn idle_since(&self) -> Instant {
         self.connection.as_deref().map_or(Instant::NEVER, DeviceConnection::idle_since)

@@ -231,7 +231,6 @@ fn engine_controller(
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
         timeout: controller.timeout,
-        gap: controller.gap,
         max_in_flight: controller.max_in_flight,
         // Without ids, two nodes could take each other's replies.
         polls_without_leader: controller.max_connections != Some(1) && controller.has_ids(),

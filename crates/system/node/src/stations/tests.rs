@@ -24,7 +24,6 @@ fn some_controller() -> ControllerId {
         deadline: DEADLINE,
         transit_max: DEADLINE,
         timeout: DEADLINE,
-        gap: Duration::ZERO,
         max_in_flight: 1,
         polls_without_leader: true,
     }];

@@ -9,6 +9,7 @@ mod costs;
 mod failover;
 mod health;
 mod lapses;
+mod late_answers;
 mod model;
 mod moves;
 mod outcomes;

@@ -17,6 +17,7 @@ use self::listings::Listings;
 use super::holds::{Holds, is_unanswered};
 use super::queue::{Queue, QueuedWrite};
 use super::reach::Reach;
+use super::work::WorkClock;
 use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::Backlog;
 use crate::gate::route::Route;
@@ -51,8 +52,9 @@ pub(crate) struct Controller {
     pub(in crate::gate) holds: Holds,
     /// When it was last seen to have a hold that is [to blame](Holds::is_to_blame) for drops.
     pub(super) held_at: Instant,
-    /// Until then, its line may be shut after a takeover or a lost answer.
-    pub(super) may_be_shut_until: Instant,
+    pub(super) work: WorkClock,
+    /// What that clock read at `held_at`.
+    pub(super) worked_until_held: Duration,
     pub(in crate::gate) reach: Reach,
     pub(super) permits_out: u32,
     /// The writes before this index may have come from another source port than the present one.
@@ -71,7 +73,8 @@ impl Controller {
             holds: Holds::default(),
             reach: Reach::default(),
             held_at: Instant::default(),
-            may_be_shut_until: Instant::default(),
+            work: WorkClock::default(),
+            worked_until_held: Duration::ZERO,
             permits_out: 0,
             same_port_from: 0,
             place: None,
@@ -144,6 +147,10 @@ impl Controllers {
         self.slots[slot].queue.set_answer_time(time);
     }
 
+    pub(crate) fn handle_working(&mut self, host: &Host, slot: usize, is_working: bool) {
+        self.slots[slot].work.set_running(host, is_working);
+    }
+
     pub(crate) fn handle_path(&mut self, slot: usize, is_cut: bool) {
         self.slots[slot].reach.report_path(is_cut);
     }
@@ -176,9 +183,10 @@ impl Controllers {
     }
 
     /// Wakes the queues that have a write among the first `len` records.
-    pub(super) fn handle_committed(&mut self, len: u64) {
-        while let Some((_, slot)) = self.uncommitted.pop_front_if(|(index, _)| *index < len) {
-            self[slot].queue.wake();
+    pub(super) fn handle_committed(&mut self, host: &Host, len: u64) {
+        while let Some((index, slot)) = self.uncommitted.pop_front_if(|(index, _)| *index < len) {
+            let Controller { queue, work, .. } = &mut self[slot];
+            queue.handle_committed(index, work.read(host));
         }
     }
 

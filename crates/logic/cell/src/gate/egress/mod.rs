@@ -12,6 +12,7 @@ mod queue;
 mod reach;
 mod unread;
 mod unresolved;
+mod work;
 mod writes;
 
 use std::collections::BTreeSet;

@@ -1,12 +1,14 @@
 //! The path of a poll through the node that serves it. It isn't logged, so it needs only its
 //! controller's queue.
 
+use std::time::Duration;
+
 use qgate_chain::Origin;
-use qgate_consensus::{Consensus, PeerId};
+use qgate_consensus::{Consensus, PeerId, micros};
 
 use super::Egress;
 use crate::config::ControllerId;
-use crate::dispatch::{Asker, Poll, Requester, STANDSTILL_MAX};
+use crate::dispatch::{Asker, Poll, Requester};
 use crate::host::Host;
 use crate::request::Pdu;
 use crate::wire::{Message, RelayedPoll};
@@ -19,13 +21,10 @@ impl Egress {
         answer: Option<&[u8]>,
     ) {
         let slot = poll.controller.slot;
-        if answer.is_none() {
-            let controller = &mut self.controllers[slot];
-            controller.may_be_shut_until = host.instant() + 4 * controller.config.timeout;
-        }
         self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll);
         while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
-            self.reply_to_poll(host, asker, answer);
+            let worked = self.controllers[slot].work.read(host) - asker.worked;
+            self.reply_to_poll(host, asker, answer.map(|pdu| (pdu, worked)));
         }
     }
 
@@ -36,11 +35,11 @@ impl Egress {
         peer: PeerId,
         poll: RelayedPoll<'_>,
     ) {
-        let RelayedPoll { term, turn, connection, device, unit, pdu, lacks_ids, .. } = poll;
+        let RelayedPoll { term, turn, connection, device, unit, pdu, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
-        let asker = Asker { requester, host: poll.host, connection, term, lacks_ids };
+        let asker = Asker { requester, host: poll.host, connection, term, worked: Duration::ZERO };
         match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(term) => {}
             None => self.reply_to_poll(host, asker, None),
@@ -48,10 +47,21 @@ impl Egress {
         }
     }
 
-    pub(super) fn reply_to_poll(&self, host: &mut Host, asker: Asker, answer: Option<&[u8]>) {
+    /// An answer comes with the time for which its controller was at work.
+    pub(super) fn reply_to_poll(
+        &self,
+        host: &mut Host,
+        asker: Asker,
+        answer: Option<(&[u8], Duration)>,
+    ) {
+        let (answer, worked_us) = answer.map_or((None, 0), |(pdu, it)| (Some(pdu), micros(it)));
         let Asker { requester, connection, term, .. } = asker;
         let turn = requester.origin.sequence;
-        host.reply(self.cell, requester, &Message::PollReply { term, connection, turn, answer });
+        host.reply(
+            self.cell,
+            requester,
+            &Message::PollReply { term, connection, turn, answer, worked_us },
+        );
     }
 
     pub(in crate::gate) fn queue_poll(
@@ -63,12 +73,11 @@ impl Egress {
         asker: Asker,
     ) {
         let (controller, turn) = (ControllerId { cell: self.cell, slot }, host.next_turn());
+        let asker = Asker { worked: self.controllers[slot].work.read(host), ..asker };
         let poll = Poll { controller, unit, pdu, asker, turn };
         let controller = &mut self.controllers[slot];
         let expires = host.instant() + controller.config.timeout;
-        let patience =
-            asker.lacks_ids.then(|| (host.instant(), STANDSTILL_MAX + controller.config.gap));
-        if let Some(refused) = controller.queue.push_poll(poll, expires, patience) {
+        if let Some(refused) = controller.queue.push_poll(poll, expires) {
             return self.reply_to_poll(host, refused, None);
         }
         let leave_at = host.timing.polls_leave_at(host.instant());

@@ -118,11 +118,7 @@ impl Egress {
     pub(crate) fn handle_elected(&mut self, host: &mut Host, consensus: &Consensus) {
         self.terms_led.retain(|&term| term >= consensus.log().applied().term());
         self.terms_led.push(consensus.term());
-        for Controller { config, holds, may_be_shut_until, .. } in self.controllers.iter_mut() {
-            holds.handle_elected();
-            // Each unit that is asked within three timeouts can cost another.
-            *may_be_shut_until = host.instant() + 4 * config.timeout;
-        }
+        self.controllers.iter_mut().for_each(|it| it.holds.handle_elected());
         // A line that is already connected must hear that it has been taken over.
         self.controllers.attend_all(host);
         self.inherit(host, consensus, |_| true);

@@ -4,6 +4,8 @@
 //! committed, whoever leads by then. [`unresolved`](super::unresolved) has the writes that leave
 //! this path.
 
+use std::time::Duration;
+
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
 use qgate_consensus::wire;
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros};
@@ -31,7 +33,8 @@ impl Egress {
         if let Some(order) = self.next_demand(now, consensus, slot) {
             return Some(order);
         }
-        let Controller { config, queue, holds, permits_out, .. } = &mut self.controllers[slot];
+        let Controller { config, queue, holds, permits_out, worked_until_held, .. } =
+            &mut self.controllers[slot];
         let readiness = Readiness {
             now,
             timing: config.timing(),
@@ -39,8 +42,10 @@ impl Egress {
             is_held: queue.first_write().is_some_and(|it| holds.holds_back(it.write)),
             leased_until: queue.first_write().map_or(Instant::NEVER, |it| it.leased_until(host)),
         };
-        let dispatch = queue.next(ControllerId { cell: self.cell, slot }, readiness, accepts)?;
-        if let Dispatch::Write(Permit { write, .. }) = dispatch {
+        let mut dispatch =
+            queue.next(ControllerId { cell: self.cell, slot }, readiness, accepts)?;
+        if let Dispatch::Write(Permit { write, ref mut worked, .. }) = dispatch {
+            *worked = (*worked).max(*worked_until_held);
             assert!(write.index < log.commit_len(), "only a committed write is sent");
             assert!(write.index < log.base() || log.contains(write), "it's the committed record");
             host.journal.note(self.cell, write, Progress::Sending);
@@ -57,9 +62,11 @@ impl Egress {
         result: WriteResult<'_>,
     ) {
         let Permit { controller, write, arrival, unit, requester, .. } = permit;
-        let Controller { queue, holds, permits_out, .. } = &mut self.controllers[controller.slot];
+        let Controller { queue, holds, permits_out, work, .. } =
+            &mut self.controllers[controller.slot];
         *permits_out -= 1;
         queue.handle_write_ended(write);
+        let worked = work.read(host) - permit.worked;
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,
@@ -77,10 +84,10 @@ impl Egress {
             // It's called in doubt only when its hold ends, since that outcome ends others' holds.
             WriteResult::Unknown => {
                 self.handle_unacknowledged(host, &permit);
-                return self.reply_to_write(host, requester, None, Outcome::InDoubt);
+                return self.reply_to_write(host, requester, None, Outcome::InDoubt, worked);
             }
         };
-        self.settle(host, consensus, write, requester, outcome);
+        self.settle_after(host, consensus, write, requester, outcome, worked);
     }
 
     pub(crate) fn handle_silence(&mut self, slot: usize, from: Instant) {
@@ -156,9 +163,15 @@ impl Egress {
 
     /// Lets the writes among the first `committed` records go, and the replies that waited for them.
     pub(crate) fn handle_commit(&mut self, host: &mut Host, committed: u64) {
-        self.controllers.handle_committed(committed);
+        self.controllers.handle_committed(host, committed);
         while let Some(it) = self.deferred.pop_front_if(|it| it.write.index < committed) {
-            self.reply_to_write(host, it.requester, Some(it.write), it.outcome.borrowed());
+            self.reply_to_write(
+                host,
+                it.requester,
+                Some(it.write),
+                it.outcome.borrowed(),
+                Duration::ZERO,
+            );
         }
     }
 
@@ -182,9 +195,7 @@ impl Egress {
         let strangers = self.controllers.configure(configs, consensus.log().len());
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
-            while let Some(asker) =
-                self.controllers[slot].queue.pop_expired_poll(Instant::NEVER, false)
-            {
+            while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
                 self.reply_to_poll(host, asker, None);
             }
         }
@@ -215,9 +226,10 @@ impl Egress {
     /// Ends what has run out of time in one controller's queue and holds.
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());
-        let Controller { config, queue, holds, held_at, .. } = &mut self.controllers[slot];
+        let Controller { config, queue, holds, held_at, work, worked_until_held, .. } =
+            &mut self.controllers[slot];
         if holds.is_to_blame(now, config.timing().cutoff(), |write| queue.is_in_flight(write)) {
-            *held_at = now;
+            (*held_at, *worked_until_held) = (now, work.read(host));
         }
         let leaves_at = now + config.timing().send_time();
         while let Some(queued) = self.controllers[slot].queue.pop_expired_write(leaves_at) {
@@ -245,9 +257,7 @@ impl Egress {
             };
             self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
         }
-        let Controller { reach, may_be_shut_until, .. } = &self.controllers[slot];
-        let may_be_shut = reach.is_down() || now < *may_be_shut_until;
-        while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now, may_be_shut) {
+        while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now) {
             self.reply_to_poll(host, asker, None);
         }
         let Controller { config, holds, .. } = &mut self.controllers[slot];
@@ -295,6 +305,7 @@ impl Egress {
                     write,
                     deadline,
                     arrival: arrival.min(now),
+                    worked: self.controllers[slot].work.read(host),
                     came_late,
                     unit,
                     pdu,
@@ -314,7 +325,7 @@ impl Egress {
         }
     }
 
-    /// Gives a write that this process appended its final outcome.
+    /// Gives a write that this process appended, and never sent, its final outcome.
     fn settle(
         &mut self,
         host: &mut Host,
@@ -322,6 +333,19 @@ impl Egress {
         write: WriteRef,
         requester: Requester,
         outcome: Outcome<&[u8]>,
+    ) {
+        self.settle_after(host, consensus, write, requester, outcome, Duration::ZERO);
+    }
+
+    /// The same for one on which its controller may have `worked`.
+    fn settle_after(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        write: WriteRef,
+        requester: Requester,
+        outcome: Outcome<&[u8]>,
+        worked: Duration,
     ) {
         assert!(outcome.is_final(), "the appender knows what became of its write");
         host.journal.note(self.cell, write, Progress::Settled(outcome));
@@ -339,7 +363,7 @@ impl Egress {
             }
         }
         if is_committed {
-            return self.reply_to_write(host, requester, Some(write), outcome);
+            return self.reply_to_write(host, requester, Some(write), outcome, worked);
         }
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
         self.deferred.insert(place, DeferredReply { write, requester, outcome: outcome.owned() });
@@ -356,8 +380,13 @@ impl Egress {
         requester: Requester,
         write: Option<WriteRef>,
         outcome: Outcome<&[u8]>,
+        worked: Duration,
     ) {
-        let sequence = requester.origin.sequence;
-        host.reply(self.cell, requester, &Message::WriteReply { sequence, write, outcome });
+        let (sequence, worked_us) = (requester.origin.sequence, micros(worked));
+        host.reply(
+            self.cell,
+            requester,
+            &Message::WriteReply { sequence, write, outcome, worked_us },
+        );
     }
 }

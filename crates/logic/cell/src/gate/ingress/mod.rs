@@ -44,8 +44,6 @@ pub(crate) struct Ingress {
     /// Nothing can have been committed without it since it last had a leader.
     is_up_to_date: bool,
     is_stranded: bool,
-    /// When it last took a new route, or got its quorum back.
-    resumed_at: Instant,
     pub(in crate::gate) relay: Relay,
     /// Of the unreported writes.
     pub(in crate::gate) untold: Untold,
@@ -68,7 +66,6 @@ impl Ingress {
             polls_unanswered: 0,
             is_up_to_date: false,
             is_stranded: false,
-            resumed_at: now,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
             resends: Resends::default(),
@@ -176,20 +173,29 @@ impl Ingress {
     /// Takes the end of a request from the node that it went to.
     pub(in crate::gate) fn handle_reply(&mut self, host: &mut Host, reply: Message<'_>) {
         match reply {
-            Message::WriteReply { sequence, write, outcome } => {
+            Message::WriteReply { sequence, write, outcome, worked_us } => {
+                if let Some(connection) = self.relay.excuse(host, sequence, worked_us) {
+                    self.order.excuse_waiting(host, connection, worked_us);
+                }
                 self.relay.end_write(host, sequence, write.map_or(0, |it| it.index), outcome);
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
-            // A poll that has gone another way since `term` waits for that way's answer.
-            Message::PollReply { term, connection, turn, answer } => {
+            Message::PollReply { term, connection, turn, answer, worked_us } => {
+                // A poll that has gone another way since `term` waits for that way's answer, unless
+                // that could come too late, and this one can't be older than an earlier poll's.
+                let counts = self.route().term() == Some(term)
+                    || answer.is_some()
+                        && (self.order.poll(&host.polls, (connection, turn)))
+                            .is_some_and(|it| it.lacks_ids && it.came_alone);
                 let answered_at = answer.map(|_| host.instant());
-                if self.route().term() == Some(term)
+                if counts
                     && let Some(poll) =
                         self.order.end_poll(&mut host.polls, (connection, turn), answered_at)
                 {
-                    let is_late = poll.lacks_ids && host.has_held_up(poll.came_at, self.resumed_at);
-                    let answer = answer.filter(|_| !is_late);
-                    self.answer_poll(host, poll.ticket, answer);
+                    self.order.excuse_waiting(host, connection, worked_us);
+                    let is_late = poll.lacks_ids
+                        && host.has_held_up(host.excuse(poll.delayed_from, worked_us));
+                    self.answer_poll(host, poll.ticket, answer.filter(|_| !is_late));
                 }
             }
             _ => unreachable!("it's no reply"),
@@ -304,7 +310,6 @@ impl Ingress {
 
     /// Has all that is under way sent again, since the old route may have lost it.
     pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
-        self.resumed_at = now;
         self.order.reroute();
         self.relay.reroute(now, route);
     }
@@ -318,9 +323,6 @@ impl Ingress {
 
     /// Notes whether the node is without a quorum, as far as it can tell.
     pub(in crate::gate) fn set_stranded(&mut self, host: &mut Host, is_stranded: bool) {
-        if self.is_stranded && !is_stranded {
-            self.resumed_at = host.instant();
-        }
         self.order.set_stranded(is_stranded, host.next_turn());
         self.is_stranded = is_stranded;
         if is_stranded {
@@ -419,7 +421,7 @@ impl Ingress {
         turn: Turn,
         handle: Handle<OpenPoll>,
     ) -> Option<Local> {
-        let OpenPoll { ticket, slot, host: station, ref pdu, lacks_ids, .. } = host.polls[handle];
+        let OpenPoll { ticket, slot, host: station, ref pdu, .. } = host.polls[handle];
         let (Ticket { connection, unit, .. }, config) = (ticket, &controllers[slot].config);
         let term = match self.route() {
             Route::Leader { peer: Some(leader), term } => {
@@ -428,7 +430,6 @@ impl Ingress {
                     turn,
                     host: station,
                     connection,
-                    lacks_ids,
                     device: config.id,
                     slot,
                     unit,
@@ -442,7 +443,7 @@ impl Ingress {
             _ => return None,
         };
         let requester = Requester { peer: None, origin: host.origin(turn) };
-        let asker = Asker { requester, host: station, connection, term, lacks_ids };
+        let asker = Asker { requester, host: station, connection, term, worked: Duration::ZERO };
         Some(Local::Poll { slot, unit, pdu: Pdu::from_slice(pdu), asker })
     }
 

@@ -23,11 +23,14 @@ use qgate_prefetch::{prefetch, prefetch_end};
 use smallvec::SmallVec;
 
 use crate::config::ControllerConfig;
+use crate::host::Host;
 use crate::request::{Access, Pdu, Request, Ticket};
 use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
 /// Past this many requests of one cell, a connection gets only its share of room for polls.
 const REQUESTS_MAX: usize = 1 << 13;
+/// Bounds the work for each answer. Only a station with ids has a deeper pipeline, and it needs no excuse.
+const EXCUSED_MAX: usize = 32;
 
 pub(super) struct ConnectionOrder {
     /// The ids of the connections that have something under way. They are seldom more than a few.
@@ -177,7 +180,9 @@ impl ConnectionOrder {
             timeout: 2 * controller.timeout,
             // An RTU request has the id 0.
             lacks_ids: request.counted == 0 && (request.earlier > 0 || ticket.transaction == 0),
-            came_at: request.arrival.instant,
+            delayed_from: request.came_at,
+            came_alone: (self.place_of(ticket.connection))
+                .is_none_or(|at| self.connections[at].polls.is_empty()),
         });
         self.due_at = self.due_at.min(reply_by);
         self.add_to(ticket.connection).polls.push_back((turn, handle));
@@ -228,6 +233,28 @@ impl ConnectionOrder {
                 connection.spared = connection.spared.max(write.effect.turn);
             }
             self.follow_ending(at);
+        }
+    }
+
+    pub(super) fn poll<'a>(
+        &self,
+        polls: &'a Slab<OpenPoll>,
+        (id, turn): (u64, Turn),
+    ) -> Option<&'a OpenPoll> {
+        let open = &self.connections[self.place_of(id)?].polls;
+        Some(&polls[open[open.binary_search_by_key(&turn, |&(turn, _)| turn).ok()?].1])
+    }
+
+    /// Notes that the requests which wait on a connection have waited so long for its controller.
+    pub(super) fn excuse_waiting(&self, host: &mut Host, id: u64, worked_us: u32) {
+        let Some(at) = self.place_of(id) else { return };
+        let ConnectionState { polls, polls_released, waiting, .. } = &self.connections[at];
+        for &(_, poll) in polls[*polls_released..].iter().take(EXCUSED_MAX) {
+            host.polls[poll].delayed_from = host.excuse(host.polls[poll].delayed_from, worked_us);
+        }
+        for &WaitingWrite { handle, .. } in waiting.iter().take(EXCUSED_MAX) {
+            host.records[handle].delayed_from =
+                host.excuse(host.records[handle].delayed_from, worked_us);
         }
     }
 

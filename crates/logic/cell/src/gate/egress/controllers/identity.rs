@@ -208,7 +208,6 @@ mod tests {
             deadline: Duration::from_secs(seconds),
             transit_max: Duration::ZERO,
             timeout: Duration::ZERO,
-            gap: Duration::ZERO,
             max_in_flight: 1,
             polls_without_leader: false,
         };

@@ -10,7 +10,6 @@ use crate::request::Pdu;
 pub(super) struct InFlight {
     writes: InlineFifo<WriteRef, 2>,
     polls: Fifo<SentPoll>,
-    idle_since: Option<Instant>,
 }
 
 /// One station's part in a poll. A shared poll has several.
@@ -32,7 +31,6 @@ impl InFlight {
 
     pub(super) fn push_write(&mut self, write: WriteRef) {
         self.writes.push_back(write);
-        self.idle_since = None;
     }
 
     pub(super) fn has_write(&self, write: WriteRef) -> bool {
@@ -47,13 +45,6 @@ impl InFlight {
 
     pub(super) fn push_poll(&mut self, poll: SentPoll) {
         self.polls.push_back(poll);
-        self.idle_since = None;
-    }
-
-    /// When it was first seen to be empty, if it has been ever since.
-    pub(super) fn idle_since(&mut self, now: Instant) -> Option<Instant> {
-        let is_idle = self.writes.is_empty() && self.polls.is_empty();
-        is_idle.then(|| *self.idle_since.get_or_insert(now))
     }
 
     /// Whether a poll would stay behind its station's earlier ones on `connection`. A controller

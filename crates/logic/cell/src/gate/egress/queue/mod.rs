@@ -70,6 +70,8 @@ pub(super) struct QueuedWrite {
     pub(super) write: WriteRef,
     pub(super) deadline: Instant,
     pub(super) arrival: Instant,
+    /// What its controller's work clock read when it was committed.
+    pub(super) worked: Duration,
     /// Most of its time was gone before it was appended, so the controller is not to blame.
     pub(super) came_late: bool,
     pub(super) unit: u8,
@@ -192,6 +194,14 @@ impl Queue {
         Ok(())
     }
 
+    /// Notes that the write at `index` is committed, now that the work clock reads `worked`.
+    pub(super) fn handle_committed(&mut self, index: u64, worked: Duration) {
+        if let Ok(place) = self.writes.binary_search_by_key(&index, |it| it.write.index) {
+            self.writes[place].worked = worked;
+        }
+        self.wake();
+    }
+
     /// Gives back the room that a flood took.
     pub(super) fn shrink(&mut self) {
         self.writes.shrink();
@@ -256,7 +266,7 @@ impl Queue {
     }
 
     fn take_write(&mut self, controller: ControllerId, at: Readiness) -> Option<Permit> {
-        let QueuedWrite { write, deadline, arrival, unit, pdu, requester, .. } =
+        let QueuedWrite { write, deadline, arrival, worked, unit, pdu, requester, .. } =
             self.writes.pop_front()?;
         let has_backlog = self.first_write().is_some_and(|it| it.write.index < at.committed);
         if let Some(since) =
@@ -268,7 +278,7 @@ impl Queue {
         self.polls_gather_until = Instant::default();
         self.in_flight.push_write(write);
         let send_by = deadline.min(at.leased_until);
-        Some(Permit { controller, write, deadline, send_by, arrival, unit, pdu, requester })
+        Some(Permit { controller, write, deadline, send_by, arrival, worked, unit, pdu, requester })
     }
 
     fn is_write_free(&mut self, at: Readiness) -> bool {

@@ -11,8 +11,6 @@
 //! next polls wait briefly until its stations have all asked again. A controller that answers once
 //! a scan loses nothing by that.
 
-use std::time::Duration;
-
 use qgate_consensus::Instant;
 
 use super::Queue;
@@ -27,8 +25,6 @@ const SEARCH_MAX: usize = 64;
 pub(super) struct WaitingPoll {
     poll: Poll,
     expires: Instant,
-    /// When it came, and how long it may then wait while nothing is in flight, if that is limited.
-    patience: Option<(Instant, Duration)>,
     round: u64,
 }
 
@@ -53,18 +49,13 @@ impl Returning {
 
 impl Queue {
     /// Queues a poll. Without room, the one that would go last is refused.
-    pub(in crate::gate) fn push_poll(
-        &mut self,
-        poll: Poll,
-        expires: Instant,
-        patience: Option<(Instant, Duration)>,
-    ) -> Option<Asker> {
+    pub(in crate::gate) fn push_poll(&mut self, poll: Poll, expires: Instant) -> Option<Asker> {
         let own = self.polls.iter().rfind(|it| it.poll.asker.host == poll.asker.host);
         let round = own.map_or(0, |it| it.round).max(self.round) + 1;
         self.last_unit = Some(poll.unit);
         self.returning.handle_poll(&poll.asker);
         let place = self.polls.partition_point(|it| it.round <= round);
-        self.polls.insert(place, WaitingPoll { poll, expires, patience, round });
+        self.polls.insert(place, WaitingPoll { poll, expires, round });
         self.has_news = true;
         let is_full = self.polls.len() > POLLS_MAX;
         self.polls.pop_back_if(|_| is_full).map(|it| it.poll.asker)
@@ -79,20 +70,8 @@ impl Queue {
         }
     }
 
-    /// Patience counts only if the line `may_be_shut`. A sound one also stands still, for its own
-    /// handshakes, pauses and probes.
-    pub(in crate::gate) fn pop_expired_poll(
-        &mut self,
-        now: Instant,
-        may_be_shut: bool,
-    ) -> Option<Asker> {
-        let expired = self.polls.pop_front_if(|it| it.expires <= now).or_else(|| {
-            let idle_since = self.in_flight.idle_since(now).filter(|_| may_be_shut)?;
-            let is_over = |(came, patience): (Instant, _)| came.max(idle_since) + patience <= now;
-            let place = self.polls.iter().position(|it| it.patience.is_some_and(is_over))?;
-            self.polls.remove(place)
-        });
-        expired.map(|it| it.poll.asker)
+    pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
+        self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
     }
 
     /// Removes one of the stations that shared the request which `poll` stands for.

@@ -13,8 +13,6 @@ struct Rig {
     queue: Queue,
     now: Instant,
     requests: u64,
-    /// That of the polls from now on.
-    patience: Option<Duration>,
 }
 
 impl Rig {
@@ -31,7 +29,7 @@ impl Rig {
         let origin = Origin { incarnation: 1, sequence: self.requests };
         let (requester, host) = (Requester { peer: None, origin }, [10, 0, 0, station / 10].into());
         let asker =
-            Asker { requester, host, connection: station.into(), term: 1, lacks_ids: false };
+            Asker { requester, host, connection: station.into(), term: 1, worked: Duration::ZERO };
         let poll = Poll {
             controller: ControllerId::default(),
             unit: 1,
@@ -39,7 +37,7 @@ impl Rig {
             asker,
             turn: self.requests,
         };
-        self.queue.push_poll(poll, Instant::NEVER, self.patience.map(|it| (self.now, it)))
+        self.queue.push_poll(poll, Instant::NEVER)
     }
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
@@ -133,6 +131,7 @@ fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_ho
             write: WriteRef { index, tag: 0 },
             deadline: Instant::NEVER,
             arrival: Instant(0),
+            worked: Duration::ZERO,
             came_late: false,
             unit: 1,
             pdu: Pdu::new(),
@@ -173,6 +172,7 @@ fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
             write: WriteRef { index: rig.requests, tag: 0 },
             deadline: rig.now + 45 * MS,
             arrival: rig.now,
+            worked: Duration::ZERO,
             came_late: false,
             unit: 1,
             pdu: Pdu::new(),
@@ -193,23 +193,4 @@ fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
         (0..3).for_each(|_| push(&mut rig));
         assert_eq!(rig.queue.is_worth_a_lease(rig.now, &Timing::new(50 * MS)), is_leased);
     }
-}
-
-#[test]
-fn a_poll_without_ids_waits_for_other_requests_but_not_for_a_line_at_a_standstill() {
-    let mut rig = Rig::new(Duration::ZERO);
-    rig.poll(0, &[3, 0, 0, 0, 1]);
-    let slow = rig.next(Accepts::Anything).unwrap();
-    rig.poll(1, &[3, 0, 1, 0, 1]);
-    rig.patience = Some(300 * MS);
-    rig.poll(2, &[3, 0, 2, 0, 1]);
-    let expired_after = |rig: &mut Rig, ms: u32| {
-        rig.now = rig.now + ms * MS;
-        rig.queue.pop_expired_poll(rig.now, true).map(|asker| asker.connection)
-    };
-    assert_eq!(expired_after(&mut rig, 900), None);
-    rig.answer(slow);
-    assert!(rig.queue.pop_expired_poll(rig.now, false).is_none());
-    assert!(rig.queue.pop_expired_poll(rig.now + 900 * MS, false).is_none());
-    assert_eq!([0, 299, 1, 900].map(|ms| expired_after(&mut rig, ms)), [None, None, Some(2), None]);
 }

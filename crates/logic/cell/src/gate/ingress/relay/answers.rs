@@ -34,6 +34,7 @@ pub(super) struct Ending {
     is_floating: bool,
     /// Its id repeats the last on its connection, as that of every RTU request does.
     lacks_ids: bool,
+    delayed_from: Instant,
 }
 
 impl Ending {
@@ -48,6 +49,7 @@ impl Ending {
             reply_by: *reply_by,
             waited,
             lacks_ids: write.earlier > 0 && !write.is_counted,
+            delayed_from: write.delayed_from,
             is_floating: matches!(write.record.condition, Condition::Floating { .. }),
         })
     }
@@ -241,8 +243,7 @@ impl Relay {
         // node's socket would still take the answer, which would then count as given.
         let has_moved = ending.is_floating && arrival + host.timing.cutoff() <= host.woke_at;
         // A station without ids would take so late an answer for that of its next request.
-        let is_late =
-            ending.lacks_ids && host.has_held_up(arrival, self.rerouted_at.max(self.stranded_at));
+        let is_late = ending.lacks_ids && host.has_held_up(ending.delayed_from);
         if (has_moved || is_late) && ids != Ids::Counting {
             return self.give_silence(host, ending);
         }

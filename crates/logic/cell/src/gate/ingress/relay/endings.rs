@@ -60,6 +60,19 @@ impl Relay {
         }
     }
 
+    /// Notes that a write has waited so long for its controller. Returns its station's connection.
+    pub(in crate::gate) fn excuse(
+        &self,
+        host: &mut Host,
+        sequence: u64,
+        worked_us: u32,
+    ) -> Option<u64> {
+        let handle = self.pending[self.place_of(sequence)?].handle;
+        host.records[handle].delayed_from =
+            host.excuse(host.records[handle].delayed_from, worked_us);
+        Some(host.records[handle].ticket?.connection)
+    }
+
     /// Ends a write whose record is committed at `index`. Does nothing if it has ended already.
     pub(in crate::gate) fn end_write(
         &mut self,

@@ -486,6 +486,7 @@ pub(super) fn keep_write(
         reply_by: request.reply_by(controller),
         awaits: Awaits::Outcome,
         record,
+        delayed_from: request.came_at,
         time,
         pdu_len: pdu.len() as u16,
         ids: match request.counted {
