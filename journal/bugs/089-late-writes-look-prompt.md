@@ -17,15 +17,20 @@ For a device that mostly answers writes within 4 ms, the line now pings as soon 
 The write is marked if it is still missing after its deadline, and that ping has had no answer for 4 ms.
 The 105 nodes were not run again.
 
-**What is open.** No gate can keep the network from delaying a write. And a mark is lost if its sender crashes after telling the outcome and before the mark is committed.
+At first the mark waited in its sender's memory, while the outcome went to the peers and into the boot memo. A crash then left the write `forwarded` and unmarked.
+The mark now goes wherever the outcome goes, and whichever leader logs the outcome appends the mark first.
+
+No gate can keep the network from delaying a write.
 
 ## Test
 The simulator's `write_that_a_short_stall_makes_late_at_a_quick_device_is_marked`. `write_that_nothing_shows_to_be_in_time_does_not_look_prompt` covers a slow device and a paused sender,
-and the checker now wants one of the two marks on every forwarded write that arrived late. The fault case `late_write_looks_prompt` showed the fault, and passes now.
+and the checker now wants one of the two marks on every forwarded write that arrived late. It no longer excuses a sender that crashed. `late_write_does_not_look_prompt_if_its_sender_is_lost_before_the_mark_is_committed` fails without the last fix and passes with it.
+The fault case `late_write_looks_prompt` showed the fault, and passes now.
 Its control often ends with the write `in_doubt` and so with no verdict, as it does on 49e09ef.
 
 ## Cost
 One `getsockopt` for each send that has a write, which was not measured. One more record and event for each write that is acknowledged after its deadline, which can be every write to a slow device.
+One more byte in each outcome between nodes. The boot memo keeps 24 bytes of a marked write's answer, where it keeps 32 of any other.
 A few more pings. A quick device that ignores them gets a false mark if it is busy at a write's deadline, where it took a longer delay before.
 
 ## Attempts
@@ -37,3 +42,4 @@ A few more pings. A quick device that ignores them gets a false mark if it is bu
   They would remove marks for a stall of the way back, but add none for a device that delays its acknowledgements.
 - **The kernel's time of the last answer** would serve a sender that was paused. It can't tell a stalled path from a stalled device whose kernel acknowledged in time, so its marks could be false. It was not built.
 - **`SOF_TIMESTAMPING_TX_ACK`** dates each acknowledgement exactly. It was not built, since its queue must be emptied after each write, and `tcpi_busy_time` says the same to within a tick.
+- **Keeping the outcome back until the mark is committed** was not built. It would put a flush into every answer of a slow device, and turn a known outcome into a doubt at each crash.

@@ -52,8 +52,9 @@ pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteRe
 pub use engine::Engine;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
 pub use qgate_consensus::{
-    Ballot, CellId, CellKey, DeclareError, Fifo, Identity, Instant, Journal, KeptKey, MoveError,
-    NoDisk, Now, Past, PeerId, Phase, Progress, RESEND_WINDOW, Restored, Timing, Urgency, drift,
+    Ballot, CellId, CellKey, DeclareError, Fifo, Identity, Instant, Journal, KeptKey, Lateness,
+    MoveError, NoDisk, Now, Past, PeerId, Phase, Progress, RESEND_WINDOW, Restored, Timing,
+    Urgency, drift,
 };
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Event, Offer, Pdu, Reply, Request, Ticket};

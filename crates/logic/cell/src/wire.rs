@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Answer, DropReason, LONG_PDU_BYTES_MAX, Outcome, WriteRef};
 use qgate_consensus::wire::{self, Item, LogMessage, PacketError};
-use qgate_consensus::{Instant, Status};
+use qgate_consensus::{Instant, Lateness, Status};
 use qgate_modbus::{Access, Dialect};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ pub(crate) enum Message<'a> {
         write: Option<WriteRef>,
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
+        lateness: Option<Lateness>,
         /// For how long its controller was at work on it, or on the requests before it.
         worked_us: u32,
     },
@@ -51,6 +52,7 @@ pub(crate) enum Message<'a> {
         write: WriteRef,
         #[serde(borrow)]
         outcome: Outcome<&'a [u8]>,
+        lateness: Option<Lateness>,
     },
     /// A write of a lost node, which its station may resend.
     Unreported(#[serde(borrow)] UnreportedWrite<'a>),

@@ -72,6 +72,33 @@ pub enum Progress<B = Box<[u8]>> {
     /// Over, or in doubt for want of an acknowledgement. A memo short of room may replace a
     /// long answer by `Answer::Unknown`.
     Settled(Outcome<B>),
+    /// Forwarded, with a mark.
+    Marked(Outcome<B>, Lateness),
+}
+
+impl<B> Progress<B> {
+    /// That of a write which is over.
+    pub fn ended(outcome: Outcome<B>, lateness: Option<Lateness>) -> Self {
+        match lateness {
+            Some(lateness) => Self::Marked(outcome, lateness),
+            None => Self::Settled(outcome),
+        }
+    }
+}
+
+/// Why a forwarded write must not look prompt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lateness {
+    /// It was seen to be missing after its deadline.
+    Late {
+        /// For how long.
+        late_us: u32,
+    },
+    /// The first sign of its arrival came after its deadline.
+    MaybeLate {
+        /// How much later.
+        within_us: u32,
+    },
 }
 
 /// What a node has promised in one cell. A store keeps it whole, and need not look inside.

@@ -29,7 +29,7 @@ pub use consensus::{Change, Consensus, Entry, Log};
 pub use disk::{Disk, Urgency};
 pub use fifo::{Fifo, InlineFifo};
 pub use host::{Host, Identity};
-pub use journal::{Ballot, Journal, KeptKey, NoDisk, Progress, Restored};
+pub use journal::{Ballot, Journal, KeptKey, Lateness, NoDisk, Progress, Restored};
 pub use link::{Awaited, ClockBound, Link};
 pub use names::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
 pub use priority::Priority;

@@ -98,7 +98,9 @@ impl Journal for MeteredLog {
     }
 
     fn note(&mut self, cell: CellKey, write: WriteRef, progress: Progress<&[u8]>) {
-        if let Progress::Settled(Outcome::Forwarded { waited_us, .. }) = progress {
+        if let Progress::Settled(outcome) | Progress::Marked(outcome, _) = progress
+            && let Outcome::Forwarded { waited_us, .. } = outcome
+        {
             let number = cell.number.0 as usize;
             self.waits.resize(self.waits.len().max(number + 1), Histogram::default());
             self.waits[number].record(Duration::from_micros(waited_us.into()));

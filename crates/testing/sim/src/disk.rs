@@ -207,6 +207,7 @@ impl qgate_cell::Journal for Journal {
             Progress::Queued => Progress::Queued,
             Progress::Sending => Progress::Sending,
             Progress::Settled(outcome) => Progress::Settled(outcome.owned()),
+            Progress::Marked(outcome, lateness) => Progress::Marked(outcome.owned(), lateness),
         };
         match owned {
             Progress::Sending => self.sending.push(write),

@@ -151,6 +151,6 @@ fn is_known(progress: &Progress) -> bool {
     match progress {
         Progress::Queued => true,
         Progress::Sending => false,
-        Progress::Settled(outcome) => outcome.is_final(),
+        Progress::Settled(outcome) | Progress::Marked(outcome, _) => outcome.is_final(),
     }
 }

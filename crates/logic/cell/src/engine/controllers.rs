@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::WriteRef;
-use qgate_consensus::{CellId, Instant, Journal, Now, PEERS, Timing, drift};
+use qgate_consensus::{CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -142,16 +142,18 @@ impl<J: Journal> Engine<J> {
         write: WriteRef,
         late_by: Duration,
     ) {
-        self.traffic(now, controller.cell.number, |it, host| {
-            it.gate.handle_late(host, write, late_by)
+        self.traffic(now, controller.cell.number, |it, _| {
+            it.gate.egress.handle_lateness(write, Lateness::Late { late_us: micros(late_by) })
         });
     }
 
     /// Reports that the first sign of a write's arrival came this long after its deadline. A device
     /// may have delayed that, so the chain says only that it may have been late.
     pub fn handle_maybe_late(&mut self, now: Now, permit: &Permit, within: Duration) {
-        self.traffic(now, permit.controller.cell.number, |it, host| {
-            it.gate.ingress.note_maybe_late(host, permit.write, within)
+        self.traffic(now, permit.controller.cell.number, |it, _| {
+            it.gate
+                .egress
+                .handle_lateness(permit.write, Lateness::MaybeLate { within_us: micros(within) })
         });
     }
 

@@ -13,9 +13,7 @@ mod proposals;
 mod route;
 mod untold;
 
-use std::time::Duration;
-
-use qgate_chain::{Origin, Outcomes, Record, WriteRef};
+use qgate_chain::{Origin, Outcomes, Record};
 use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CellKey, Consensus, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority, third,
@@ -102,7 +100,8 @@ impl Gate {
         match message {
             Message::Propose(it) => self.log_proposal(host, consensus, Some(from), it)?,
             Message::Poll(poll) => egress.handle_relayed_poll(host, consensus, from, poll),
-            Message::WriteReply { write: Some(write), outcome, .. } => {
+            Message::WriteReply { write: Some(write), outcome, lateness, .. } => {
+                egress.outcomes.marks.learn(write, lateness);
                 // Kept in case the sender dies before the outcome is committed.
                 egress.learn(log, write, outcome, !is_from_leader);
                 ingress.handle_reply(host, message);
@@ -110,7 +109,8 @@ impl Gate {
             Message::WriteReply { .. } | Message::Withdrawn { .. } | Message::PollReply { .. } => {
                 ingress.handle_reply(host, message);
             }
-            Message::Outcome { write, outcome } => {
+            Message::Outcome { write, outcome, lateness } => {
+                egress.outcomes.marks.learn(write, lateness);
                 let is_routine = is_from_leader && !egress.controllers.may_resolve(&outcome);
                 egress.learn(log, write, outcome, !is_from_leader);
                 return Ok(if is_routine { Sequel::Sweep } else { Sequel::Traffic });
@@ -155,8 +155,11 @@ impl Gate {
                     let logged = self.log_proposal(host, consensus, None, proposal);
                     logged.expect("this node made the record");
                 }
-                None => return,
+                None => break,
             }
+        }
+        if let Route::Leader { peer: None, .. } = self.route() {
+            self.egress.log_marks(host, consensus, || self.ingress.relay.take_sequence());
         }
     }
 
@@ -218,12 +221,6 @@ impl Gate {
     pub(crate) fn handle_possible_loss(&mut self, host: &mut Host, log: &Log) {
         self.ingress.relay.doubt_proposed(host);
         self.egress.handle_possible_loss(log);
-    }
-
-    /// Notes that a write reached its controller after its deadline.
-    pub(crate) fn handle_late(&mut self, host: &mut Host, write: WriteRef, late_by: Duration) {
-        self.egress.counts.late += 1;
-        self.ingress.note_late(host, write, late_by);
     }
 
     /// Finds where requests go now. A cell that `is_stuck` has a leader, but commits nothing.

@@ -86,11 +86,6 @@ impl Gate {
                     self.ingress.resends.note_opener(place, arrival, now + timing.deadline);
                 }
             }
-            Record::Late { time, of, late_us, .. } => {
-                let overtaken = self.egress.was_overtaken(consensus.log(), of);
-                let record = Record::Late { origin, time, of, late_us, overtaken };
-                consensus.propose_record(host, &record);
-            }
             _ => consensus.propose_record(host, &record),
         }
         Ok(())

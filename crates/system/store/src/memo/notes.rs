@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use qgate_cell::{CellId, Progress};
+use qgate_cell::{CellId, Lateness, Progress};
 use qgate_chain::{Answer, DropReason, Outcome, WriteRef};
 
 pub(crate) type MemoNotes = HashMap<CellId, CellNotes>;
@@ -17,7 +17,7 @@ pub(crate) struct CellNotes {
     pub(crate) era: u64,
 }
 
-/// The cell, index, tag and progress, then the answer's bytes or the era.
+/// The cell, index, tag and progress, then the era or a mark, and the answer's bytes.
 const NOTE_WORDS: usize = 8;
 const ANSWER_BYTES_MAX: usize = 32;
 /// At three notes a write, 100 ms of a leader that takes 100,000 writes a second.
@@ -40,12 +40,20 @@ impl Ring<'_> {
         era: Option<u64>,
     ) {
         let (code, answer) = pack(progress);
-        let era = era.filter(|_| matches!(code as u8, QUEUED | DROPPED));
-        let code = if era.is_some() { code | HAS_ERA } else { code };
+        let (code, mark) = match progress {
+            Progress::Marked(_, Lateness::Late { late_us }) => (code | IS_LATE, Some(late_us)),
+            Progress::Marked(_, Lateness::MaybeLate { within_us }) => {
+                (code | IS_MAYBE_LATE, Some(within_us))
+            }
+            _ => (code, None),
+        };
+        let extra = era.filter(|_| matches!(code as u8, QUEUED | DROPPED));
+        let code = if extra.is_some() { code | HAS_ERA } else { code };
+        let extra = extra.or(mark.map(u64::from));
         let answer = answer
             .chunks(size_of::<u64>())
             .map(|chunk| chunk.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
-        let values = [cell.0, write.index, write.tag, code].into_iter().chain(era).chain(answer);
+        let values = [cell.0, write.index, write.tag, code].into_iter().chain(extra).chain(answer);
         let count = self.count.load(Acquire);
         values.zip(self.slot(count)).for_each(|(value, word)| word.store(value, Release));
         self.count.store(count + 1, Release);
@@ -65,7 +73,7 @@ impl Ring<'_> {
             newest.insert((CellId(cell), WriteRef { index, tag }), (code, answer));
         }
         for ((cell, write), (code, answer)) in newest {
-            let progress = unpack(code, answer.map(u64::to_le_bytes).as_flattened());
+            let progress = unpack(code, answer);
             let notes = notes.entry(cell).or_default();
             notes.writes.extend(progress.map(|progress| (write, progress)));
             if code & HAS_ERA != 0 {
@@ -87,28 +95,42 @@ const ECHOED: u8 = 5;
 const ANSWERED: u8 = 6;
 const ANSWER_UNKNOWN: u8 = 7;
 const HAS_ERA: u64 = 1 << 16;
+const IS_LATE: u64 = 1 << 17;
+const IS_MAYBE_LATE: u64 = 1 << 18;
 
 /// A word with the kind, the reason or the answer's length, and the wait; and the answer's bytes.
 fn pack(progress: Progress<&[u8]>) -> (u64, &[u8]) {
+    let (progress, room) = match progress {
+        Progress::Marked(outcome, _) => {
+            (Progress::Settled(outcome), ANSWER_BYTES_MAX - size_of::<u64>())
+        }
+        _ => (progress, ANSWER_BYTES_MAX),
+    };
     let (kind, detail, waited_us, pdu): (u8, u8, u32, &[u8]) = match progress {
+        Progress::Marked(..) => unreachable!("its mark has been taken off"),
         Progress::Queued => (QUEUED, 0, 0, &[]),
         Progress::Sending => (SENDING, 0, 0, &[]),
         Progress::Settled(Outcome::InDoubt) => (IN_DOUBT, 0, 0, &[]),
         Progress::Settled(Outcome::Dropped(reason)) => (DROPPED, reason as u8, 0, &[]),
         Progress::Settled(Outcome::Forwarded { waited_us, answer }) => match answer {
             Answer::Echo => (ECHOED, 0, waited_us, &[]),
-            Answer::Pdu(pdu) if pdu.len() <= ANSWER_BYTES_MAX => {
-                (ANSWERED, pdu.len() as u8, waited_us, pdu)
-            }
+            Answer::Pdu(pdu) if pdu.len() <= room => (ANSWERED, pdu.len() as u8, waited_us, pdu),
             Answer::Pdu(_) | Answer::Unknown => (ANSWER_UNKNOWN, 0, waited_us, &[]),
         },
     };
     (u64::from(kind) | u64::from(detail) << 8 | u64::from(waited_us) << 32, pdu)
 }
 
-fn unpack(code: u64, pdu: &[u8]) -> Option<Progress> {
+fn unpack(code: u64, words: [u64; 4]) -> Option<Progress> {
+    let lateness = match code & (IS_LATE | IS_MAYBE_LATE) {
+        0 => None,
+        IS_LATE => Some(Lateness::Late { late_us: words[0] as u32 }),
+        _ => Some(Lateness::MaybeLate { within_us: words[0] as u32 }),
+    };
+    let bytes = words.map(u64::to_le_bytes);
+    let pdu = bytes[usize::from(lateness.is_some())..].as_flattened();
     let (detail, waited_us) = (usize::from((code >> 8) as u8), (code >> 32) as u32);
-    let forwarded = |answer| Progress::Settled(Outcome::Forwarded { waited_us, answer });
+    let forwarded = |answer| Progress::ended(Outcome::Forwarded { waited_us, answer }, lateness);
     Some(match code as u8 {
         QUEUED => Progress::Queued,
         SENDING => Progress::Sending,

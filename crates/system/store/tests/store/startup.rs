@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use qgate_cell::{Ballot, CellId, Journal, Progress};
+use qgate_cell::{Ballot, CellId, Journal, Lateness, Progress};
 use qgate_chain::{Answer, DropReason, Outcome, WriteRef};
 use qgate_history::History;
 use qgate_store::format::SECTOR_BYTES;
@@ -388,7 +388,8 @@ fn a_memo_that_others_could_write_is_refused() {
 fn the_memo_gives_back_the_newest_note_or_none() {
     let forwarded = |answer| Progress::Settled(Outcome::Forwarded { waited_us: u32::MAX, answer });
     let long = [7; 33];
-    let lasts: [Progress<&[u8]>; 8] = [
+    let marked = |answer, it| Progress::Marked(Outcome::Forwarded { waited_us: 1, answer }, it);
+    let lasts: [Progress<&[u8]>; 10] = [
         Progress::Queued,
         Progress::Sending,
         Progress::Settled(Outcome::InDoubt),
@@ -397,12 +398,14 @@ fn the_memo_gives_back_the_newest_note_or_none() {
         forwarded(Answer::Pdu(&[0x86, 2][..])),
         forwarded(Answer::Pdu(&long[..32])),
         forwarded(Answer::Pdu(&long[..])),
+        marked(Answer::Echo, Lateness::Late { late_us: u32::MAX }),
+        marked(Answer::Pdu(&long[..24]), Lateness::MaybeLate { within_us: 3 }),
     ];
     let machine = Machine::new("a");
     let mut node = machine.start();
     const WRITES: u64 = 50_000;
     for index in 0..WRITES {
-        for progress in [Progress::Queued, lasts[index as usize % 8]] {
+        for progress in [Progress::Queued, lasts[index as usize % 10]] {
             node.log.note(
                 qgate_cell::CellKey { id: CellId::of("c"), ..Default::default() },
                 WriteRef { index, tag: !index },
@@ -419,7 +422,7 @@ fn the_memo_gives_back_the_newest_note_or_none() {
     for ((write, progress), index) in notes.iter().rev().zip((0..WRITES).rev()) {
         assert_eq!(*write, WriteRef { index, tag: !index });
         let expected =
-            if index % 8 == 7 { forwarded(Answer::Unknown) } else { lasts[index as usize % 8] };
+            if index % 10 == 7 { forwarded(Answer::Unknown) } else { lasts[index as usize % 10] };
         assert_eq!(format!("{progress:?}"), format!("{expected:?}"));
     }
 }

@@ -143,17 +143,13 @@ pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
         let (Some((_, request)), Some((_, got))) = (logged.request, logged.delivery) else {
             continue;
         };
-        // The mark waits in its sender's memory until it's committed.
-        let is_sender = |it: &Process| Some(it.node) == logged.appender && it.started_at < got.sent;
-        let sender = history.processes.iter().rposition(is_sender);
         let is_paused =
             |(fault, _)| matches!(fault, Fault::Pause(node, _) if Some(node) == logged.appender);
         let is_noticed = got.arrived > got.sent + ACKNOWLEDGED_WITHIN
             || got.arrived > request.arrived + history.deadline + PROMPTLY_WITHIN
                 && is_known_to_be_prompt(evidence, logged, got);
         let needs_mark = got.arrived > request.arrived + history.deadline
-            && matches!(logged.outcomes.last(), Some(Outcome::Forwarded { .. }))
-            && sender.is_some_and(|it| evidence.had_time_to_log(it, got.arrived));
+            && matches!(logged.outcomes.last(), Some(Outcome::Forwarded { .. }));
         let is_sure = || is_noticed && !history.faults_in(got.sent..got.arrived).any(is_paused);
         let is_its_mark = |it: &Record<'_>| match *it {
             Record::Late { of, .. } => of == index,

@@ -398,3 +398,34 @@ fn write_in_a_cut_cable_is_in_doubt_long_before_its_timeout() {
         assert_eq!(outcomes(&world.finish(), request), ["in_doubt", "forwarded"]);
     }
 }
+
+#[test]
+fn late_write_does_not_look_prompt_if_its_sender_is_lost_before_the_mark_is_committed() {
+    for (node, has_memo) in [(A, true), (B, true), (B, false)] {
+        let mut world = plant(Settings::default(), 0);
+        (0..4).for_each(|_| assert!(forwards(&mut world, A)));
+        world.inject(Fault::StallSide(0), ms(100));
+        let request = world.write(node, 0).unwrap();
+        world.run_for(ms(80));
+        // The sender is deposed, and hears the answer while its disk is stalled.
+        world.inject(Fault::StallDisk(A), ms(50));
+        [B, C].into_iter().for_each(|peer| world.inject(Fault::StallDisk(peer), ms(50)));
+        if node == A {
+            [B, C].into_iter().for_each(|peer| world.inject(Fault::CutLink(A, peer), ms(100)));
+        } else {
+            world.inject(Fault::CutLink(A, C), ms(100));
+        }
+        world.run_for(ms(25));
+        let lose = if has_memo { Fault::Kill } else { Fault::PowerCut };
+        world.inject(lose(A, Moment::Now), ms(300));
+        if node == B {
+            world.inject(Fault::StallDisk(B), ms(100));
+        }
+        world.run_for(ms(2_000));
+        let history = passes(world);
+        let (index, _) = logged(&history, request).unwrap();
+        let is_mark = |(_, it): &_| matches!(*it, Record::Late { of, .. } if of == index);
+        assert_eq!(outcomes(&history, request).last(), Some(&"forwarded"));
+        assert_eq!(records(&history).filter(is_mark).count(), 1, "through {node}");
+    }
+}

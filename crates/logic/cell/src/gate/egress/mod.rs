@@ -6,6 +6,7 @@
 
 mod controllers;
 mod holds;
+mod marks;
 mod outcomes;
 mod polls;
 mod queue;

@@ -3,10 +3,11 @@
 //! A leader tells its peers each at once, and chains them in batches. A node keeps each until it sees it committed, and tells it to every new leader. That is how a
 //! write in doubt is amended when the old leader wakes, or by the node that relayed its answer.
 
-use qgate_chain::{BODY_BYTES_MAX, Outcome, Summary, WriteRef};
+use qgate_chain::{Answer, BODY_BYTES_MAX, Outcome, Summary, WriteRef};
 use qgate_consensus::wire::{self};
 use qgate_consensus::{CellKey, Fifo, Instant, Log};
 
+use super::marks::Marks;
 use crate::wire::Message;
 
 /// How many outcomes are kept of writes beyond the log's end. Only a node far behind gets here, and
@@ -23,6 +24,7 @@ pub(in crate::gate) struct KnownOutcomes {
     untold: Vec<WriteRef>,
     /// Writes that are in doubt from the given time on, unless their outcome turns up first.
     doubts: Vec<(Instant, WriteRef)>,
+    pub(in crate::gate) marks: Marks,
 }
 
 impl KnownOutcomes {
@@ -48,7 +50,7 @@ impl KnownOutcomes {
         if let Some(place) = self.known.len().checked_sub(AHEAD_MAX + 1)
             && self.known[place].0.index >= log.len()
         {
-            self.known.remove(place);
+            self.forget(place);
         }
         if tell {
             self.untold.push(write);
@@ -61,6 +63,7 @@ impl KnownOutcomes {
 
     pub(super) fn tell_all(&mut self) {
         self.untold = self.known.iter().map(|&(write, _)| write).collect();
+        self.marks.tell_all();
     }
 
     pub(super) fn has_untold(&self) -> bool {
@@ -73,7 +76,8 @@ impl KnownOutcomes {
         let count = TOLD_AT_ONCE.min(self.untold.len());
         for &write in &self.untold[..count] {
             if let Some(outcome) = self.get(write) {
-                wire::put_message(out, cell, &Message::Outcome { write, outcome });
+                let lateness = self.marks.get(write);
+                wire::put_message(out, cell, &Message::Outcome { write, outcome, lateness });
             }
         }
         self.untold.drain(..count);
@@ -118,10 +122,11 @@ impl KnownOutcomes {
 
     /// Forgets the outcome of the write at `index`, now that a final one is committed.
     pub(super) fn handle_committed(&mut self, index: u64) {
-        if self.known.pop_front_if(|(write, _)| write.index == index).is_none()
-            && let Ok(place) = self.known.binary_search_by_key(&index, |(write, _)| write.index)
+        if let Some((write, _)) = self.known.pop_front_if(|(write, _)| write.index == index) {
+            self.marks.forget(write);
+        } else if let Ok(place) = self.known.binary_search_by_key(&index, |(write, _)| write.index)
         {
-            self.known.remove(place);
+            self.forget(place);
         }
     }
 
@@ -129,10 +134,17 @@ impl KnownOutcomes {
     pub(super) fn tidy(&mut self, log: &Log) {
         self.known.retain(|(write, outcome)| log.lacks(*write, outcome));
         self.known.shrink();
+        let forwarded = Outcome::<&[u8]>::Forwarded { waited_us: 0, answer: Answer::Unknown };
+        self.marks.retain(|write| log.lacks(write, &forwarded));
         self.doubts.retain(|&(_, write)| log.lacks(write, &Outcome::<&[u8]>::InDoubt));
         self.untold.retain(|write| self.known.binary_search_by_key(write, |it| it.0).is_ok());
         self.untold.shrink_to(64);
         self.doubts.shrink_to_fit();
+    }
+
+    fn forget(&mut self, place: usize) {
+        self.marks.forget(self.known[place].0);
+        self.known.remove(place);
     }
 
     fn place_of(&self, write: WriteRef) -> Result<usize, usize> {

@@ -9,6 +9,7 @@ use qgate_consensus::{Consensus, Instant, Log, PEERS, Progress};
 use super::Egress;
 use super::controllers::Controller;
 use super::holds::{Cause, Hold};
+use super::marks::mark_in;
 use crate::dispatch::{Permit, Supersedes};
 use crate::gate::addresses::Source;
 use crate::host::Host;
@@ -94,15 +95,27 @@ impl Egress {
                     self.outcomes.doubt_from(expires + self.controllers.transit_max(), write)
                 }
                 Progress::Settled(outcome) => self.learn(log, write, outcome.borrowed(), true),
+                Progress::Marked(outcome, lateness) => {
+                    self.outcomes.marks.learn(write, Some(*lateness));
+                    self.learn(log, write, outcome.borrowed(), true);
+                }
             }
         }
         // The memo is short, and a new leader may replace the outcomes that aren't committed.
-        let lists = log.since(log.commit_len()).filter_map(|entry| Outcomes::of_valid(entry.body));
-        for (index, outcome) in lists.flatten().filter(|(_, it)| it.is_final()) {
-            let sealed = || log.applied().open().find(|it| it.index == index);
+        let write_at = |index| {
             let write = log.get(index).map(|entry| WriteRef { index, tag: entry.hash.tag() });
-            if let Some(write) = write.or_else(sealed) {
-                self.learn(log, write, outcome, true);
+            write.or_else(|| log.applied().open().find(|it| it.index == index))
+        };
+        for entry in log.since(log.commit_len()) {
+            for (index, outcome) in Outcomes::of_valid(entry.body).into_iter().flatten() {
+                if let Some(write) = write_at(index).filter(|_| outcome.is_final()) {
+                    self.learn(log, write, outcome, true);
+                }
+            }
+            if let Some((index, lateness)) = mark_in(entry.record())
+                && let Some(write) = write_at(index)
+            {
+                self.outcomes.marks.learn(write, Some(lateness));
             }
         }
     }

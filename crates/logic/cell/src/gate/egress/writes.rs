@@ -116,6 +116,7 @@ impl Egress {
         while consensus.is_open_in(consensus.term())
             && !consensus.must_note_loss()
             && self.outcomes.has_untold()
+            && !self.outcomes.marks.has_unlogged()
             && let Some(tip) = consensus.tip()
         {
             list.clear();
@@ -348,7 +349,8 @@ impl Egress {
         worked: Duration,
     ) {
         assert!(outcome.is_final(), "the appender knows what became of its write");
-        host.journal.note(self.cell, write, Progress::Settled(outcome));
+        let lateness = self.outcomes.marks.get(write);
+        host.journal.note(self.cell, write, Progress::ended(outcome, lateness));
         self.counts.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
         let log = consensus.log();
         self.learn(log, write, outcome, true);
@@ -358,7 +360,7 @@ impl Egress {
             let (link, gets_reply) =
                 (host.link_mut(peer), is_committed && requester.peer == Some(peer));
             if consensus.is_leader() && !gets_reply && link.is_flowing() {
-                let message = Message::Outcome { write, outcome };
+                let message = Message::Outcome { write, outcome, lateness };
                 wire::put_message(link.outbox(Priority::Lazy), self.cell, &message);
             }
         }
@@ -383,10 +385,11 @@ impl Egress {
         worked: Duration,
     ) {
         let (sequence, worked_us) = (requester.origin.sequence, micros(worked));
+        let lateness = write.and_then(|it| self.outcomes.marks.get(it));
         host.reply(
             self.cell,
             requester,
-            &Message::WriteReply { sequence, write, outcome, worked_us },
+            &Message::WriteReply { sequence, write, outcome, lateness, worked_us },
         );
     }
 }

@@ -14,9 +14,9 @@ mod sequences;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Record, Topic, WallTime, WriteRef};
+use qgate_chain::{DropReason, Record, Topic, WallTime};
 use qgate_consensus::wire::{self};
-use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, Phase, micros};
+use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, Phase};
 use qgate_prefetch::prefetch_all;
 
 use self::kept::OnDisk;
@@ -141,25 +141,6 @@ impl Ingress {
         self.relay.push_record(host, |origin| Record::Note { origin, time, topic, node, text });
     }
 
-    /// Has the chain say that a write reached its controller after its deadline.
-    pub(in crate::gate) fn note_late(
-        &mut self,
-        host: &mut Host,
-        write: WriteRef,
-        late_by: Duration,
-    ) {
-        let (time, of, late_us) = (host.now.wall, write.index, micros(late_by));
-        // Only the leader can tell whether it was overtaken.
-        let late = |origin| Record::Late { origin, time, of, late_us, overtaken: false };
-        self.relay.push_record(host, late);
-    }
-
-    /// Has the chain say that `write` may have arrived this long after its deadline.
-    pub(crate) fn note_maybe_late(&mut self, host: &mut Host, write: WriteRef, within: Duration) {
-        let (time, of, within_us) = (host.now.wall, write.index, micros(within));
-        self.relay.push_record(host, |origin| Record::MaybeLate { origin, time, of, within_us });
-    }
-
     pub(crate) fn share_disk_among(&mut self, cells: u32) {
         self.relay.share_disk_among(cells);
     }
@@ -173,7 +154,7 @@ impl Ingress {
     /// Takes the end of a request from the node that it went to.
     pub(in crate::gate) fn handle_reply(&mut self, host: &mut Host, reply: Message<'_>) {
         match reply {
-            Message::WriteReply { sequence, write, outcome, worked_us } => {
+            Message::WriteReply { sequence, write, outcome, worked_us, .. } => {
                 if let Some(connection) = self.relay.excuse(host, sequence, worked_us) {
                     self.order.excuse_waiting(host, connection, worked_us);
                 }
