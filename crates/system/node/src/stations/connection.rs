@@ -122,6 +122,8 @@ struct Kept {
     gap: Duration,
     /// When an RTU request that passes its CRC counts as whole.
     whole_at: Instant,
+    /// It's only a byte or two that came with the request before, as some adapters add them.
+    is_padding: bool,
 }
 
 /// What all connections share for reading.
@@ -513,7 +515,8 @@ impl Connection {
                 let gap = if rest.len() == stream.len() { gap } else { Duration::ZERO };
                 let latest = Piece { len: rest.len(), ..piece };
                 let piece = first.filter(|_| !is_paused).unwrap_or(latest);
-                Box::new(Kept { piece, gap, whole_at })
+                let is_padding = rest.len() <= 2 && rest.len() < stream.len();
+                Box::new(Kept { piece, gap, whole_at, is_padding })
             });
         }
         rest.clone_into(&mut self.partial);
@@ -542,10 +545,11 @@ impl Connection {
 
     /// Whether any of a further request has come, as of a moment ago.
     fn has_newer_request(&self) -> bool {
+        let has_begun =
+            !self.partial.is_empty() && !self.kept.as_ref().is_some_and(|it| it.is_padding);
         loop {
             let asked_at = clock::instant();
-            let has_input =
-                !self.partial.is_empty() || self.stream.peek(&mut [0]).is_ok_and(|len| len > 0);
+            let has_input = has_begun || self.stream.peek(&mut [0]).is_ok_and(|len| len > 0);
             // A pause most often begins as a system call returns, and reading the clock makes none.
             if has_input || clock::instant().since(asked_at) < GLANCE_MAX {
                 return has_input;
@@ -766,6 +770,19 @@ mod tests {
         pair.1.write().unwrap();
         io::Read::read_exact(&mut pair.0, &mut reply).unwrap();
         assert_eq!(reply[..], rtu(1, &[3, 2, 0, 118]));
+    }
+
+    #[test]
+    fn a_stray_byte_behind_an_rtu_request_is_no_newer_request_unlike_one_that_comes_later() {
+        for comes_later in [false, true] {
+            let (pair, request) = (&mut pair(), rtu(1, &[3, 0, 117, 0, 1]));
+            pair.1.framing = Some(Framing::Rtu);
+            match comes_later {
+                true => [&request[..], &[0]].into_iter().for_each(|it| _ = feed(pair, it)),
+                false => _ = feed(pair, &[&request[..], &[0]].concat()),
+            }
+            assert_eq!(pair.1.has_newer_request(), comes_later);
+        }
     }
 
     #[test]
