@@ -45,6 +45,14 @@ def run(trigger: bool) -> None:
     for file, text in first.items() if trigger else ():
         file.write_text(text)
     plant.start(holder, "new-disk")
+
+    def knows_itself_the_holder() -> bool:
+        cells = [it for it in plant.status()["cells"] if it["name"] == CELL]
+        is_its = cells and cells[0]["answered_by"] == [holder]
+        return bool(is_its) and (cells[0]["commit_index"] or 0) >= status["commit_index"]
+
+    if trigger:
+        require(within(PATIENCE, knows_itself_the_holder), "it did not copy the old cell's chain")
     time.sleep(5)
     require(plant.processes[holder].poll() is None, "the new machine has exited")
     is_taken = is_held()

@@ -3,6 +3,8 @@
 //! An ARP request has no use for its target hardware address (RFC 5227, section 2.1.1). In
 //! announcements and probes a node puts a tag and its epoch there. That tells nodes from other
 //! hosts, and tells a former holder that it has a successor even if it is cut off from its peers.
+//!
+//! Every host ignores the padding of the frame, so a node's packets carry a [`Mark`] there.
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -15,6 +17,8 @@ use crate::tickle;
 const TAG: u64 = 0xb6 << EPOCH_BITS;
 const EPOCH_BITS: u32 = 40;
 const EPOCH_MAX: u64 = (1 << EPOCH_BITS) - 1;
+const ARP_BYTES: usize = 28;
+const MARK: &[u8] = b"qgate";
 
 /// An Ethernet hardware address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +32,14 @@ pub(crate) struct Arp {
     pub(crate) sender: Ipv4Addr,
     pub(crate) target: Ipv4Addr,
     pub(crate) operation: Operation,
+    pub(crate) mark: Option<Mark>,
+}
+
+/// Says that a node has sent a packet for itself. A switch that inspects ARP may strip it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Mark {
+    /// The whole seconds for which the address that the packet is about stays on probation.
+    pub(crate) probation_left: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +96,7 @@ impl Arp {
     /// Asks who has `target`, and changes no host's cache. Nodes give their probes an `epoch`.
     pub(crate) fn probe(sender_mac: Mac, target: Ipv4Addr, epoch: Option<u64>) -> Self {
         let operation = Operation::Request { epoch };
-        Self { sender_mac, sender: Ipv4Addr::UNSPECIFIED, target, operation }
+        Self { sender_mac, sender: Ipv4Addr::UNSPECIFIED, target, operation, mark: None }
     }
 
     /// The epoch that a node has put in it.
@@ -108,7 +120,9 @@ impl Arp {
             _ => return None,
         };
         let (sender, target) = (packet.sender_ipv4_addr(), packet.target_ipv4_addr());
-        Some(Self { sender_mac: Mac(packet.sender_mac), sender, target, operation })
+        let seconds = bytes.get(ARP_BYTES..).and_then(|it| it.strip_prefix(MARK)?.first_chunk());
+        let mark = seconds.map(|&it| Mark { probation_left: u16::from_be_bytes(it) });
+        Some(Self { sender_mac: Mac(packet.sender_mac), sender, target, operation, mark })
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -121,9 +135,13 @@ impl Arp {
         };
         let (sender_ipv4, target_ipv4) = (self.sender.octets(), self.target.octets());
         let sender_mac = self.sender_mac.0;
-        ArpEthIpv4Packet { operation, sender_mac, sender_ipv4, target_mac, target_ipv4 }
-            .to_bytes()
-            .into()
+        let packet =
+            ArpEthIpv4Packet { operation, sender_mac, sender_ipv4, target_mac, target_ipv4 };
+        let mut bytes = Vec::from(packet.to_bytes());
+        if let Some(Mark { probation_left }) = self.mark {
+            bytes.extend(MARK.iter().chain(&probation_left.to_be_bytes()));
+        }
+        bytes
     }
 }
 
@@ -170,13 +188,13 @@ impl Outbox<'_> {
     /// Announces that another host has the address.
     pub(crate) fn announce_for(&mut self, sender_mac: Mac, epoch: Option<u64>) {
         let (address, operation) = (self.address, Operation::Request { epoch });
-        let arp = Arp { sender_mac, sender: address, target: address, operation };
+        let arp = Arp { sender_mac, sender: address, target: address, operation, mark: None };
         self.send(Mac::BROADCAST, Packet::Arp(arp));
     }
 
     fn push(&mut self, to: Mac, operation: Operation, target: Ipv4Addr) {
         let (sender_mac, sender) = (self.link.mac, self.address);
-        self.send(to, Packet::Arp(Arp { sender_mac, sender, target, operation }));
+        self.send(to, Packet::Arp(Arp { sender_mac, sender, target, operation, mark: None }));
     }
 
     fn send(&mut self, to: Mac, packet: Packet) {
@@ -193,8 +211,10 @@ mod tests {
         let address = Ipv4Addr::new(10, 0, 0, 9);
         for epoch in [None, Some(0), Some(EPOCH_MAX)] {
             let (sender_mac, operation) = (Mac([2; 6]), Operation::Request { epoch });
-            let arp = Arp { sender_mac, sender: address, target: address, operation };
+            let mark = epoch.map(|_| Mark { probation_left: 599 });
+            let arp = Arp { sender_mac, sender: address, target: address, operation, mark };
             let mut bytes = arp.encode();
+            bytes.resize(46, 0);
             assert_eq!(Arp::parse(&bytes), Some(arp));
             // Some hosts fill the unused field with ones.
             bytes[18..24].fill(0xff);

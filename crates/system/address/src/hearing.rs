@@ -44,7 +44,8 @@ impl Hearing {
         }
         self.greeted = [Some((node, now)), self.greeted[0]];
         let (nobody, operation) = (Ipv4Addr::UNSPECIFIED, Operation::Reply { target_mac: node });
-        let arp = Arp { sender_mac: link.mac, sender: nobody, target: nobody, operation };
+        let arp =
+            Arp { sender_mac: link.mac, sender: nobody, target: nobody, operation, mark: None };
         Some(Frame { interface: link.interface, to: node, packet: Packet::Arp(arp) })
     }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use qgate_cell::{Claim, Readiness, Standing, Tenure};
 
 use crate::Trouble;
-use crate::arp::{Arp, Frame, Mac, Operation, Outbox};
+use crate::arp::{Arp, Frame, Mac, Mark, Operation, Outbox, Packet};
 use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::isolation::Isolation;
@@ -61,7 +61,8 @@ pub(crate) struct Speaker {
     nodes: [Option<Mac>; 2],
     /// Some node has held it. A stranger that comes later doesn't get to keep it from the cell.
     is_the_cells: bool,
-    /// Set once it has seen the address without a holder. Until then, a stranger may have been first.
+    /// Set once it, or a node that it has heard, has seen the address without a holder. Until
+    /// then, a stranger may have been first.
     probation_until: Option<Instant>,
     /// An operator has released its cell, so it isn't held whatever is claimed.
     is_released: bool,
@@ -196,6 +197,12 @@ impl Speaker {
         if interface != link.interface || arp.sender_mac == link.mac {
             return;
         }
+        // Only the first word counts, or nodes that are slow to read could keep extending it.
+        if let Some(Mark { probation_left: seconds @ 1.. }) = arp.mark
+            && arp.epoch().is_some()
+        {
+            self.probation_until.get_or_insert(now + Duration::from_secs(seconds.into()));
+        }
         if arp.sender == self.address {
             self.handle_use(now, arp);
         } else if let Some(holding) = &mut self.holding {
@@ -222,7 +229,9 @@ impl Speaker {
         }
         match arp.epoch() {
             Some(theirs) if Some(theirs) > ours => self.rival = Some(User::new(theirs)),
-            theirs if theirs.map_or(is_known, |theirs| Some(theirs) < ours) => {
+            theirs
+                if theirs.map_or(is_known || arp.mark.is_some(), |theirs| Some(theirs) < ours) =>
+            {
                 self.holding.iter_mut().for_each(|holding| holding.repeat(now));
             }
             _ => {
@@ -303,7 +312,19 @@ impl Speaker {
             let (address, frames) = (self.address, &mut self.frames);
             hand_back.speak(now, &mut Outbox { address, link: port.link, frames });
         }
+        self.mark_frames(now);
         std::mem::take(&mut self.frames)
+    }
+
+    fn mark_frames(&mut self, now: Instant) {
+        let Some(link) = self.port().map(|port| port.link) else { return };
+        let left = self.probation_until.map(|until| until.saturating_duration_since(now));
+        let probation_left = left.map_or(0, |it| it.as_secs() as u16);
+        for frame in &mut self.frames {
+            if let Packet::Arp(arp) = &mut frame.packet {
+                arp.mark = (arp.sender_mac == link.mac).then_some(Mark { probation_left });
+            }
+        }
     }
 
     /// When [`Self::check`] is next due.

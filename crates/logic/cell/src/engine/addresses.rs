@@ -13,6 +13,9 @@ impl<J: Journal> Engine<J> {
     /// Replaces a cell's addresses. Call it straight after giving the cell its controllers.
     pub fn set_addresses(&mut self, now: Now, cell: CellId, config: AddressConfig) {
         self.control(now, cell, |it, host| {
+            if let Some(revision) = it.gate.controllers_mut().list_addresses(&config) {
+                it.set_revision(host, revision);
+            }
             it.gate.addresses.configure(host, &it.gate.egress.controllers, config)
         });
     }

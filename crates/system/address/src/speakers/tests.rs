@@ -85,6 +85,11 @@ impl Network {
         self.nodes[node].set_claim(ADDRESS.into(), claim, stations);
     }
 
+    fn restart(&mut self, node: usize) {
+        self.nodes[node] = Speakers::new(self.now);
+        self.nodes[node].set_sites(self.now, [(ADDRESS.into(), site(node))].into());
+    }
+
     fn run(&mut self, millis: u64) {
         for _ in 0..millis {
             self.now += Duration::from_millis(1);
@@ -123,7 +128,7 @@ impl Network {
                 matches!(arp.operation, Operation::Request { .. }) && arp.target == sender;
             if place == Some(switch) && is_for(sender_mac) && is_asked {
                 let operation = Operation::Reply { target_mac: arp.sender_mac };
-                let reply = Arp { sender_mac, sender, target: arp.sender, operation };
+                let reply = Arp { sender_mac, sender, target: arp.sender, operation, mark: None };
                 self.deliver(switch, arp.sender_mac, reply);
             }
         }
@@ -134,7 +139,7 @@ impl Network {
         self.deliver(
             FRONT,
             Mac::BROADCAST,
-            Arp { sender_mac: OTHER_MAC, sender, target, operation },
+            Arp { sender_mac: OTHER_MAC, sender, target, operation, mark: None },
         );
     }
 
@@ -337,11 +342,44 @@ fn a_host_that_answers_after_the_probation_does_not_get_the_address_even_from_a_
     network.run(601_000);
     network.other_host = Some(FRONT);
     network.other_host_asks(ADDRESS, STATION);
-    network.nodes[1] = Speakers::new(network.now);
-    network.nodes[1].set_sites(network.now, [(ADDRESS.into(), site(1))].into());
+    network.restart(1);
     for _ in 0..5000 {
         network.run(1);
         assert_eq!(network.holders(), [0]);
+    }
+}
+
+#[test]
+fn restarting_all_nodes_in_turn_neither_ends_the_probation_nor_extends_it() {
+    for (hidden_for, holders) in [(50_000, vec![]), (598_000, vec![0])] {
+        let mut network = Network::new();
+        network.claim(0, Claim::Holder { epoch: 1 });
+        network.run(500);
+        for (epoch, node) in (2..).zip(0..3) {
+            network.claim((node + 1) % 3, Claim::Holder { epoch });
+            network.restart(node);
+            network.run(1000);
+        }
+        network.run(hidden_for);
+        network.other_host = Some(FRONT);
+        network.run(3000);
+        assert_eq!(network.holders(), holders);
+    }
+}
+
+#[test]
+fn a_node_that_starts_takes_no_word_of_the_holders_for_a_strangers() {
+    let mut network = Network::new();
+    let silent = Ipv4Addr::new(10, 0, 0, 21);
+    let stations = vec![(silent, SocketAddrV4::new(silent, 40_000))];
+    network.nodes[0].set_claim(ADDRESS.into(), Claim::Holder { epoch: 1 }, stations);
+    network.run(1700);
+    // So the holder's requests to the silent station are the first that it hears of it.
+    network.mute[1] = true;
+    network.restart(1);
+    for _ in 0..1000 {
+        network.run(1);
+        assert_eq!(network.state(1).trouble, None);
     }
 }
 

@@ -176,7 +176,8 @@ impl Addresses {
                     || failed_at(floating)
                         .max(lost_lead_at)
                         .is_some_and(|at| floating.has_been_held_since(at));
-                let is_outvoted = controllers.is_outvoted(floating.slot);
+                let is_outvoted = controllers.is_outvoted(floating.slot)
+                    || controllers.is_address_outvoted(floating.address);
                 floating.advance(peers, route, departure, is_cut_off, is_outvoted);
             }
         }
@@ -217,7 +218,7 @@ impl Addresses {
 
     /// Whether this node lacks something that it needs to write from the cell's source address.
     pub(crate) fn lacks_source(&self) -> bool {
-        self.source.is_lacking()
+        self.source.is_lacking() || self.source.is_given_up
     }
 
     /// Whether another node has been heard to take the source address from this one.

@@ -34,6 +34,8 @@ pub(in crate::gate) struct Source {
     address: Option<IpAddr>,
     /// The chain's, as the node was last told.
     in_chain: Option<IpAddr>,
+    /// Only this node's old files have the address. Its peers and the chain have given it up.
+    pub(super) is_given_up: bool,
     change: Change,
     pub(super) exemptions: Exemptions,
     standing: Standing,
@@ -107,6 +109,8 @@ impl Source {
         let address = in_use(consensus.log().applied()).or(tip.and_then(in_use));
         let address = address.map(|holder| holder.address);
         let is_told = std::mem::replace(&mut self.in_chain, address) == address;
+        let is_outvoted = |it| address != Some(it) && controllers.is_address_outvoted(it);
+        self.is_given_up = self.address.is_some_and(is_outvoted);
         if !is_told {
             host.events.push_back(Event::Source { cell, address });
         }
@@ -152,6 +156,7 @@ impl Source {
     /// On the leader, the record that starts or ends the use of an address.
     pub(super) fn decide(&self, consensus: &Consensus) -> Option<Assignment> {
         let (address, holder) = match in_use(consensus.tip()?) {
+            _ if self.is_given_up => return None,
             Some(used) if Some(used.address) != self.address => (used.address, NOBODY),
             Some(used) if self.change.stage == Stage::Closed => (used.address, NOBODY),
             None if !self.is_lacking() && !self.is_former() => (self.address?, LEADER),

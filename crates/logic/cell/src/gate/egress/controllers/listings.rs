@@ -1,11 +1,15 @@
-//! Which devices the peers' plant files give the cell.
+//! Which devices and addresses the peers' plant files give the cell.
 //!
 //! A node that was set up from an old bundle may list a device that has since gone to another
 //! cell. Its peers would flush its writes all the same, and two chains would reach one device.
+//! Two cells would likewise contend for an address that has gone to another.
+
+use std::net::IpAddr;
 
 use qgate_consensus::PeerIndex;
 
 use super::Controllers;
+use crate::address::AddressConfig;
 use crate::config::DeviceId;
 use crate::wire::Listing;
 
@@ -13,6 +17,8 @@ use crate::wire::Listing;
 pub(super) struct Listings {
     /// How new this node's files are. It's 0 if nothing says so.
     revision: u64,
+    /// The floating and source addresses that those files give the cell.
+    addresses: Vec<DeviceId>,
     /// What each peer said last. That stays true while it's out of reach.
     peers: [Option<Listing>; 2],
 }
@@ -20,15 +26,33 @@ pub(super) struct Listings {
 impl Listings {
     /// Whether a peer with newer files lacks the device, and no peer is known to have it.
     pub(super) fn is_outvoted(&self, device: DeviceId) -> bool {
-        let mut peers = self.peers.iter().flatten();
-        peers.clone().any(|it| it.revision > self.revision)
-            && peers.all(|it| !it.addresses.contains(&device.address))
+        self.has_newer_peer()
+            && self.peers.iter().flatten().all(|it| !it.addresses.contains(&device.address))
+    }
+
+    fn has_newer_peer(&self) -> bool {
+        self.peers.iter().flatten().any(|it| it.revision > self.revision)
     }
 }
 
 impl Controllers {
     pub(crate) fn set_revision(&mut self, revision: u64) {
         self.listings.revision = revision;
+    }
+
+    /// Adds the cell's addresses to the listing. If that changes it, this gives the revision under
+    /// which to tell the peers again.
+    pub(crate) fn list_addresses(&mut self, config: &AddressConfig) -> Option<u64> {
+        let floating = config.floating.iter().map(|&(address, _)| address);
+        let addresses = floating.chain(config.source).map(id_of).collect();
+        let former = std::mem::replace(&mut self.listings.addresses, addresses);
+        (former != self.listings.addresses).then_some(self.listings.revision)
+    }
+
+    /// Whether the peers have given up this floating or source address.
+    pub(in crate::gate) fn is_address_outvoted(&self, address: IpAddr) -> bool {
+        // The hash is seldom needed.
+        self.listings.has_newer_peer() && self.listings.is_outvoted(id_of(address))
     }
 
     /// Whether the peers have given up this controller's device, and so its addresses too.
@@ -50,10 +74,16 @@ impl Controllers {
     pub(crate) fn listing(&self) -> Option<Listing> {
         let revision = Some(self.listings.revision).filter(|&revision| revision > 0)?;
         let listed = self.slots.iter().filter(|it| it.place.is_some());
-        Some(Listing { revision, addresses: listed.map(|it| it.config.id.address).collect() })
+        let ids = listed.map(|it| &it.config.id).chain(&self.listings.addresses);
+        Some(Listing { revision, addresses: ids.map(|it| it.address).collect() })
     }
 
     pub(crate) fn handle_listing(&mut self, peer: PeerIndex, listing: Listing) {
         self.listings.peers[peer] = Some(listing);
     }
+}
+
+/// Such an address is listed among the devices, under a name that none of them can have.
+fn id_of(address: IpAddr) -> DeviceId {
+    DeviceId::new(&format!("(address) {address}"), 0)
 }
