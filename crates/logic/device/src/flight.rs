@@ -25,6 +25,8 @@ pub(crate) struct Flight<Q: RequestSource> {
     /// Its place in the socket's stream.
     pub(crate) bytes: Range<u64>,
     pub(crate) sent_at: Instant,
+    /// No byte of it may leave from this time on.
+    pub(crate) leaves_by: Instant,
     /// When to stop waiting for its answer.
     pub(crate) timeout_at: Instant,
     /// The probe's turn when it was sent.

@@ -28,10 +28,14 @@ use crate::sockets::{SocketId, SocketPath, Sockets};
 use crate::source::RequestSource;
 use crate::step::Step;
 use crate::stream::SocketStream;
-use crate::timing::{ACK_DELAY_MAX, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part};
+use crate::timing::{
+    ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part,
+};
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
 const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
+/// Well within the time that the fence can look ahead.
+const READ_LIFE_MAX: Duration = Duration::from_secs(10);
 const BAUD_USUAL: u32 = 9_600;
 
 /// An established connection. After any error it must be given to [`Self::close`].
@@ -200,7 +204,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.output.clear();
         for job in jobs.drain(..) {
             match leaves_at < job.send_by() {
-                true => self.stage(job, sent_at, step.device),
+                true => self.stage(job, (step.instant(), sent_at), step.device),
                 false => job.finish(step, WriteResult::NotSent(DropReason::Late)),
             }
         }
@@ -274,7 +278,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         Closed { was_unacknowledged: acknowledged < written, has_unknown_write }
     }
 
-    fn stage(&mut self, job: Job<Q>, sent_at: Instant, device: &mut Device) {
+    fn stage(
+        &mut self,
+        job: Job<Q>,
+        (chosen_at, sent_at): (Instant, Instant),
+        device: &mut Device,
+    ) {
         let transaction = self.codec.next_transaction(device.last_transaction);
         device.last_transaction = transaction;
         let start = self.stream.written + self.output.len() as u64;
@@ -300,7 +309,13 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             (_, true) => device.settings.timeout / 2,
             _ => Duration::MAX,
         };
+        // If this process is paused, a read without an id must not come out among a successor's.
+        let leaves_by = match self.codec == Codec::Ids || job.is_write() {
+            true => job.send_by(),
+            false => chosen_at + device.settings.timeout.clamp(ACK_DELAY_USUAL, READ_LIFE_MAX),
+        };
         let flight = Flight {
+            leaves_by,
             transaction,
             bytes,
             sent_at,
@@ -360,8 +375,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.flights.iter().filter(|flight| flight.bytes.end > self.stream.acknowledged)
     }
 
-    /// The earliest deadline of a write that TCP might still send, or [`Instant::NEVER`].
+    /// The earliest deadline of a request that TCP might still send, or [`Instant::NEVER`].
     fn fence_limit(&self) -> Instant {
-        self.unacknowledged().map(|flight| flight.job.send_by()).min().unwrap_or(Instant::NEVER)
+        self.unacknowledged().map(|flight| flight.leaves_by).min().unwrap_or(Instant::NEVER)
     }
 }

@@ -481,3 +481,20 @@ fn gateway_that_hangs_up_during_a_takeover_gives_neither_leader_the_others_reply
         assert!(polls.map(|it| it.pdu[2] >= 40).is_sorted(), "both leaders were asking");
     }
 }
+
+#[test]
+fn paused_leaders_poll_without_ids_is_not_repeated_once_its_successor_serves() {
+    let (controller_timeout, transit_max) = (ms(100), ms(100));
+    let usual = Settings { lacks_ids: true, retransmit_after: None, ..Settings::default() };
+    let mut world = plant(Settings { controller_timeout, transit_max, ..usual }, 0);
+    world.run_for(ms(500));
+    let first = world.poll(A, 0).unwrap();
+    world.run_for(ms(500));
+    world.inject(Fault::CutController(A, 0), ms(400));
+    let lost = world.follow(first, &[3, 0, 40, 0, 20]).unwrap();
+    world.run_for(ms(2));
+    world.inject(Fault::Pause(A, Moment::Now), ms(3_000));
+    world.run_for(ms(2_900));
+    assert_eq!(crate::deliveries(world.history(), lost), 0);
+    passes(world);
+}
