@@ -13,6 +13,7 @@ Nothing that the three hold mentions the move. They are exactly a plant that nev
 ## Fix
 Each node now [marks](../births.md) every move beside its key, so neither an empty nor an old data folder makes it forget.
 A node on a new data folder also asks the nodes to which its plant file would move a cell, before it takes part.
+Any node [goes on asking](333-replaced-node-never-learns.md) while the move is pending, which ends a second chain once the new nodes can be reached.
 
 It is still open if all three *machines* are set back or installed afresh, and the third then has a plant file from before
 the move, or can't reach the new nodes. They then hold exactly the files of a plant that never moved, which must recover by

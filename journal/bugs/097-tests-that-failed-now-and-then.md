@@ -13,6 +13,7 @@ long pipeline failed under load. Three other tests had each failed once.
 - The pipeline's polls used up their timeout in the queue when cores were short.
 - The others were not traced. Nor were two more that failed only at a load of 50 to 100 on 32 cores. `a_move_that_was_cut_short_goes_on` lost one write in one of 25 runs, and
   `a_slow_controller_is_retrofitted_ruled_released_and_guarded_again` had a station fail in two of 23.
+  The lost write didn't recur in 269 runs on two or three crowded cores, nor in 90 with random pauses. Those showed [bug 333](333-replaced-node-never-learns.md) instead. The test now prints the chain's events if it fails.
 
 ## Fix
 The pipeline's test now has a long timeout, and still demands every answer.

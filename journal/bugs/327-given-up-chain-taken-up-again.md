@@ -11,7 +11,7 @@ The old nodes were then started with the new bundle. Both sets guarded the cell,
 A run beats a forgetting, so the old nodes kept the cell. A run after the forgetting beats both, but only `init` carried that news.
 
 ## Fix
-A node whose key folder has forgotten a cell that ran on it asks the cell's new nodes, before it opens the cell and twice a second from then on.
+A node whose key folder has forgotten a cell that ran on it asks the cell's new nodes, before it opens the cell and every 2 s from then on.
 It gives up the cell if one of them has run it since. Its records stay in its folder.
 
 It is still open if the old nodes have their old bundle, or can't reach the new ones, or if the new key folder never knew of the cell and so forgot nothing.

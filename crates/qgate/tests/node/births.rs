@@ -332,8 +332,13 @@ fn assert_old_nodes_learn_of_a_move(keeps_marks: bool) {
     fs::remove_dir_all(rig.plant_file().with_file_name("memos of edits")).unwrap();
     let _old = [0, 1, 2].map(|node| start(&rig, node));
     let is_new_peer = |name: &String| *name == rig.plant.nodes[3].name;
-    rig.await_snapshot(2, |it| it.peers.iter().any(|peer| is_new_peer(&peer.name)));
-    (0..2).for_each(|node| await_cell(&rig, node, |it| !it.status.writable));
+    rig.await_snapshot(2, |it| {
+        assert!(it.peers.iter().any(|peer| is_new_peer(&peer.name)), "it began as an old member");
+        true
+    });
+    for node in 0..2 {
+        rig.await_snapshot(node, |it| it.cell(cell(&rig)).is_none_or(|it| !it.status.writable));
+    }
 }
 
 #[test]

@@ -515,3 +515,15 @@ fn a_halted_node_takes_its_alarms_along_when_it_is_moved_out() {
     assert_succeeds(site.move_cell());
     (1..4).for_each(|node| site.rig.await_snapshot(node, |it| it.cells[0].damage.is_empty()));
 }
+
+#[test]
+fn a_node_that_missed_its_replacement_finds_out_by_itself() {
+    let mut site = Site::start(1);
+    let roster = site.rig.plant.keys.join("roster");
+    let stale = std::fs::read(&roster).unwrap();
+    site.rig.cluster.nodes[0].kill();
+    assert_succeeds(site.move_cell());
+    std::fs::write(&roster, stale).unwrap();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.await_cells(0, 0);
+}

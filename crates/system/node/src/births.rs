@@ -1,4 +1,5 @@
 //! Looks for the evidence on which a cell begins its chain, for as long as any cell lacks one.
+//! While a move is pending, it also looks for one that this node has missed.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -18,9 +19,11 @@ use crate::setup::{Setup, SharedSetup};
 const LOOK_GAP: Duration = Duration::from_millis(10);
 /// The pause between two rounds of asking the nodes that could know of an earlier chain.
 const ASK_GAP: Duration = Duration::from_millis(500);
+/// The same for the nodes to which a cell is to move. That can be pending for weeks.
+const FOLLOW_GAP: Duration = Duration::from_secs(2);
 
-/// Two threads, which sleep while every cell has run, and none may have begun again elsewhere.
-pub(crate) struct BirthWatch([Thread; 2]);
+/// Three threads, which sleep while every cell has run and no move is pending.
+pub(crate) struct BirthWatch([Thread; 3]);
 
 impl BirthWatch {
     pub(crate) fn start(
@@ -38,15 +41,29 @@ impl BirthWatch {
                 _ = is_done.recv();
             }
         };
-        let ask = move |setup: &Setup| {
-            let awaited = unmarked(setup).flat_map(|cell| setup.roster.awaited(&cell.name));
-            for node in BTreeSet::from_iter(awaited.chain(setup.successors())) {
+        let hear = move |setup: &Setup, nodes: BTreeSet<&str>| {
+            for node in nodes.into_iter().filter(|node| *node != setup.name) {
                 if let Some(theirs) = roster::ask(setup, node) {
                     _ = to_hear.send(Order::Hear(node.to_owned(), Box::new(theirs)));
                 }
             }
         };
-        Ok(Self([repeat(setup, LOOK_GAP, look)?, repeat(setup, ASK_GAP, ask)?]))
+        let hear_too = hear.clone();
+        let ask = move |setup: &Setup| {
+            hear(
+                setup,
+                unmarked(setup).flat_map(|cell| setup.roster.awaited(&cell.name)).collect(),
+            );
+        };
+        let follow = move |setup: &Setup| {
+            hear_too(setup, setup.own_moves().flat_map(|it| &it.to).map(String::as_str).collect());
+        };
+        let has_unmarked = |setup: &Setup| unmarked(setup).next().is_some();
+        Ok(Self([
+            repeat(setup, has_unmarked, LOOK_GAP, look)?,
+            repeat(setup, has_unmarked, ASK_GAP, ask)?,
+            repeat(setup, |setup| setup.own_moves().next().is_some(), FOLLOW_GAP, follow)?,
+        ]))
     }
 
     /// Says that the node may have been given a new cell.
@@ -57,6 +74,7 @@ impl BirthWatch {
 
 fn repeat(
     shared: &SharedSetup,
+    is_due: fn(&Setup) -> bool,
     gap: Duration,
     step: impl Fn(&Setup) + Send + 'static,
 ) -> io::Result<Thread> {
@@ -64,7 +82,7 @@ fn repeat(
     let run = move || {
         loop {
             let setup = shared.current();
-            if unmarked(&setup).next().is_none() && setup.successors().is_empty() {
+            if !is_due(&setup) {
                 drop(setup);
                 thread::park();
                 continue;
@@ -83,9 +101,6 @@ fn unmarked(setup: &Setup) -> impl Iterator<Item = &Cell> {
 
 fn begun_cells(setup: &Setup, loops: &Loops) -> Vec<String> {
     let cells = Vec::from_iter(unmarked(setup).map(|cell| cell.name.clone()));
-    if cells.is_empty() {
-        return cells;
-    }
     let answers = Vec::from_iter(loops.iter().map(|event_loop| {
         let mut cells = cells.clone();
         event_loop.with_engine(move |engine, _| {

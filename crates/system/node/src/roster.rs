@@ -1,13 +1,13 @@
 //! The evidence against a second chain that a roster can't give.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use qgate_config::keys::{PendingMove, Roster};
+use qgate_config::keys::Roster;
 use qgate_config::{Address, Plant, Tls};
 use qgate_durable::if_present;
 use qgate_history::Snapshot;
@@ -66,31 +66,19 @@ pub(crate) fn tell(setup: &Setup, mut stream: Inbound) -> io::Result<()> {
     stream.flush()
 }
 
-/// A cell that was forgotten may have begun again on other nodes, after an accepted loss.
-fn learn_of_rebirths(mut setup: Setup) -> Result<Setup, Error> {
-    let answer = |node: &str| Some((node.to_owned(), ask(&setup, node)?));
-    for (node, theirs) in Vec::from_iter(setup.successors().into_iter().filter_map(answer)) {
-        setup.roster.hear(&node, &theirs);
-    }
-    setup.placed()
-}
-
 /// A node that was installed afresh may have been given the bundle from before a move, and so may
-/// the others that held the cell then. The nodes that the file names for it know better.
+/// the others that held the cell then. A cell that was forgotten may have begun again elsewhere.
+/// The nodes that the file names for it know better.
 pub(crate) fn learn_of_moves(mut setup: Setup, data: &Path) -> Result<Setup, Error> {
-    if Roster::load(data)?.is_some() {
-        return learn_of_rebirths(setup);
-    }
-    let mut rosters = HashMap::new();
-    for PendingMove { cell, from, to } in setup.moves.clone() {
-        for node in to.iter().filter(|node| from.contains(&setup.name) && !from.contains(node)) {
-            let theirs = rosters.entry(node.clone()).or_insert_with(|| ask(&setup, node));
-            if let Some(placement) = theirs.as_ref().and_then(|it| it.placement(&cell)) {
-                setup.roster.note_placement(&cell, placement.clone());
-            }
+    let is_afresh = Roster::load(data)?.is_none();
+    let unsure = setup.own_moves().filter(|it| is_afresh || setup.contested.contains(&it.cell));
+    let new = unsure.flat_map(|it| it.to.iter().filter(|node| !it.from.contains(node)));
+    for node in BTreeSet::from_iter(new.cloned()) {
+        if let Some(theirs) = ask(&setup, &node) {
+            setup.hear(&node, &theirs);
         }
     }
-    learn_of_rebirths(setup.placed()?)
+    setup.placed()
 }
 
 /// Three new machines under the old names would begin a chain of their own. So a node on a new

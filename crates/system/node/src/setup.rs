@@ -31,7 +31,7 @@ pub(crate) struct Setup {
     /// The cells that the file wants on other nodes.
     pub(crate) moves: Vec<PendingMove>,
     /// The cells that the key folder has forgotten, although they have run on this node.
-    contested: BTreeSet<String>,
+    pub(crate) contested: BTreeSet<String>,
     pub(crate) fingerprint: Fingerprint,
     pub(crate) keys: PublicKeys,
     known_keys: KnownKeys,
@@ -142,11 +142,19 @@ impl Setup {
         }
     }
 
-    /// The nodes on which an operator may have had one of this node's cells begin again.
-    pub(crate) fn successors(&self) -> BTreeSet<&str> {
-        let moves = self.moves.iter().filter(|it| self.contested.contains(&it.cell));
-        let new = moves.flat_map(|it| it.to.iter().filter(|node| !it.from.contains(node)));
-        new.map(String::as_str).collect()
+    /// The moves that the file wants of this node's cells.
+    pub(crate) fn own_moves(&self) -> impl Iterator<Item = &PendingMove> {
+        self.moves.iter().filter(|it| it.from.contains(&self.name))
+    }
+
+    /// Takes in another `node`'s roster. It may know that a pending move has been made.
+    pub(crate) fn hear(&mut self, node: &str, theirs: &Roster) {
+        self.roster.hear(node, theirs);
+        for cell in Vec::from_iter(self.own_moves().map(|it| it.cell.clone())) {
+            if let Some(placement) = theirs.placement(&cell).filter(|it| it.since > 0) {
+                self.roster.note_placement(&cell, placement.clone());
+            }
+        }
     }
 
     /// This node's cells.

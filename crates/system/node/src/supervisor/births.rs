@@ -38,13 +38,13 @@ pub(super) fn mark(node: &Supervisor, cells: &[String]) {
     }
 }
 
-/// Takes in the roster of a `peer` that some cell awaits.
+/// Takes in the roster of a `peer` that some cell awaits, or is to move to.
 pub(super) fn hear(node: &mut Supervisor, peer: &str, theirs: &Roster) {
     // Answers can come so often that the supervisor is never idle.
     super::moves::follow_engine(node);
     let old = node.setup();
     let mut setup = (*old).clone();
-    setup.roster.hear(peer, theirs);
+    setup.hear(peer, theirs);
     if setup.roster != old.roster {
         match setup.placed() {
             Ok(setup) => node.take_up_move(setup),
