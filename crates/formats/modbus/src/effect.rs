@@ -162,6 +162,13 @@ impl<'a> Write<'a> {
         }
     }
 
+    /// The value that `address` holds afterwards, if the specification says. A vendor's own value
+    /// for a coil may mean anything, such as a toggle.
+    pub fn left_at(&self, address: u16) -> Option<u32> {
+        let is_vendor_s = matches!(self.data, Data::Coil(value) if value != 0 && value != 0xFF00);
+        self.value_at(address).filter(|_| !is_vendor_s)
+    }
+
     /// The values written, in address order. A mask write has none: see [`Self::masks`].
     pub fn values(&self) -> impl Iterator<Item = u32> + use<'a> {
         let write = *self;

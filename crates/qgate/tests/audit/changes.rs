@@ -149,5 +149,40 @@ fn what_function_23_reads_has_no_certain_value() {
     exchange(40, [100, 0])(&mut bodies);
     set(&mut bodies, 1, 100, CONFIRMED);
     let words = "log a --cell paint --register 40 --changes --format jsonl";
-    assert_eq!(Site::honest(&["a"], &bodies).qgate(words).json().len(), 2);
+    assert_eq!(Site::honest(&["a"], &bodies).qgate(words).json().len(), 3);
+}
+
+#[test]
+fn a_search_by_register_finds_what_function_23_read() {
+    let mut bodies = traffic(0);
+    for _ in 0..2 {
+        let write = command("oven", 0, &[23, 0, 100, 0, 2, 0, 10, 0, 1, 2, 0, 7]);
+        let answer = Answer::Pdu(&[23, 4, 0, 0, 0, 0][..]);
+        settle(&mut bodies, write, Outcome::Forwarded { waited_us: 5, answer });
+    }
+    let site = Site::honest(&["a"], &bodies);
+    let log = |more: &str| site.qgate(&format!("log a --cell paint {more}"));
+    assert_eq!(log("--register 101 --format jsonl").json().len(), 2);
+    assert_eq!(log("--register 101 --changes --format jsonl").json().len(), 2);
+    assert_eq!(log("--register 102 --format jsonl").json().len(), 0);
+    assert_eq!(log("--register 10 --changes --format jsonl").json().len(), 1);
+    let table = log("--register 101").out;
+    assert!(table.contains("holding 10 = 7, then reads holding 100-101"), "{table}");
+}
+
+/// Relay boards take 0x5500 for a toggle, and other devices take 1 for on or for off.
+#[test]
+fn a_vendor_s_own_value_leaves_a_coil_unknown() {
+    let last = |values: [u16; 2]| {
+        let mut bodies = traffic(0);
+        for [high, low] in values.map(u16::to_be_bytes) {
+            settle(&mut bodies, command("oven", 0, &[5, 0, 40, high, low]), CONFIRMED);
+        }
+        last_change(&bodies)
+    };
+    assert_eq!(last([0x5500, 0x5500]), Some(Value::Null));
+    assert_eq!(last([1, 0xFF00]), Some(Value::Null));
+    assert_eq!(last([0xFF00, 1]), Some(json!(1)));
+    assert_eq!(last([0xFF00, 0xFF00]), None);
+    assert_eq!(last([0, 0]), None);
 }

@@ -71,7 +71,9 @@ impl Command<'_> {
             asked.is_none_or(|asked| asked.contains(address))
                 && (shows_repeats
                     || self.old_values.is_none()
-                    || self.old_value(address) != self.effect.value_at(address))
+                    || self
+                        .old_value(address)
+                        .is_none_or(|old| Some(old) != self.effect.left_at(address)))
         };
         let mut parts = Vec::new();
         let mut addresses = (span.start..=span.last).filter(is_shown).peekable();

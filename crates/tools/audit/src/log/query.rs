@@ -45,7 +45,7 @@ pub struct Writes {
     /// Only writes from this address (with or without its port), subnet or named station
     #[arg(long, value_name = "STATION")]
     pub station: Option<String>,
-    /// Only writes to this holding register, or to any of 40-49. They count from 0, as on the wire
+    /// Only commands that touch this holding register, or to any of 40-49. They count from 0, as on the wire
     #[arg(long, value_name = "ADDRESS")]
     pub register: Option<Addresses>,
     /// Only writes to this coil, or to any of 40-49

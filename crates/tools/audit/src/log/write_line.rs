@@ -24,6 +24,9 @@ pub(crate) struct WriteLine<'a> {
     transaction: u16,
     function: u8,
     pdu: String,
+    /// What function 23 reads.
+    #[serde(skip)]
+    read: Option<Span>,
     outcome: &'static str,
     retry_of: Option<u64>,
     hash: Hex<32>,
@@ -102,6 +105,7 @@ impl<'a> WriteLine<'a> {
             controller: write.controller,
             unit: write.unit,
             transaction: write.transaction,
+            read: Span::read_after_write(write.pdu),
             function: write.pdu[0],
             pdu: hex::encode(write.pdu),
             outcome: resolution.outcome.as_ref().map_or("pending", Outcome::name),
@@ -150,7 +154,12 @@ impl<'a> WriteLine<'a> {
         let mut command = match self.effect {
             Some(effect) => {
                 let command = Command { effect, old_values: self.old_values };
-                command.words(&self.tags, asked, self.has_unsigned_old_values)
+                match self.read.filter(|read| asked.is_some_and(|asked| asked.overlaps(read))) {
+                    Some(read) => {
+                        format!("{}, then reads {read}", command.words(&self.tags, None, true))
+                    }
+                    None => command.words(&self.tags, asked, self.has_unsigned_old_values),
+                }
             }
             None => format!("function {}, PDU {}", self.function, self.pdu),
         };

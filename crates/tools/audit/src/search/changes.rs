@@ -131,11 +131,14 @@ pub(crate) fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
         return false;
     }
     let Some(pdu) = entry.write().map(|write| write.pdu) else { return false };
+    if filter.asks_about_read_of(pdu) {
+        return false;
+    }
     let answer = entry.resolution.answer(pdu).filter(|it| Exception::of_reply(it).is_none());
     let effect =
         qgate_modbus::Write::decode(pdu).filter(|_| answer.is_none_or(|it| is_usual(pdu, it)));
     let Some((effect, old_values)) = effect.zip(entry.old_values.as_ref()) else { return false };
     let is_asked = |address| filter.span().is_none_or(|span| span.contains(address));
     let mut pairs = (effect.span.start..=effect.span.last).zip(old_values);
-    pairs.all(|(at, &old)| !is_asked(at) || old.is_some() && old == effect.value_at(at))
+    pairs.all(|(at, &old)| !is_asked(at) || old.is_some() && old == effect.left_at(at))
 }

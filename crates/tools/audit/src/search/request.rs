@@ -254,8 +254,13 @@ impl Filter {
     /// Whether the write touches the addresses asked about, unless its function doesn't say.
     pub(super) fn admits_addresses(&self, write: &Write<'_>) -> Option<bool> {
         let Some(span) = self.span() else { return Some(true) };
-        let touched = qgate_modbus::Write::decode(write.pdu).map(|effect| effect.span);
-        touched.or_else(|| Span::read_by(write.pdu)).map(|touched| touched.overlaps(&span))
+        let changed = Span::changed_by(write.pdu)?;
+        Some(changed.overlaps(&span) || self.asks_about_read_of(write.pdu))
+    }
+
+    /// Whether this is function 23 and reads an address asked about, which may clear that.
+    pub(super) fn asks_about_read_of(&self, pdu: &[u8]) -> bool {
+        self.span().zip(Span::read_after_write(pdu)).is_some_and(|(span, it)| it.overlaps(&span))
     }
 
     pub(super) fn admits_fate(&self, fate: Fate) -> bool {

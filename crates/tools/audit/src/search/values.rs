@@ -134,7 +134,7 @@ impl Values {
             let Span { table, start, last } = effect.span;
             (start..=last).all(|address| {
                 let held = self.get(write, table, address).flatten();
-                held.is_some() && held == effect.value_at(address)
+                held.is_some() && held == effect.left_at(address)
             })
         })
     }
@@ -286,5 +286,5 @@ pub(super) fn is_usual(request: &[u8], answer: &[u8]) -> bool {
 fn left_by<'a>(write: &Write<'a>, resolution: &Resolution) -> impl Fn(u16) -> Value + use<'a> {
     let is_certain = resolution.answer(write.pdu).is_some_and(|it| is_usual(write.pdu, it));
     let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| is_certain);
-    move |address| effect?.value_at(address)
+    move |address| effect?.left_at(address)
 }
