@@ -28,3 +28,15 @@ None.
 ## Attempts
 For D3, D5 and D7 the stronger statement can't be kept. A write in doubt is neither sent nor dropped, exception 10 is a
 setting that users ask for, and two nodes that poll a line without ids get each other's answers.
+
+A model then read the manual against every promise of 0.3.0. These now say less:
+
+| 0.3.0 said | now | why |
+| --- | --- | --- |
+| Every repeat that isn't a resend is forwarded. | A repeat that can't be told from a resend gets silence. | A cost of bugs 1 to 7 and 91. The old rule confirmed commands that never ran. |
+| A write that certainly didn't arrive gets exception 10. | Not if it may be a resend. | A cost of bug 4. Its original may have run. |
+| A write waits up to 27 ms for its connection's polls. | It waits 5 ms for those of other registers, and longer behind slow commits. | A cost of bug 81. |
+| With a source address, no failover waits for `transit_max_ms`. | A line without ids does. | A cost of bug 265. |
+| Stations need no change. | One that speaks RTU must wait for each answer, and a watchdog should vary its frame. | Costs in availability, which the changelog names as steps of the upgrade. |
+| `verify` exits with 1 for a folder that isn't intact. | It exits with 2 if the folder may have been copied while its node ran. | Bug 126. It never exits with 0 for one. |
+| A late reply is never taken for another's. | `docs/devices.md` lists five exceptions. | Bugs 19 and 31, which are open. The old sentence was never true. |
