@@ -21,6 +21,7 @@ use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
 use super::repeats::Repeats;
+use super::tries::{Told, Tries};
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -95,7 +96,10 @@ pub(super) struct Connection {
     /// The newest id, and the run of ids that it ends: see [`qgate_cell::Request::counted`].
     count: Option<(u16, u32)>,
     repeats: Repeats,
+    tries: Tries,
     unsent: Vec<u8>,
+    /// The request whose reply was last added to that.
+    replied: Option<Ticket>,
     /// Whether that is to leave now. Answers to polls may be gathering in it instead.
     must_send: bool,
 }
@@ -203,7 +207,9 @@ impl Connection {
             first_transaction: 0,
             count: None,
             repeats: Repeats::default(),
+            tries: Tries::default(),
             unsent: Vec::new(),
+            replied: None,
             must_send: false,
         })
     }
@@ -349,14 +355,15 @@ impl Connection {
     /// Adds a reply to what is unsent, and returns by how many bytes that has grown.
     ///
     /// An RTU station takes any reply for that of its newest request, and so gets no other.
-    pub(super) fn push_reply(&mut self, ticket: Ticket, pdu: &[u8]) -> usize {
+    pub(super) fn push_reply(&mut self, ticket: Ticket, told: Told, pdu: &[u8]) -> usize {
         let (before, framing) = (self.unsent.len(), self.framing.expect("a request has come"));
         let later = (self.frames as u16).wrapping_sub(ticket.number).wrapping_sub(1);
-        let is_awaited = match framing {
+        let is_awaited = |later| match framing {
             Framing::Mbap => !self.repeats.was_given_up(ticket.transaction, later),
             Framing::Rtu => later == 0,
         };
-        if is_awaited {
+        if self.tries.admit(later, told, is_awaited) {
+            self.replied = Some(ticket);
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
             // Nothing more is read until it has left, so only the socket can hold a newer request.
@@ -365,23 +372,24 @@ impl Connection {
         self.unsent.len() - before
     }
 
-    /// Sends as much as the socket takes, in one call.
-    pub(super) fn write(&mut self) -> io::Result<()> {
+    /// Sends as much as the socket takes, in one call. Returns a request whose reply it has kept back.
+    pub(super) fn write(&mut self) -> io::Result<Option<Ticket>> {
         if self.unsent.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
-        if self.is_reply_given_up() {
+        if self.is_reply_given_up() && !self.has_only_retries() {
             (self.unsent, self.must_send) = (Vec::new(), false);
-            return Ok(());
+            self.tries.take_back();
+            return Ok(self.replied);
         }
         let sent = match self.stream.write(&self.unsent) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
             result => result?,
         };
         self.unsent.drain(..sent);
         self.unsent.shrink_to(4096);
         self.must_send = !self.unsent.is_empty();
-        Ok(())
+        Ok(None)
     }
 
     /// Has its replies so far leave with the next [`Self::write`].
@@ -543,6 +551,13 @@ impl Connection {
             && u16::from_be_bytes(next_id) == reply.transaction
     }
 
+    /// Whether all that lies unread are further tries of the request whose answer is about to leave.
+    fn has_only_retries(&mut self) -> bool {
+        let mut unread = [0; READ_BYTES_MAX];
+        let len = self.stream.peek(&mut unread).unwrap_or(unread.len());
+        self.partial.is_empty() && len < unread.len() && self.tries.answers(&unread[..len])
+    }
+
     /// Whether any of a further request has come, as of a moment ago.
     fn has_newer_request(&self) -> bool {
         let has_begun =
@@ -621,6 +636,9 @@ impl Connection {
                 None => 0,
             };
             self.count = Some((frame.transaction, counted));
+            let has_own_id = framing == Framing::Mbap && (earlier == 0 || counted > 0);
+            let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);
+            self.tries.handle_request(frame, has_own_id, is_after_timeout);
             self.repeats.handle_request(frame.transaction, instant..=came_at);
             let arrived =
                 Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
@@ -744,13 +762,81 @@ mod tests {
             let (pair, mut next) = (&mut pair(), Vec::new());
             feed(pair, &[0, 7, 0, 0, 0, 6, 1, 3, 0, 117, 0, 1]);
             let ticket = Ticket { connection: 0, number: 0, transaction: 7, unit: 1, function: 3 };
-            pair.1.push_reply(ticket, &[3, 2, 0, 117]);
+            pair.1.push_reply(ticket, Told::Answer, &[3, 2, 0, 117]);
             sleep(Duration::from_millis(150));
             Frame { transaction: next_id, unit: 1, pdu: &[3, 0, 118, 0, 1] }.encode(&mut next);
             pair.0.write_all(&next).unwrap();
             while pair.1.stream.peek(&mut [0]).is_err() {}
             assert_eq!(pair.1.is_reply_given_up(), !is_sent);
         }
+    }
+
+    /// A write under this id.
+    fn command(transaction: u16, value: u8) -> Vec<u8> {
+        [&transaction.to_be_bytes(), &REQUEST[2..11], &[value]].concat()
+    }
+
+    /// A connection that has had a write under `opening_id`, and then two tries of one under id 7.
+    fn retried(opening_id: Option<u16>, is_read: bool) -> (std::net::TcpStream, Connection) {
+        let mut pair = pair();
+        if let Some(id) = opening_id {
+            feed(&mut pair, &command(id, 0));
+            assert!(is_sent(&mut pair.1, 0, Told::Answer));
+        }
+        feed(&mut pair, &command(7, 1));
+        sleep(Duration::from_millis(150));
+        if is_read {
+            feed(&mut pair, &command(7, 1));
+        } else {
+            pair.0.write_all(&command(7, 1)).unwrap();
+            while pair.1.stream.peek(&mut [0]).is_err() {}
+        }
+        pair
+    }
+
+    fn is_sent(node: &mut Connection, number: u16, told: Told) -> bool {
+        let ticket = Ticket { connection: 0, number, transaction: 7, unit: 1, function: 6 };
+        node.push_reply(ticket, told, &REQUEST[7..]) > 0 && node.write().unwrap().is_none()
+    }
+
+    #[test]
+    fn the_first_answer_does_for_a_retry_unless_its_station_has_one_id_for_everything() {
+        for (opening_id, will_do) in [(None, true), (Some(6), true), (Some(7), false)] {
+            for is_read in [true, false] {
+                let (pair, first) =
+                    (&mut retried(opening_id, is_read), opening_id.is_some().into());
+                assert_eq!(is_sent(&mut pair.1, first, Told::Answer), will_do);
+                if !is_read {
+                    feed(pair, &[]);
+                }
+                assert_eq!(is_sent(&mut pair.1, first + 1, Told::Answer), !will_do);
+            }
+        }
+    }
+
+    #[test]
+    fn a_retry_is_refused_only_once_every_try_is() {
+        for opening_id in [6, 7] {
+            let (_station, mut node) = retried(Some(opening_id), true);
+            assert!(!is_sent(&mut node, 2, Told::Refusal));
+            for is_read in [true, false] {
+                let pair = &mut retried(Some(opening_id), is_read);
+                assert!(!is_sent(&mut pair.1, 1, Told::Refusal));
+                if !is_read {
+                    feed(pair, &[]);
+                }
+                assert!(is_sent(&mut pair.1, 2, Told::Refusal));
+            }
+        }
+    }
+
+    #[test]
+    fn a_retry_s_own_answer_is_not_taken_for_the_next_request_s() {
+        let pair = &mut retried(None, true);
+        assert!(is_sent(&mut pair.1, 0, Told::Answer));
+        feed(pair, &command(7, 2));
+        assert!(!is_sent(&mut pair.1, 1, Told::Answer));
+        assert!(is_sent(&mut pair.1, 2, Told::Answer));
     }
 
     #[test]
@@ -760,13 +846,13 @@ mod tests {
         let ticket =
             |number| Ticket { connection: 0, number, transaction: 0, unit: 1, function: 3 };
         feed(pair, &rtu(1, &[3, 0, 117, 0, 1]));
-        pair.1.push_reply(ticket(0), &[3, 2, 0, 117]);
+        pair.1.push_reply(ticket(0), Told::Answer, &[3, 2, 0, 117]);
         pair.0.write_all(&rtu(1, &[3, 0, 118, 0, 1])).unwrap();
         while pair.1.stream.peek(&mut [0]).is_err() {}
         pair.1.write().unwrap();
 
         feed(pair, &[]);
-        pair.1.push_reply(ticket(1), &[3, 2, 0, 118]);
+        pair.1.push_reply(ticket(1), Told::Answer, &[3, 2, 0, 118]);
         pair.1.write().unwrap();
         io::Read::read_exact(&mut pair.0, &mut reply).unwrap();
         assert_eq!(reply[..], rtu(1, &[3, 2, 0, 118]));
@@ -830,7 +916,7 @@ mod tests {
         assert!(node.wants_read());
         while node.unsent_bytes() == 0 {
             let ticket = Ticket { connection: 0, number: 0, transaction: 1, unit: 1, function: 3 };
-            node.push_reply(ticket, &[3; 252]);
+            node.push_reply(ticket, Told::Answer, &[3; 252]);
             node.write().unwrap();
         }
         assert!(!node.wants_read());

@@ -16,6 +16,7 @@ mod requests;
 mod room;
 #[cfg(test)]
 mod tests;
+mod tries;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -37,6 +38,7 @@ use self::paths::Paths;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
 pub(crate) use self::room::Room;
+use self::tries::Told;
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -183,13 +185,13 @@ impl Stations {
         };
         let refusal = refusal.reply_to(ticket.function);
         let pdu = match (reply, self.ports[connection.port].plan.settings.on_drop) {
-            (Reply::Answer(pdu), _) => Some(&pdu[..]),
-            (Reply::Dropped(_), OnDrop::Exception) => Some(&refusal[..]),
+            (Reply::Answer(pdu), _) => Some((Told::Answer, &pdu[..])),
+            (Reply::Dropped(_), OnDrop::Exception) => Some((Told::Refusal, &refusal[..])),
             (Reply::Dropped(_), OnDrop::Silence) | (Reply::Silence, _) => None,
         };
-        if let Some(pdu) = pdu {
+        if let Some((told, pdu)) = pdu {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
-            self.unsent_bytes += connection.push_reply(ticket, pdu);
+            self.unsent_bytes += connection.push_reply(ticket, told, pdu);
         }
         if !may_gather {
             connection.send_soon();

@@ -13,6 +13,7 @@ use super::Stations;
 use super::connection::Arrived;
 use super::framing::ReadError;
 use super::port::RequestKind;
+use super::tries::Told;
 use crate::{Engine, clock};
 
 /// How long one turn may accept connections.
@@ -199,7 +200,7 @@ impl Stations {
             tracing::warn!(%station, count, "dropped a write that a cut may have held up");
         }
         for (ticket, pdu) in refusals {
-            self.unsent_bytes += connection.push_reply(ticket, &pdu);
+            self.unsent_bytes += connection.push_reply(ticket, Told::Refusal, &pdu);
             connection.send_soon();
         }
         match result {
