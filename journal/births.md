@@ -13,6 +13,7 @@ A chain begins by itself only if some node's roster says that the cell is new, a
 - **A doubt names who can settle it.** Where `init` can't rule out an earlier chain, it lists the nodes that would know. The cell's own nodes ask them over the peer port.
 - **Better evidence wins a merge.** A run beats a forgetting, a later forgetting beats the rest, and a cell that may have run beats one that is new.
   So a cell that was wrongly given other nodes turns into a pending move. Its old nodes [ask the new ones](bugs/327-given-up-chain-taken-up-again.md) whether it has begun again there.
+  A loss that is accepted in place of settling a doubt counts as a forgetting.
 
 A node marks once it and one peer are full members. An earlier mark would count against the birth itself, if the power failed in between.
 

@@ -17,7 +17,8 @@ and `accept-loss` tells no node unless every node with an incomplete disk answer
 
 ## Test
 `no_loss_is_accepted_while_an_archive_lies_unread_beside_a_running_node` in `tests/node/backup.rs`, and
-`no_loss_is_accepted_while_an_archive_lies_unread_beside_only_one_node`. Each was seen to fail without its part of the fix. The refusal of `declare-lost` has no test.
+`no_loss_is_accepted_while_an_archive_lies_unread_beside_only_one_node`. Each was seen to fail without its part of the fix.
+So was `no_node_is_declared_lost_while_an_archive_lies_unread_beside_a_survivor`.
 
 ## Cost
 `accept-loss` must reach the admin port of each node whose disk it gives up, where one used to be enough.

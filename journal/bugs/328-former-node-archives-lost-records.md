@@ -21,4 +21,4 @@ If its copy differs, the message says to move the copy away, and not the archive
 A former node with an archive of its own keeps the records that it had not yet copied. The cell's present nodes archive them.
 
 ## Attempts
-None failed. A lost disk that comes back on a present node can still lengthen the archive with its chain, if it runs the command first. That was not staged.
+None failed. A lost disk that comes back on a present node is [bug 349](349-halted-node-archives-lost-records.md).

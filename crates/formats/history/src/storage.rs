@@ -100,6 +100,23 @@ impl Folder {
         Ok(self.list()?.iter().any(|name| matches!(name, FileName::Part(..) | FileName::Heads(_))))
     }
 
+    /// Whether the node has found that its peers hold another chain, and has not rejoined since.
+    pub fn is_halted(&self) -> Result<bool, Error> {
+        self.0.join(HALTED).try_exists().map_err(at(self))
+    }
+
+    /// Puts that on record, or takes it back.
+    pub fn set_halted(&self, is_halted: bool) -> Result<(), Error> {
+        match (self.is_halted()?, is_halted) {
+            (false, true) => self.replace(HALTED, &[]),
+            (true, false) => {
+                if_present(fs::remove_file(self.0.join(HALTED))).map_err(at(self))?;
+                self.sync()
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The index below which records have been moved to an archive.
     pub fn released(&self) -> Result<u64, Error> {
         Ok(self.read(FileName::Released)?.and_then(|file| parse_released(&file)).unwrap_or(0))
@@ -227,6 +244,8 @@ pub(crate) fn parse_released(file: &[u8]) -> Option<u64> {
 
 /// The subfolder for damaged files.
 const EVIDENCE: &str = "damaged";
+/// An empty file. It lies among the records that it is about, so it goes wherever those are moved.
+const HALTED: &str = "halted";
 
 impl fmt::Display for Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -25,7 +25,7 @@ mod time;
 mod timing;
 pub mod wire;
 
-pub use consensus::{Change, Consensus, Entry, Log};
+pub use consensus::{Change, Consensus, Entry, Log, last_loss};
 pub use disk::{Disk, Urgency};
 pub use fifo::{Fifo, InlineFifo};
 pub use host::{Host, Identity};

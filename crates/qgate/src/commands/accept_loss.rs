@@ -9,7 +9,7 @@ use anyhow::ensure;
 use qgate_admin::{Chain, Client};
 use qgate_config::Plant;
 
-/// A consent covers only the disks that are known, so it waits this long for a node that is starting.
+/// A consent covers only the disks that are known, so it waits this long for a node that is starting or busy.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -34,7 +34,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::admin(&Plant::load(&args.plant)?)?;
     let is_unsettled = |chain: &Chain| {
         let is_meant = args.all || args.cell.contains(&chain.cell.name);
-        is_meant && !chain.incomplete_disks.is_empty() && !chain.is_agreed
+        is_meant && chain.may_wait() && !chain.is_agreed
     };
     let (mut chosen, started) = (client.chains(), Instant::now());
     while chosen.iter().any(is_unsettled) && started.elapsed() < PATIENCE {
@@ -48,7 +48,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         );
     }
     chosen.retain(|chain| match args.all {
-        true => !chain.incomplete_disks.is_empty(),
+        true => chain.may_wait(),
         false => args.cell.contains(&chain.cell.name),
     });
     ensure!(!chosen.is_empty(), "no cell is waiting for a loss to be accepted");

@@ -48,6 +48,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 error @ (Failure::Other(Error::Damaged { .. })
                 | Failure::OtherChain { .. }
                 | Failure::Superseded { .. }
+                | Failure::MissedLoss { .. }
+                | Failure::Halted { .. }
                 | Failure::SetAside { .. }),
             ) => {
                 eprintln!("error: {error}");

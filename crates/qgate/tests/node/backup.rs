@@ -21,6 +21,118 @@ fn no_loss_is_accepted_while_an_archive_lies_unread_beside_only_one_node() {
     restore(true, 1);
 }
 
+#[test]
+fn no_node_is_declared_lost_while_an_archive_lies_unread_beside_a_survivor() {
+    let mut rig = Rig::start();
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    let archive = tempfile::tempdir().unwrap();
+    rig.station(0, 0).set(1);
+    await_archived(&rig, 0, archive.path(), 1);
+    lose_disks(&mut rig);
+    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
+    (0..2).for_each(|node| {
+        rig.await_snapshot(node, |it| it.cells[0].status.incomplete_disks.len() == 2);
+    });
+    copy_in(archive.path(), &cell, &rig.cluster.nodes[1].data);
+
+    let lost = rig.plant.nodes[2].name.clone();
+    let declare = || run(qgate("declare-lost", &plant).args(["--node", &lost, "--accept-loss"]));
+    eventually(|| match declare().expect_err("the cell went on without its archive") {
+        refusal if refusal.contains("restart the node") => Ok(()),
+        refusal => Err(refusal),
+    });
+    rig.await_snapshot(0, |it| {
+        assert_eq!(it.cells[0].status.lost, None, "the other survivor was told");
+        true
+    });
+
+    rig.cluster.nodes[1].kill();
+    rig.cluster.nodes[1].start().unwrap();
+    eventually(|| declare().map(drop));
+    rig.await_snapshot(0, |it| it.cells[0].status.writable);
+    rig.station(0, 0).set(2);
+    await_archived(&rig, 0, archive.path(), 2);
+}
+
+#[test]
+fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
+    let mut rig = Rig::start();
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    let [early, late, empty] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let data = rig.cluster.nodes[0].data.clone();
+    let archive_to = |place: &Path| run(qgate("archive", &plant).arg(&data).arg("--to").arg(place));
+    rig.station(0, 0).set(1);
+    await_archived(&rig, 0, early.path(), 1);
+    rig.station(0, 0).set(2);
+    await_archived(&rig, 0, tempfile::tempdir().unwrap().path(), 2);
+    rig.cluster.nodes[0].kill();
+    let away = data.with_extension("away");
+    run(Command::new("cp").arg("-a").args([&data, &away])).unwrap();
+
+    lose_disks(&mut rig);
+    rig.cluster.nodes.iter().for_each(|node| copy_in(early.path(), &cell, &node.data));
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
+    rig.cluster.wait_until_ready().unwrap();
+    rig.station(1, 0).set(3);
+    await_archived(&rig, 1, late.path(), 2);
+    rig.cluster.nodes[0].kill();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&away, &data).unwrap();
+
+    // Until the node has run, only an archive that goes past the loss can tell.
+    let refusal = archive_to(late.path()).unwrap_err();
+    assert!(refusal.contains("keep the archive"), "{refusal}");
+    rig.cluster.nodes[0].start().unwrap();
+    eventually(|| match archive_to(tempfile::tempdir().unwrap().path()) {
+        Err(refusal) if refusal.contains("has halted") => Ok(()),
+        other => Err(format!("it archives its chain: {other:?}")),
+    });
+    rig.cluster.nodes[0].stop().unwrap();
+    [&early, &empty].iter().for_each(|place| _ = archive_to(place.path()).unwrap_err());
+    assert_eq!(writes(early.path(), &cell).unwrap().len(), 1);
+    assert_eq!(fs::read_dir(empty.path()).unwrap().count(), 0);
+
+    // A mark that is left over lasts only until the node takes part again.
+    let (history, kept) = (data.join("history").join(&cell), data.with_extension("kept"));
+    fs::rename(&history, &kept).unwrap();
+    fs::create_dir(&history).unwrap();
+    fs::rename(kept.join("halted"), history.join("halted")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    await_archived(&rig, 0, early.path(), 2);
+}
+
+/// Has `node` archive the cell until `archive` shows `count` writes, and returns those.
+fn await_archived(rig: &Rig, node: usize, archive: &Path, count: usize) -> Vec<String> {
+    let (data, cell) = (&rig.cluster.nodes[node].data, &rig.plant.cells[0].name);
+    eventually(|| {
+        run(qgate("archive", &rig.plant_file()).arg(data).arg("--to").arg(archive))?;
+        match writes(archive, cell)? {
+            lines if lines.len() == count && lines[count - 1].contains("forwarded") => Ok(()),
+            lines => Err(lines.concat()),
+        }
+    });
+    writes(archive, cell).unwrap()
+}
+
+fn writes(place: &Path, cell: &str) -> Result<Vec<String>, String> {
+    run(qgate("log", place).args(["--cell", cell, "--format", "jsonl"]))
+        .map(|log| Vec::from_iter(log.lines().map(str::to_owned)))
+}
+
+fn lose_disks(rig: &mut Rig) {
+    for node in &mut rig.cluster.nodes {
+        node.kill();
+        fs::remove_dir_all(&node.data).unwrap();
+    }
+}
+
+fn copy_in(archive: &Path, cell: &str, data: &Path) {
+    let histories = data.join("history");
+    fs::create_dir_all(&histories).unwrap();
+    run(Command::new("cp").arg("-r").arg(archive.join(cell)).arg(histories)).unwrap();
+}
+
 /// If it `starts_early`, the nodes already run when so many `copies` of the archive are made.
 fn restore(starts_early: bool, copies: usize) {
     let mut rig = Rig::start();
@@ -29,34 +141,16 @@ fn restore(starts_early: bool, copies: usize) {
     let archive = tempfile::tempdir().unwrap();
     let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
     let folders = Vec::from_iter(rig.cluster.nodes.iter().map(|node| node.data.clone()));
-    let writes = |place: &Path| {
-        run(qgate("log", place).args(["--cell", &cell, "--format", "jsonl"]))
-            .map(|log| Vec::from_iter(log.lines().map(str::to_owned)))
-    };
-    eventually(|| {
-        run(qgate("archive", &plant).arg(&folders[0]).arg("--to").arg(archive.path()))?;
-        match writes(archive.path())? {
-            lines if lines.len() == 5 && lines[4].contains("forwarded") => Ok(()),
-            lines => Err(lines.concat()),
-        }
-    });
-    let archived = writes(archive.path()).unwrap();
+    let archived = await_archived(&rig, 0, archive.path(), 5);
 
-    for node in &mut rig.cluster.nodes {
-        node.kill();
-        fs::remove_dir_all(&node.data).unwrap();
-    }
+    lose_disks(&mut rig);
     if starts_early {
         rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
         for node in 0..3 {
             rig.await_snapshot(node, |it| it.cells[0].status.incomplete_disks.len() == 3);
         }
     }
-    for node in &rig.cluster.nodes[..copies] {
-        let histories = node.data.join("history");
-        fs::create_dir_all(&histories).unwrap();
-        run(Command::new("cp").arg("-r").arg(archive.path().join(&cell)).arg(histories)).unwrap();
-    }
+    folders[..copies].iter().for_each(|data| copy_in(archive.path(), &cell, data));
     if starts_early {
         let refusal = run(qgate("accept-loss", &plant).args(["--cell", &cell])).unwrap_err();
         assert!(refusal.contains("restart the node"), "{refusal}");
@@ -69,7 +163,7 @@ fn restore(starts_early: bool, copies: usize) {
 
     assert_eq!(rig.devices[0].values(), [1, 2, 3, 4, 5, 6]);
     for folder in &folders {
-        eventually(|| match writes(folder)? {
+        eventually(|| match writes(folder, &cell)? {
             lines if lines.len() == 6 && lines.starts_with(&archived) => Ok(()),
             lines => Err(lines.concat()),
         });

@@ -111,6 +111,24 @@ fn accepting_a_loss_waits_for_a_node_that_is_just_starting() {
 }
 
 #[test]
+fn accepting_a_loss_does_not_take_silence_for_a_cell_that_is_not_waiting() {
+    let mut rig = Rig::prepare();
+    run_once(&rig);
+    lose_disks(&rig);
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    assert_waits(&rig, [0, 1, 2]);
+    rig.cluster.nodes.iter().for_each(|node| node.pause());
+    let accept = || qgate("accept-loss", &rig.plant_file());
+    let (mut one, mut all) = (accept(), accept());
+    let commands = [one.args(["--cell", cell(&rig)]), all.arg("--all")];
+    for command in commands.map(|it| it.stderr(Stdio::piped()).spawn().unwrap()) {
+        let output = command.wait_with_output().unwrap();
+        let names_silence = String::from_utf8_lossy(&output.stderr).contains("doesn't answer");
+        assert!(names_silence && !output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
 fn a_cell_begins_although_its_marks_cannot_be_written() {
     let rig = Rig::prepare();
     (0..3).for_each(|node| fs::create_dir(marks(&rig, node)).unwrap());
@@ -289,9 +307,7 @@ fn nodes_whose_chain_was_given_up_stop_once_they_reach_the_new_ones() {
     (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells.is_empty()));
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "it guards the cell beside the new nodes")]
 fn nodes_that_an_old_key_folder_did_not_know_of_do_not_take_up_a_chain_that_was_given_up() {
     let rig = restore_keys(true);
     let _spares = give_up_first_nodes(&rig);
@@ -299,6 +315,19 @@ fn nodes_that_an_old_key_folder_did_not_know_of_do_not_take_up_a_chain_that_was_
     rig.await_snapshot(0, |it| {
         assert!(it.cell(cell(&rig)).is_none(), "it guards the cell beside the new nodes");
         true
+    });
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it has taken up its chain again")]
+fn nodes_whose_chain_was_given_up_do_not_take_it_up_out_of_reach_of_the_new_ones() {
+    let rig = forget(true);
+    drop(give_up_first_nodes(&rig));
+    let _first = [0, 1, 2].map(|node| start(&rig, node));
+    rig.await_snapshot(0, |it| {
+        assert!(it.cells.iter().all(|it| !it.status.writable), "it has taken up its chain again");
+        it.cells.is_empty()
     });
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use qgate_cell::CellId;
+use qgate_cell::{CellId, Phase};
 use qgate_chain::Hash;
 use qgate_history::SignedHead;
 use qgate_store::{Network, Services, Store, Stream};
@@ -43,6 +43,13 @@ impl HistoryServices {
     /// Starts copying a cell's history from a peer. This doesn't wait.
     pub(crate) fn fetch(&self, cell: CellId, peer: &str) {
         self.services.fetch(cell, peer);
+    }
+
+    /// Lets `qgate archive` know of a halt, and of its end. A recovery may end either way.
+    pub(crate) fn note_phase(&self, cell: CellId, phase: Phase) {
+        if phase != Phase::Recovering {
+            self.services.set_halted(cell, phase == Phase::Halted);
+        }
     }
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct Setup {
     pub(crate) left: BTreeMap<String, Instant>,
     /// The cells that the file wants on other nodes.
     pub(crate) moves: Vec<PendingMove>,
-    /// The cells that the key folder has forgotten, although they have run on this node.
+    /// The cells that the key folder has forgotten or is in doubt of, whatever this node knows.
     pub(crate) contested: BTreeSet<String>,
     pub(crate) fingerprint: Fingerprint,
     pub(crate) keys: PublicKeys,
@@ -58,7 +58,9 @@ impl Setup {
             plant.cells_of(&name).for_each(|cell| roster.note_run(&cell.name));
         }
         let given = Roster::load(&plant.keys)?.unwrap_or_default();
-        let is_contested = |cell: &String| given.forgotten_at(cell) > roster.forgotten_at(cell);
+        let is_contested = |cell: &String| {
+            given.forgotten_at(cell) > roster.forgotten_at(cell) || !given.awaited(cell).is_empty()
+        };
         let contested =
             plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
         let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use qgate_chain::{Hash, WallTime};
+use qgate_chain::{Hash, Record, WallTime};
 use qgate_config::keys::Roster;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
@@ -109,6 +109,14 @@ pub enum Failure {
         "{cell} has left this node, whose copy of it differs from {place}; after an accepted loss this may be the only copy of some records, so move history/{cell} out of the data folder to a safe place"
     )]
     Superseded { cell: String, place: String },
+    #[error(
+        "{place} holds another chain than this node, and that one went on after a loss which this node has missed; keep the archive, and see what `qgate status` says of the running node"
+    )]
+    MissedLoss { place: String },
+    #[error(
+        "this node has halted in {cell}, since its peers hold another chain, so its copy is not archived; `qgate status` says what to do"
+    )]
+    Halted { cell: String },
     #[error(transparent)]
     Other(#[from] Error),
 }
@@ -218,8 +226,11 @@ impl<'a> Archiver<'a> {
         storage.remove_drafts(DRAFT_AGE_MAX)?;
         let present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
         let has_left = self.has_left(cell);
+        if !has_left && folder.is_halted()? {
+            return Err(Failure::Halted { cell: cell.to_owned() });
+        }
         check_same_chain(&chain, &storage, &present).map_err(|failure| match failure {
-            Failure::OtherChain { place, .. } if has_left => {
+            Failure::OtherChain { place, .. } | Failure::MissedLoss { place } if has_left => {
                 Failure::Superseded { cell: cell.to_owned(), place }
             }
             other => other,
@@ -321,9 +332,27 @@ fn check_same_chain(
     }
     let own = if len == held.start { Some(chain.run(len)?.prev()) } else { chain.hash_at(len)? };
     if copy.hash_at(len)? != own {
-        return Err(Failure::OtherChain { place, len });
+        return Err(match last_loss_in(&copy)? > last_loss_in(chain)? {
+            true => Failure::MissedLoss { place },
+            false => Failure::OtherChain { place, len },
+        });
     }
     Ok(())
+}
+
+/// The era of the latest accepted loss in a chain that isn't empty.
+fn last_loss_in(chain: &Chain) -> Result<Option<u64>, Error> {
+    let end = chain.range().end;
+    let first = segment_of(chain.snapshot().blocks_end().min(end - 1));
+    let mut term = if first == 0 { 0 } else { chain.snapshot().summary_at(first)?.term() };
+    for run in chain.walk(first..end) {
+        for linked in run?.iter() {
+            if let Record::Term { term: next, .. } = linked.record() {
+                term = next;
+            }
+        }
+    }
+    Ok(qgate_cell::last_loss(term))
 }
 
 /// Reads the archive's parts again, and a few of its segments. Hourly runs take them all in turn.

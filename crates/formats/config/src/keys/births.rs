@@ -24,6 +24,16 @@ impl Roster {
         self.new.remove(cell);
     }
 
+    /// Notes that a cell has begun on an operator's word that all before is lost. If it was in
+    /// doubt, that counts as a forgetting, so that the nodes it awaited give up any chain of theirs.
+    pub fn note_run_after_loss(&mut self, cell: &str) {
+        if !self.awaited(cell).is_empty() {
+            // The cell's three nodes must each arrive at the same time, so no clock is read.
+            *self.forgotten.entry(cell.to_owned()).or_default() += 1;
+        }
+        self.note_run(cell);
+    }
+
     /// Whether a cell is known to have had no chain, as far as this roster goes.
     pub fn is_new(&self, cell: &str) -> bool {
         self.doubts(cell).is_some_and(Doubts::is_empty)
@@ -178,6 +188,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn only_a_chain_that_an_accepted_loss_began_in_doubt_displaces_another() {
+        let after_loss = |mut roster: Roster| {
+            roster.note_run_after_loss(CELL);
+            roster
+        };
+        assert_eq!(after_loss(new("def", "")), run("def"));
+        assert_eq!(after_loss(run("def")), run("def"));
+        let (mut own, theirs) = (run("abc"), after_loss(new("def", "abc")));
+        own.hear("d", &theirs);
+        assert_eq!(own, theirs);
     }
 
     #[test]

@@ -40,6 +40,11 @@ impl<J: Journal> Engine<J> {
         self.cells.find(cell).is_some_and(|replica| replica.consensus.has_begun())
     }
 
+    /// Whether an operator has ever accepted a loss in a cell's chain.
+    pub fn follows_loss(&self, cell: CellId) -> bool {
+        self.cells.find(cell).is_some_and(|replica| replica.consensus.follows_loss())
+    }
+
     /// Starts handing over one cell, whose further requests are ignored. Says whether removing it
     /// now would cost no write, outcome or answer.
     pub fn leave_cell(&mut self, now: Now, cell: CellId) -> bool {

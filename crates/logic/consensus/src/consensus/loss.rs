@@ -30,7 +30,17 @@ pub(crate) fn era_of(term: u64) -> u64 {
     term >> ERA_SHIFT
 }
 
+/// The era that the latest accepted loss before `term` began, if there was one.
+pub fn last_loss(term: u64) -> Option<u64> {
+    Some(era_of(term)).filter(|&era| era > UPGRADE_ERA)
+}
+
 impl Consensus {
+    /// Whether an operator has ever accepted a loss in this chain, noted yet or not.
+    pub fn follows_loss(&self) -> bool {
+        self.storage.ballot().flags.owes_loss_note || last_loss(self.term()).is_some()
+    }
+
     /// The peer that an operator declared lost, until it comes back.
     pub fn lost_peer(&self) -> Option<PeerIndex> {
         let recovery_ids = self.storage.ballot().peer_recovery_ids;

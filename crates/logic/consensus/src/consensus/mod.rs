@@ -26,6 +26,7 @@ use qgate_prefetch::{prefetch, prefetch_all, prefetch_end};
 pub use self::entries::Entry;
 pub use self::log::Log;
 pub(crate) use self::loss::era_of;
+pub use self::loss::last_loss;
 use self::recovery::Recovery;
 use self::replication::{Downstream, Upstream};
 use self::storage::Storage;

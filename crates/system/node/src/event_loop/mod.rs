@@ -347,6 +347,7 @@ impl EventLoop {
                 && let Some(status) = self.engine.cell_status(id)
             {
                 guarded.changed = false;
+                self.history.note_phase(id, status.phase);
                 let (cell, leader) =
                     (&guarded.cell.name, status.leader.as_deref().unwrap_or("none"));
                 tracing::info!(%cell, %leader, status.term, phase = ?status.phase, "cell changed");

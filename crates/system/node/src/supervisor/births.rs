@@ -15,12 +15,20 @@ pub(super) fn mark(node: &Supervisor, cells: &[String]) {
     let old = node.setup();
     let mut setup = (*old).clone();
     // A reload may have come between the look and this.
-    let has_begun = |cell: &&String| {
+    let note_if_begun = |cell: &&String| {
         let id = CellId::of(cell);
-        node.loops().of(cell).with_engine(move |engine, _| engine.has_begun(id)).recv() == Ok(true)
+        let asked = node
+            .loops()
+            .of(cell)
+            .with_engine(move |engine, _| engine.has_begun(id).then(|| engine.follows_loss(id)));
+        let Ok(Some(follows_loss)) = asked.recv() else { return false };
+        match follows_loss {
+            true => setup.roster.note_run_after_loss(cell),
+            false => setup.roster.note_run(cell),
+        }
+        true
     };
-    let cells = Vec::from_iter(cells.iter().filter(has_begun));
-    cells.iter().for_each(|cell| setup.roster.note_run(cell));
+    let cells = Vec::from_iter(cells.iter().filter(note_if_begun));
     if let Err(error) = setup.save_in(&node.options.data) {
         tracing::warn!("can't note in the data folder which cells have run: {error}");
     }

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use qgate_cell::CellId;
 use qgate_chain::Hash;
-use qgate_history::SignedHead;
+use qgate_history::{Folder, SignedHead};
 
 use crate::shared::Shared;
 use crate::store::Store;
@@ -54,7 +54,12 @@ impl<T: Read + Write + Send> Stream for T {}
 /// A node's running services. Dropping it asks them to stop.
 pub struct Services {
     context: Arc<ServiceState>,
-    fetches: Sender<(CellId, String)>,
+    orders: Sender<(CellId, Order)>,
+}
+
+enum Order {
+    FetchFrom(String),
+    SetHalted(bool),
 }
 
 struct ServiceState {
@@ -82,24 +87,27 @@ impl Services {
         context.spawn("sign", heads::run);
         context.spawn("scrub", scrub::run);
         // A channel, so that no event loop waits for a lock that one of these threads holds.
-        let (fetches, requests) = channel::<(CellId, String)>();
+        let (orders, requests) = channel();
         context.spawn("orders", move |context| {
-            for (cell, peer) in requests {
-                catch_up::request(
-                    context,
-                    &peer,
-                    catch_up::FetchJob { cell, is_second_try: false },
-                );
-            }
-            Ok(())
+            requests.into_iter().try_for_each(|(cell, order)| context.obey(cell, order))
         });
-        Self { context, fetches }
+        Self { context, orders }
     }
 
     /// Has a cell's history copied from `peer`, ending in a
     /// [`Notice::Installed`](crate::Notice::Installed). This doesn't wait, and may be repeated.
     pub fn fetch(&self, cell: CellId, peer: &str) {
-        self.fetches.send((cell, peer.to_owned())).expect("the thread outlives its channel");
+        self.order(cell, Order::FetchFrom(peer.to_owned()));
+    }
+
+    /// Has a cell's history say whether the node has halted on it. This doesn't wait.
+    pub fn set_halted(&self, cell: CellId, is_halted: bool) {
+        self.order(cell, Order::SetHalted(is_halted));
+    }
+
+    fn order(&self, cell: CellId, order: Order) {
+        // The thread ends early only with the store, whose failure stops the node.
+        _ = self.orders.send((cell, order));
     }
 
     /// Answers `peer` until the connection ends. It lowers the calling thread's priority for good.
@@ -129,6 +137,19 @@ impl ServiceState {
             qgate_priority::lower(NICENESS);
             work(&context)
         })
+    }
+
+    fn obey(self: &Arc<Self>, cell: CellId, order: Order) -> Result<(), crate::Error> {
+        match order {
+            Order::FetchFrom(peer) => {
+                catch_up::request(self, &peer, catch_up::FetchJob { cell, is_second_try: false });
+            }
+            Order::SetHalted(is_halted) => {
+                let path = self.shared.cells.lock().get(&cell).map(|it| it.path.clone());
+                path.map_or(Ok(()), |path| Folder(path).set_halted(is_halted))?;
+            }
+        }
+        Ok(())
     }
 
     /// Waits, and says whether to go on.

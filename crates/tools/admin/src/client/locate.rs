@@ -15,8 +15,15 @@ pub struct Chain {
     pub incomplete_disks: Vec<String>,
     /// Whether each of its nodes says the same of that.
     pub is_agreed: bool,
-    /// Why one of those disks may hold records after all.
+    /// Why that list may be wrong.
     pub doubt: Option<String>,
+}
+
+impl Chain {
+    /// Whether it waits for an operator, or nobody can tell that it doesn't.
+    pub fn may_wait(&self) -> bool {
+        !self.incomplete_disks.is_empty() || self.doubt.is_some()
+    }
 }
 
 impl Client {

@@ -237,9 +237,13 @@ pub(crate) fn incomplete_disks(cell: &Cell, reports: &Reports) -> Vec<String> {
     Views::of_chain(cell, reports).incomplete_disks().to_vec()
 }
 
-/// Why the loss that a cell waits on may be smaller than it seems.
+/// Why the loss that a cell waits on may be smaller than it seems, or why it may wait on one unseen.
 pub(crate) fn doubt_about_loss(cell: &Cell, reports: &Reports) -> Option<String> {
     let views = Views::of_chain(cell, reports);
+    if views.incomplete_disks().is_empty() && !views.has_quorum() {
+        let silent = cell.nodes.iter().find(|node| views.of_node(node).is_none())?;
+        return Some(format!("{silent} doesn't answer, so nobody can tell whether it is waiting"));
+    }
     views.incomplete_disks().iter().find_map(|node| match views.of_node(node) {
         None => Some(format!("{node} doesn't answer, so nobody can tell what its folder holds")),
         Some(view) if view.has_unread_archive => {
