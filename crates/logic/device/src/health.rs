@@ -103,6 +103,11 @@ pub(crate) enum Trouble {
     #[error("it didn't answer the probe; set probe and probe_unit to a read that it answers")]
     ProbeIgnored,
     #[error(
+        "it closes the connection when it gets the probe; set probe and probe_unit to a read that \
+         it answers, or if it has other clients, stop them"
+    )]
+    ClosesOnProbe,
+    #[error(
         "it has answered nothing, not even the probe {0}; or set probe and probe_unit to a read \
          that it answers"
     )]
@@ -157,6 +162,9 @@ pub(crate) struct Diagnostics {
     /// What last went wrong on a connection, and when.
     latest: Option<(Trouble, Instant)>,
     too_slow: Option<(TooSlow, Instant)>,
+    /// For each [`Circumstance`] in which a request has been answered, when it may next be
+    /// excused for one that isn't.
+    excused_from: [Option<Instant>; Circumstance::Ordinary as usize + 1],
     /// The unit of the latest write and how many in a row a gateway has failed, and when.
     gateway_failures: Option<((u8, u32), Instant)>,
     quiet_until: Instant,
@@ -196,6 +204,18 @@ impl Diagnostics {
         }
     }
 
+    pub(crate) fn note_answered_in(&mut self, circumstance: Circumstance) {
+        self.excused_from[circumstance as usize].get_or_insert_default();
+    }
+
+    /// What to put a silence down to. Any device may lose one answer, so a circumstance in which
+    /// it has answered is blamed only for the second.
+    pub(crate) fn blame(&mut self, now: Instant, circumstance: Circumstance) -> Circumstance {
+        let known = self.excused_from[circumstance as usize].as_mut();
+        let is_excused = known.is_some_and(|from| now >= std::mem::replace(from, now + SHOWN_FOR));
+        if is_excused { Circumstance::Ordinary } else { circumstance }
+    }
+
     /// Keeps the longest wait that has been seen lately, so that the advice covers it.
     pub(crate) fn note_too_slow(&mut self, now: Instant, too_slow: TooSlow) {
         if recent(&self.too_slow, now).is_none_or(|known| known.wait() <= too_slow.wait()) {
@@ -215,7 +235,7 @@ impl Diagnostics {
 
     /// Forgets advice that new settings may have followed.
     pub(crate) fn forget_advice(&mut self) {
-        (self.latest, self.too_slow) = (None, None);
+        (self.latest, self.too_slow, self.excused_from) = Default::default();
     }
 
     pub(crate) fn report(&self, now: Instant, state: LineState, holds_writes: bool) -> Report {
@@ -232,7 +252,12 @@ impl Diagnostics {
             && matches!(trouble, Some(Trouble::Silent { .. } | Trouble::NeverAnswered(_)));
         let is_probe_in_vain = matches!(
             trouble,
-            Some(Trouble::ProbeIgnored | Trouble::NeverAnswered(_) | Trouble::TurnedAway)
+            Some(
+                Trouble::ProbeIgnored
+                    | Trouble::ClosesOnProbe
+                    | Trouble::NeverAnswered(_)
+                    | Trouble::TurnedAway
+            )
         );
         let held = (holds_writes && is_probe_in_vain).then_some(
             "writes wait until it answers a read, so if it never answers any, set \

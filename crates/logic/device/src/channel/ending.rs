@@ -40,7 +40,10 @@ impl<Q: RequestSource> Channel<Q> {
                 step.device.probe.note_close();
                 Ending::Spent
             }
-            Ending::Failed(trouble) if peer_closed => explain_close(step, &connection, trouble),
+            Ending::Failed(trouble) if peer_closed => {
+                step.device.probe.note_hang_up(now, was_probing);
+                explain_close(step, &connection, trouble)
+            }
             other => other,
         };
         if matches!(ending, Ending::Failed(Trouble::SingleUse)) {
@@ -107,6 +110,7 @@ fn explain_close<Q: RequestSource>(
     let is_spent = step.device.is_single_use() && !is_on_trial(connection, now, step.device);
     Ending::Failed(match connection.first_answer_at {
         None if !has_worked(connection, now) => Trouble::TurnedAway,
+        None if step.device.probe.may_cause_closes(now) => Trouble::ClosesOnProbe,
         Some(_) if is_spent && connection.is_idle() => return Ending::Spent,
         _ if makes_room && !step.device.is_single_use() => {
             step.device.has_evicted = true;

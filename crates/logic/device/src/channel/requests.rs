@@ -4,7 +4,7 @@ use qgate_cell::{Accepts, Backlog, Dispatch, Instant, WriteResult};
 use qgate_chain::DropReason;
 use qgate_modbus::function::RESTART_COMMUNICATIONS;
 
-use super::Channel;
+use super::{Channel, has_worked};
 use crate::codec::Codec;
 use crate::connection::DeviceConnection;
 use crate::device::Device;
@@ -126,6 +126,7 @@ impl<Q: RequestSource> Channel<Q> {
         self.carries_writes()
             && step.device.holds_writes()
             && step.instant() >= probe.next_at
+            && (!probe.may_cause_closes(step.instant()) || has_worked(connection, step.instant()))
             && (!probe.spoils_polls() || step.backlog().writes > 0)
             && self.batch.iter().all(Job::is_write)
             && !connection.flights().any(|it| it.turn == probe.turn() && !it.job.is_write())

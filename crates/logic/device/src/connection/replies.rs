@@ -198,9 +198,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         (self.silences, self.stray_bytes, self.stray_transaction) = (0, 0, None);
         (device.health.answered_at, device.health.has_timed_out) = (Some(now), false);
         device.health.silent_since = self.flights.front().map(|_| now);
-        if flight.job.is_probe() {
-            device.probe.note_success();
-        }
+        device.probe.note_life(flight.job.is_probe());
         if self.answers == 2 {
             device.reuse.note_second_answer();
         }
@@ -220,6 +218,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
         let device = &mut *step.device;
         device.health.note_answer(now, job.unit(), job.is_write(), pdu);
+        device.health.note_answered_in(flight.circumstance);
         if self.codec == Codec::Rtu
             && !may_confirm_itself(job.pdu())
             && !flight.is_echoed

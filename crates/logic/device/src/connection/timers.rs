@@ -278,6 +278,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             && step.settings().back_off_dead_units
             && step.device.units.note_ignored(unit, flight.job.pdu(), now, timeout);
         let is_new = step.device.health.answered_at.is_none();
+        let circumstance = step.device.health.blame(now, flight.circumstance);
         let trouble = match self.stray_transaction {
             _ if !self.input.is_empty() => Trouble::CutShort { timeout },
             Some(got) if got != flight.transaction => Trouble::WrongId(got),
@@ -286,7 +287,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             _ if unit == 0 && step.device.units.last_heard != Some(0) => Trouble::SilentUnitZero,
             _ if is_ignored => Trouble::poll_ignored(unit, flight.job.pdu()),
             _ if backs_off => Trouble::UnitDown(unit),
-            _ => Trouble::silence(unit, flight.circumstance, step.settings()),
+            _ => Trouble::silence(unit, circumstance, step.settings()),
         };
         step.device.health.timeouts += 1;
         step.device.health.has_timed_out = true;

@@ -17,7 +17,7 @@ use qgate_config::Controller;
 use qgate_modbus::function::{READ_COILS, READ_HOLDING_REGISTERS, READ_INPUT_REGISTERS};
 use qgate_modbus::{Access, Exception};
 
-use crate::timing::ACK_DELAY_USUAL;
+use crate::timing::{ACK_DELAY_USUAL, RETEST_AFTER};
 
 /// After this many failures every unit that might answer has been tried.
 const ROUND: u8 = 4;
@@ -46,6 +46,8 @@ pub(crate) struct Probe {
     pub(crate) next_at: Instant,
     /// Whether the device has ever answered a probe, once one has been tried.
     has_been_answered: Option<bool>,
+    /// Since when the device has answered nothing, and has closed each connection under a probe.
+    closing_since: Option<Instant>,
 }
 
 impl Probe {
@@ -144,8 +146,21 @@ impl Probe {
         self.withheld_polls > 0 && self.has_failed()
     }
 
-    pub(crate) fn note_success(&mut self) {
-        self.has_been_answered = Some(true);
+    /// Notes any reply.
+    pub(crate) fn note_life(&mut self, was_probe: bool) {
+        self.closing_since = None;
+        self.has_been_answered = was_probe.then_some(true).or(self.has_been_answered);
+    }
+
+    /// Notes that the device has closed a connection unasked.
+    pub(crate) fn note_hang_up(&mut self, now: Instant, was_probing: bool) {
+        self.closing_since = self.closing_since.or(Some(now)).filter(|_| was_probing);
+    }
+
+    /// Whether the probe itself may be why the device closes. The next then waits until its
+    /// connection has stayed open, which tells that from a device that turns connections away.
+    pub(crate) fn may_cause_closes(&self, now: Instant) -> bool {
+        self.closing_since.is_some_and(|since| now >= since + RETEST_AFTER)
     }
 
     pub(crate) fn note_failure(&mut self) {

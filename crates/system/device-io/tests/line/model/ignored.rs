@@ -179,3 +179,57 @@ fn a_device_that_closes_on_the_probe_gets_writes_again_after_an_upgrade() {
     rig.run_for(10 * TIMEOUT);
     assert_eq!(rig.write(1), Fate::Answered);
 }
+
+#[test]
+fn a_device_that_closes_on_the_probe_is_told_another_and_is_not_flooded() {
+    for protocol in [Tcp, RtuOverTcp] {
+        let device = Device::on_connection(async move |mut peer| {
+            peer.protocol = protocol;
+            while let Some(request) = peer.request().await.filter(|it| it.pdu[..3] != [3, 0, 0]) {
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| it.protocol = protocol);
+        rig.queue.waiting.push_back(Dispatch::Probe { unit: 1 });
+        let write = rig.queue_write(1, 30_000 * MS);
+        rig.run_for(2_000 * MS);
+        let connects = rig.report().connects;
+        for _ in 0..20 {
+            rig.run_for(100 * MS);
+            rig.assert_advice("set probe");
+            // No other node would fare better, so the lead must not move.
+            assert_eq!(rig.queue.reached, Some(true));
+        }
+        assert!(rig.report().connects <= connects + 9 && device.log.receipts(&write).is_empty());
+        (0..3).for_each(|_| _ = rig.queue_poll(1, 2));
+        assert_eq!(rig.fate(&write), Fate::Answered);
+    }
+}
+
+#[test]
+fn a_device_that_turns_every_connection_away_is_not_told_another_probe() {
+    let device = Device::on_connection(async |_| sleep(3 * MS).await);
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.run_for(500 * MS);
+    for _ in 0..50 {
+        rig.run_for(100 * MS);
+        rig.assert_advice("it closes new connections at once");
+        assert_eq!(rig.queue.reached, Some(false));
+    }
+}
+
+#[test]
+fn one_lost_answer_is_not_put_down_to_a_pace_that_has_worked() {
+    let count = Cell::new(0);
+    let device = Device::on_request(async move |peer, request| {
+        if count.replace(count.get() + 1) % 5 < 4 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    for advice in ["timeout_ms", "gap_ms"] {
+        (0..4).for_each(|_| assert_eq!(rig.read(1), Fate::Answered));
+        assert_eq!(rig.read(1), Fate::Silence);
+        rig.assert_advice(advice);
+    }
+}
