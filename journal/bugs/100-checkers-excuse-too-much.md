@@ -81,10 +81,12 @@ These seeds are leads that nobody has traced. A change to the engine gives a see
 | 501010852 | ccac3e7 | `OneReply`: a node that left its cell in a move exited as drained, with a write unanswered. |
 | 501060866 | ccac3e7 | `LateWritesMarked`: a write arrived 0.08 ms late with no mark. The rule for `MaybeLate` may lack an allowance for the clocks' drift. |
 | 100722 | Not recorded. It passes on ccac3e7. | `OnlyResendsAbsorbed`: request 94 was dropped as `duplicate`, and the checker found no twin. |
-| 15914 with `--no-ids` | cd1c657 | `OneReply`: a node exited as drained, with a poll unanswered. |
 | 11402 | cd1c657 | `OnlyResendsAbsorbed`: a frame was answered from the log though its connection had carried a new request, as in bug 264. |
 
 The first two were the only failures of 80,000 more fresh seeds.
+
+Two more have been traced on ffd979b. Seed 15914 with `--no-ids` was [bug 347](347-stop-leaves-polls-open.md). Seed 5214 with `--scans` was the checker's mistake.
+Its poll waited out `timeout_ms` behind a controller that was never idle, as the manual allows. The checker also asked for that controller to be busy before the cell's first election, and now doesn't.
 
 ## Test
 The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.

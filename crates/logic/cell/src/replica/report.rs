@@ -51,7 +51,7 @@ impl Replica {
     pub(crate) fn is_drained(&self, host: &Host) -> bool {
         // A cell that was removed before it began has only notes, which no quorum will ever take.
         if self.consensus.log().len() == 0 && !self.gate.controllers().has_listed() {
-            return true;
+            return !self.gate.ingress.owes_reply();
         }
         let mut peers = self.consensus.present(host).map(|(_, status)| status.health.fitness);
         // Without both peers the cell stops with this node, so there is no one to hand over to.

@@ -92,7 +92,10 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let is_meanwhile = |it: &&Delivery| {
         it.controller == poll.controller && (poll.arrived..at).contains(&it.arrived)
     };
-    let (waited, served) = (at - poll.arrived, history.deliveries.iter().filter(is_meanwhile));
+    // No controller is busy before its cell has begun.
+    let began = history.cells[history.cell_of(number)].committed_at(0).filter(|&it| it < at);
+    let waited = at - poll.arrived.max(began.unwrap_or_default());
+    let served = history.deliveries.iter().filter(is_meanwhile);
     let is_crowded_out = waited > history.deadline && waited < BUSY_GAP * served.count() as u32;
     // A line without ids serves nobody while an earlier leader's reply may yet come, as at any start.
     let mut changes = evidence.changes_of_leader(history.cell_of(number)).chain([("", Time::ZERO)]);

@@ -67,3 +67,18 @@ fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
     }
     assert_eq!(losses, []);
 }
+
+#[test]
+fn a_node_that_stops_ends_the_polls_of_a_cell_that_was_removed_before_it_began() {
+    let mut world =
+        World::new(Settings { controllers_per_cell: 1, lacks_ids: true, ..Settings::default() }, 0);
+    [B, C].into_iter().for_each(|node| world.inject(Fault::Isolate(node), ms(2_000)));
+    world.run_for(ms(10));
+    let poll = world.poll(A, 0).unwrap();
+    world.run_for(ms(10));
+    world.inject(Fault::Unlist(A, 0), ms(2_000));
+    world.inject(Fault::Shutdown(A), ms(2_000));
+    world.run_for(ms(1_500));
+    assert!(world.status(A, 0).is_none(), "it has not stopped");
+    assert_eq!(world.history().requests[poll].replies.len(), 1);
+}

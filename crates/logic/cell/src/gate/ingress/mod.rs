@@ -340,9 +340,14 @@ impl Ingress {
         self.order.due_at()
     }
 
+    /// Whether a station's request has yet to end.
+    pub(crate) fn owes_reply(&self) -> bool {
+        !self.order.is_idle() || self.resends.has_waiting() || self.relay.owes_reply()
+    }
+
     /// Whether no station waits, and the chain has all that this node proposed.
     pub(in crate::gate) fn is_idle(&self, host: &Host) -> bool {
-        self.order.is_idle() && !self.resends.has_waiting() && self.relay.is_idle(host)
+        !self.owes_reply() && self.relay.is_idle(host)
     }
 
     /// Frees all its requests, and returns a sequence above every one that it has used.

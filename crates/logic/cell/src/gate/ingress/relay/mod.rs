@@ -190,10 +190,13 @@ impl Relay {
         self.counters
     }
 
-    /// Whether no station waits, and the chain has all that this node proposed.
+    pub(super) fn owes_reply(&self) -> bool {
+        self.pending.iter().any(|it| it.is_awaited)
+    }
+
+    /// Whether the chain has all that this node proposed.
     pub(super) fn is_idle(&self, host: &Host) -> bool {
-        let is_over = |it: &Listed| !it.is_awaited && host.records[it.handle].awaits_outcome();
-        self.pending.iter().all(is_over)
+        self.pending.iter().all(|it| host.records[it.handle].awaits_outcome())
             && self.held.is_empty()
             && self.expired == 0
             && self.refusals.is_none()
