@@ -57,6 +57,7 @@ Most stacks report the probe's byte as a duplicate, which the kernel counts in `
 A machine that then shows only brief signs of life after three silences has stopped answering or dozes, and is left to the slower rules until it has answered steadily for five seconds.
 
 **A cut loses probes, and a sleep only delays them.** So the node counts the answers that end a silence. If all have come, no older one can be left in the link, and the doubt ends as soon as no byte is missing.
+If bytes came during the doubt, one of those probes must have followed their acknowledgement, since that can [release an old command](bugs/350-acknowledgement-releases-abandoned.md).
 That machine's silence then means nothing until it has been steady for six rounds. Its lapses are remembered after its last connection, since a wireless panel may connect anew for each job.
 
 **Each connection answers for itself.** An address is no machine, since a NAT router gives one to many, and a firewall can cut a single connection. But a server that talks to a hall has 168 connections to a node, and probing each would take 2,200 packets a second.

@@ -23,3 +23,4 @@ After a stall that loses nothing, the watch is off for six rounds, or 450 ms. A 
 
 ## Attempts
 The first two versions of the case passed on the old code. The handshake's wait for a beacon had counted as the round trip, until a poll showed a shorter one.
+Ending the doubt at once caused [bug 350](350-acknowledgement-releases-abandoned.md).

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import NoReturn
 
-from .case import require, verdict, within
+from .case import require, shell, verdict, within
 from .modbus import Device, Station, write
 from .network import plug
 from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
@@ -18,6 +18,14 @@ COMMANDS = f"{SCREENS_CABLE[0]} ip length 64"
 OLD, NEW = 100, 200
 # A node that stands still for less than this has no cause to suspect a cut.
 STALL_MIN = 0.15
+
+
+def stall_uplink(host: str, is_stalled: bool) -> None:
+    """Has `host` keep its frames, or deliver them all."""
+    rate = "rate 8bit burst 100" if is_stalled else "rate 1gbit burst 100000"
+    shell(f"tc qdisc replace dev eth0 root handle 1: tbf {rate} limit 100000", host)
+    # This uses up the bucket, or sets the queue going again.
+    shell("bash -c 'printf %050d 0 > /dev/udp/10.9.0.1/9'", host)
 
 
 class Abandoning:

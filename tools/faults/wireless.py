@@ -1,4 +1,4 @@
-"""A host on a wireless link that saves power."""
+"""A host on a wireless link that saves power, or is slow."""
 
 import fcntl
 import os
@@ -42,5 +42,25 @@ def plug_dozing(host: str, address: str, period: float, awake: float) -> None:
             if now <= wakes_at - period + awake:
                 while kept:
                     os.write(air, kept.pop(0))
+
+    background(relay)
+
+
+def plug_distant(host: str, address: str, delay: float) -> None:
+    """Each frame to the host takes `delay` seconds."""
+    plug(host, address, "air")
+    wired, air = tap("front"), tap("air")
+
+    def relay() -> None:
+        kept: list[tuple[float, bytes]] = []
+        while True:
+            wait = max(0, kept[0][0] - time.monotonic()) if kept else None
+            ready, _, _ = select.select([wired, air], [], [], wait)
+            if air in ready:
+                os.write(wired, os.read(air, 2048))
+            if wired in ready:
+                kept.append((time.monotonic() + delay, os.read(wired, 2048)))
+            while kept and kept[0][0] <= time.monotonic():
+                os.write(air, kept.pop(0)[1])
 
     background(relay)

@@ -75,6 +75,9 @@ pub struct Proof {
     /// The rounds in a row that brought no new bytes, and that showed no missing ones.
     quiet_rounds: u32,
     whole_rounds: u32,
+    /// How many probes have followed the last bytes. It is set while their acknowledgement may yet
+    /// release an old command, which the station has kept back until then.
+    probes_since_read: Option<u32>,
 }
 
 impl Proof {
@@ -91,12 +94,19 @@ impl Proof {
             settled_at,
             quiet_rounds: 0,
             whole_rounds: 0,
+            probes_since_read: None,
         }
     }
 
     /// Notes new bytes from the station.
     pub fn handle_read(&mut self, now: Instant) {
         self.hides_until = self.hides_until.min(now);
+        self.probes_since_read = Some(0);
+    }
+
+    /// Notes that every probe so far has been answered, except perhaps the last.
+    pub fn handle_caught_up(&mut self) {
+        self.probes_since_read.take_if(|probes| *probes > 1);
     }
 
     /// Takes the state of a connection in which nothing lies unread.
@@ -121,13 +131,16 @@ impl Proof {
             }
         }
         self.probe = Some((now, stream));
+        self.probes_since_read = self.probes_since_read.map(|it| it.saturating_add(1));
         ProofStep::Probe
     }
 
     /// Whether the last answer showed that nothing is held back. That settles it if no older probe
     /// is still under way, and nothing lies unread.
     pub fn is_borne_out(&self, now: Instant, stream: Stream) -> bool {
-        now >= self.hides_until && stream.has_reached(stream.expected)
+        now >= self.hides_until
+            && self.probes_since_read.is_none()
+            && stream.has_reached(stream.expected)
     }
 
     /// When to call [`Self::look`] next.
@@ -188,6 +201,20 @@ mod tests {
         let numbers = |ms| [if ms < 100 { 0 } else { 12 }, if ms < 200 { 0 } else { 12 }];
         let (ms, probes) = run(Proof::new(at(0), false, true), numbers).unwrap();
         assert!((300..310).contains(&ms) && probes < 10, "{ms} {probes}");
+    }
+
+    #[test]
+    fn late_answers_prove_nothing_unless_one_has_followed_the_last_acknowledgement() {
+        let stream = Stream { bare_segments: 0, expected: 12, announced: 12 };
+        for (probes, is_borne_out) in [(0, false), (1, false), (2, true)] {
+            let mut proof = Proof::new(at(0), false, true);
+            assert!(proof.is_borne_out(at(0), stream));
+            proof.handle_read(at(0));
+            (0..probes).for_each(|turn| _ = proof.look(at(75 * turn), stream));
+            proof.handle_caught_up();
+            (2..5).for_each(|turn| _ = proof.look(at(75 * turn), stream));
+            assert_eq!(proof.is_borne_out(at(300), stream), is_borne_out);
+        }
     }
 
     #[test]

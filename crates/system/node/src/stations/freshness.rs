@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use qgate_address::Position;
-use qgate_backlog::{Counts, Echoes, Missing, PathWatch, Proof, ProofStep, Round, Rounds, Stream};
+use qgate_backlog::{
+    Counts, Echoes, Missing, PathWatch, Proof, ProofStep, Round, Rounds, Sign, Stream,
+};
 use qgate_cell::Instant;
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 
@@ -53,6 +55,9 @@ impl Freshness {
         let round = rounds.look(now, counts(now, &info, self.probes));
         watch.set_round_trip(round_trip(&info));
         watch.handle_round(round);
+        if let Some(proof) = self.proof.as_mut().filter(|_| round.sign == Sign::LateAnswers) {
+            proof.handle_caught_up();
+        }
         Some(round)
     }
 
