@@ -4,7 +4,7 @@
 A model that read the fix of [bug 321](321-dozing-station-that-reconnects.md), which had caused it.
 
 ## How it showed
-A station's uplink stalled for over a second, on a link with a round trip of 60 ms. The station gave up on a poll and then on a write. When the link delivered, the write ran, in six runs of six.
+A station's uplink stalled for over a second, on a link with a round trip of 60 ms. The station gave up on a poll and then on a write. When the link delivered, the write ran, in five runs of six.
 
 ## Cause
 By Nagle's rule, the station's TCP kept the write back until the poll was acknowledged. So the late answers to the probes showed no missing byte, and the node ended its doubt
