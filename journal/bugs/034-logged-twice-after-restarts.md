@@ -20,3 +20,6 @@ An incarnation has 48 random bits, where it had 64.
 
 ## Attempts
 A longer list would only move the bound.
+
+One finder's script no longer reaches its verdict. After each kill it waits 5 s for one unchanging frame to be confirmed, and that frame now gets 10 s of silence (bug 91).
+With a new id for each try, it shows the fault on 49e09ef and passes with the fix.

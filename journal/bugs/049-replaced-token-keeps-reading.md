@@ -26,3 +26,6 @@ Replacing one token also closes the other's connections. `log` and the feed conn
 ## Attempts
 My first test used `qgate log --follow`, and passed without the fix, since that command makes new requests as it goes.
 The test now holds one HTTP answer open.
+
+Two finders' scripts had to be adapted, and both then pass. One greets a node with protocol version 3, and now says 4. The other gave up if the reload closed
+the connection on which it was waiting for a 401. It now asks again, and still shows the fault on 49e09ef.
