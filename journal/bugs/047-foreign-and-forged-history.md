@@ -19,7 +19,8 @@ That still let a forger with no key add records at the end of a history or a log
 
 ## Test
 The store's `a_history_that_was_signed_for_another_cell_is_refused`, `a_history_that_the_node_signed_beside_another_log_is_not_trusted` and all of `tests/store/vouching.rs`.
-`peer_signs_invented_end` in `tools/faults/cases` shows the fault on commit 373e9f8, and passes now.
+`peer_signs_invented_end` in `tools/faults/cases` shows the fault on commit 373e9f8, and passes now. `an_end_that_was_invented_with_its_nodes_key_is_not_copied` is expected to fail.
+The finder's script for the forgery no longer reaches its verdict, since the node on its forged copy of the plant doesn't start. That is no proof that a forger with a key is stopped.
 
 ## Cost
 One signature for each flush and for each addition to a history. One foreign history, or a log that the node didn't sign, keeps the whole node from starting.

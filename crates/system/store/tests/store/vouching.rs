@@ -94,6 +94,18 @@ fn a_true_end_that_only_its_node_has_signed_is_copied() {
     assert_eq!(Member::with(&switch, "b", &[]).fetch("a").len(), TRUE as u64);
 }
 
+/// This is a known issue, and what is left of bug 47. The files are those of an honest survivor.
+#[test]
+#[should_panic(expected = "invented records were copied")]
+fn an_end_that_was_invented_with_its_nodes_key_is_not_copied() {
+    let (switch, (machine, mut node)) = (Switch::default(), honest("a"));
+    node.commit(CELL, &chain(), TRUE);
+    node.store.close().unwrap();
+    let _a = Member::on(&switch, machine);
+    let copied = Member::with(&switch, "b", &[]).fetch("a").len();
+    assert!(copied <= TRUE as u64, "invented records were copied");
+}
+
 #[test]
 fn an_accepted_loss_goes_on_from_a_history_that_nothing_vouches_for() {
     let (switch, machine) = (Switch::default(), stopped("a"));
