@@ -98,9 +98,13 @@ fn a_true_end_that_only_its_node_has_signed_is_copied() {
 #[test]
 #[should_panic(expected = "invented records were copied")]
 fn an_end_that_was_invented_with_its_nodes_key_is_not_copied() {
-    let (switch, (machine, mut node)) = (Switch::default(), honest("a"));
-    node.commit(CELL, &chain(), TRUE);
-    node.store.close().unwrap();
+    let (switch, machine) = (Switch::default(), stopped("a"));
+    {
+        let mut forger = Node::on(open_with_keys(&machine).unwrap());
+        forger.restore(CELL);
+        forger.commit(CELL, &chain(), TRUE);
+        forger.store.close().unwrap();
+    }
     let _a = Member::on(&switch, machine);
     let copied = Member::with(&switch, "b", &[]).fetch("a").len();
     assert!(copied <= TRUE as u64, "invented records were copied");
