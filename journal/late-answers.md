@@ -5,10 +5,13 @@ A station that speaks RTU or repeats its id takes any reply for that of its newe
 Nothing on the wire shows that timeout, but it was chosen for the device. So the gate must not add much to the device's time, or must keep the answer back.
 
 ## The rule
-An answer is kept back if its age, less the time for which its controller was at work, is 300 ms or more.
+A reply is kept back if its age, less the time for which its controller was at work, is 300 ms or more. That holds for answers, refusals and the answers to resends, and `cell/src/request/late.rs` judges them all.
+
+A station is spared only once it has changed its id. A connection's first request shows nothing, so it comes under the rule. If its id isn't 0 it is most likely a counting client's, and has the deadline if that is longer.
 
 The leader has a *work clock* for each controller, in `cell/src/gate/egress/work.rs`. It runs while the line is in working order, which the line reports, and stands still while the process is paused.
 A reply says how far that clock ran since its poll was queued, or since its write was committed and free of holds. The station's node takes that from the request's age, and from the ages of those that waited behind it on its connection.
+A request that ends unanswered shows no work, so its time in flight is taken back from those that are queued behind it.
 
 A line is in working order while it has a station's request in flight on a path that isn't stalled. It also is while it is up, and not getting over a lost reply, an unanswered write or a takeover.
 

@@ -13,12 +13,13 @@ counted as a new command.
 
 ## Fix
 A node that wakes more than a cutoff after such a write came by a floating address keeps its answer back, and tells its peers that it is owed.
+Since [bug 337](337-short-stall-discards-floating-answer.md), it first finds out whether the address has moved.
 
 ## Test
 The case `paused_holder_lets_retry_run` failed without the fix, and passes with it. The finder's script passes with all three of its clients.
 
 ## Cost
-If the address has not moved after all, that station gets no answer to a write that ran.
+If the address had not moved after all, that station got no answer to a write that ran. That became bug 337.
 
 ## Attempts
 Sending the answer and calling it owed as well would keep that answer. But a repeat could then be confirmed from it, though the station had heard the

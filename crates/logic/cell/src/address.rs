@@ -100,6 +100,8 @@ pub struct IdleConnection {
     pub requests: u32,
     /// The transaction id of the first.
     pub first_transaction: u16,
+    /// That of the last, with its [run](crate::Request::counted).
+    pub count: Option<(u16, u32)>,
     /// Whether they are RTU frames, once the first has shown that.
     pub is_rtu: Option<bool>,
     /// For how long its station has not been heard.

@@ -143,6 +143,8 @@ pub(crate) struct Asker {
     pub(crate) term: u64,
     /// What its controller's work clock read when it was queued.
     pub(crate) worked: Duration,
+    /// Its node takes the answer even if another leads by then.
+    pub(crate) outlasts_route: bool,
 }
 
 /// What a connection knows of a write when it's done with it.

@@ -12,9 +12,6 @@ use crate::request::Event;
 use crate::slab::{OpenPoll, Pending, Slab};
 use crate::wire::Message;
 
-/// How long the gate may hold up the answer to a station without ids. Common clients give up after 500 ms.
-const DELAY_MAX: Duration = Duration::from_millis(300);
-
 /// The time, the links and the disk, with what only the gates share.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
@@ -103,17 +100,6 @@ impl Host {
     /// The time on a clock that stands still in those pauses.
     pub(crate) fn time_awake(&self) -> Instant {
         self.instant() - self.slept
-    }
-
-    /// Whether an answer is too late for a station without ids, if the gate is to blame for all
-    /// the time since `delayed_from`.
-    pub(crate) fn has_held_up(&self, delayed_from: Instant) -> bool {
-        delayed_from + DELAY_MAX <= self.instant()
-    }
-
-    /// Moves that time on by a span which is the controller's.
-    pub(crate) fn excuse(&self, delayed_from: Instant, worked_us: u32) -> Instant {
-        self.instant().min(delayed_from + Duration::from_micros(worked_us.into()))
     }
 
     /// Has `peer` told that a cell's writes with these sequences have had their replies.

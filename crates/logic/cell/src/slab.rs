@@ -14,7 +14,7 @@ use qgate_modbus::Span;
 use smallvec::SmallVec;
 
 use crate::config::DeviceId;
-use crate::request::{Pdu, Reply, Ticket};
+use crate::request::{LateAt, Pdu, Reply, Ticket};
 use crate::wire::Condition;
 
 /// Less room than this isn't worth giving back.
@@ -36,10 +36,7 @@ pub(crate) struct OpenPoll {
     pub(crate) span: Option<Span>,
     pub(crate) reply_by: Instant,
     pub(crate) timeout: Duration,
-    /// Its station speaks RTU or repeats its id, and would take a late answer for its next poll's.
-    pub(crate) lacks_ids: bool,
-    /// When it came, plus the time that it has since waited for its controller.
-    pub(crate) delayed_from: Instant,
+    pub(crate) late_at: LateAt,
     /// No other poll of its connection was open when it came.
     pub(crate) came_alone: bool,
 }
@@ -51,8 +48,7 @@ pub(crate) struct Pending {
     pub(crate) reply_by: Instant,
     pub(crate) awaits: Awaits,
     pub(crate) record: Outgoing,
-    /// When a write came, plus the time that it has since waited for its controller.
-    pub(crate) delayed_from: Instant,
+    pub(crate) late_at: LateAt,
     /// When a write arrived.
     pub(crate) time: WallTime,
     /// The length of a write's PDU, with which its body ends.
@@ -124,6 +120,14 @@ pub(crate) struct Deadline {
     pub(crate) reason: DropReason,
 }
 
+impl OpenPoll {
+    /// Whether it takes an answer from a route that it has left. The new route's could come too
+    /// late, and that one can't be older than an earlier poll's.
+    pub(crate) fn takes_any_answer(&self) -> bool {
+        self.late_at.is_set() && self.came_alone
+    }
+}
+
 impl Pending {
     /// A record that is only to be logged.
     pub(crate) fn note(body: Body) -> Self {
@@ -140,7 +144,7 @@ impl Pending {
                 slot: 0,
                 device: DeviceId::default(),
             },
-            delayed_from: Instant::default(),
+            late_at: LateAt::NEVER,
             time: WallTime(0),
             pdu_len: 0,
             ids: Ids::Opening,
@@ -156,8 +160,8 @@ impl Pending {
     }
 
     /// What the station of a dropped write is told. It must not give again a command that has run.
-    pub(crate) fn refusal(&self, reason: DropReason) -> Reply {
-        if self.is_silent || reason == DropReason::Duplicate {
+    pub(crate) fn refusal(&self, now: Instant, reason: DropReason) -> Reply {
+        if self.is_silent || reason == DropReason::Duplicate || self.late_at.has_come(now) {
             Reply::Silence
         } else {
             Reply::Dropped(reason)

@@ -81,6 +81,12 @@ pub(crate) enum Message<'a> {
     Owed { sequence: u64 },
     /// The sender's devices. It comes before the first status, and again after each reload.
     Listing(Listing),
+    /// The sender has been paused, and asks how long the receiver's log is.
+    Woken { at: Instant },
+    /// The reply to the question that was asked `at` that time.
+    Length { at: Instant, len: u64 },
+    /// A [poll](Self::Poll) whose sender takes the answer even if another leads by then.
+    LastingPoll(#[serde(borrow)] RelayedPoll<'a>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

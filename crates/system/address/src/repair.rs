@@ -63,6 +63,7 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
             has_sack: has(SACK),
             requests: 0,
             first_transaction: 0,
+            count: None,
             is_rtu: None,
             silence: std::time::Duration::ZERO,
         };

@@ -75,7 +75,9 @@ impl<J: Journal> Engine<J> {
                 consensus.prefetch_buffers();
                 gate.controllers().prefetch(proposal.slot);
             }
-            Item::User(_, Message::Poll(poll)) => gate.controllers().prefetch(poll.slot),
+            Item::User(_, Message::Poll(poll) | Message::LastingPoll(poll)) => {
+                gate.controllers().prefetch(poll.slot)
+            }
             Item::User(_, Message::Outcome { .. }) => gate.egress.prefetch_buffers(),
             Item::User(_, Message::WriteReply { .. }) => {
                 gate.egress.prefetch_buffers();

@@ -99,7 +99,10 @@ impl Gate {
         let Self { ingress, egress, addresses, .. } = self;
         match message {
             Message::Propose(it) => self.log_proposal(host, consensus, Some(from), it)?,
-            Message::Poll(poll) => egress.handle_relayed_poll(host, consensus, from, poll),
+            Message::Poll(poll) => egress.handle_relayed_poll(host, consensus, from, poll, false),
+            Message::LastingPoll(poll) => {
+                egress.handle_relayed_poll(host, consensus, from, poll, true)
+            }
             Message::WriteReply { write: Some(write), outcome, lateness, .. } => {
                 egress.outcomes.marks.learn(write, lateness);
                 // Kept in case the sender dies before the outcome is committed.
@@ -119,6 +122,11 @@ impl Gate {
             Message::Answering { .. } | Message::Cleared { .. } | Message::Owed { .. } => {
                 ingress.handle_handing(host, consensus, from, message);
             }
+            Message::Woken { at } => {
+                host.link_mut(from).post(self.cell, &Message::Length { at, len: log.len() });
+            }
+            // A move that only the leader had is committed once this node has it too.
+            Message::Length { at, len } => ingress.relay.handle_length(at, len.max(log.len())),
             Message::Unanswered(told) => egress.handle_unanswered(host, log, told),
             _ => addresses.handle_message(host, (peer, from), message),
         }
@@ -132,6 +140,7 @@ impl Gate {
         }
         loop {
             self.take_own_replies(host);
+            self.settle_doubts(host, consensus);
             self.ingress.tell_of_answers(host, consensus);
             match self.ingress.next(host, consensus, &self.egress.controllers) {
                 Some(Local::Poll { slot, unit, pdu, asker }) => {
@@ -255,6 +264,7 @@ impl Gate {
         }
         let link = consensus.peer_id(peer);
         self.ingress.resynchronise(host, link, peer);
+        self.ingress.relay.restart_inquiry();
         self.addresses.resynchronise(host.link_mut(link), peer);
         self.retell([peer]);
     }
@@ -281,6 +291,7 @@ impl Gate {
     pub(crate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
         self.egress.sweep(host, consensus);
         self.take_own_replies(host);
+        self.settle_doubts(host, consensus);
         self.ingress.sweep(host, consensus);
     }
 
@@ -364,6 +375,11 @@ impl Gate {
     /// Whether it has no write to send or in transit, and no reply to give.
     pub(crate) fn is_drained(&self, host: &Host) -> bool {
         self.ingress.is_idle(host) && self.egress.is_drained()
+    }
+
+    fn settle_doubts(&mut self, host: &mut Host, consensus: &Consensus) {
+        let has_moved = |slot, epoch| self.addresses.has_ended(consensus, slot, epoch);
+        self.ingress.relay.settle_doubts(host, consensus, has_moved);
     }
 
     fn reroute(&mut self, now: Instant, route: Route) {

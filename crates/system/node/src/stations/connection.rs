@@ -380,6 +380,7 @@ impl Connection {
         if self.is_reply_given_up() && !self.has_only_retries() {
             (self.unsent, self.must_send) = (Vec::new(), false);
             self.tries.take_back();
+            self.repeats.handle_kept_back();
             return Ok(self.replied);
         }
         let sent = match self.stream.write(&self.unsent) {
@@ -438,6 +439,7 @@ impl Connection {
     /// Takes over what a connection's earlier requests have shown another node.
     pub(super) fn resume(&mut self, idle: &IdleConnection) {
         (self.frames, self.first_transaction) = (idle.requests, idle.first_transaction);
+        self.count = idle.count;
         self.presence = Presence::resumed(clock::instant() - idle.silence);
         self.framing = idle.is_rtu.map(|is_rtu| if is_rtu { Framing::Rtu } else { Framing::Mbap });
     }
@@ -447,6 +449,7 @@ impl Connection {
         IdleConnection {
             requests: self.frames,
             first_transaction: self.first_transaction,
+            count: self.count,
             is_rtu: self.framing.map(|framing| framing == Framing::Rtu),
             ..idle
         }
@@ -638,8 +641,9 @@ impl Connection {
             self.count = Some((frame.transaction, counted));
             let has_own_id = framing == Framing::Mbap && (earlier == 0 || counted > 0);
             let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);
-            self.tries.handle_request(frame, has_own_id, is_after_timeout);
-            self.repeats.handle_request(frame.transaction, instant..=came_at);
+            let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout);
+            let is_behind = !is_try && (self.outstanding > 0 || !self.unsent.is_empty());
+            self.repeats.handle_request(frame.transaction, instant..=came_at, is_behind);
             let arrived =
                 Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
             self.outstanding += usize::from(take(arrived));
@@ -840,6 +844,19 @@ mod tests {
     }
 
     #[test]
+    fn the_last_answer_of_a_pipeline_that_a_pause_has_held_up_is_not_sent_in_the_first_s_place() {
+        let pair = &mut pair();
+        pair.1.empty_at = clock::now();
+        pair.1.input = Input::Readable;
+        sleep(Duration::from_millis(150));
+        feed(pair, &[command(7, 1), command(7, 2)].concat());
+        assert_eq!([0, 1].map(|it| is_sent(&mut pair.1, it, Told::Answer)), [false; 2]);
+        sleep(Duration::from_millis(150));
+        feed(pair, &command(7, 3));
+        assert!(is_sent(&mut pair.1, 2, Told::Answer));
+    }
+
+    #[test]
     fn an_rtu_reply_is_not_sent_once_a_newer_request_lies_unread() {
         let (pair, mut reply) = (&mut pair(), [0; 7]);
         pair.1.framing = Some(Framing::Rtu);
@@ -923,14 +940,15 @@ mod tests {
     }
 
     #[test]
-    fn a_connection_that_is_handed_over_keeps_its_opening_id_and_its_framing() {
+    fn a_connection_that_is_handed_over_keeps_what_its_ids_have_shown_and_its_framing() {
         let read = |(station, node): &mut (std::net::TcpStream, Connection), frame: [u8; 12]| {
             let mut seen = None;
             station.write_all(&frame).unwrap();
             node.takes_rtu = true;
             while seen.is_none() {
                 let take = |it: Arrived<'_>| {
-                    seen = Some((it.frame.transaction, it.earlier, it.first_transaction));
+                    seen =
+                        Some((it.frame.transaction, it.earlier, it.first_transaction, it.counted));
                     false
                 };
                 node.handle_readable(clock::now(), false);
@@ -939,7 +957,7 @@ mod tests {
             seen
         };
         let (mut old, mut new) = (pair(), pair());
-        assert_eq!(read(&mut old, REQUEST), Some((1, 0, 1)));
+        assert_eq!(read(&mut old, REQUEST), Some((1, 0, 1, 0)));
         new.1.resume(&old.1.describe(IdleConnection {
             station: old.1.station,
             sequences: [0; 2],
@@ -950,12 +968,13 @@ mod tests {
             has_sack: false,
             requests: 0,
             first_transaction: 0,
+            count: None,
             is_rtu: None,
             silence: Duration::ZERO,
         }));
         // Its first eight bytes are also an RTU read of unit 12.
         let write = [12, 3, 0, 0, 0, 6, 0xc4, 0xd5, 0, 0, 0, 1];
-        assert_eq!(read(&mut new, write), Some((0x0c03, 1, 1)));
+        assert_eq!(read(&mut new, write), Some((0x0c03, 1, 1, 1)));
     }
 
     /// The kernel merges the three segments, and keeps only the last one's timestamp.

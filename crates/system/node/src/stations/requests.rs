@@ -179,7 +179,9 @@ impl Stations {
                 }
                 Err(exception) => exception,
             };
-            if port.plan.settings.on_drop == OnDrop::Exception {
+            if port.plan.settings.on_drop == OnDrop::Exception
+                && !request.is_too_late_to_refuse(now.instant, &timing)
+            {
                 refusals.push((ticket, refusal.reply_to(ticket.function)));
             }
             false

@@ -42,18 +42,19 @@ struct Series {
 
 impl Tries {
     /// Takes a request. If it `is_after_timeout`, its station has stopped waiting for the one before.
+    /// Says whether it's a further try of that.
     pub(super) fn handle_request(
         &mut self,
         frame: Frame<'_>,
         has_own_id: bool,
         is_after_timeout: bool,
-    ) {
+    ) -> bool {
         let (last, digest) = (&mut self.newest, digest(frame));
         if last.digest == digest && (last.unread > 0 || is_after_timeout && last.told.is_none()) {
             last.places.end += 1;
             last.unrefused = last.unrefused.saturating_add(1);
             last.unread = last.unread.saturating_sub(1);
-            return;
+            return true;
         }
         let places = last.places.end..last.places.end + 1;
         let new = Series { places, digest, has_own_id, unrefused: 1, told: None, unread: 0 };
@@ -61,6 +62,7 @@ impl Tries {
         if last.places.end - last.places.start > 1 {
             self.former = last;
         }
+        false
     }
 
     /// Takes the reply to a request that so many `later` ones have followed, and says whether to send

@@ -123,11 +123,7 @@ impl Process {
                 true => admission.admit_write(now, reading, &timing, sent.ticket, at),
                 false => admission.admit_poll(reading, &timing, at),
             };
-            if self.submit(env, number, arrival, is_admitted) {
-                admitted += 1;
-            } else {
-                self.refuse(env, number);
-            }
+            admitted += usize::from(self.submit(env, number, arrival, is_admitted));
         }
         self.intake.handle_read(admitted, age);
         let next = socket.unread.front().map(|&(next, _)| next);
@@ -141,8 +137,8 @@ impl Process {
         }
     }
 
-    /// Says whether the engine took the request.
-    fn submit(&mut self, env: &Env, number: usize, arrival: Now, is_admitted: bool) -> bool {
+    /// Refuses a request that the engine doesn't take, and says whether it did take it.
+    fn submit(&mut self, env: &mut Env, number: usize, arrival: Now, is_admitted: bool) -> bool {
         let sent = &env.history.requests[number];
         let request = Request {
             ticket: sent.ticket,
@@ -160,6 +156,11 @@ impl Process {
             pdu: &sent.pdu,
         };
         if !(is_admitted || sent.is_write && self.engine.offer_refused(self.now, request)) {
+            let is_late = request.is_too_late_to_refuse(
+                self.now.instant,
+                &self.engine.timing_of(request.controller),
+            );
+            self.refuse(env, number, is_late);
             return false;
         }
         self.outstanding += 1;
@@ -172,11 +173,14 @@ impl Process {
         true
     }
 
-    fn refuse(&mut self, env: &mut Env, number: usize) {
+    fn refuse(&mut self, env: &mut Env, number: usize, is_late: bool) {
         let sent = &env.history.requests[number];
         let (controller, writes) = (self.lines[sent.controller].id, u64::from(sent.is_write));
-        let reply =
-            if sent.is_write { Reply::Dropped(DropReason::Overload) } else { Reply::Silence };
+        let reply = if sent.is_write && !is_late {
+            Reply::Dropped(DropReason::Overload)
+        } else {
+            Reply::Silence
+        };
         self.engine.handle_overload(self.now, controller, writes, 1 - writes);
         self.work(env, Work::Refuse);
         self.reply(env, number, reply);

@@ -1,8 +1,9 @@
 //! Answers to stations that use one id, and would take a late answer for their next request's.
 
+use qgate_cell::Reply;
 use qgate_sim::{Fault, Ids, Load, Moment, Settings, World, ms};
 
-use crate::{A, B, plant};
+use crate::{A, B, C, plant};
 
 const POLL: [u8; 5] = [3, 0, 40, 0, 20];
 
@@ -61,13 +62,15 @@ fn requests_that_wait_for_a_slow_device_are_all_answered() {
 
 #[test]
 fn write_that_waited_long_for_its_commit_is_not_confirmed() {
-    let usual = Settings { controller_deadline: Some(ms(2_000)), ..Settings::default() };
-    let (mut world, first) = station_with_one_id(usual, 1, A);
-    (0..3).for_each(|node| world.inject(Fault::StallDisk(node), ms(700)));
-    let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
-    world.run_for(ms(3_000));
-    assert_eq!(crate::deliveries(world.history(), write), 1);
-    assert!(!is_answered(&world, write));
+    for stall in [280, 320, 700] {
+        let usual = Settings { controller_deadline: Some(ms(2_000)), ..Settings::default() };
+        let (mut world, first) = station_with_one_id(usual, 1, A);
+        (0..3).for_each(|node| world.inject(Fault::StallDisk(node), ms(stall)));
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        world.run_for(ms(3_000));
+        assert_eq!(crate::deliveries(world.history(), write), 1);
+        assert_eq!(is_answered(&world, write), stall < 300, "{stall} ms");
+    }
 }
 
 #[test]
@@ -84,5 +87,130 @@ fn poll_that_waited_out_a_takeover_or_an_outage_is_not_answered() {
         let next = world.follow(first, &POLL).unwrap();
         world.run_for(ms(100));
         assert_eq!([late, next].map(|it| is_answered(&world, it)), [false, true], "{fault:?}");
+    }
+}
+
+#[test]
+fn several_short_pauses_add_up() {
+    for node in [A, B] {
+        let (mut world, first) = station_with_one_id(Settings::default(), 20, node);
+        let poll = world.follow(first, &POLL).unwrap();
+        for _ in 0..3 {
+            world.inject(Fault::Pause(node, Moment::Now), ms(250));
+            world.run_for(ms(251));
+        }
+        world.run_for(ms(1_000));
+        assert!(!is_answered(&world, poll), "on {node}");
+    }
+}
+
+#[test]
+fn first_request_of_a_connection_is_not_answered_late_whatever_its_id() {
+    for ids in [&[Ids::Constant], &[Ids::Afresh]] {
+        for (node, is_write) in [(A, true), (A, false), (B, true), (B, false)] {
+            let usual = Settings::default();
+            let load = Load { ids, ..usual.load };
+            let mut world = plant(Settings { load, service_time: ms(20), ..usual }, 0);
+            let first = if is_write { world.write(node, 0) } else { world.poll(node, 0) }.unwrap();
+            world.run_for(ms(8));
+            world.inject(Fault::Pause(node, Moment::Now), ms(400));
+            world.run_for(ms(2_000));
+            assert!(!is_answered(&world, first), "{ids:?} on {node}, write: {is_write}");
+        }
+    }
+}
+
+#[test]
+fn first_write_of_a_connection_may_take_its_whole_deadline() {
+    let usual = Settings { controller_deadline: Some(ms(2_000)), ..Settings::default() };
+    let mut world =
+        plant(Settings { load: Load { patience: ms(5_000), ..usual.load }, ..usual }, 0);
+    (0..3).for_each(|node| world.inject(Fault::StallDisk(node), ms(700)));
+    let write = world.write(A, 0).unwrap();
+    world.run_for(ms(3_000));
+    assert!(is_answered(&world, write));
+}
+
+#[test]
+fn refusal_is_kept_back_like_an_answer() {
+    for (node, pause, is_overloaded) in [A, B]
+        .into_iter()
+        .flat_map(|node| [(node, 100, false), (node, 900, false), (node, 900, true)])
+    {
+        let (mut world, first) = station_with_one_id(Settings::default(), 1, node);
+        world.inject(Fault::Pause(node, Moment::Now), ms(pause));
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        if is_overloaded {
+            world.refuse(write);
+        }
+        world.run_for(ms(2_000));
+        let [(_, reply)] = &world.history().requests[write].replies[..] else { panic!() };
+        assert_eq!(matches!(reply, Reply::Dropped(_)), pause < 300, "{reply:?} on {node}");
+    }
+}
+
+#[test]
+fn write_that_a_slow_device_kept_waiting_is_refused_aloud() {
+    let usual = Settings { window: 1, controller_deadline: Some(ms(500)), ..Settings::default() };
+    let (mut world, first) = station_with_one_id(usual, 1_800, B);
+    world.poll(A, 0);
+    world.run_for(ms(10));
+    let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+    world.run_for(ms(3_000));
+    assert!(matches!(world.history().requests[write].replies[..], [(_, Reply::Dropped(_))]));
+}
+
+#[test]
+fn wait_behind_an_unanswered_request_is_the_gate_s() {
+    for (is_write, wait) in [(false, 800), (true, 800), (false, 100)] {
+        let (mut world, first) =
+            station_with_one_id(Settings { window: 1, ..Settings::default() }, 1, B);
+        world.inject(Fault::MuteController(0), ms(100));
+        _ = if is_write { world.write(A, 0) } else { world.poll(A, 0) };
+        world.run_for(ms(3_000 - wait));
+        let poll = world.follow(first, &POLL).unwrap();
+        world.run_for(ms(4_000));
+        assert_eq!(is_answered(&world, poll), wait < 300, "{wait} ms, write: {is_write}");
+    }
+}
+
+#[test]
+fn planned_stop_of_the_leader_costs_no_slow_answer() {
+    for pdu in [POLL, [6, 0, 1, 0, 1]] {
+        let (mut world, first) = station_with_one_id(Settings::default(), 1_000, B);
+        let request = world.follow(first, &pdu).unwrap();
+        world.run_for(ms(400));
+        world.inject(Fault::Shutdown(A), crate::FOR_GOOD);
+        world.run_for(ms(3_000));
+        assert!(is_answered(&world, request), "{pdu:?}");
+    }
+}
+
+/// Whether a slow write to the floating address is answered under this pause, and where that then is.
+fn write_under_pause(paused: &[usize], pause: u64, seed: u64) -> (bool, Option<usize>) {
+    let usual = Settings { floating_addresses: true, ..Settings::default() };
+    let mut world = plant(Settings { service_time: ms(100), ..usual }, seed);
+    world.run_for(ms(2_000));
+    // Half of the writes have the id that opened their connection.
+    if seed % 2 == 1 {
+        world.poll_floating(0);
+        world.run_for(ms(500));
+    }
+    let write = world.write_floating(0).unwrap();
+    world.run_for(ms(30));
+    paused.iter().for_each(|&node| world.inject(Fault::Pause(node, Moment::Now), ms(pause)));
+    world.run_for(ms(400));
+    (is_answered(&world, write), world.floating_holder(0))
+}
+
+#[test]
+fn answer_by_a_floating_address_is_kept_back_only_if_that_has_moved() {
+    for seed in 0..6 {
+        for pause in [25, 30] {
+            assert_eq!(write_under_pause(&[A], pause, seed), (true, Some(A)), "seed {seed}");
+        }
+        assert_eq!(write_under_pause(&[A, B, C], 150, seed), (true, Some(A)), "seed {seed}");
+        let (is_answered, holder) = write_under_pause(&[A], 150, seed);
+        assert!(!is_answered && holder != Some(A), "seed {seed}");
     }
 }

@@ -190,6 +190,9 @@ fn log_of_a_follower_that_catches_up_in_one_turn_is_bounded() {
 #[test]
 fn write_that_waited_out_a_pause_in_its_socket_is_dropped_as_late() {
     on_one_cell(|mut world| {
+        // Only a station that has changed its id is told so late.
+        world.poll(B, 0);
+        world.run_for(ms(10));
         world.inject(Fault::Pause(B, Moment::Now), ms(300));
         world.run_for(ms(10));
         let request = world.write(B, 0).unwrap();

@@ -92,16 +92,22 @@ fn repeat_under_a_constant_id_runs_after_another_command_or_ten_seconds() {
 #[test]
 fn repeat_under_a_constant_id_runs_once_a_paused_node_has_answered_an_open_connection() {
     for node in [A, B] {
-        for (parting, runs) in [(Parting::Stays, 2), (Parting::Closes, 1)] {
+        // After the longer pause, the answer is kept back.
+        for (parting, pause, runs) in [
+            (Parting::Stays, 270, 2),
+            (Parting::Closes, 270, 1),
+            (Parting::Stays, 300, 1),
+            (Parting::Closes, 300, 1),
+        ] {
             let mut world = plant_with(&[Ids::Constant]);
             let first = opening_write(&mut world, node);
-            world.inject(Fault::Pause(node, Moment::Now), ms(300));
+            world.inject(Fault::Pause(node, Moment::Now), ms(pause));
             world.run_for(ms(200));
             world.part(first, parting);
             world.run_for(ms(2_000));
             world.repeat(first);
             world.run_for(ms(100));
-            assert_eq!(deliveries(&passes(world), first), runs, "{node} {parting:?}");
+            assert_eq!(deliveries(&passes(world), first), runs, "{node} {parting:?} {pause}");
         }
     }
 }

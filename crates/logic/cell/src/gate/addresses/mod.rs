@@ -266,6 +266,13 @@ impl Addresses {
         self.floating.iter().find(is_its).is_some_and(|it| it.has_moved(tip, node, epoch))
     }
 
+    /// Whether the committed chain has ended an `epoch` of a controller's floating address.
+    pub(super) fn has_ended(&self, consensus: &Consensus, slot: usize, epoch: u64) -> bool {
+        let floating = self.floating.iter().find(|it| it.slot == slot);
+        let holder = floating.and_then(|it| consensus.log().applied().holder(it.address));
+        holder.is_some_and(|it| it.since != epoch)
+    }
+
     /// Takes a peer's message about a floating address, which came over `link`.
     pub(super) fn handle_message(
         &mut self,

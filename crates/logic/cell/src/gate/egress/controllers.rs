@@ -299,7 +299,9 @@ impl Controllers {
     }
 
     pub(in crate::gate) fn are_drained(&self) -> bool {
-        self.slots.iter().all(|it| !it.queue.has_writes() && it.permits_out == 0)
+        self.slots.iter().all(|it| {
+            !it.queue.has_writes() && it.permits_out == 0 && !it.queue.owes_lasting_answer()
+        })
     }
 
     /// Whether this node has just connected to one of them that its leader couldn't reach.

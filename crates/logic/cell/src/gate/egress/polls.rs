@@ -6,7 +6,7 @@ use std::time::Duration;
 use qgate_chain::Origin;
 use qgate_consensus::{Consensus, PeerId, micros};
 
-use super::Egress;
+use super::{Controller, Egress};
 use crate::config::ControllerId;
 use crate::dispatch::{Asker, Poll, Requester};
 use crate::host::Host;
@@ -21,7 +21,13 @@ impl Egress {
         answer: Option<&[u8]>,
     ) {
         let slot = poll.controller.slot;
-        self.controllers[slot].queue.handle_poll_ended(host.instant(), &poll);
+        let Controller { queue, work, .. } = &mut self.controllers[slot];
+        if answer.is_none()
+            && let Some(sent_at) = queue.sent_at(&poll)
+        {
+            queue.discount(host.instant().since(sent_at), work.read(host));
+        }
+        queue.handle_poll_ended(host.instant(), &poll);
         while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
             let worked = self.controllers[slot].work.read(host) - asker.worked;
             self.reply_to_poll(host, asker, answer.map(|pdu| (pdu, worked)));
@@ -34,12 +40,20 @@ impl Egress {
         consensus: &Consensus,
         peer: PeerId,
         poll: RelayedPoll<'_>,
+        outlasts_route: bool,
     ) {
         let RelayedPoll { term, turn, connection, device, unit, pdu, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
-        let asker = Asker { requester, host: poll.host, connection, term, worked: Duration::ZERO };
+        let asker = Asker {
+            requester,
+            host: poll.host,
+            connection,
+            term,
+            worked: Duration::ZERO,
+            outlasts_route,
+        };
         match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(term) => {}
             None => self.reply_to_poll(host, asker, None),

@@ -66,7 +66,13 @@ impl Egress {
             &mut self.controllers[controller.slot];
         *permits_out -= 1;
         queue.handle_write_ended(write);
-        let worked = work.read(host) - permit.worked;
+        let in_vain = match result {
+            WriteResult::Answered { .. } | WriteResult::NotSent(_) => None,
+            WriteResult::Delivered { sent_at } => Some(host.instant().since(sent_at)),
+            WriteResult::Unknown => Some(host.instant().since(arrival)),
+        };
+        in_vain.inspect(|&wait| queue.discount(wait, work.read(host)));
+        let worked = (work.read(host) - permit.worked).saturating_sub(in_vain.unwrap_or_default());
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,
@@ -256,7 +262,14 @@ impl Egress {
                     false => DropReason::ControllerBusy,
                 }
             };
-            self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
+            let worked = match reason {
+                DropReason::ControllerBusy | DropReason::ControllerSilent => {
+                    self.controllers[slot].work.read(host) - queued.worked
+                }
+                _ => Duration::ZERO,
+            };
+            let QueuedWrite { write, requester, .. } = queued;
+            self.settle_after(host, consensus, write, requester, Outcome::Dropped(reason), worked);
         }
         while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(now) {
             self.reply_to_poll(host, asker, None);

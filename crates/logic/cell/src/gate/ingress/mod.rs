@@ -162,20 +162,18 @@ impl Ingress {
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
             Message::PollReply { term, connection, turn, answer, worked_us } => {
-                // A poll that has gone another way since `term` waits for that way's answer, unless
-                // that could come too late, and this one can't be older than an earlier poll's.
                 let counts = self.route().term() == Some(term)
                     || answer.is_some()
                         && (self.order.poll(&host.polls, (connection, turn)))
-                            .is_some_and(|it| it.lacks_ids && it.came_alone);
+                            .is_some_and(OpenPoll::takes_any_answer);
                 let answered_at = answer.map(|_| host.instant());
                 if counts
-                    && let Some(poll) =
+                    && let Some(mut poll) =
                         self.order.end_poll(&mut host.polls, (connection, turn), answered_at)
                 {
                     self.order.excuse_waiting(host, connection, worked_us);
-                    let is_late = poll.lacks_ids
-                        && host.has_held_up(host.excuse(poll.delayed_from, worked_us));
+                    poll.late_at.excuse(host.instant(), worked_us);
+                    let is_late = poll.late_at.has_come(host.instant());
                     self.answer_poll(host, poll.ticket, answer.filter(|_| !is_late));
                 }
             }
@@ -379,8 +377,11 @@ impl Ingress {
     ) {
         if access == Access::Refused {
             self.relay.count_refused(host.now.wall, 1);
+            let timing = controllers[request.controller.slot].config.timing();
+            let is_silent =
+                doubt.is_silent || request.is_too_late_to_refuse(host.instant(), &timing);
             let reply =
-                if doubt.is_silent { Reply::Silence } else { Reply::Dropped(DropReason::Overload) };
+                if is_silent { Reply::Silence } else { Reply::Dropped(DropReason::Overload) };
             return host.events.push_back(Event::Reply {
                 ticket: request.ticket,
                 reply,
@@ -421,7 +422,11 @@ impl Ingress {
                     unit,
                     pdu,
                 };
-                host.base.link_mut(consensus.peer_id(leader)).post(self.cell, &Message::Poll(poll));
+                let message = match host.polls[handle].takes_any_answer() {
+                    true => Message::LastingPoll(poll),
+                    false => Message::Poll(poll),
+                };
+                host.base.link_mut(consensus.peer_id(leader)).post(self.cell, &message);
                 return None;
             }
             Route::Leader { peer: None, term } if consensus.is_open_in(term) => term,
@@ -429,7 +434,14 @@ impl Ingress {
             _ => return None,
         };
         let requester = Requester { peer: None, origin: host.origin(turn) };
-        let asker = Asker { requester, host: station, connection, term, worked: Duration::ZERO };
+        let asker = Asker {
+            requester,
+            host: station,
+            connection,
+            term,
+            worked: Duration::ZERO,
+            outlasts_route: false,
+        };
         Some(Local::Poll { slot, unit, pdu: Pdu::from_slice(pdu), asker })
     }
 

@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 
 use crate::config::ControllerConfig;
 use crate::host::Host;
-use crate::request::{Access, Pdu, Request, Ticket};
+use crate::request::{Access, LateAt, Pdu, Request, Ticket};
 use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
 /// Past this many requests of one cell, a connection gets only its share of room for polls.
@@ -178,9 +178,7 @@ impl ConnectionOrder {
             span: Span::read_by(pdu),
             reply_by,
             timeout: 2 * controller.timeout,
-            // An RTU request has the id 0.
-            lacks_ids: request.counted == 0 && (request.earlier > 0 || ticket.transaction == 0),
-            delayed_from: request.came_at,
+            late_at: LateAt::of(request, &controller.timing()),
             came_alone: (self.place_of(ticket.connection))
                 .is_none_or(|at| self.connections[at].polls.is_empty()),
         });
@@ -249,12 +247,12 @@ impl ConnectionOrder {
     pub(super) fn excuse_waiting(&self, host: &mut Host, id: u64, worked_us: u32) {
         let Some(at) = self.place_of(id) else { return };
         let ConnectionState { polls, polls_released, waiting, .. } = &self.connections[at];
+        let now = host.instant();
         for &(_, poll) in polls[*polls_released..].iter().take(EXCUSED_MAX) {
-            host.polls[poll].delayed_from = host.excuse(host.polls[poll].delayed_from, worked_us);
+            host.polls[poll].late_at.excuse(now, worked_us);
         }
         for &WaitingWrite { handle, .. } in waiting.iter().take(EXCUSED_MAX) {
-            host.records[handle].delayed_from =
-                host.excuse(host.records[handle].delayed_from, worked_us);
+            host.records[handle].late_at.excuse(now, worked_us);
         }
     }
 

@@ -66,7 +66,11 @@ impl InFlight {
         self.polls.iter().filter(|it| it.request == poll.turn)
     }
 
-    /// Removes one of those parts.
+    pub(super) fn askers(&self) -> impl Iterator<Item = &Asker> {
+        self.polls.iter().map(|it| &it.asker)
+    }
+
+    /// Removes one station's part in that request.
     pub(super) fn pop_part(&mut self, poll: &Poll) -> Option<Asker> {
         let place = self.polls.iter().position(|it| it.request == poll.turn)?;
         self.polls.remove(place).map(|it| it.asker)

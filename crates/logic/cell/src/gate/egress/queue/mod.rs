@@ -202,6 +202,19 @@ impl Queue {
         self.wake();
     }
 
+    /// Takes a request's wait for an answer that never came out of the controller's share of the
+    /// time of those behind it. The work clock now reads `worked`.
+    pub(super) fn discount(&mut self, wait: Duration, worked: Duration) {
+        let writes = self.writes.iter_mut().map(|it| &mut it.worked);
+        let polls = self.polls.iter_mut().map(WaitingPoll::worked_mut);
+        writes.chain(polls).for_each(|from| *from = worked.min(*from + wait));
+    }
+
+    /// Whether a poll is in flight whose answer counts even under another leader.
+    pub(super) fn owes_lasting_answer(&self) -> bool {
+        self.in_flight.askers().any(|it| it.outlasts_route)
+    }
+
     /// Gives back the room that a flood took.
     pub(super) fn shrink(&mut self) {
         self.writes.shrink();

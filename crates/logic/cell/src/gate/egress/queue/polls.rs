@@ -11,6 +11,8 @@
 //! next polls wait briefly until its stations have all asked again. A controller that answers once
 //! a scan loses nothing by that.
 
+use std::time::Duration;
+
 use qgate_consensus::Instant;
 
 use super::Queue;
@@ -31,6 +33,10 @@ pub(super) struct WaitingPoll {
 impl WaitingPoll {
     pub(super) fn unit(&self) -> u8 {
         self.poll.unit
+    }
+
+    pub(super) fn worked_mut(&mut self) -> &mut Duration {
+        &mut self.poll.asker.worked
     }
 }
 
@@ -72,6 +78,10 @@ impl Queue {
 
     pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
         self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
+    }
+
+    pub(in crate::gate) fn sent_at(&self, poll: &Poll) -> Option<Instant> {
+        self.in_flight.parts(poll).next().map(|it| it.at)
     }
 
     /// Removes one of the stations that shared the request which `poll` stands for.

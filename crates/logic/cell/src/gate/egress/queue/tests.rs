@@ -28,8 +28,14 @@ impl Rig {
         self.requests += 1;
         let origin = Origin { incarnation: 1, sequence: self.requests };
         let (requester, host) = (Requester { peer: None, origin }, [10, 0, 0, station / 10].into());
-        let asker =
-            Asker { requester, host, connection: station.into(), term: 1, worked: Duration::ZERO };
+        let asker = Asker {
+            requester,
+            host,
+            connection: station.into(),
+            term: 1,
+            worked: Duration::ZERO,
+            outlasts_route: false,
+        };
         let poll = Poll {
             controller: ControllerId::default(),
             unit: 1,

@@ -12,9 +12,10 @@ use qgate_chain::Origin;
 use qgate_consensus::{Instant, Log, PATIENCE, RESEND_WINDOW};
 
 use super::Relay;
+use super::waking::Entrance;
 use crate::gate::route::Route;
 use crate::host::Host;
-use crate::request::{Event, Offer, Offered, Pdu, Reply, Ticket};
+use crate::request::{Event, LateAt, Offer, Offered, Pdu, Reply, Ticket};
 use crate::slab::{Ids, Pending};
 use crate::wire::{Condition, Handing};
 
@@ -30,11 +31,8 @@ pub(super) struct Ending {
     pub(super) arrival: Instant,
     pub(super) reply_by: Instant,
     waited: Option<Duration>,
-    /// It came by a floating address.
-    is_floating: bool,
-    /// Its id repeats the last on its connection, as that of every RTU request does.
-    lacks_ids: bool,
-    delayed_from: Instant,
+    pub(super) entrance: Option<Entrance>,
+    late_at: LateAt,
 }
 
 impl Ending {
@@ -48,9 +46,13 @@ impl Ending {
             arrival,
             reply_by: *reply_by,
             waited,
-            lacks_ids: write.earlier > 0 && !write.is_counted,
-            delayed_from: write.delayed_from,
-            is_floating: matches!(write.record.condition, Condition::Floating { .. }),
+            late_at: write.late_at,
+            entrance: match write.record.condition {
+                Condition::Floating { epoch } => {
+                    Some(Entrance { slot: write.record.slot, epoch, held_at: arrival })
+                }
+                _ => None,
+            },
         })
     }
 }
@@ -63,6 +65,8 @@ pub(super) struct HeldAnswer {
     answer: Pdu,
     /// Whether the current leader has been asked.
     pub(super) is_asked: bool,
+    /// It first waits to hear whether its floating address [has moved](super::waking).
+    pub(super) is_doubted: bool,
 }
 
 impl Relay {
@@ -72,8 +76,9 @@ impl Relay {
         let is_own = matches!(self.route, Route::Leader { peer: None, .. })
             && ending.arrival > self.rerouted_at;
         let is_behind = |it: &HeldAnswer| it.ending.ticket.connection == ending.ticket.connection;
-        if ending.ids == Ids::Unproved && !is_own || self.held.iter().any(is_behind) {
-            self.held.push(HeldAnswer { ending, index, answer, is_asked: false });
+        let is_doubted = ending.is_doubted(host);
+        if is_doubted || ending.ids == Ids::Unproved && !is_own || self.held.iter().any(is_behind) {
+            self.held.push(HeldAnswer { ending, index, answer, is_asked: false, is_doubted });
         } else {
             self.hand_over(host, ending, answer);
         }
@@ -81,7 +86,7 @@ impl Relay {
 
     /// The sequence and index of a write whose answer the current leader must be asked to clear.
     pub(in crate::gate) fn next_to_clear(&mut self) -> Option<(u64, u64)> {
-        let next = self.held.iter_mut().find(|it| !it.is_asked)?;
+        let next = self.held.iter_mut().take_while(|it| !it.is_doubted).find(|it| !it.is_asked)?;
         next.is_asked = true;
         Some((next.ending.sequence, next.index))
     }
@@ -91,13 +96,24 @@ impl Relay {
         let Some(place) = self.held.iter().position(|it| it.ending.sequence == sequence) else {
             return;
         };
+        // This node may have been paused since it asked.
+        self.held[place].is_doubted = self.held[place].ending.is_doubted(host);
+        if may_go && self.held[..=place].iter().any(|it| it.is_doubted) {
+            self.held[place].is_asked = false;
+            return;
+        }
         let HeldAnswer { ending, answer, .. } = self.held.remove(place);
         if may_go {
             self.hand_over(host, ending, answer);
         } else {
-            self.ended.push(((ending.ticket.connection, sequence), true));
-            self.give_silence(host, ending);
+            self.keep_back(host, ending);
         }
+    }
+
+    /// Ends a write whose answer must not leave.
+    pub(super) fn keep_back(&mut self, host: &mut Host, ending: Ending) {
+        self.ended.push(((ending.ticket.connection, ending.sequence), true));
+        self.give_silence(host, ending);
     }
 
     /// Ends a write that may have been carried out.
@@ -238,15 +254,10 @@ impl Relay {
     fn hand_over(&mut self, host: &mut Host, ending: Ending, answer: Pdu) {
         let (Ending { sequence, ticket, ids, arrival, waited, .. }, now) = (ending, host.instant());
         let age = now.since(arrival);
-        self.ended.push(((ticket.connection, sequence), true));
-        // The address moves after so long a pause, and its next holder resets the connection. This
-        // node's socket would still take the answer, which would then count as given.
-        let has_moved = ending.is_floating && arrival + host.timing.cutoff() <= host.woke_at;
-        // A station without ids would take so late an answer for that of its next request.
-        let is_late = ending.lacks_ids && host.has_held_up(ending.delayed_from);
-        if (has_moved || is_late) && ids != Ids::Counting {
-            return self.give_silence(host, ending);
+        if ending.late_at.has_come(now) {
+            return self.keep_back(host, ending);
         }
+        self.ended.push(((ticket.connection, sequence), true));
         if ids == Ids::Counting && age > host.timing.deadline && self.was_disturbed(host, ending) {
             self.owe(now, sequence);
         }

@@ -40,6 +40,10 @@ impl Relay {
         self.counters.resends += 1;
         let (answer, subject) = (answer[..].into(), Offered::Resend { index, of });
         let Some(ticket) = write.ticket else { return Some(subject) };
+        if write.late_at.has_come(host.instant()) {
+            self.emit(host, sequence, Event::Reply { ticket, reply: Reply::Silence, waited: None });
+            return Some(subject);
+        }
         let offer = Offer { ticket, answer, waited: None, cell: self.cell, subject };
         self.emit(host, sequence, Event::Offer(Box::new(offer)));
         None
@@ -68,8 +72,7 @@ impl Relay {
         worked_us: u32,
     ) -> Option<u64> {
         let handle = self.pending[self.place_of(sequence)?].handle;
-        host.records[handle].delayed_from =
-            host.excuse(host.records[handle].delayed_from, worked_us);
+        host.records[handle].late_at.excuse(host.base.instant(), worked_us);
         Some(host.records[handle].ticket?.connection)
     }
 
@@ -127,7 +130,8 @@ impl Relay {
                 let mut end = (pending.reply_by <= now).then_some(None);
                 if let (true, 0, Err(reason)) = (awaits_outcome, proposals, deadline.at(now)) {
                     counters.dropped[reason as usize] += 1;
-                    (pending.awaits, end) = (Awaits::Commit, Some(Some(pending.refusal(reason))));
+                    (pending.awaits, end) =
+                        (Awaits::Commit, Some(Some(pending.refusal(now, reason))));
                 }
                 if let Some(refusal) = end {
                     replies.extend(Ending::of(*sequence, pending, None).map(|it| (it, refusal)));
@@ -189,7 +193,8 @@ impl Relay {
         if reason == DropReason::Duplicate {
             self.duplicates.push_back((ending.ticket, write.pdu().into(), write.earlier));
         }
-        self.refuse(host, ending, write.refusal(reason));
+        let reply = write.refusal(host.instant(), reason);
+        self.refuse(host, ending, reply);
     }
 
     /// Replies to a write that will never reach its controller.

@@ -8,6 +8,7 @@ mod answers;
 mod endings;
 mod forbidden;
 mod refusals;
+mod waking;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,12 +21,13 @@ use smallvec::SmallVec;
 use self::answers::HeldAnswer;
 use self::forbidden::ForbiddenBudget;
 use self::refusals::Refusals;
+use self::waking::Inquiry;
 use super::sequences::Sequences;
 use crate::config::ControllerConfig;
 use crate::gate::route::Route;
 use crate::host::Host;
 use crate::report::Counters;
-use crate::request::{Event, Pdu, Request, Ticket};
+use crate::request::{Event, LateAt, Pdu, Request, Ticket};
 use crate::slab::{Awaits, Body, Deadline, Doubt, Handle, Ids, Outgoing, Pending, Slab};
 use crate::wire::Condition;
 
@@ -63,6 +65,7 @@ pub(in crate::gate) struct Relay {
     /// Those whose replies the node has yet to hand over.
     unsent: SmallVec<[u64; 2]>,
     held: Vec<HeldAnswer>,
+    inquiry: Option<Inquiry>,
     /// The writes whose repeats are owed their answers, and until when.
     owed: Vec<(u64, Instant)>,
     untold_owed: Vec<u64>,
@@ -116,6 +119,7 @@ impl Relay {
             replied,
             unsent: SmallVec::new(),
             held: Vec::new(),
+            inquiry: None,
             owed: Vec::new(),
             untold_owed: Vec::new(),
             leaving: SmallVec::new(),
@@ -150,6 +154,7 @@ impl Relay {
     pub(super) fn reroute(&mut self, now: Instant, route: Route) {
         (self.route, self.cursor, self.searched, self.rerouted_at) = (route, 0, 0, now);
         self.held.iter_mut().for_each(|it| it.is_asked = false);
+        self.restart_inquiry();
     }
 
     pub(super) fn handle_stranded(&mut self, now: Instant) {
@@ -418,7 +423,7 @@ impl Relay {
     fn drop_at_once(&mut self, host: &mut Host, handle: Handle<Pending>, reason: DropReason) {
         let ticket = host.records[handle].ticket.take().expect("its station waits");
         self.ended.push(((ticket.connection, self.next_sequence), false));
-        let reply = host.records[handle].refusal(reason);
+        let reply = host.records[handle].refusal(host.instant(), reason);
         host.events.push_back(Event::Reply { ticket, reply, waited: None });
     }
 
@@ -489,7 +494,7 @@ pub(super) fn keep_write(
         reply_by: request.reply_by(controller),
         awaits: Awaits::Outcome,
         record,
-        delayed_from: request.came_at,
+        late_at: LateAt::of(request, &controller.timing()),
         time,
         pdu_len: pdu.len() as u16,
         ids: match request.counted {

@@ -1,5 +1,7 @@
 //! What goes in from stations, and what comes back out for them and for the node.
 
+mod late;
+
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use qgate_chain::DropReason;
 use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
 use smallvec::SmallVec;
 
+pub(crate) use self::late::LateAt;
 use crate::address::{Claim, IdleConnection};
 use crate::config::{ControllerConfig, ControllerId};
 

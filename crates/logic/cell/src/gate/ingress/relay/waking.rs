@@ -1,0 +1,84 @@
+//! Finds out, after a pause, whether a floating address has moved away from under an answer.
+//!
+//! The address's next holder resets the station's connection. This node's socket would still take
+//! the answer, which would then count as given. A move that was committed without this node is in
+//! both peers' logs, so the answer waits until this node's chain is as long as either of those.
+
+use qgate_consensus::{Consensus, Instant, PEERS};
+
+use super::Relay;
+use super::answers::Ending;
+use crate::host::Host;
+use crate::slab::Ids;
+use crate::wire::Message;
+
+/// The floating address by which a write came.
+#[derive(Clone, Copy)]
+pub(super) struct Entrance {
+    pub(super) slot: usize,
+    pub(super) epoch: u64,
+    /// It had not moved until then.
+    pub(super) held_at: Instant,
+}
+
+/// The peers have been asked how long their logs are.
+#[derive(Clone, Copy)]
+pub(super) struct Inquiry {
+    at: Instant,
+    len: Option<u64>,
+}
+
+impl Ending {
+    /// Whether this node has slept for so long that the write's address may have moved.
+    pub(super) fn is_doubted(&self, host: &Host) -> bool {
+        // A station that has long counted on can be given the answer twice.
+        self.ids != Ids::Counting
+            && self.entrance.is_some_and(|it| it.held_at + host.timing.cutoff() <= host.woke_at)
+    }
+}
+
+impl Relay {
+    /// Takes a peer's reply to the question that was asked `at` that time.
+    pub(in crate::gate) fn handle_length(&mut self, at: Instant, len: u64) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.at == at) {
+            inquiry.len.get_or_insert(len);
+        }
+    }
+
+    /// Has the question asked again, since it may be lost, or the log that it was about cut short.
+    pub(in crate::gate) fn restart_inquiry(&mut self) {
+        self.inquiry = None;
+    }
+
+    /// Moves the doubted answers on. `has_moved` tells by the committed chain, from a slot and an epoch.
+    pub(in crate::gate) fn settle_doubts(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        has_moved: impl Fn(usize, u64) -> bool,
+    ) {
+        let applied = consensus.log().applied().len();
+        if let Some(inquiry) = self.inquiry.take_if(|it| it.len.is_some_and(|len| len <= applied)) {
+            let moved = self.held.extract_if(.., |it| {
+                let entrance = it.ending.entrance.as_mut().filter(|_| it.is_doubted);
+                let Some(Entrance { slot, epoch, held_at }) = entrance else { return false };
+                *held_at = inquiry.at.max(*held_at);
+                let has_moved = has_moved(*slot, *epoch);
+                it.is_doubted = it.ending.is_doubted(host);
+                has_moved
+            });
+            for it in Vec::from_iter(moved) {
+                self.keep_back(host, it.ending);
+            }
+        }
+        if !self.held.iter().any(|it| it.is_doubted) {
+            self.inquiry = None;
+        } else if self.inquiry.is_none() {
+            let at = host.instant();
+            self.inquiry = Some(Inquiry { at, len: None });
+            for peer in PEERS {
+                host.link_mut(consensus.peer_id(peer)).post(self.cell, &Message::Woken { at });
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! When a reply is too late for a station that may not tell it from the next request's.
+//!
+//! Nothing on the wire shows a station's timeout, but that was chosen for the device. So the gate
+//! may add only so much to the device's time. That holds for refusals as much as for answers.
+
+use std::time::Duration;
+
+use qgate_consensus::{Instant, Timing};
+
+use super::Request;
+
+/// How long the gate may hold up a reply. Common clients give up after 500 ms.
+const DELAY_MAX: Duration = Duration::from_millis(300);
+
+/// From when a request's reply is kept back.
+#[derive(Clone, Copy)]
+pub(crate) struct LateAt(Instant);
+
+impl LateAt {
+    pub(crate) const NEVER: Self = Self(Instant::NEVER);
+
+    pub(crate) fn of(request: &Request<'_>, timing: &Timing) -> Self {
+        match (request.counted, request.earlier, request.ticket.transaction) {
+            (1.., ..) => Self::NEVER,
+            // Only its next request will show whether it has ids. Most clients do, and one that
+            // connects for each write must not lose the answer to a write that was in time.
+            (0, 0, 1..) => Self(request.came_at + DELAY_MAX.max(timing.deadline)),
+            // An RTU request has the id 0.
+            _ => Self(request.came_at + DELAY_MAX),
+        }
+    }
+
+    /// Whether its station has yet to show that it changes its id.
+    pub(crate) fn is_set(self) -> bool {
+        self.0 != Instant::NEVER
+    }
+
+    /// Puts it off by a span which is the controller's.
+    pub(crate) fn excuse(&mut self, now: Instant, worked_us: u32) {
+        let later = self.0 + Duration::from_micros(worked_us.into());
+        self.0 = self.0.max(later.min(now + DELAY_MAX));
+    }
+
+    pub(crate) fn has_come(self, now: Instant) -> bool {
+        self.0 <= now
+    }
+}
+
+impl Request<'_> {
+    /// Whether its station could take a refusal that left now for the reply to a later request.
+    pub fn is_too_late_to_refuse(&self, now: Instant, timing: &Timing) -> bool {
+        LateAt::of(self, timing).has_come(now)
+    }
+}
