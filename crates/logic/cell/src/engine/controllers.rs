@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use qgate_chain::WriteRef;
-use qgate_consensus::{CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros};
+use qgate_consensus::{
+    CONNECT_TIME, CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros,
+};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -40,14 +42,17 @@ impl<J: Journal> Engine<J> {
     }
 
     /// What waits for a controller.
-    pub fn backlog(&self, ControllerId { cell, slot }: ControllerId) -> Backlog {
-        let lease = self.host.base.timing.lease();
+    pub fn backlog(&self, id @ ControllerId { cell, slot }: ControllerId) -> Backlog {
+        // A longer deadline may be there for distant peers, whose leases end before they arrive.
+        let usual = self.host.base.timing.lease();
+        let lease = usual.max(self.timing_of(id).lease().min(CONNECT_TIME));
         let backlog = |it: &Replica| Backlog {
             leads: it.consensus.is_leader(),
             has_predecessor: it.consensus.term() > 1,
             lease_ends_at: (PEERS.into_iter().filter(|_| it.consensus.is_leader()))
                 .map(|peer| self.host.link(it.consensus.peer_id(peer)).lease.held_until())
-                .max(),
+                .max()
+                .map(|at| at + (lease - usual)),
             overlap: lease + drift(lease),
             is_deposed: it.is_deposed(&self.host),
             ..it.gate.controllers().backlog(slot)

@@ -1,6 +1,6 @@
 //! One slow disk, controller or station must not stop another.
 
-use qgate_sim::{Fault, Settings, World, ms};
+use qgate_sim::{Fault, LinkQuality, Settings, World, ms};
 
 use crate::{A, B, C, lost_writes, passes, plant};
 
@@ -81,4 +81,21 @@ fn a_node_that_stops_ends_the_polls_of_a_cell_that_was_removed_before_it_began()
     world.run_for(ms(1_500));
     assert!(world.status(A, 0).is_none(), "it has not stopped");
     assert_eq!(world.history().requests[poll].replies.len(), 1);
+}
+
+#[test]
+fn a_line_without_ids_is_served_by_distant_nodes_if_its_own_deadline_allows() {
+    let settings = Settings {
+        lacks_ids: true,
+        links: LinkQuality::clear(ms(60)),
+        controller_deadline: Some(ms(400)),
+        ..Settings::default()
+    };
+    let mut world = plant(settings, 0);
+    world.run_for(ms(5_000));
+    for _ in 0..5 {
+        let requests = [world.poll(A, 0).unwrap(), world.write(A, 1).unwrap()];
+        world.run_for(ms(400));
+        assert!(requests.iter().all(|&it| world.history().requests[it].answer().is_some()));
+    }
 }
