@@ -20,10 +20,11 @@ the requests whose replies may still come. A unit answers in order, but may take
 Two things rest on less than proof.
 
 - **A takeover.** A new leader waits out its predecessor's lease, and takes each unit to owe replies of any shape. It waits for a silence that also outlasts `transit_max_ms`, distrusts the first answer after that,
-  and starts again if a late reply turns up. A unit that it hasn't asked in its first three timeouts is spared the silence, and if its first request is a write, the probes too. Otherwise the
+  and starts again if a late reply turns up. A unit that it hasn't asked in its first three timeouts has only a short pause for a silence, and its writes are spared the probes too. Otherwise the
   first write to each unit would go unanswered after every failover, however much later it came.
 - **A unit that can prove nothing.** If all its replies look alike, a lost request and an endless run of stalls give the same bytes at the same times.
   Three silences in a row end the debt. While a probe might still help, it takes six, and one more for each request that is owed.
+  No probe helps a unit that has twice lost one and then confirmed a write.
 
 ## Options
 - **One silence as proof.** That was the first rule. A second stall looks just like it.
@@ -34,7 +35,7 @@ Two things rest on less than proof.
 
 ## Evidence
 The line's model has a gateway with two units that stall, refuse, drop replies and change leaders at random.
-With stalls in a row, on every sixth request, the rule of one silence failed it within 128 seeds. This one fails about 3 of 20,000, and
-[bug 19](bugs/019-late-reply-shifts-answers.md) traces one. The failures of its drafts were all takeovers amid runs of stalls, or debts that silence had ended too soon.
+With stalls in a row, on every sixth request, the rule of one silence failed it within 128 seeds. This one fails 1 of 20,000, which
+[bug 19](bugs/019-late-reply-shifts-answers.md) names. The failures of its drafts were all takeovers amid runs of stalls, or debts that silence had ended too soon.
 
 [devices.md](../docs/devices.md#replies-without-ids) lists what remains.

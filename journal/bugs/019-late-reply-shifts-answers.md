@@ -17,6 +17,9 @@ The line keeps each unit's lost requests in order, and withholds any reply that 
 A unit that a new leader had not asked in its first three timeouts was taken to owe nothing, so one long stall across a takeover still shifted its answers.
 Its first poll now waits for two probes of different sizes, however late it comes.
 
+Those two probes were just what a predecessor sends to a stalled unit, so one long stall still shifted the answers if it ended under the first of them. That was so whether the unit answered probes or refused them.
+The first reply of such a unit is now followed by a pause, in which the rest of its backlog comes out unasked. A write no longer spares the unit's first poll that test.
+
 **What is open** can't be told by any rule. Take a unit whose replies all look alike, such as one that answers no reads and has one register, and two courses of events.
 In the first it misses one request, and confirms each later one at once. In the second it sends each confirmation only when the next request has come. The gate sees the same bytes at the same times, for as long as we like.
 A gate that ever passes on a confirmation in the first course does so at the same step in the second, where the unit may go on to reject that write. A pause doesn't help, since the stall may outlast it.
@@ -27,6 +30,7 @@ A new leader is in that position with any unit, since it doesn't know what a dea
 ## Test
 `stalls_in_a_row_shift_no_answer`, `nor_do_they_if_the_stalls_come_in_a_row` and their neighbours, in `device-io/tests/line/model/late_replies.rs`, fail without the second fix and pass with it.
 `nor_does_it_if_that_reply_comes_long_after_the_takeover` fails without the third fix and passes with it.
+`one_long_stall_across_a_takeover_shifts_no_poll_s_answer` fails without the fourth fix and passes with it.
 The fault case `two_stalls_shift_answers` now passes. `many_stalls_confirm_wrong_write` shows what is open.
 The simulator's `RightReplies` excuses a poll's answer after a stall of two timeouts only if the leader changed too.
 
@@ -34,12 +38,13 @@ The simulator's `RightReplies` excuses a poll's answer after a stall of two time
 Nothing if the probe's answer is unmistakable. Otherwise one answer is withheld, and the line waits for another `timeout_ms`. A dead unit's first failure costs two timeouts where it cost one.
 A takeover takes three more probes. A unit that can prove nothing loses three answers after a lost request, where it lost one, and seven or more if it ignores every probe without `answers_reads = false`.
 After a change of leader, the first poll of each unit waits for two probes, or for two timeouts if the unit ignores them, and is then lost too.
+The pause adds 50 ms to that, or twice the time of an answer, up to a quarter of `timeout_ms`.
 
 ## Attempts
 - Never ending a debt by silence shuts such a unit out for good after one lost frame.
 - Striking off stray replies just after a takeover let the predecessor's backlog pass for the successor's own probes.
 - Striking off nothing until a takeover was proved kept a unit that refuses probes waiting for eight timeouts, if one probe was lost. Two more silences now end that caution.
 - Probing with another function until that was answered starved the writes of a device that ignores it.
-- The line's model still fails about 3 of 20,000 seeds whose stalls come in a row. We traced seed 2365: a unit that refuses the probe stalled four times across a takeover, and its old exceptions came as it was first asked.
-  The two late probes don't cure that, since an exception has no size.
+- The line's model failed 3 of 20,000 seeds whose stalls come in a row. With the pause, only seed 18579 fails. We have not traced it.
+- A whole `timeout_ms` in place of that pause would also cover a unit that falters in its backlog for less than that. We didn't build it, since a line of 30 units would then serve nobody for 30 s after each change of leader.
 - Having the leader tell its peers what it is owed was not built. It would leave only the requests of its last moments unknown, and narrow the case of a takeover without ending it.

@@ -37,7 +37,7 @@ struct Connections<Q: RequestSource> {
     /// Settings that apply as soon as the present connections have finished their work.
     new_settings: Option<Box<Controller>>,
     is_wanted: bool,
-    /// This node has had a device without ids to itself since it last took it over.
+    /// This node has had the device to itself since it last took it over.
     is_alone: bool,
     /// The connection was closed for being idle, and the next request will open another.
     is_released: bool,
@@ -196,15 +196,21 @@ impl<Q: RequestSource> Connections<Q> {
         }
     }
 
-    /// Without ids, a new leader may get the replies that an earlier one was owed.
+    /// The device may only just have answered an earlier leader. Without ids, this one may also get
+    /// the replies that are still owed.
     fn watch_for_takeover(&mut self, step: &mut Step<'_, Q>) {
-        let is_alone = step.device.codec() != Codec::Ids && self.is_wanted && step.backlog().leads;
+        let is_alone = self.is_wanted && step.backlog().leads;
         if !std::mem::replace(&mut self.is_alone, is_alone)
             && is_alone
             && step.backlog().has_predecessor
         {
             let Backlog { overlap, transit_max, .. } = step.backlog();
-            step.device.debts.take_over(step.instant() + overlap, transit_max);
+            let (mut alone_at, device) = (step.instant(), &mut *step.device);
+            if device.codec() != Codec::Ids {
+                alone_at = alone_at + overlap;
+                device.debts.take_over(alone_at, transit_max);
+            }
+            device.quiet_until = device.quiet_until.max(alone_at + device.settings.gap);
         }
     }
 

@@ -81,6 +81,10 @@ impl<Q: RequestSource> Channel<Q> {
             step.device.probe.note_failure();
         }
         match trouble {
+            // Without ids, a probe has more to show.
+            Trouble::ClosesOnProbe if step.settings().has_ids() => {
+                step.device.probe.note_caused_close()
+            }
             Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,
             Trouble::SingleUse if !step.device.reuse.is_disproved() => return,
             _ if has_worked => {}

@@ -57,6 +57,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         }
         device.shapes.note_reply(reply, fit);
         let flight = self.flights.remove(place).expect("it has just been found");
+        let now = step.now.instant;
+        let pace = device.speed.answer_patience().max(now.since(flight.sent_at));
+        device.debts.note_reply(asked, now, pace, device.settings.timeout);
         let has_size = flight.job.is_probe() && Exception::of_reply(reply.pdu).is_none();
         let can_ask_again = has_size || !flight.job.is_probe() && device.settings.answers_reads;
         let is_proof = debtor.is_none() && !(can_ask_again && device.debts.take_doubt(asked));

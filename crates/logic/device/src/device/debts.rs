@@ -22,6 +22,8 @@ const REQUESTS_MAX: usize = 64;
 /// A unit that can prove nothing is taken to owe nothing after this many silences in a row. One
 /// that still might gets twice as many, and one for each request that a probe is queued behind.
 const SILENCES_MIN: usize = 3;
+/// A unit that confirms writes after so many lost probes in a row is taken to ignore all reads.
+const DEAF_ROUNDS: u8 = 2;
 /// More probes in a row than this make no progress, or little.
 const HURRIED_MAX: u8 = 6;
 
@@ -31,9 +33,12 @@ pub(crate) struct Debts {
     /// What has led each unit to answer a probe of another size.
     proofs: BTreeMap<u8, Lead>,
     takeover: Option<Takeover>,
-    /// The units that have been asked or heard since the last takeover, if there has been one.
+    /// The units that were asked or heard in the last takeover or have been polled since, if there was one.
     met: Option<BTreeSet<u8>>,
     silence: Option<Silence>,
+    /// The units that were first polled after the takeover's end, and have sent nothing since.
+    unheard: BTreeSet<u8>,
+    lull: Lull,
     probe_due: Option<u8>,
 }
 
@@ -54,6 +59,10 @@ struct Owed {
     hurried: u8,
     /// A probe other than the usual one has gone unanswered since then.
     has_ignored_probe: bool,
+    /// Any probe has.
+    has_lost_probe: bool,
+    /// How many silences in a row have followed a lost probe and then a write's confirmation.
+    deaf_rounds: u8,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -107,6 +116,16 @@ struct Silence {
     was_broken: bool,
 }
 
+/// A unit whose stall has just ended sends all that it owes, unasked and at its usual pace. So the
+/// first reply of one that has had no silence is followed by a pause, in which any others come out.
+#[derive(Default)]
+struct Lull {
+    length: Duration,
+    ends_at: Instant,
+    /// Noise can't prolong it past this.
+    ends_by: Instant,
+}
+
 impl Silence {
     fn restart(&mut self, now: Instant, timeout: Duration) {
         (self.ends_at, self.ends_by) = (now + timeout, now + 2 * timeout);
@@ -123,8 +142,16 @@ impl Debts {
 
     /// Notes that a request goes to `unit`, or that a reply bears its id.
     pub(crate) fn meet(&mut self, unit: u8) {
-        if self.met.as_mut().is_some_and(|it| it.insert(unit)) && self.takeover.is_some() {
+        if self.takeover.is_some() && self.met.as_mut().is_some_and(|it| it.insert(unit)) {
             self.by_unit.entry(unit).or_default().unknown = Unknown::Likely;
+        }
+    }
+
+    /// Notes a reply that fits a request to `unit`, whose next would take up to `pace`.
+    pub(crate) fn note_reply(&mut self, unit: u8, now: Instant, pace: Duration, timeout: Duration) {
+        if self.unheard.remove(&unit) {
+            let length = pace.min(timeout / 4);
+            self.lull = Lull { length, ends_at: now + length, ends_by: now + timeout };
         }
     }
 
@@ -145,8 +172,10 @@ impl Debts {
         (owed.is_unsigned, owed.is_faint) = (owed.is_unsigned || is_unsigned, false);
     }
 
-    pub(super) fn note_ignored_probe(&mut self, unit: u8) {
-        self.by_unit.entry(unit).and_modify(|owed| owed.has_ignored_probe = true);
+    pub(super) fn note_lost_probe(&mut self, unit: u8, was_usual: bool) {
+        let owed = self.by_unit.entry(unit).or_default();
+        (owed.has_lost_probe, owed.has_ignored_probe) =
+            (true, owed.has_ignored_probe || !was_usual);
     }
 
     pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
@@ -296,6 +325,9 @@ impl Debts {
 
     /// Notes bytes that went to no request, after which another reply may take a `timeout`.
     pub(super) fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
+        if now < self.lull.ends_at {
+            self.lull.ends_at = self.lull.ends_by.min(now + self.lull.length);
+        }
         // A damaged RTU reply still has its unit's id, and a Modbus TCP header has zeros.
         if let Some(it) = &mut self.silence
             && bytes.contains(&it.withheld.rtu_unit.unwrap_or(0))
@@ -333,7 +365,7 @@ impl Debts {
     /// Nothing may be sent before this.
     pub(crate) fn silent_until(&self) -> Instant {
         let alone_at = self.takeover.as_ref().map(|it| it.alone_at);
-        self.silence_ends_at().max(alone_at).unwrap_or_default()
+        self.silence_ends_at().max(alone_at).unwrap_or_default().max(self.lull.ends_at)
     }
 
     /// A silence shows nothing while an earlier leader's request may still be on its way.
@@ -361,6 +393,12 @@ impl Debts {
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
         let Some(owed) = self.by_unit.get_mut(&unit) else { return };
         (owed.hurried, owed.has_ignored_probe) = (0, false);
+        let was_lost = std::mem::take(&mut owed.has_lost_probe);
+        owed.deaf_rounds = match !was_probe && lead == Lead::None && !silence.was_broken {
+            true => owed.deaf_rounds.saturating_add(was_lost.into()),
+            false => 0,
+        };
+        let is_deaf = owed.deaf_rounds >= DEAF_ROUNDS;
         if owed.unknown == Unknown::Likely {
             (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
         } else {
@@ -372,7 +410,7 @@ impl Debts {
             if owed.silences >= SILENCES_MIN - 1 {
                 owed.unknown = Unknown::No;
             }
-            let needed = match has_probes && !is_odd {
+            let needed = match has_probes && !is_odd && !is_deaf {
                 _ if owed.is_faint => 1,
                 true => owed.silences_needed,
                 false => SILENCES_MIN,
@@ -383,7 +421,7 @@ impl Debts {
             // A refused probe is followed by one of another function, and then stations get a turn.
             let follows_up = was_probe && lead == Lead::Exception && !owed.has_followed_up;
             owed.has_followed_up = follows_up;
-            if was_probe && !follows_up {
+            if was_probe && !follows_up || is_deaf {
                 return;
             }
         }
@@ -405,7 +443,12 @@ impl Debts {
         }
         // The takeover has been its silence. A write is spared the probes, since its reply has an address.
         let unit = polled.filter(is_new)?;
-        self.by_unit.entry(unit).or_default().unknown = Unknown::Unlikely;
+        self.met.as_mut()?.insert(unit);
+        self.unheard.insert(unit);
+        let owed = self.by_unit.entry(unit).or_default();
+        if owed.unknown == Unknown::No {
+            owed.unknown = Unknown::Unlikely;
+        }
         Some(unit)
     }
 }

@@ -127,8 +127,8 @@ impl Device {
     pub(crate) fn note_lost<Q: RequestSource>(&mut self, job: &Job<Q>) {
         let is_unsigned = self.codec() != Codec::Rtu || job.unit() > *rtu::UNITS.end();
         self.debts.note_lost(job.unit(), job.pdu(), is_unsigned, self.units.last_heard);
-        if job.is_probe() && job.pdu() != self.settings.probe_pdu() {
-            self.debts.note_ignored_probe(job.unit());
+        if job.is_probe() {
+            self.debts.note_lost_probe(job.unit(), job.pdu() == self.settings.probe_pdu());
         }
         self.shapes.forget_replies();
     }

@@ -157,6 +157,15 @@ impl Probe {
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| was_probing);
     }
 
+    /// Notes that the probe was the cause. The device then serves its connections, which is all
+    /// that was to be shown unless a write is in question.
+    pub(crate) fn note_caused_close(&mut self) {
+        if !self.is_draining {
+            self.owed = 0;
+            self.forget_if_done();
+        }
+    }
+
     /// Whether the probe itself may be why the device closes. The next then waits until its
     /// connection has stayed open, which tells that from a device that turns connections away.
     pub(crate) fn may_cause_closes(&self, now: Instant) -> bool {

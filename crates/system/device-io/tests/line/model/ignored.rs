@@ -207,6 +207,20 @@ fn a_device_that_closes_on_the_probe_is_told_another_and_is_not_flooded() {
 }
 
 #[test]
+fn such_a_device_gets_writes_after_it_has_booted_if_none_is_in_question() {
+    let device = Device::on_connection(async |mut peer| {
+        while peer.number > 3
+            && let Some(request) = peer.request().await.filter(|it| it.pdu[0] == 6)
+        {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.run_for(2_000 * MS);
+    assert_eq!(rig.write(1), Fate::Answered);
+}
+
+#[test]
 fn a_device_that_turns_every_connection_away_is_not_told_another_probe() {
     let device = Device::on_connection(async |_| sleep(3 * MS).await);
     let mut rig = Rig::new(device.address, |_| {});

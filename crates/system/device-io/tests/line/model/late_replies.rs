@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
+use qgate_cell::Dispatch;
 use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
 use qgate_modbus::{Span, Table};
 
@@ -114,6 +115,54 @@ fn stalling_often(protocol: Protocol, probes: Probes) -> (Bus, Rc<RefCell<Vec<Du
         Probes::Ignored => (5 * MS, None),
     };
     (Bus::new(protocol, true, serve), pauses)
+}
+
+#[test]
+fn one_long_stall_across_a_takeover_shifts_no_poll_s_answer() {
+    let olds = [[3, 0, 40, 0, 1], [3, 0, 40, 0, 10], [6, 0, 40, 0, 1]];
+    for protocol in FRAMINGS {
+        for probes in [Probes::Answered, Probes::Refused, Probes::Ignored] {
+            thread::scope(|scope| {
+                for (old, stays) in olds.into_iter().flat_map(|it| [(it, 0), (it, 5), (it, 9)]) {
+                    for registers in 1..=3 {
+                        scope.spawn(move || {
+                            poll_after_a_long_stall(protocol, probes, (old, stays), registers)
+                        });
+                    }
+                }
+            });
+        }
+    }
+}
+
+/// Unit 2 stalls on an `old` request, and its leader `stays` for so many quarters of a timeout.
+/// The successor first asks that unit long after its takeover, and just before the stall ends.
+fn poll_after_a_long_stall(
+    protocol: Protocol,
+    probes: Probes,
+    (old, stays): ([u8; 5], u32),
+    registers: u8,
+) {
+    let (bus, pauses) = stalling_often(protocol, probes);
+    let mut first = bus.leader(|_| {});
+    first.queue.has_predecessor = false;
+    (0..2).for_each(|_| _ = first.read(2));
+    pauses.replace(vec![TIMEOUT / 4 * (20 + stays) + 20 * MS]);
+    first.queue_pdu(2, &old);
+    first.run_for(TIMEOUT / 4 * stays + MS);
+    drop(first);
+    let mut rig = bus.leader(|it| it.probe_unit = Some(1));
+    rig.run_for(5 * TIMEOUT);
+    // On a serial line, no write leaves until some read has been answered.
+    if old[0] == 6 && !matches!(probes, Probes::Ignored) {
+        let write = rig.queue_pdu(2, &old);
+        rig.fate(&write);
+    }
+    let polls = Vec::from_iter((0..12).map(|_| rig.queue_poll(2, registers)));
+    let fates = Vec::from_iter(polls.iter().map(|it| rig.fate(it)));
+    let is_right = fates.iter().all(|it| matches!(it, Fate::Answered | Fate::Silence));
+    let case = format!("{protocol:?}, {probes:?}, {old:?}, {stays}, {registers}");
+    assert!(is_right && fates[11] == Fate::Answered, "{case}: {fates:?}");
 }
 
 #[test]
@@ -316,11 +365,32 @@ fn a_unit_that_ignores_the_probe_serves_a_station_that_polls_it_only_now_and_the
 }
 
 #[test]
+fn a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover() {
+    let bus = Bus::new(RtuOverTcp, true, |it| {
+        (5 * MS, (it.unit == 1 || it.pdu[0] == 6).then(|| answer_to(&it.pdu)))
+    });
+    let (mut rig, start) = (bus.leader(|_| {}), now());
+    rig.queue_poll(1, 1);
+    let fates = Vec::from_iter((0..30).map(|value| {
+        let write = rig.queue_pdu(2, &[6, 0, 30, 0, value]);
+        let fate = rig.fate(&write);
+        if fate != Fate::Answered {
+            rig.queue.waiting.push_back(Dispatch::Probe { unit: 2 });
+        }
+        rig.read(1);
+        fate
+    }));
+    assert!(fates[4..].iter().all(|it| *it == Fate::Answered), "{fates:?}");
+    assert!(now() < start + 10 * TIMEOUT);
+}
+
+#[test]
 fn a_missed_request_costs_no_further_wait_if_the_probe_s_answer_is_unmistakable() {
     let bus = Bus::new(RtuOverTcp, true, |request| {
         (5 * MS, (request.pdu[4] != 10).then(|| answer_to(&request.pdu)))
     });
     let mut rig = bus.leader(|_| {}).in_step();
+    assert_eq!(rig.read(1), Fate::Answered);
     let (_, write) = (rig.queue_poll(1, 10), rig.queue_write(1, TIMEOUT + 30 * MS));
     assert_eq!(rig.fate(&write), Fate::Answered);
 }

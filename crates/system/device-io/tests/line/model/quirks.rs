@@ -46,6 +46,18 @@ fn a_device_that_is_deaf_at_first_needs_settle_ms() {
 }
 
 #[test]
+fn a_new_leader_keeps_the_pause_after_its_predecessor_s_last_answer() {
+    let device = Device::on_request(async |peer, request| peer.answer(&request));
+    let mut rig = Rig::new(device.address, |it| it.gap = 100 * MS);
+    rig.queue.is_follower = true;
+    rig.run_for(TIMEOUT);
+    (rig.queue.is_follower, rig.queue.has_predecessor) = (false, true);
+    let (start, write) = (now(), rig.queue_write(1, TIMEOUT));
+    assert_eq!(rig.fate(&write), Fate::Answered);
+    assert!(device.log.receipts(&write)[0].at >= start + 100 * MS);
+}
+
+#[test]
 fn a_device_that_needs_a_pause_needs_gap_ms() {
     let device = Device::on_connection(async |mut peer| {
         let mut ready_at = Default::default();
