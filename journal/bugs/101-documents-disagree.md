@@ -38,5 +38,6 @@ A model then read the manual against every promise of 0.3.0. These now say less:
 | A write waits up to 27 ms for its connection's polls. | It waits 5 ms for those of other registers, and longer behind slow commits. | A cost of bug 81. |
 | With a source address, no failover waits for `transit_max_ms`. | A line without ids does. | A cost of bug 265. |
 | Stations need no change. | One that speaks RTU must wait for each answer, and a watchdog should vary its frame. | Costs in availability, which the changelog names as steps of the upgrade. |
+| An upgrade stops writes for under 2 s. | The last old node's stations wait 3 s. | A cost of bug 358. |
 | `verify` exits with 1 for a folder that isn't intact. | It exits with 2 if the folder may have been copied while its node ran. | Bug 126. It never exits with 0 for one. |
 | A late reply is never taken for another's. | `docs/devices.md` lists five exceptions. | Bugs 19 and 31, which are open. The old sentence was never true. |

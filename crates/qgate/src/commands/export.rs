@@ -52,11 +52,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
     let Some(place) = place else {
         let remote = remote(&plant, None)?;
-        let Fetched { report, unsigned, note } =
+        let Fetched { report, unsigned, notes } =
             export::fetch(&remote, &plant, &remote.named_cell(&cell)?, &window, &tags, &mut out)?;
         eprint!("{report}");
         tell_of_unsigned(unsigned);
-        note.iter().for_each(|note| eprintln!("note: {note}"));
+        notes.iter().for_each(|note| eprintln!("note: {note}"));
         return Ok(exit_code(&report));
     };
     let (keys, source) = (PublicKeys::load(&plant)?, Source::open(&place, archive.as_ref())?);
@@ -67,6 +67,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         export::write(&chain, &window, &signers, &tags, &mut out).map_err(unwrap_output)?;
     eprintln!("Exported records {} to {}.", written.records.start, written.records.end - 1);
     tell_of_unsigned(written.unsigned);
+    written.notes.iter().for_each(|note| eprintln!("note: {note}"));
     if chain.range().start > window.start.unwrap_or(0)
         && chain.range().start == written.records.start
     {

@@ -57,3 +57,24 @@ fn a_release_without_an_end_is_noted_until_its_reminder_is_due() {
     let site = Site::honest(&["a"], &bodies);
     assert_eq!([3000, 4000].map(|second| is_noted(&site, "a", second)), [true, false]);
 }
+
+#[test]
+fn an_export_tells_of_a_release_whose_notes_lie_outside_it() {
+    let mut bodies = begun();
+    forward(&mut bodies, 5, 100);
+    bodies.push(note(Topic::Released, 10, 10));
+    forward(&mut bodies, 20, 5 * 4096);
+    bodies.push(note(Topic::Resumed, 60, 10));
+    forward(&mut bodies, 70, 7 * 4096);
+    let site = Site::honest(&["a"], &bodies);
+    let is_told = |window: String| {
+        let export = site.qgate(&format!("export plant a --cell paint {window}")).expect(0, "");
+        std::fs::write(site.path("export"), &export.out).unwrap();
+        let log = site.qgate("log export --last 1").expect(0, "");
+        [export.err, log.err].map(|said| said.contains("was released"))
+    };
+    let from = |second: i64| format!("--from {}", Utc(after(second * SECOND)));
+    assert_eq!(is_told(format!("{} --before 5000", from(20))), [true; 2]);
+    assert_eq!(is_told("--start 4000 --before 5000".into()), [true; 2]);
+    assert_eq!(is_told(from(70)), [false; 2]);
+}

@@ -211,8 +211,8 @@ fn an_export_through_the_nodes_is_whole_or_says_what_it_lacks() {
         export::fetch(&remote, &plant, "paint", &window, &tags, &mut Vec::new()).unwrap()
     };
     let whole = fetch(&with_stalled_disk());
-    assert!(whole.report.copies[0].writes == 100 && whole.note.is_none() && whole.unsigned == 0);
-    assert!(fetch(&cut_off()).note.unwrap().to_string().contains("quorum"));
+    assert!(whole.report.copies[0].writes == 100 && whole.notes.is_empty() && whole.unsigned == 0);
+    assert!(fetch(&cut_off()).notes[0].to_string().contains("quorum"));
 
     let bodies = traffic(100);
     let folders = folders(&bodies);

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::cache::RunCache;
 use crate::error::Error;
-use crate::search::Values;
+use crate::search::{Gap, Values};
 
 /// One copy of a chain. It's read in *runs*, which are cut where whole blocks are.
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub struct Chain {
     packed: Vec<Arc<Block>>,
     /// What an export says about the values before its first record.
     stated_values: Option<Arc<Values>>,
+    /// What it says of releases and losses in its time, whose notes may lie outside it.
+    stated_holes: Vec<Gap>,
     /// The runs after those or the segments: from the tail and the write-ahead log, or from an export.
     recent: Vec<Arc<Records>>,
     /// Heads that the snapshot doesn't hold.
@@ -61,6 +63,7 @@ impl Chain {
             recent: recent.map(Arc::new).into_iter().collect(),
             packed: Vec::new(),
             stated_values: None,
+            stated_holes: Vec::new(),
             heads: Vec::new(),
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
@@ -119,6 +122,14 @@ impl Chain {
 
     pub(crate) fn state_values(&mut self, values: Values) {
         self.stated_values = Some(Arc::new(values));
+    }
+
+    pub(crate) fn state_holes(&mut self, holes: Vec<Gap>) {
+        self.stated_holes = holes;
+    }
+
+    pub(crate) fn stated_holes(&self) -> &[Gap] {
+        &self.stated_holes
     }
 
     pub(crate) fn stated_values(&self) -> Option<Arc<Values>> {

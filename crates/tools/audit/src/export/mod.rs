@@ -4,7 +4,7 @@ mod read;
 mod remote;
 
 use std::io::{self, Read, Write};
-use std::ops::Range;
+use std::ops::{Not, Range};
 
 use qgate_chain::Record;
 use qgate_history::BLOCK_RECORDS;
@@ -16,23 +16,27 @@ pub use self::remote::{Fetched, fetch};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::jsonl;
-use crate::log::{RawLine, Window};
-use crate::search::{self, Budget, ValuesBefore};
+use crate::log::{Note, RawLine, Window};
+use crate::search::{self, Budget, Gap, ValuesBefore};
 use crate::signers::{HeadLine, Signers};
 use crate::tags::{ListedTag, Tags};
 
 /// Every format that can be read. The last is written.
 const FORMATS: [&str; 4] = ["qgate export 1", "qgate export 2", "qgate export 3", "qgate export 4"];
+/// What the first line's `released` and `lost` stand for.
+const HOLES: [Gap; 2] = [Gap::Released, Gap::Lost];
 /// The first line has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;
 
 /// What [`write()`] wrote.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct Written {
     /// The signed records, which go on past the window to its outcomes and the next heads.
     pub records: Range<u64>,
     /// How many of the window's records were left out because two nodes haven't signed them yet.
     pub unsigned: u64,
+    /// Why the controllers may have had further writes in the window.
+    pub notes: Vec<Note>,
 }
 
 /// Exports the records from the first in `window` to the last.
@@ -43,14 +47,14 @@ pub fn write(
     tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
-    write_within(Budget::default(), chain, extent(chain, window)?, signers, tags, out)
+    write_within(Budget::default(), chain, (window, extent(chain, window)?), signers, tags, out)
 }
 
-/// Exports the `wanted` records, with only so much memory for earlier values.
+/// Exports the `wanted` records of a window, with only so much memory for earlier values.
 fn write_within(
     budget: Budget,
     chain: &Chain,
-    wanted: Range<u64>,
+    (window, wanted): (&Window, Range<u64>),
     signers: &Signers,
     tags: &Tags,
     out: &mut dyn Write,
@@ -67,7 +71,10 @@ fn write_within(
     let format = FORMATS[FORMATS.len() - 1].into();
     let mut before = ValuesBefore::new(chain, first, budget)?;
     let left_out = wanted.end.saturating_sub(signed_len);
-    jsonl::write(out, &Manifest { format, signers, first, heads, tags, left_out })?;
+    let holes = search::holes_in(chain, &wanted, window.times())?;
+    let [released, lost] = HOLES.map(|hole| holes.contains(&hole));
+    let manifest = Manifest { format, signers, first, heads, tags, left_out, released, lost };
+    jsonl::write(out, &manifest)?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
             let mut line = RawLine::new(linked.index, linked.prev, linked.body, linked.hash);
@@ -78,7 +85,7 @@ fn write_within(
         }
     }
     out.flush()?;
-    Ok(Written { records: first..signed_len, unsigned: left_out })
+    Ok(Written { records: first..signed_len, unsigned: left_out, notes: manifest.notes() })
 }
 
 /// The lines of an export.
@@ -99,6 +106,23 @@ struct Manifest {
     /// How many of the records that were asked for had no two signatures yet.
     #[serde(default, skip_serializing_if = "is_zero")]
     left_out: u64,
+    /// The cell was released for some of the time that was asked for.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    released: bool,
+    /// A loss that was accepted later may reach into that time.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    lost: bool,
+}
+
+impl Manifest {
+    fn holes(&self) -> Vec<Gap> {
+        let stated = HOLES.into_iter().zip([self.released, self.lost]);
+        stated.filter_map(|(hole, is_stated)| is_stated.then_some(hole)).collect()
+    }
+
+    fn notes(&self) -> Vec<Note> {
+        self.holes().into_iter().map(|hole| Note::new(&self.signers.cell, hole)).collect()
+    }
 }
 
 fn is_zero(count: &u64) -> bool {

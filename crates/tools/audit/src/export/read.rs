@@ -38,8 +38,9 @@ impl Export {
         let first_line = lines.next().transpose().map_err(at(place))?.unwrap_or_default();
         let manifest = serde_json::from_slice::<Manifest>(&first_line).ok();
         let manifest = manifest.filter(|m| FORMATS.contains(&&*m.format) && m.first < 1 << 62);
-        let Manifest { format, signers, first, heads, tags, .. } =
-            manifest.ok_or(Error::NoChains(place.to_owned()))?;
+        let manifest = manifest.ok_or(Error::NoChains(place.to_owned()))?;
+        let holes = manifest.holes();
+        let Manifest { format, signers, first, heads, tags, .. } = manifest;
 
         let start = |prev| Chain::starting_at(&signers.cell, place.to_owned(), first, prev);
         let heads: Vec<SignedHead> = heads.into_iter().map(Into::into).collect();
@@ -81,6 +82,7 @@ impl Export {
         if !FORMATS[..2].contains(&&*format) {
             signed.state_values(earlier);
         }
+        signed.state_holes(holes);
         let fits_heads = fitting == SIGNERS_MIN;
         Ok(Self { signers, heads, tags, chain, signed, fits_heads })
     }

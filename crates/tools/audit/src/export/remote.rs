@@ -27,8 +27,8 @@ pub struct Fetched {
     pub report: Report,
     /// How many of the window's records were left out because two nodes haven't signed them yet.
     pub unsigned: u64,
-    /// Why the window may have still more records.
-    pub note: Option<Note>,
+    /// Why the window may have still more records, or the controllers further writes.
+    pub notes: Vec<Note>,
 }
 
 /// Has one of the cell's nodes make the export, adds `tags`, and checks it against the plant's keys
@@ -57,11 +57,13 @@ pub fn fetch(
         let is_older = |why: &str| why.contains("no field named \"owed\"");
         match answer.or_else(|why| if is_older(&why) { ask(&query) } else { Err(why) }) {
             Ok(answer) => {
-                let (place, mut unsigned) = (format!("the export from {node}"), 0);
+                let place = format!("the export from {node}");
+                let (mut unsigned, mut notes) = (0, Vec::new());
                 let copied = lines(answer).enumerate().map(|(number, line)| {
                     let mut line = line?;
                     if number == 0 {
-                        (line, unsigned) = with_tags(&line, tags)?;
+                        let manifest = add_tags(&mut line, tags)?;
+                        (unsigned, notes) = (manifest.left_out, manifest.notes());
                     }
                     out.write_all(&line).map(|()| line)
                 });
@@ -70,7 +72,8 @@ pub fn fetch(
                 source.check_plant(&keys)?;
                 source.named_cell(cell)?;
                 let report = verify::check_export(&source, Signers::of(plant, &keys, cell))?;
-                return Ok(Fetched { report, unsigned, note: doubt.map(|it| Note::new(cell, it)) });
+                notes.extend(doubt.map(|it| Note::new(cell, it)));
+                return Ok(Fetched { report, unsigned, notes });
             }
             Err(why) => failures.push(format!("{node}: {why}")),
         }
@@ -78,11 +81,11 @@ pub fn fetch(
     Err(Error::Unanswered { cells: vec![cell.to_owned()], failures })
 }
 
-/// The first line with `tags`, and how many records it says were left out.
-fn with_tags(first_line: &[u8], tags: &Tags) -> io::Result<(Vec<u8>, u64)> {
-    let (mut manifest, mut line) = (serde_json::from_slice::<Manifest>(first_line)?, Vec::new());
+/// Puts `tags` into the first line, and returns what that says.
+fn add_tags(first_line: &mut Vec<u8>, tags: &Tags) -> io::Result<Manifest> {
+    let mut manifest = serde_json::from_slice::<Manifest>(&std::mem::take(first_line))?;
     manifest.tags = tags.listed_for(&manifest.signers.cell);
-    jsonl::write(&mut line, &manifest).map(|()| (line, manifest.left_out))
+    jsonl::write(first_line, &manifest).map(|()| manifest)
 }
 
 /// A node's side. It gives the window's newest writes a moment to get outcomes and signatures.
@@ -119,5 +122,6 @@ pub(crate) fn answer(
         Ok(is_reached && chain.settled_len()? >= wanted.end)
     };
     let chain = source.await_chain(&cell, Instant::now() + SIGNATURES_WAIT, is_signed)?;
-    write_within(Budget::of_searches(), &chain, wanted, &signers, &Tags::default(), out).map(drop)
+    write_within(Budget::of_searches(), &chain, (&window, wanted), &signers, &Tags::default(), out)
+        .map(drop)
 }

@@ -106,11 +106,12 @@ impl Pages {
 
     /// The holes that a search for writes reaches, though their notes lie outside its times.
     pub(super) fn holes_around(&self, records: &Range<u64>) -> Vec<Gap> {
-        let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
-            return Vec::new();
-        };
         let chain = &self.resolver.chain;
-        let mut gaps = holes::noted_after(chain, &self.lead_out, records, times.end);
+        let mut gaps = chain.stated_holes().to_vec();
+        let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
+            return gaps;
+        };
+        gaps.extend(holes::noted_after(chain, &self.lead_out, records, times.end));
         let is_released = holes::is_released_in(chain, times, records.start)
             || holes::is_released_at(chain, &self.lead_in, records, times.start);
         gaps.extend(is_released.then_some(Gap::Released));

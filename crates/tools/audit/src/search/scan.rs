@@ -7,7 +7,7 @@ use std::sync::Arc;
 use qgate_chain::{Hash, WallTime};
 use qgate_history::{BLOCK_RECORDS, Flaw, block_of};
 
-use super::item::{Gap, Item, Position};
+use super::item::{Gap, Item, Position, period};
 use super::pages::{Page, Pages};
 use super::pass::Pass;
 use super::request::{Kinds, Request};
@@ -218,4 +218,25 @@ pub(crate) fn extent(
         scan.find_map(|item| item.map(index).transpose()).transpose()
     };
     Ok(first_of(None)?.zip(first_of(Some(1))?).map(|(first, last)| first..last + 1))
+}
+
+/// The holes that a search of `times` would tell of, or without those, of the time of `records`.
+pub(crate) fn holes_in(
+    chain: &Chain,
+    records: &Range<u64>,
+    times: Option<Range<WallTime>>,
+) -> Result<Vec<Gap>, Error> {
+    let mut periods = Vec::new();
+    for index in [records.start, records.end - 1] {
+        let run = chain.run(index)?;
+        let within = run.iter().filter(|linked| records.contains(&linked.index));
+        periods.extend(within.filter_map(|linked| period(&linked.record())));
+    }
+    let own = periods.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    let times = times.or(own.map(|(from, until)| from..WallTime(until.0.saturating_add(1))));
+    let request = Arc::new(Request { times, ..Request::default() });
+    let mut pages = Pages::new(chain.clone(), request, None, 1);
+    // Damage is an error only for an export that covers it.
+    _ = pages.plan(&chain.range());
+    Ok(pages.holes_around(&chain.range()))
 }
