@@ -47,6 +47,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             Err(
                 error @ (Failure::Other(Error::Damaged { .. })
                 | Failure::OtherChain { .. }
+                | Failure::OtherHeads { .. }
                 | Failure::Superseded { .. }
                 | Failure::MissedLoss { .. }
                 | Failure::Halted { .. }

@@ -224,6 +224,34 @@ fn an_archive_of_another_chain_is_left_as_it_is() {
     }
 }
 
+/// A run that is cut short leaves a segment's heads without it, and a restore then goes another way.
+#[test]
+fn no_segment_is_released_beside_the_signatures_of_another_chain() {
+    const HEADS: &str = "shelf/paint/0000000000000000.heads";
+    let (mut bodies, site) = (traffic(600_000), Site::new());
+    make_archive(&site, "shelf");
+    site.fill("a", &bodies, &site.sign(&NODES, &bodies));
+    site.qgate("archive plant a --to shelf").expect(0, "segments copied: 1");
+    let abandoned = fs::read(site.path(HEADS)).unwrap();
+    fs::remove_dir_all(site.path("shelf/paint")).unwrap();
+    fs::create_dir(site.path("shelf/paint")).unwrap();
+    fs::write(site.path(HEADS), &abandoned).unwrap();
+
+    bodies[1_000_000] = bodies[1].clone();
+    fs::remove_dir_all(site.path("a")).unwrap();
+    site.fill("a", &bodies, &site.sign(&NODES, &bodies));
+    let release = || site.qgate("archive plant a --to shelf --keep-days 0");
+    release().expect(1, "signatures of another chain");
+    assert!(!site.path(ARCHIVED).exists());
+    fs::copy(site.path(LOCAL), site.path(ARCHIVED)).unwrap();
+    release().expect(1, "signatures of another chain");
+    assert_eq!(fs::read(site.path(HEADS)).unwrap(), abandoned);
+
+    fs::remove_file(site.path(HEADS)).unwrap();
+    release().expect(0, "released: 1");
+    site.qgate("verify plant a --archive shelf").expect(0, "Intact");
+}
+
 #[test]
 fn a_place_that_lacks_what_was_archived_gets_nothing_and_frees_nothing() {
     let site = sealed();

@@ -98,6 +98,11 @@ pub enum Failure {
     )]
     OtherChain { place: String, len: u64 },
     #[error(
+        "{place}/{} has signatures of another chain, such as one from before a restore; move that file to a safe place, and run this again",
+        FileName::Heads(*.first)
+    )]
+    OtherHeads { place: String, first: u64 },
+    #[error(
         "{place} lacks the records before {first}, which this node no longer holds; mount the archive, or copy the cell's files there from the earlier one"
     )]
     Gap { place: String, first: u64 },
@@ -235,6 +240,14 @@ impl<'a> Archiver<'a> {
             }
             other => other,
         })?;
+        // A run that was cut short leaves a segment's heads without it.
+        for name in present.iter().filter(|_| !has_left) {
+            if let FileName::Heads(first) = *name
+                && !present.contains(&FileName::Segment(first))
+            {
+                check_same_heads(&chain, &storage, first)?;
+            }
+        }
         let last_archived = segments_in(&present).last().copied();
         let (mut copied, mut released) = (0, 0);
         if release_before.is_some() && self.is_proven {
@@ -274,6 +287,7 @@ impl<'a> Archiver<'a> {
                 return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)).into());
             }
             if kept.is_none() {
+                check_same_heads(&chain, &storage, first)?;
                 folder.release(end)?;
                 (released, archived_len) = (released + 1, end);
             }
@@ -336,6 +350,21 @@ fn check_same_chain(
             true => Failure::MissedLoss { place },
             false => Failure::OtherChain { place, len },
         });
+    }
+    Ok(())
+}
+
+/// Checks that the archive's heads of a segment fit the node's chain, as far as it holds that.
+fn check_same_heads(chain: &Chain, storage: &Arc<dyn Storage>, first: u64) -> Result<(), Failure> {
+    if !chain.range().contains(&first) {
+        return Ok(());
+    }
+    let archived = Snapshot::of_storage(Arc::clone(storage), first..first + SEGMENT_RECORDS);
+    let own = chain.heads(first)?;
+    for head in archived.heads(first)?.iter().filter(|head| !own.contains(head)) {
+        if chain.hash_at(head.len)?.is_some_and(|hash| hash != head.hash) {
+            return Err(Failure::OtherHeads { place: storage.to_string(), first });
+        }
     }
     Ok(())
 }
