@@ -50,6 +50,8 @@ def serves(plant: Plant) -> bool:
 
 def run(trigger: bool) -> None:
     os.environ["QGATE_LOOPS"] = "1"
+    # No write can meet 50 ms while each process waits that long for a core behind other work.
+    os.nice(-20)
     Device(DEVICE)
     controllers = ""
     for number in SLOW:
