@@ -29,6 +29,7 @@ In `births.rs` beside it: `one_mark_keeps_three_empty_disks_from_beginning_again
 Those two and the case `empty_disks_start_second_chain` were seen to fail without the fix, and to pass with it.
 What is left is shown by `reinstalled_machines_start_second_chain` in `tools/faults/cases`, as a known issue, and by
 `three_empty_disks_do_not_begin_again_where_no_mark_can_be_written`. The test of the mark also shows that each node waited at its file, and that the chain begins once it can go on.
+A second model read that change, and found the test stricter than before.
 
 ## Cost
 A cell's first election waits for a few more flushes. A trial plant whose data folders are wiped needs `accept-loss`, or a

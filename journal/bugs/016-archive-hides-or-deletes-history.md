@@ -22,6 +22,7 @@ Any other folder gets its copies, and `--keep-days` exits with 2.
 `an_archive_of_another_chain_is_left_as_it_is`, `a_place_that_lacks_what_was_archived_gets_nothing_and_frees_nothing` and
 `archived_files_are_read_again_and_never_replaced`, in the audit tests.
 `nothing_is_released_into_a_folder_that_may_be_a_bare_mount_point` was seen to fail without the last rule. The case `first_archive_fills_mount_point` in `tools/faults/cases` shows it on a real mount.
+A second model read the change to the older tests, which now mark their folders, and found no assertion weakened.
 
 ## Cost
 One more listing and one block for each cell in each run. After a loss, a cell isn't archived until its folder in the archive has been moved away.

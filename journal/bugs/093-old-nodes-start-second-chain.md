@@ -23,6 +23,7 @@ itself. The node that stayed halts once it sees both chains.
 `a_node_remembers_a_move_without_its_data_folder` and `a_node_that_is_installed_afresh_asks_the_new_nodes_of_its_cell`, in
 `crates/qgate/tests/node/births.rs`, were seen to fail without the fix, and to pass with it. The simulator has no marks, so a lost disk
 there is a lost machine. Its `three_old_nodes_that_know_of_no_move_start_no_second_chain` shows what is left, and is expected to fail.
+A second model read the change that lets the two set-back nodes drop the cell. A node without the cell takes no write either, and the check of the third node is stricter than it was.
 
 ## Cost
 While a move is pending, a start on a new folder waits up to a few seconds for each new node that is silent.

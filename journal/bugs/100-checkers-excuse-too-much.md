@@ -91,8 +91,19 @@ Its poll waited out `timeout_ms` behind a controller that was never idle, as the
 ## Test
 The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.
 Those for rows 1, 2, 10, 11, 15 to 18, 20 to 22, 24, 25, 27, 29, 30 and 33 to 35 were run against the checkers of commit 373e9f8, which let them through.
-The spoiled records for rows 36 to 39 and for the pause in row 27 fail against the checkers as they were just before. Row 40 reverses a test that expected the excuse.
 The planted bug `trust-the-first-reply` shows that the device without ids can give a wrong answer.
+
+For the excuses that commit a042945 narrowed, another model put each old one back, alone. Each then let through what its test catches today.
+
+| row | what is planted | caught by |
+| --- | --- | --- |
+| 27 | A resend runs after its node's kill, beside another node's pause. | `tools/blackbox/selftest.py` |
+| 36 | The patch `hoard-for-each-doubt` has an engine hold 9 MB for 3,601 writes in doubt. | `thousands_of_writes_in_doubt_stay_within_the_bound_on_memory` |
+| 37, 38 | With no fault, a write is dropped as the duplicate of one 51 ms away, or of one across a handover. | `duplicate_whose_twin_is_over_a_deadline_away_with_no_fault` |
+| 39 | A poll gets another's answer after a stall under one leader, or after a hang-up. | `poll_gets_anothers_answer_on_a_line_without_ids` |
+| 40 | In a run with a disconnection and no listed fault, an answered write stays in doubt, or a command has no record. | `an_answered_write_stays_in_doubt_only_if_its_own_node_failed`, `a_fault_that_nobody_listed_excuses_no_missing_record` |
+
+Row 36 and the missing record had no such test until then. Seed 3303 with `--no-ids` was the one failure of 12,000 on the engine of commit f2fe081, and is not traced: a resend of a write that ran was refused, after two nodes' disks were set back or wiped.
 
 ## Cost
 None to the product.

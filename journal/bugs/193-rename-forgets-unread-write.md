@@ -23,6 +23,7 @@ So after four probes in vain the line ends its half of the connection. A close b
 On real processes, a device that hung across an upgrade from 49e09ef ran 200 and then 100 on 373e9f8. With the fix it ran them in order, even after a second restart. 
 `a_device_that_is_stalled_from_the_upgrade_on_gets_no_write_until_it_reads_again` fails with a wait that has a limit, and passes now. Its device used to read and ignore requests, which is no stall.
 `a_device_that_ignores_the_probe_shows_by_closing_that_it_reads` runs on the kernel's sockets.
+A second model read the replaced test and found it as strict, since the write may not even leave the queue. It did not plant the bug again.
 
 ## Cost
 While the summary has such a write, each of the cell's controllers must answer the probe after a restart.

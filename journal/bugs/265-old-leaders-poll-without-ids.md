@@ -20,6 +20,8 @@ A request that lies in the network for longer than `transit_max_ms` is [bug 31](
 ## Test
 The simulator's `old_leaders_poll_that_comes_out_of_a_stall_answers_no_poll_of_the_new_one` and `gateway_that_hangs_up_during_a_takeover_gives_neither_leader_the_others_reply`
 both showed a wrong answer without the fix, and pass with it. `paused_leaders_poll_without_ids_is_not_repeated_once_its_successor_serves` fails without the fence on reads. 30,000 seeds without ids then had no wrong answer.
+A second model read the checkers' new allowances. That of `RightReplies` is just the cost below. `Progress` gave it to every run without ids, and now gives it only if the leader changes after the last fault.
+Neither bounds the cost closely, so `a_takeover_shuts_a_line_without_ids_for_no_longer_than_the_manual_says` does. The older test that now sets `transit_max` keeps the wait and the limits that it had.
 
 ## Cost
 A change of leader costs such a line 35 ms more by default. If `transit_max_ms` is longer than `timeout_ms`, it also costs the difference, even with a source address and at a planned handover.

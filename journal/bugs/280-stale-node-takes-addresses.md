@@ -19,6 +19,7 @@ Nor does it put such a source address back into the chain, and it leaves the lea
 ## Test
 `stale_node_takes_given_up_address` in `tools/faults/cases`, which covers the floating address. It was seen to fail without the fix, and to pass with it.
 So was `stale_node_takes_moved_address`, in which the cell keeps its device. The old code took both addresses there.
+A second model read the first case's new demand that the node has copied the old chain. It only adds to the staging, and changes no limit.
 
 ## Cost
 A removed floating address ends once the holder's peers have reloaded, even if the holder hasn't.

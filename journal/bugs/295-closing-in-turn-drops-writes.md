@@ -15,6 +15,7 @@ A connection's counts are read as it closes. And a probe that gets no answer is 
 ## Test
 `closing_in_turn_drops_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
 Before the fix, each of 36 rounds lost a write. A loss is excused only in a round in which another host's polls showed a stall of 150 ms.
+A second model read that excuse, and found the case stricter than before, since a spoilt round must be repeated and any other loss fails. The program from before the fix failed it in 3 of 3 runs.
 
 ## Cost
 A cut of the probed connection alone is no longer noticed early, if the machine has over eight.

@@ -15,6 +15,7 @@ Silence counts only from a machine that has been seen to answer a probe. A probe
 ## Test
 `ignored_probes_drop_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it.
 Before the fix, each of 16 rounds lost a write. A loss is excused only in a round in which another host's polls showed a stall of 150 ms.
+A second model read that excuse, and found the case stricter than before, as for [bug 295](295-closing-in-turn-drops-writes.md). The program from before the fix failed it in 3 of 3 runs.
 
 ## Cost
 A machine that ignores the probes has only the rule for long cuts, and nothing reports that.

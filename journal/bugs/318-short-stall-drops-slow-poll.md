@@ -15,6 +15,7 @@ Until a leader's peers have learnt to allow for its stalls, each stall changes t
 
 ## Test
 The simulator's `short_stall_of_any_node_costs_a_slow_device_no_answer` fails without the fix and passes with it.
+A second model found that nothing tried either side of the limit of 300 ms, as the replaced test of the queue had. `write_that_waited_long_for_its_commit_is_not_confirmed` now does.
 
 ## Cost
 With a source address, a new leader ends the old one's connection, so a slow answer that was under way is still lost.

@@ -20,6 +20,7 @@ quorum's return counts like a new route.
 The case `paused_node_confirms_late` failed without the fix, and passes with it. The other two parts have only the finder's script, which failed and
 now passes with all three faults.
 At first the case's device answered only once the node had woken, so the whole delay was the device's. It now answers at once.
+A second model read that change. The program from before the fix still failed the case in 3 of 3 runs.
 
 ## Cost
 On a line with a dead unit, such a station loses the polls that wait out its silences. After such a pause it gets no answer to a write that ran.

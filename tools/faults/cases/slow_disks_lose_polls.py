@@ -18,6 +18,8 @@ EXPECT = Expect.SOUND
 POLLS = 250
 # A write may rightly pass a poll that a stall of this machine has kept back for 27 ms.
 STALL_MIN, DEADLINE = 0.02, 0.05
+# The pulse goes through the nodes, so one that stops serving polls would excuse itself.
+EXCUSED_MAX = 50
 
 
 def listen(station: Station, answered: set[int]) -> None:
@@ -57,4 +59,4 @@ def run(trigger: bool) -> None:
         max(it.longest_gap(at, at + DEADLINE) for it in pulses) >= STALL_MIN for at in lost
     )
     figure = f"{len(lost)} of {2 * POLLS} polls got no answer, {excused} of them in a stall"
-    verdict(len(lost) > excused, figure)
+    verdict(len(lost) > min(excused, EXCUSED_MAX), figure)

@@ -103,7 +103,10 @@ pub(super) fn progress(evidence: &Evidence<'_>) -> Finding {
     let took = history.served_at.map(|served| served - history.healed_at);
     ensure!(took.is_some(), "writes were never served again");
     // Without ids, the lead's return to its first choice costs the wait for old requests once more.
-    let wait = history.transit_max.saturating_sub(history.timeout) * u32::from(history.lacks_ids);
+    let mut changes = (0..history.cells.len()).flat_map(|cell| evidence.changes_of_leader(cell));
+    let waits_again = history.lacks_ids
+        && changes.any(|(_, at)| history.healed_at < at && Some(at) < history.served_at);
+    let wait = history.transit_max.saturating_sub(history.timeout) * u32::from(waits_again);
     ensure!(took <= Some(RECOVERY_MAX + wait), "writes were served again only after {took:?}");
     ensure!(history.agreed_at.is_some(), "the nodes never came to rest");
     Ok(())

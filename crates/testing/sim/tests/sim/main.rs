@@ -21,6 +21,7 @@ mod retries;
 mod seeds;
 mod service;
 mod stalls;
+mod takeovers;
 mod unread;
 
 use std::collections::HashSet;

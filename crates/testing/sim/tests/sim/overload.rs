@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use qgate_cell::Reply;
-use qgate_chain::DropReason;
-use qgate_sim::{Fault, History, Load, Parting, Settings, Time, World, ms, us};
+use qgate_chain::{DropReason, Outcome, Record};
+use qgate_sim::{Fault, History, Load, Moment, Parting, Settings, Time, World, ms, us};
 
-use crate::{A, C, FOR_GOOD, hall, passes, plant};
+use crate::{A, C, FOR_GOOD, hall, passes, plant, records};
 
 /// These nodes are slow, which keeps the runs short.
 const CPU_COST: u32 = 8;
@@ -120,4 +120,24 @@ fn replies_that_pass_an_unanswered_write_are_no_burden_when_a_peer_returns() {
     let request = world.write(C, 1).unwrap();
     world.run_for(ms(50));
     assert!(world.history().requests[request].heard);
+}
+
+#[test]
+fn thousands_of_writes_in_doubt_stay_within_the_bound_on_memory() {
+    let usual = Settings::default();
+    let load = Load { gap: us(500), polls: 0.0, patience: FOR_GOOD, ..usual.load };
+    let (service_time, controller_deadline) = (ms(20), Some(ms(5_000)));
+    let mut world = plant(Settings { load, service_time, controller_deadline, ..usual }, 0);
+    world.set_loaded(true);
+    world.run_for(ms(300));
+    world.set_loaded(false);
+    world.inject(Fault::PowerCut(A, Moment::Now), ms(300));
+    world.run_for(ms(6_000));
+    let history = passes(world);
+    let lists = records(&history).filter_map(|(_, record)| match record {
+        Record::Outcomes(list) => Some(list),
+        _ => None,
+    });
+    let doubts = lists.flatten().filter(|(_, outcome)| *outcome == Outcome::InDoubt).count();
+    assert!(doubts > 3_000, "{doubts} writes are in doubt");
 }

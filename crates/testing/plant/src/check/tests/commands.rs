@@ -128,6 +128,16 @@ fn only_its_own_nodes_fault_or_its_leaders_excuses_a_missing_record() {
 }
 
 #[test]
+fn a_fault_that_nobody_listed_excuses_no_missing_record() {
+    let frames = [UNREPORTED, Frame { arrives: false, ..UNREPORTED }];
+    let found = rules(&[], &frames, |e| {
+        e.lose(4, Outcome::Dropped);
+        e.stations.disconnections = 1;
+    });
+    assert_eq!(found, [Rule::Swallowed]);
+}
+
+#[test]
 fn a_command_needs_two_copies_even_if_it_is_unclear_which_record_arrived() {
     let doubt_both = |copied_len: usize| {
         move |e: &mut Evidence| {
