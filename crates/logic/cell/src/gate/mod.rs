@@ -246,6 +246,10 @@ impl Gate {
         self.ingress.set_stranded(host, is_stranded);
         if new != self.route() {
             self.reroute(host.instant(), new);
+            // A new leader ends its predecessor's connections, and with them the answers they owe.
+            if self.addresses.has_source() {
+                self.ingress.relay.handle_peer_lost(host.instant());
+            }
             self.retell(PEERS);
         }
         self.ingress.keep_up(host, consensus);

@@ -334,3 +334,42 @@ fn node_that_returns_with_an_abandoned_chain_neither_takes_nor_gets_the_address(
         assert!(is_served(&mut world));
     });
 }
+
+/// A cell with a source address, whose controller is at a slow write through `B`, after quick ones.
+fn slow_write_after(quick_writes: usize, seed: u64) -> (World, usize) {
+    let (source_addresses, controller_timeout) = (true, ms(1_000));
+    let mut world =
+        plant(Settings { source_addresses, controller_timeout, ..Settings::default() }, seed);
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    (0..quick_writes).for_each(|_| assert!(forwards(&mut world, B)));
+    world.inject(Fault::StallController(0), ms(300));
+    let request = world.write(B, 0).unwrap();
+    world.run_for(ms(10));
+    (world, request)
+}
+
+#[test]
+fn a_planned_stop_waits_for_the_answer_to_a_slow_write() {
+    for seed in 0..8 {
+        let (mut world, request) = slow_write_after(0, seed);
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(400));
+        assert!(world.history().requests[request].heard);
+        assert!(world.leader(0).is_some_and(|leader| leader != A));
+        passes(world);
+    }
+}
+
+#[test]
+fn a_slow_write_whose_connection_a_successor_took_is_not_run_again() {
+    for seed in 0..8 {
+        let (mut world, first) = slow_write_after(20, seed);
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(400));
+        assert!(!world.history().requests[first].heard);
+        world.resend(first).unwrap();
+        world.run_for(ms(1_500));
+        assert_eq!(deliveries(&passes(world), first), 1);
+    }
+}

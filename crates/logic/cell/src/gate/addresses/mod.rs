@@ -216,6 +216,10 @@ impl Addresses {
         controllers.wants_line(slot) && !self.source.is_being_taken()
     }
 
+    pub(super) fn has_source(&self) -> bool {
+        self.source.is_in_chain()
+    }
+
     /// Whether this node lacks something that it needs to write from the cell's source address.
     pub(crate) fn lacks_source(&self) -> bool {
         self.source.is_lacking() || self.source.is_given_up

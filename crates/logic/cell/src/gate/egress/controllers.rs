@@ -57,6 +57,8 @@ pub(crate) struct Controller {
     pub(super) worked_until_held: Duration,
     pub(in crate::gate) reach: Reach,
     pub(super) permits_out: u32,
+    /// How many writes in a row it has answered sooner than a successor would cut them off.
+    pub(super) quick_answers: u8,
     /// The writes before this index may have come from another source port than the present one.
     pub(super) same_port_from: u64,
     /// Its place in the plant file, or none once it has been removed.
@@ -76,6 +78,7 @@ impl Controller {
             work: WorkClock::default(),
             worked_until_held: Duration::ZERO,
             permits_out: 0,
+            quick_answers: 0,
             same_port_from: 0,
             place: None,
             is_wanted: false,
@@ -331,11 +334,15 @@ impl Controllers {
         free.map(|it| it.config.timing().bearable_hold()).min()
     }
 
-    /// Whether it has a write to finish whose deadline is longer than another controller's.
+    /// Whether it has a write to finish that may take longer than a successor would wait: its
+    /// deadline is longer than another controller's, or its own hasn't shown itself to be quick.
     pub(crate) fn have_slow_write(&self) -> bool {
+        const QUICK_ANSWERS_MIN: u8 = 16;
         let listed = self.slots.iter().filter(|it| it.place.is_some());
         let shortest = listed.clone().map(|it| it.config.deadline).min();
-        let mut slow = listed.filter(|it| Some(it.config.deadline) > shortest);
+        let mut slow = listed.filter(|it| {
+            Some(it.config.deadline) > shortest || it.quick_answers < QUICK_ANSWERS_MIN
+        });
         slow.any(|it| (it.queue.has_writes() || it.permits_out > 0) && !it.reach.is_down())
     }
 

@@ -62,7 +62,7 @@ impl Egress {
         result: WriteResult<'_>,
     ) {
         let Permit { controller, write, arrival, unit, requester, .. } = permit;
-        let Controller { queue, holds, permits_out, work, .. } =
+        let Controller { config, queue, holds, permits_out, quick_answers, work, .. } =
             &mut self.controllers[controller.slot];
         *permits_out -= 1;
         queue.handle_write_ended(write);
@@ -73,6 +73,15 @@ impl Egress {
         };
         in_vain.inspect(|&wait| queue.discount(wait, work.read(host)));
         let worked = (work.read(host) - permit.worked).saturating_sub(in_vain.unwrap_or_default());
+        *quick_answers = match result {
+            WriteResult::NotSent(_) => *quick_answers,
+            WriteResult::Answered { sent_at, .. }
+                if host.instant().since(sent_at) < config.timing().bearable_hold() =>
+            {
+                quick_answers.saturating_add(1)
+            }
+            _ => 0,
+        };
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,

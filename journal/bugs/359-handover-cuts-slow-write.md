@@ -1,0 +1,23 @@
+# 359: with a source address, a handover cut off a slow write, and its retry ran
+
+## Found by
+A model that had written none of the product, on real nodes.
+
+## How it showed
+A device took 100 ms for a write. The leader was stopped by plan, or the lead moved for load. The write ran and got no answer, and the station's retry ran again, in five of five tries.
+
+## Cause
+A successor leaves the source address to the old leader only until that one's writes have expired. Its handshake then ends the connection that the answer would come by. The fix of bug 72 put off a handover only for a controller with a longer deadline than its neighbour's. And a node looked out for a retry only if it had lost a peer.
+
+## Fix
+- A handover that can wait does so while any controller has a write open, unless that has answered its last 16 within half its deadline.
+- In a cell with a source address, every change of leader counts as the loss of the old one's connections. A write that is then unanswered past its deadline is listed, so its retry doesn't run.
+
+## Test
+`a_planned_stop_waits_for_the_answer_to_a_slow_write` and `a_slow_write_whose_connection_a_successor_took_is_not_run_again`, in the simulator's `addresses.rs`. Both fail without the fix. The finder's script passes.
+
+## Cost
+A planned stop can take 2.5 s longer in more cells. A rare slow write to a quick controller still loses its answer in a handover, and its retry gets silence.
+
+## Attempts
+Waiting for every open write would keep the lead from ever moving in a flood. Having the successor wait for the answer would shut the cell's other controllers for a whole `timeout_ms`.
