@@ -11,7 +11,7 @@ The fix of [bug 226](226-rtu-station-stale-after-pause.md) discards a reply once
 
 ## Fix
 One or two bytes that were read along with the request before them are no sign that the station has given up.
-They still spoil the next request on that connection, so only a station that connects for each request is served throughout.
+They still spoilt the next request on that connection, which became [bug 362](362-stray-byte-spoils-next-request.md).
 
 ## Test
 `a_stray_byte_behind_an_rtu_request_is_no_newer_request_unlike_one_that_comes_later` fails without the fix and passes with it.

@@ -17,6 +17,7 @@ use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
 use super::arrival::{self, Receipt, Stamps};
 use super::framing::{BadFraming, Framing, ReadError, count_rtu_frames};
 use super::freshness::Freshness;
+use super::padding::{PADDING_MAX, Padding};
 use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
@@ -84,6 +85,7 @@ pub(super) struct Connection {
     partial_since: Instant,
     /// Set while `partial` may hold a whole frame, which mustn't be dated by a later read.
     kept: Option<Box<Kept>>,
+    padding: Padding,
     framing: Option<Framing>,
     /// Whether its controller speaks RTU, and so the station may too.
     takes_rtu: bool,
@@ -126,8 +128,6 @@ struct Kept {
     gap: Duration,
     /// When an RTU request that passes its CRC counts as whole.
     whole_at: Instant,
-    /// It's only a byte or two that came with the request before, as some adapters add them.
-    is_padding: bool,
 }
 
 /// What all connections share for reading.
@@ -138,7 +138,7 @@ pub(super) struct ReadState {
 
 impl Default for ReadState {
     fn default() -> Self {
-        let scratch = vec![0; FRAME_LEN_MAX + READ_BYTES_MAX].into();
+        let scratch = vec![0; PADDING_MAX + FRAME_LEN_MAX + READ_BYTES_MAX].into();
         Self { stamps: Stamps::default(), scratch }
     }
 }
@@ -199,6 +199,7 @@ impl Connection {
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             kept: None,
+            padding: Padding::default(),
             framing: None,
             takes_rtu: false,
             dialect: Dialect::Standard,
@@ -326,6 +327,10 @@ impl Connection {
     /// Works on ending that doubt, and says when to go on.
     pub(super) fn prove(&mut self, now: Instant, path: &PathWatch) -> io::Result<Option<Instant>> {
         let is_drained = self.input == Input::Empty && self.partial.is_empty();
+        if is_drained {
+            // The proof would vouch for a request that began with it.
+            self.padding.clear();
+        }
         self.freshness.prove(now, path, &self.stream, is_drained)
     }
 
@@ -466,8 +471,11 @@ impl Connection {
         take: impl FnMut(Arrived<'_>) -> bool,
     ) -> Result<(), ReadError> {
         let ReadState { stamps, scratch } = reader;
-        let (kept, room) = scratch.split_at_mut(self.partial.len());
-        kept.copy_from_slice(&self.partial);
+        let padding = self.padding.bytes(now.instant);
+        let before = padding.len() + self.partial.len();
+        let (kept, room) = scratch.split_at_mut(before);
+        kept[..padding.len()].copy_from_slice(padding);
+        kept[padding.len()..].copy_from_slice(&self.partial);
         // More could take a lone station past the room in its controller's queue.
         let room = &mut room[..READ_BYTES_MAX];
         let empty_at = self.empty_at;
@@ -498,7 +506,7 @@ impl Connection {
         self.presence.handle_heard(receipt.last_byte);
         self.freshness.handle_read(now.instant);
 
-        let stream = &scratch[..self.partial.len() + receipt.len];
+        let stream = self.padding.strip(self.dialect, &scratch[..before + receipt.len]);
         if self.framing.is_none() {
             self.framing = Framing::choose_in(self.dialect, stream, self.takes_rtu)?;
         }
@@ -507,12 +515,22 @@ impl Connection {
         let gap = self.kept.as_deref().map_or(Duration::ZERO, |it| it.gap.max(since_last(it)));
         let pause = (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
         let pause_ends = receipt.time.instant + pause.min(self.pause_max);
-        let rest = match self.framing {
+        let mut rest = match self.framing {
             Some(framing) => {
                 self.take_frames(framing, stream, piece, now.instant < pause_ends, take)?
             }
             None => stream,
         };
+        if !rest.is_empty() {
+            // Nagle's algorithm may be holding the rest back until this part is acknowledged.
+            self.acknowledge();
+        }
+        if self.framing == Some(Framing::Rtu)
+            && rest.len() <= PADDING_MAX
+            && rest.len() < stream.len()
+        {
+            self.padding.keep(now.instant, std::mem::take(&mut rest));
+        }
         // Until the framing is known, a whole Modbus TCP frame may be the start of an RTU one.
         if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {
             // A request keeps its own time while the one behind it comes in pieces.
@@ -526,15 +544,12 @@ impl Connection {
                 let gap = if rest.len() == stream.len() { gap } else { Duration::ZERO };
                 let latest = Piece { len: rest.len(), ..piece };
                 let piece = first.filter(|_| !is_paused).unwrap_or(latest);
-                let is_padding = rest.len() <= 2 && rest.len() < stream.len();
-                Box::new(Kept { piece, gap, whole_at, is_padding })
+                Box::new(Kept { piece, gap, whole_at })
             });
         }
         rest.clone_into(&mut self.partial);
         if !rest.is_empty() {
             self.partial_since = self.partial_since.min(now.instant);
-            // Nagle's algorithm may be holding the rest back until this part is acknowledged.
-            self.acknowledge();
         }
         Ok(())
     }
@@ -563,11 +578,10 @@ impl Connection {
 
     /// Whether any of a further request has come, as of a moment ago.
     fn has_newer_request(&self) -> bool {
-        let has_begun =
-            !self.partial.is_empty() && !self.kept.as_ref().is_some_and(|it| it.is_padding);
         loop {
             let asked_at = clock::instant();
-            let has_input = has_begun || self.stream.peek(&mut [0]).is_ok_and(|len| len > 0);
+            let has_input =
+                !self.partial.is_empty() || self.stream.peek(&mut [0]).is_ok_and(|len| len > 0);
             // A pause most often begins as a system call returns, and reading the clock makes none.
             if has_input || clock::instant().since(asked_at) < GLANCE_MAX {
                 return has_input;
@@ -885,6 +899,22 @@ mod tests {
                 false => _ = feed(pair, &[&request[..], &[0]].concat()),
             }
             assert_eq!(pair.1.has_newer_request(), comes_later);
+        }
+    }
+
+    #[test]
+    fn the_checksum_tells_stray_bytes_from_the_start_of_the_next_rtu_request() {
+        let pdu = [6, 0, 117, 0, 1];
+        let request = rtu(1, &pdu);
+        let strays = [&[0][..], &[0xff], &[0, 0]].map(|it| (it, &request[..]));
+        for (behind, next) in strays.into_iter().chain([1, 2].map(|at| request.split_at(at))) {
+            for split in 1..=next.len() {
+                let pair = &mut pair();
+                pair.1.framing = Some(Framing::Rtu);
+                assert_eq!(feed_at_once(pair, &[&request, behind].concat()), [pdu]);
+                let pieces = next.chunks(split).flat_map(|piece| feed_at_once(pair, piece));
+                assert_eq!(Vec::from_iter(pieces), [pdu], "{behind:?} in pieces of {split}");
+            }
         }
     }
 

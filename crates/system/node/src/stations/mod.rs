@@ -7,6 +7,7 @@ mod connection;
 mod floating;
 mod framing;
 mod freshness;
+mod padding;
 mod paths;
 mod port;
 mod presence;

@@ -186,8 +186,8 @@ fn planned_stop_of_the_leader_costs_no_slow_answer() {
     }
 }
 
-/// Whether a slow write to the floating address is answered under this pause, and where that then is.
-fn write_under_pause(paused: &[usize], pause: u64, seed: u64) -> (bool, Option<usize>) {
+/// Whether a slow write to the floating address is answered under these faults, and where that then is.
+fn write_under(faults: &[Fault], span: u64, seed: u64) -> (bool, Option<usize>) {
     let usual = Settings { floating_addresses: true, ..Settings::default() };
     let mut world = plant(Settings { service_time: ms(100), ..usual }, seed);
     world.run_for(ms(2_000));
@@ -198,19 +198,35 @@ fn write_under_pause(paused: &[usize], pause: u64, seed: u64) -> (bool, Option<u
     }
     let write = world.write_floating(0).unwrap();
     world.run_for(ms(30));
-    paused.iter().for_each(|&node| world.inject(Fault::Pause(node, Moment::Now), ms(pause)));
+    faults.iter().for_each(|&fault| world.inject(fault, ms(span)));
     world.run_for(ms(400));
     (is_answered(&world, write), world.floating_holder(0))
 }
 
 #[test]
 fn answer_by_a_floating_address_is_kept_back_only_if_that_has_moved() {
+    let pauses = [A, B, C].map(|node| Fault::Pause(node, Moment::Now));
     for seed in 0..6 {
         for pause in [25, 30] {
-            assert_eq!(write_under_pause(&[A], pause, seed), (true, Some(A)), "seed {seed}");
+            assert_eq!(write_under(&pauses[..1], pause, seed), (true, Some(A)), "seed {seed}");
         }
-        assert_eq!(write_under_pause(&[A, B, C], 150, seed), (true, Some(A)), "seed {seed}");
-        let (is_answered, holder) = write_under_pause(&[A], 150, seed);
+        assert_eq!(write_under(&pauses, 150, seed), (true, Some(A)), "seed {seed}");
+        let (is_answered, holder) = write_under(&pauses[..1], 150, seed);
         assert!(!is_answered && holder != Some(A), "seed {seed}");
+    }
+}
+
+#[test]
+fn cut_that_moves_a_floating_address_has_its_answer_kept_back() {
+    let [both_ways, outwards] =
+        [Fault::CutLink, Fault::CutOneWay].map(|cut| [cut(A, B), cut(A, C)]);
+    for seed in 0..6 {
+        for cuts in [both_ways, outwards] {
+            assert_eq!(write_under(&cuts, 30, seed), (true, Some(A)), "{cuts:?}, seed {seed}");
+            let (is_answered, holder) = write_under(&cuts, 150, seed);
+            assert!(!is_answered && holder != Some(A), "{cuts:?}, seed {seed}");
+        }
+        let follower_lost = [Fault::Kill(C, Moment::Now)];
+        assert_eq!(write_under(&follower_lost, 1_000, seed), (true, Some(A)), "seed {seed}");
     }
 }

@@ -76,7 +76,7 @@ impl Relay {
         let is_own = matches!(self.route, Route::Leader { peer: None, .. })
             && ending.arrival > self.rerouted_at;
         let is_behind = |it: &HeldAnswer| it.ending.ticket.connection == ending.ticket.connection;
-        let is_doubted = ending.is_doubted(host);
+        let is_doubted = ending.is_doubted(host, self.out_of_touch_at(host));
         if is_doubted || ending.ids == Ids::Unproved && !is_own || self.held.iter().any(is_behind) {
             self.held.push(HeldAnswer { ending, index, answer, is_asked: false, is_doubted });
         } else {
@@ -96,8 +96,9 @@ impl Relay {
         let Some(place) = self.held.iter().position(|it| it.ending.sequence == sequence) else {
             return;
         };
-        // This node may have been paused since it asked.
-        self.held[place].is_doubted = self.held[place].ending.is_doubted(host);
+        // This node may have been paused or cut off since it asked.
+        self.held[place].is_doubted =
+            self.held[place].ending.is_doubted(host, self.out_of_touch_at(host));
         if may_go && self.held[..=place].iter().any(|it| it.is_doubted) {
             self.held[place].is_asked = false;
             return;

@@ -1,4 +1,4 @@
-//! Finds out, after a pause, whether a floating address has moved away from under an answer.
+//! Finds out, after a pause or a cut, whether a floating address has moved away from under an answer.
 //!
 //! The address's next holder resets the station's connection. This node's socket would still take
 //! the answer, which would then count as given. A move that was committed without this node is in
@@ -29,15 +29,21 @@ pub(super) struct Inquiry {
 }
 
 impl Ending {
-    /// Whether this node has slept for so long that the write's address may have moved.
-    pub(super) fn is_doubted(&self, host: &Host) -> bool {
+    /// Whether the write's address may have moved, if this node was last out of touch `at` that time.
+    pub(super) fn is_doubted(&self, host: &Host, at: Instant) -> bool {
+        let may_have_moved =
+            |it: Entrance| it.held_at <= at && it.held_at + host.timing.cutoff() <= host.instant();
         // A station that has long counted on can be given the answer twice.
-        self.ids != Ids::Counting
-            && self.entrance.is_some_and(|it| it.held_at + host.timing.cutoff() <= host.woke_at)
+        self.ids != Ids::Counting && self.entrance.is_some_and(may_have_moved)
     }
 }
 
 impl Relay {
+    /// When this node last woke, or lost or found a peer. It can't tell whose fault that was.
+    pub(super) fn out_of_touch_at(&self, host: &Host) -> Instant {
+        host.woke_at.max(self.peer_lost_at).max(self.rerouted_at)
+    }
+
     /// Takes a peer's reply to the question that was asked `at` that time.
     pub(in crate::gate) fn handle_length(&mut self, at: Instant, len: u64) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.at == at) {
@@ -59,12 +65,13 @@ impl Relay {
     ) {
         let applied = consensus.log().applied().len();
         if let Some(inquiry) = self.inquiry.take_if(|it| it.len.is_some_and(|len| len <= applied)) {
+            let at = self.out_of_touch_at(host);
             let moved = self.held.extract_if(.., |it| {
                 let entrance = it.ending.entrance.as_mut().filter(|_| it.is_doubted);
                 let Some(Entrance { slot, epoch, held_at }) = entrance else { return false };
                 *held_at = inquiry.at.max(*held_at);
                 let has_moved = has_moved(*slot, *epoch);
-                it.is_doubted = it.ending.is_doubted(host);
+                it.is_doubted = it.ending.is_doubted(host, at);
                 has_moved
             });
             for it in Vec::from_iter(moved) {
