@@ -40,6 +40,26 @@ The price is that the cell has two members from the moment the old node leaves u
 copied the chain. That is the same exposure as replacing a machine. Copying the history ahead of the
 record would shorten it for long chains, and is not built.
 
+## When a node that stays fails
+
+The new node's recovery needs both nodes that stay, so the loss of either in that tenth of a second stopped the cell ([bug 119](bugs/119-move-wedges-on-hung-disk.md)).
+No rule among three nodes closes that gap. Before a step, a and c can go on alone, and after it b and d can. Those pairs share no node, and two machines can't
+switch at one instant, so some state in between must need three of the four.
+
+The third is the old node. It notes the move on its disk, and then gives the command its last term and recovery id, once. With that word the new node may recover from
+one peer. That peer must be a full member with the record, whose log ends in that term or later, and that has admitted nobody else to the position.
+
+| condition | what it rules out |
+| --- | --- |
+| The log ends in the old node's last term or later | The old node and the absent one went on in a later term, without the record |
+| The old node retires on disk first | It makes a quorum with the absent one afterwards |
+| The word is given once, and is kept only in memory | A new node joins one peer, loses its disk, and joins the other |
+| The peer has admitted nobody else | An earlier life of the new node committed with the absent one |
+| The peer knew the old node by the same id | The word came from a machine that had itself been replaced |
+| An emptied position isn't a lost node | The two that stay recover without the new node, after the one that it joined was rolled back. The planted bug is `take-a-new-node-for-lost`. |
+
+The new node first waits a second for both peers, so a sound move never takes this path.
+
 ## What the simulator found
 
 The first version failed 6 of 15,000 seeds, all in one way. An interrupted move had left a record

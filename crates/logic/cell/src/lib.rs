@@ -53,8 +53,8 @@ pub use engine::Engine;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
 pub use qgate_consensus::{
     Ballot, CellId, CellKey, DeclareError, Fifo, Identity, Instant, Journal, KeptKey, Lateness,
-    MoveError, NoDisk, Now, Past, PeerId, Phase, Progress, RESEND_WINDOW, Restored, Timing,
-    Urgency, drift, last_loss,
+    MoveError, NoDisk, Now, Parting, Past, PeerId, Phase, Progress, RESEND_WINDOW, Restored,
+    Timing, Urgency, drift, last_loss,
 };
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Event, Offer, Pdu, Reply, Request, Ticket};

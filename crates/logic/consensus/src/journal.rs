@@ -188,6 +188,16 @@ pub(crate) enum PeerRecoveryId {
     Is(u64),
     /// An operator declared the node lost. It counts again only with a new recovery id.
     Revoked,
+    /// A move has emptied the position. The same holds, but its new node may already have joined
+    /// the third, so no recovery may do without it.
+    Vacant,
+}
+
+impl PeerRecoveryId {
+    /// Whether the peer counts again only with a new recovery id.
+    pub(crate) fn is_void(self) -> bool {
+        matches!(self, Self::Revoked | Self::Vacant)
+    }
 }
 
 /// What start-up found of one cell. The default is an empty disk.

@@ -33,7 +33,7 @@ pub use journal::{Ballot, Journal, KeptKey, Lateness, NoDisk, Progress, Restored
 pub use link::{Awaited, ClockBound, Link};
 pub use names::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
 pub use priority::Priority;
-pub use report::{DeclareError, MoveError, Past, Phase};
+pub use report::{DeclareError, MoveError, Parting, Past, Phase};
 pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};
 pub use time::{Instant, Now, drift, micros};
 pub use timing::{

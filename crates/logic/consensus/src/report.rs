@@ -14,6 +14,15 @@ pub enum Phase {
     Halted,
 }
 
+/// The last word of a full member that has left its cell, for the node that takes its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parting {
+    /// It has promised nothing in a later term.
+    pub term: u64,
+    /// The id under which it made its promises.
+    pub recovery_id: u64,
+}
+
 /// What is on record of a cell outside its log. Of several nodes' accounts, the greatest counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Past {

@@ -32,10 +32,28 @@ pub struct Status {
     /// What the sender has on record outside its log.
     pub(crate) past: Past,
     pub(crate) loss_note: Option<LossNote>,
-    /// The answer to `Role::Asking`.
-    pub report: Option<RecoveryReport>,
+    /// Absent between full members, so that their statuses stay short.
+    pub(crate) for_recovery: Option<ForRecovery>,
     /// How well it would lead.
     pub health: Health,
+}
+
+/// What a node tells a peer that is recovering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ForRecovery {
+    /// The answer to `Role::Asking`.
+    pub(crate) report: Option<RecoveryReport>,
+    /// The receiver is the first to join the sender in a position that a move has emptied.
+    pub(crate) vacancy: Option<Vacancy>,
+}
+
+/// What a full member with a move's record knew as it let the old node go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vacancy {
+    /// The old node's recovery id.
+    pub(crate) former_id: u64,
+    /// The term in which the member's log ended.
+    pub(crate) term: u64,
 }
 
 /// How far the note of an accepted loss has got.
@@ -73,13 +91,13 @@ pub(crate) enum Role {
 
 /// The end of a log. The greater of two is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogEnd {
+pub(crate) struct LogEnd {
     pub term: u64,
     pub len: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecoveryReport {
+pub(crate) struct RecoveryReport {
     pub round: u64,
     pub end: LogEnd,
     /// The sender was a full member at the time, so its log held all that it had ever promised.

@@ -6,8 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use qgate_admin::{Client, ClientError};
-use qgate_cell::Phase;
+use qgate_admin::{Client, ClientError, MoveAnswer};
+use qgate_cell::{Parting, Phase};
 use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 use qgate_config::{Cell, Plant};
 
@@ -39,6 +39,8 @@ struct Move<'a> {
     cell: &'a Cell,
     client: Client,
     placement: Placement,
+    /// The newest record of a step that a node has in its log, and the last term of that log.
+    logged: Option<(Placement, u64)>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -48,7 +50,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
     let placement = roster.placement(&cell.name).cloned();
     let placement = placement.context("the roster doesn't have the cell; run `qgate init`")?;
-    let mut work = Move { plant: &plant, cell, client: Client::admin(&plant)?, placement };
+    let mut work =
+        Move { plant: &plant, cell, client: Client::admin(&plant)?, placement, logged: None };
     if let Err(error) = work.finish() {
         // A node that has left but hasn't been replaced takes its place again.
         work.share_placement()?;
@@ -69,6 +72,10 @@ impl Move<'_> {
         self.check_one_chain()?;
         loop {
             self.share_placement()?;
+            // An earlier run may have left a record that can't be committed.
+            if self.is_step_pending() && self.retire_old_node(&self.placement.clone()) {
+                continue;
+            }
             let new = self.cell.nodes.iter().find(|node| !self.placement.has(node));
             let (Some(old), Some(new)) = (self.next_to_leave(), new) else {
                 return self.cell.nodes.iter().try_for_each(|node| self.await_member(node));
@@ -104,7 +111,7 @@ impl Move<'_> {
         self.order(old, MoveStep::Leave).ok();
 
         let step = MoveStep::Replace { old: old.to_owned(), new: new.to_owned() };
-        let (started, since) = (Instant::now(), self.placement.since);
+        let (started, before) = (Instant::now(), self.placement.clone());
         loop {
             // Only the leader can do it, and either may be the leader by now.
             let mut refusals = Vec::new();
@@ -114,16 +121,48 @@ impl Move<'_> {
                 self.learn_from(node);
             }
             // An interrupted run may have left another replacement under way, which needs `old`.
-            if self.placement.since > since {
+            let is_committed = self.placement.since > before.since;
+            if is_committed || started.elapsed() >= STEP_TIME_MAX {
+                ensure!(
+                    self.retire_old_node(&before) || is_committed,
+                    "{old} couldn't be replaced by {new} ({})",
+                    refusals.join("; ")
+                );
                 return Ok(());
             }
-            ensure!(
-                started.elapsed() < STEP_TIME_MAX,
-                "{old} couldn't be replaced by {new} ({})",
-                refusals.join("; ")
-            );
             thread::sleep(RETRY_AFTER);
         }
+    }
+
+    fn is_step_pending(&self) -> bool {
+        self.logged.as_ref().is_some_and(|(logged, _)| logged.since > self.placement.since)
+    }
+
+    /// Takes the old node's last word to the new one, which can then join with one of the others
+    /// away. Says whether the step from `before` is thereby final, committed or not.
+    fn retire_old_node(&mut self, before: &Placement) -> bool {
+        let Some((next, logged_term)) = self.logged.clone() else { return false };
+        let old = Vec::from_iter(before.nodes.iter().filter(|node| !next.has(node)));
+        let new = next.nodes.iter().find(|node| !before.has(node));
+        let (&[old], Some(new), true) = (&old[..], new, next.since > before.since) else {
+            return false;
+        };
+        if self.is_step_pending() {
+            // It may have taken its place again, while a silent node held this command up.
+            self.order(old, MoveStep::Leave).ok();
+        }
+        let (cell, mut placement) = (self.cell.name.clone(), self.placement.clone());
+        placement.merge(next.clone());
+        let order = MoveOrder { cell, placement, step: MoveStep::Retire { logged_term } };
+        let Ok(MoveAnswer { placement, parting: Some(Parting { term, recovery_id }), .. }) =
+            self.client.move_cell(old, &order)
+        else {
+            return false;
+        };
+        self.placement.merge(placement);
+        // This is never tried again. Without it, the new node only waits for both others.
+        self.order(new, MoveStep::Inherit { term, recovery_id }).ok();
+        true
     }
 
     /// Tells each node where the cell is, until none knows better, and then the key folder.
@@ -144,8 +183,10 @@ impl Move<'_> {
 
     /// Whether a node that doesn't answer matters is for the next step to say.
     fn learn_from(&mut self, node: &str) {
-        if let Ok(theirs) = self.order(node, MoveStep::Stay) {
-            self.placement.merge(theirs);
+        if let Ok(MoveAnswer { placement, logged, .. }) = self.order(node, MoveStep::Stay) {
+            self.placement.merge(placement);
+            let known = self.logged.take().into_iter().chain(logged);
+            self.logged = known.max_by_key(|(placement, term)| (*term, placement.since));
         }
     }
 
@@ -214,7 +255,7 @@ impl Move<'_> {
         Ok(snapshot.cell(&self.cell.name).context("it doesn't guard the cell")?.status.clone())
     }
 
-    fn order(&self, node: &str, step: MoveStep) -> Result<Placement, ClientError> {
+    fn order(&self, node: &str, step: MoveStep) -> Result<MoveAnswer, ClientError> {
         let (cell, placement) = (self.cell.name.clone(), self.placement.clone());
         self.client.move_cell(node, &MoveOrder { cell, placement, step })
     }

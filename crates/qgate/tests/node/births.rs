@@ -358,7 +358,9 @@ fn assert_old_nodes_learn_of_a_move(keeps_marks: bool) {
     fs::write(roster, backup).unwrap();
     (0..3 - usize::from(keeps_marks)).for_each(|node| fs::remove_file(marks(&rig, node)).unwrap());
     (0..2).for_each(|node| fs::rename(&copies[node], data(&rig, node)).unwrap());
-    fs::remove_dir_all(rig.plant_file().with_file_name("memos of edits")).unwrap();
+    // The new nodes may be adding files there, which would fail a removal.
+    let memos = rig.plant_file().with_file_name("memos of edits");
+    fs::rename(&memos, memos.with_extension("lost")).unwrap();
     let _old = [0, 1, 2].map(|node| start(&rig, node));
     let is_new_peer = |name: &String| *name == rig.plant.nodes[3].name;
     rig.await_snapshot(2, |it| {

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use qgate_admin::Client;
+use qgate_admin::{Client, Snapshot};
+use qgate_cell::Phase;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 use qgate_config::{Node, Plant};
 
@@ -240,6 +241,47 @@ fn a_move_that_was_cut_short_goes_on() {
     site.rig.station(3, 0).set(4);
     assert_eq!(site.rig.devices[0].values(), [1, 2, 3, 4]);
     site.await_signed(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
+    let mut site = Site::start(1);
+    let (plant, client) = (site.rig.plant.clone(), Client::admin(&site.rig.plant).unwrap());
+    let (cell, name) = (&plant.cells[0].name, |node: usize| plant.nodes[node].name.clone());
+    let placement = Roster::load(&plant.keys).unwrap().unwrap().placement(cell).unwrap().clone();
+    let order = |node, step| {
+        let order = MoveOrder { cell: cell.clone(), placement: placement.clone(), step };
+        client.move_cell(&name(node), &order).map_err(|error| error.to_string())
+    };
+    let (mut leader, mut follower) = (0, 0);
+    eventually(|| {
+        order(0, MoveStep::Leave)?;
+        (1..3).for_each(|node| site.await_cells(node, 1));
+        leader = site.rig.leader();
+        follower = if leader == 1 { 2 } else { 1 };
+        // Its leader takes it for alive for a while yet, and it flushes nothing more.
+        site.rig.cluster.nodes[follower].pause();
+        let replaced = order(leader, MoveStep::Replace { old: name(0), new: name(3) });
+        replaced.map(drop).inspect_err(|_| site.rig.cluster.nodes[follower].resume())
+    });
+    site.rig.cluster.nodes[follower].kill();
+
+    let moving = site.qgate("move").args(["--cell", cell]).stderr(Stdio::null()).spawn().unwrap();
+    let _moving = Running(moving);
+    site.await_cells(3, 1);
+    site.rig.await_snapshot(3, |it| it.cells[0].status.phase == Phase::Active);
+    site.rig.station(3, 0).set(2);
+
+    site.rig.cluster.nodes[follower].start().unwrap();
+    assert_succeeds(site.move_cell());
+    site.rig.cluster.nodes[leader].kill();
+    let has_new_leader = |it: &Snapshot| {
+        it.cells[0].status.writable && it.cells[0].status.leader != Some(name(leader))
+    };
+    site.rig.await_snapshot(follower, has_new_leader);
+    site.rig.station(follower, 0).set(3);
+    assert_eq!(site.rig.devices[0].values(), [1, 2, 3]);
+    site.await_signed(&[follower, 3]);
 }
 
 #[test]

@@ -7,10 +7,12 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use qgate_admin::{Backend, BackendError, Declaration, Disk, FenceMode, ReleaseOrder, Snapshot};
+use qgate_admin::{
+    Backend, BackendError, Declaration, Disk, FenceMode, MoveAnswer, ReleaseOrder, Snapshot,
+};
 use qgate_audit::Source;
 use qgate_cell::CellId;
-use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
+use qgate_config::keys::{MoveOrder, MoveStep, Roster};
 use qgate_fence::Mode;
 
 use crate::clock;
@@ -165,7 +167,7 @@ impl Backend for AdminBackend {
         }))?
     }
 
-    fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
+    fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
         // This waits for the disk and the network, which the supervisor must not.
         if let MoveStep::Prove { peers } = &order.step {
             let Surroundings { setup, store, .. } = &self.surroundings;

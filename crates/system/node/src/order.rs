@@ -2,12 +2,12 @@
 
 use std::sync::mpsc::Sender;
 
-use qgate_admin::{BackendError, ReleaseOrder};
-use qgate_config::keys::{MoveOrder, Placement, Roster};
+use qgate_admin::{BackendError, MoveAnswer, ReleaseOrder};
+use qgate_config::keys::{MoveOrder, Roster};
 
 pub(crate) enum Order {
     Reload,
-    Move(MoveOrder, Sender<Result<Placement, BackendError>>),
+    Move(MoveOrder, Sender<Result<MoveAnswer, BackendError>>),
     Release(ReleaseOrder, Sender<Result<(), BackendError>>),
     /// These cells have a chain, or are ready to begin one. The sender is dropped once that is noted.
     Mark(Vec<String>, Sender<()>),

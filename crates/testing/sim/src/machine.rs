@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_cell::{CellId, Identity};
+use qgate_cell::{CellId, Identity, Parting};
 use qgate_chain::{Members, Record, WriteRef};
 
 use crate::clock::{Clock, Time, ms};
@@ -24,6 +24,8 @@ pub(crate) struct Machine {
     pub(crate) roster: Members,
     /// Whether it has been told to leave its cell, which a crash makes it forget.
     pub(crate) has_left: bool,
+    /// Its last word, if it was a full member as it left. It counts only while `has_left` holds.
+    pub(crate) parting: Option<Parting>,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     /// Copies of the disk at earlier times.
@@ -48,6 +50,7 @@ impl Machine {
             name,
             roster: first_members(),
             has_left: false,
+            parting: None,
             clock: Clock::boot(env.now, env.settings.wall_error, &mut env.rng),
             disk: Disk::default(),
             backups: Vec::new(),
@@ -75,6 +78,7 @@ impl Machine {
     }
 
     pub(crate) fn start(&mut self, env: &mut Env) {
+        self.parting = None;
         let (node, number) = (self.name.node, env.history.processes.len());
         env.history.processes.push(history::Process {
             node,
@@ -112,7 +116,9 @@ impl Machine {
 
     /// Ends the process, if there is one, and for a power cut the boot too.
     pub(crate) fn stop(&mut self, env: &mut Env, how: Stop) {
+        let was_leaving = self.has_left;
         self.has_left &= how == Stop::Drained;
+        self.parting = None;
         if let Some(mut process) = self.process.take() {
             trace!(env, "{} stops: {how:?}", self.name);
             let record = &mut env.history.processes[process.caller.process];
@@ -121,6 +127,10 @@ impl Machine {
             self.notes = std::mem::take(&mut process.engine.journal().notes);
             self.noted_eras = std::mem::take(&mut process.engine.journal().noted_eras);
             self.disk.tear(&process.flushes.current.payload, &mut env.rng);
+            if was_leaving {
+                process.engine.remove_cell(env.cell_ids[0]);
+                self.parting = process.engine.take_parting(env.cell_ids[0], u64::MAX);
+            }
             for socket in process.sockets() {
                 env.disconnect(socket, if how == Stop::PowerCut { KEEPALIVE } else { Time::ZERO });
             }

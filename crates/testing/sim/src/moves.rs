@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use qgate_cell::Phase;
+use qgate_cell::{Parting, Phase};
 use qgate_chain::Members;
 
 use crate::clock::{Time, ms};
@@ -30,6 +30,10 @@ pub(crate) struct Operator {
     known: Members,
     /// The node that is being replaced, and when that is given up.
     step: Option<(NodeIndex, Time)>,
+    /// The old node's last word, on its way to the new one.
+    parting: Option<(Name, Parting)>,
+    /// Until then the command isn't running, so it retires no node.
+    away_until: Time,
 }
 
 /// The members of a cell that has never moved.
@@ -61,10 +65,20 @@ impl World {
         if self.operator.is_none() {
             self.env.after(Duration::ZERO, Action::Operate);
         }
-        let new =
-            || Operator { wanted: NODES.map(Name::first), known: first_members(), step: None };
+        let new = || Operator {
+            wanted: NODES.map(Name::first),
+            known: first_members(),
+            step: None,
+            parting: None,
+            away_until: Time::ZERO,
+        };
         let name = self.machines[node].name;
         self.operator.get_or_insert_with(new).wanted[node] = name.successor().unwrap_or(name);
+    }
+
+    /// Has the move under way retire no node for `span`, as if each try were interrupted.
+    pub fn interrupt_move(&mut self, span: Duration) {
+        self.operator.as_mut().expect("a move has begun").away_until = self.env.now + span;
     }
 
     /// Whether the cell is on the nodes that the operator wants, and each is a full member.
@@ -83,6 +97,7 @@ impl World {
         let mut operator = self.operator.take().expect("only a move schedules this");
         let gap = self.env.about(if is_done { STEP_TIME_MAX } else { ORDER_GAP });
         self.env.after(gap, Action::Operate);
+        self.retire_old_node(&mut operator);
         self.share_members(&mut operator.known);
         for (node, name) in operator.known.nodes.iter().enumerate() {
             let name = Name::parse(name).expect("the operator chose the name");
@@ -91,8 +106,56 @@ impl World {
                 operator.step = None;
             }
         }
+        let is_due = |(name, _): &mut (Name, _)| {
+            let new = &self.machines[name.node];
+            new.name == *name && new.is_awake(self.env.now)
+        };
+        if let Some((name, parting)) = operator.parting.take_if(is_due) {
+            self.give_to_machine(name.node, Input::Inherit(parting));
+        }
         self.take_step(&mut operator);
         self.operator = Some(operator);
+    }
+
+    /// Has the node that has left do so for good, once the record is committed or is overdue.
+    fn retire_old_node(&mut self, operator: &mut Operator) {
+        let Some((node, until)) = operator.step else { return };
+        let (old, now) = (&self.machines[node], self.env.now);
+        if !old.has_left || now < operator.away_until {
+            return;
+        }
+        // A cell that can't commit never drains, so its node leaves in the end without that.
+        if until <= now && old.is_awake(now) && self.logged_move(node, 0).is_some() {
+            self.stop(node, Stop::Killed, Duration::ZERO);
+            self.machines[node].has_left = true;
+        }
+        let Some(parting) = self.machines[node].parting else { return };
+        let Some((members, is_committed)) = self.logged_move(node, parting.term) else { return };
+        if !is_committed && (now < until || self.env.chance(INTERRUPTIONS)) {
+            return;
+        }
+        let new = Name::parse(&members.nodes[node]).expect("the operator chose the name");
+        let old = &mut self.machines[node];
+        (old.roster, old.parting) = (members.clone(), None);
+        operator.parting = Some((new, parting));
+        if members.since > operator.known.since {
+            operator.known = members;
+        }
+    }
+
+    /// The record that replaces `node`, in a log that ends in `term` or later, and whether that
+    /// log's node knows it to be committed.
+    fn logged_move(&self, node: NodeIndex, term: u64) -> Option<(Members, bool)> {
+        let (old, cell) = (&self.machines[node], self.env.cell_ids[0]);
+        let new = old.name.successor()?;
+        others(node).into_iter().find_map(|stayer| {
+            let machine = Some(&self.machines[stayer]).filter(|it| it.is_awake(self.env.now))?;
+            let engine = &machine.process.as_ref()?.engine;
+            let (members, last) = engine.logged_members(cell)?;
+            let is_next = members.since >= old.roster.since && members.nodes[node] == new.as_str();
+            let is_committed = engine.members(cell) == Some(&members);
+            (is_next && last >= term).then_some((members, is_committed))
+        })
     }
 
     fn share_members(&mut self, known: &mut Members) {
@@ -129,9 +192,10 @@ impl World {
         let is_ready = |node| {
             self.status(node, 0).is_some_and(|view| view.phase == Phase::Active && view.writable)
         };
+        let is_logged = |node| operator.away_until <= now && self.logged_move(node, 0).is_some();
         let is_next = |&node: &NodeIndex| {
             self.machines[node].name != operator.wanted[node]
-                && others(node).map(is_ready) == [true; 2]
+                && (others(node).map(is_ready) == [true; 2] || is_logged(node))
         };
         let next = || NODES.into_iter().find(is_next).map(|node| (node, now + STEP_TIME_MAX));
         operator.step = operator.step.or_else(next);

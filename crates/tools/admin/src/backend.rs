@@ -2,6 +2,7 @@
 
 use std::io;
 
+use qgate_cell::Parting;
 use qgate_config::keys::{MoveOrder, Placement, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,7 @@ pub trait Backend: Send + Sync + 'static {
     fn accept_loss(&self, cell: &str) -> Result<(), BackendError>;
 
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
-    fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError>;
+    fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError>;
 
     /// Where the node knows the plant's cells to be.
     fn roster(&self) -> Result<Roster, BackendError>;
@@ -70,4 +71,15 @@ pub enum BackendError {
     /// The event loop is starting, stopping or stuck.
     #[error("the node's event loop isn't answering")]
     Unavailable,
+}
+
+/// A node's answer to one order of `qgate move`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveAnswer {
+    /// Where it knows the cell to be.
+    pub placement: Placement,
+    /// As a full member: the nodes that its log names last, committed or not, and its last term.
+    pub logged: Option<(Placement, u64)>,
+    /// Its last word, if it has just retired.
+    pub parting: Option<Parting>,
 }

@@ -17,7 +17,7 @@ pub struct Placement {
     pub former: BTreeMap<String, u64>,
 }
 
-/// What `qgate move` asks of one node. It's safe to repeat.
+/// What `qgate move` asks of one node. It's safe to repeat, except for [`MoveStep::Inherit`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveOrder {
     /// The cell.
@@ -49,6 +49,19 @@ pub enum MoveStep {
         old: String,
         /// Its replacement.
         new: String,
+    },
+    /// Having left, take the order's placement for final, and answer with a last word. A full
+    /// member must have that placement's record, committed or not.
+    Retire {
+        /// The term in which that member's log ends.
+        logged_term: u64,
+    },
+    /// As the new node, take that word. Two processes that both had it could each join one peer.
+    Inherit {
+        /// The old node's last term.
+        term: u64,
+        /// Its recovery id.
+        recovery_id: u64,
     },
 }
 

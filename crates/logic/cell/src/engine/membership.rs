@@ -1,7 +1,7 @@
 //! Moving a cell to other nodes.
 
 use qgate_chain::Members;
-use qgate_consensus::{CellId, Journal, MoveError, Now, Past};
+use qgate_consensus::{CellId, Journal, MoveError, Now, Parting, Past};
 
 use super::Engine;
 
@@ -43,6 +43,24 @@ impl<J: Journal> Engine<J> {
     /// Whether an operator has ever accepted a loss in a cell's chain.
     pub fn follows_loss(&self, cell: CellId) -> bool {
         self.cells.find(cell).is_some_and(|replica| replica.consensus.follows_loss())
+    }
+
+    /// The members that a full member's log names last, committed or not, and its last term.
+    pub fn logged_members(&self, cell: CellId) -> Option<(Members, u64)> {
+        self.cells.find(cell)?.consensus.logged_members()
+    }
+
+    /// Gives out this node's last word on a cell that it has removed, once, and only if it has
+    /// promised nothing after `logged_term`. Pass it on only once the node can never take the cell
+    /// up again under the members that it had.
+    pub fn take_parting(&mut self, cell: CellId, logged_term: u64) -> Option<Parting> {
+        self.partings.get(&cell).filter(|it| it.term <= logged_term)?;
+        self.partings.remove(&cell)
+    }
+
+    /// Takes the last word of the node that this one replaces. No second process may be given it.
+    pub fn inherit(&mut self, now: Now, cell: CellId, parting: Parting) {
+        self.control(now, cell, |replica, host| replica.consensus.inherit(host, parting));
     }
 
     /// Starts handing over one cell, whose further requests are ignored. Says whether removing it

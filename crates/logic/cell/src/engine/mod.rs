@@ -9,11 +9,13 @@ mod peers;
 mod prefetch;
 mod stations;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qgate_chain::{Summary, Topic};
 use qgate_consensus::{
-    CellId, CellNumber, Fitness, Identity, Instant, Journal, Now, PeerId, Restored, Timing, Urgency,
+    CellId, CellNumber, Fitness, Identity, Instant, Journal, Now, Parting, PeerId, Restored,
+    Timing, Urgency,
 };
 
 use self::cells::Cells;
@@ -30,6 +32,8 @@ pub struct Engine<J> {
     fitness: Fitness,
     /// Above every sequence that a removed cell used, in case it's added again.
     first_sequence: u64,
+    /// The last words on the cells that have been removed, and not added again.
+    partings: BTreeMap<CellId, Parting>,
     host: Host<J>,
 }
 
@@ -43,6 +47,7 @@ impl<J: Journal> Engine<J> {
             ticked_at: now.instant,
             fitness: Fitness::Fit,
             first_sequence: 1,
+            partings: BTreeMap::new(),
             host: Host::new(qgate_consensus::Host::new(now, identity, timing, journal)),
         }
     }
@@ -72,6 +77,7 @@ impl<J: Journal> Engine<J> {
     pub fn add_cell(&mut self, now: Now, config: CellConfig, restored: Restored) -> CellId {
         self.set_time(now);
         let key = self.cells.key_for(CellId::of(&config.name));
+        self.partings.remove(&key.id);
         let replica = Replica::new(&mut self.host, key, config, &restored, self.first_sequence);
         self.host
             .base
@@ -93,6 +99,7 @@ impl<J: Journal> Engine<J> {
     /// Stops guarding a cell, at once.
     pub fn remove_cell(&mut self, cell: CellId) {
         if let Some(mut replica) = self.cells.remove(cell) {
+            self.partings.extend(replica.consensus.parting().map(|it| (cell, it)));
             replica.gate.addresses.forget_holders(&mut self.host);
             self.first_sequence = self.first_sequence.max(replica.depart(&mut self.host));
         }

@@ -7,6 +7,7 @@
 //!    a commit needs both nodes that stay, so each of them holds the whole log.
 //! 3. Each node that learns of the commit revokes the old node's id, and turns to the new node.
 //! 4. The new node [recovers](super::recovery) from both, like any node with an empty disk.
+//!    If one of them fails just then, the old node [speaks in its place](super::succession).
 //!
 //! Names only say where messages go. Votes and acknowledgements count by recovery id, so a node that
 //! hasn't heard of a move is no more dangerous than a replaced machine that wakes.
@@ -104,7 +105,7 @@ impl Consensus {
         let has_record = self.phase() == Phase::Active
             && (self.log().len() > members.since || self.log().tip().members() == Some(&members));
         let peers = peers_among(host, &members.nodes);
-        self.members = members;
+        (self.members, self.inheritance, self.emptied) = (members, None, None);
         self.changes.push_back(Change::Moved);
         // A node that was replaced has nothing to do but wait for its cell to be removed.
         let Some(peers) = peers else { return };
@@ -112,13 +113,14 @@ impl Consensus {
         let replaced: Vec<_> = PEERS.into_iter().filter(is_new).collect();
         // The newcomer can't have joined without this node, unless this node has missed something.
         let is_current = has_record && replaced.len() == 1;
+        self.emptied = is_current.then(|| self.emptied(replaced[0])).flatten();
         for &peer in &replaced {
             self.changes.push_back(Change::Relinked { peer, old: self.peer_id(peer) });
             self.set_link(peer, peers[peer]);
             self.resynchronise(peer);
             self.leaders.retain(|&(_, leader)| leader != peer);
             let recovery_id =
-                if is_current { PeerRecoveryId::Revoked } else { PeerRecoveryId::Unknown };
+                if is_current { PeerRecoveryId::Vacant } else { PeerRecoveryId::Unknown };
             self.set_peer_recovery_id(host, peer, recovery_id);
         }
         if !is_current && !replaced.is_empty() && self.phase() != Phase::Halted {

@@ -15,6 +15,7 @@ mod recovery;
 mod replication;
 mod storage;
 mod streaming;
+mod succession;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -30,11 +31,12 @@ pub use self::loss::last_loss;
 use self::recovery::Recovery;
 use self::replication::{Downstream, Upstream};
 use self::storage::Storage;
+use self::succession::{Emptied, Inheritance};
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Restored, Vote};
 use crate::names::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::report::{Past, Phase};
-use crate::status::{Health, LossNote, RecoveryReport, Role, Status};
+use crate::status::{ForRecovery, Health, LossNote, RecoveryReport, Role, Status};
 use crate::time::Instant;
 
 /// How many of the latest terms' leaders are remembered.
@@ -68,6 +70,8 @@ pub struct Consensus {
     past: Option<Past>,
     /// This node is about to stop guarding this one cell.
     is_leaving: bool,
+    inheritance: Option<Inheritance>,
+    emptied: Option<Emptied>,
     changes: VecDeque<Change>,
 }
 
@@ -157,6 +161,8 @@ impl Consensus {
             era_heard: restored.noted_era,
             past: None,
             is_leaving: false,
+            inheritance: None,
+            emptied: None,
             changes: VecDeque::new(),
         };
         if !is_intact || restored.ballot.recovered_in != Some(host.identity.boot) {
@@ -167,6 +173,7 @@ impl Consensus {
 
     /// Works out the changes of role that follow from the current state.
     pub fn advance(&mut self, host: &mut Host) {
+        self.choose_sole_witness(host);
         self.advance_recovery(host);
         self.advance_loss(host);
         self.advance_election(host);
@@ -210,6 +217,7 @@ impl Consensus {
     /// What to tell `peer` of this node.
     pub fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
         let ballot = self.storage.ballot();
+        let (report, vacancy) = (self.peers[peer].report, self.vacancy_for(peer));
         Status {
             recovery_id: ballot.recovery_id,
             term: ballot.term,
@@ -218,14 +226,15 @@ impl Consensus {
             your_recovery_id: self.flushed_recovery_id(peer),
             thirds_recovery_id: match ballot.peer_recovery_ids[third(peer)] {
                 PeerRecoveryId::Is(recovery_id) => Some(recovery_id),
-                PeerRecoveryId::Unknown | PeerRecoveryId::Revoked => None,
+                _ => None,
             },
             third_is_lost: self.flushed_recovery_id(third(peer)) == PeerRecoveryId::Revoked,
             is_whole: self.is_whole(),
             accepts_loss: self.accepts_loss(),
             past: self.past(),
             loss_note: self.loss_note(),
-            report: self.peers[peer].report,
+            for_recovery: (report.is_some() || vacancy.is_some())
+                .then_some(ForRecovery { report, vacancy }),
             health,
         }
     }

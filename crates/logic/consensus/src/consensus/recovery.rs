@@ -89,7 +89,7 @@ impl Recovery {
 impl Consensus {
     pub(super) fn begin_recovery(&mut self, host: &mut Host, is_intact: bool) {
         self.state = State::Recovering(Recovery::Joining);
-        self.upstream = None;
+        (self.upstream, self.inheritance, self.emptied) = (None, None, None);
         let recovery_id = host.draw();
         // Peers tell a new cell by its term, and a disk may have lost its ballot or all its records.
         let term = self.log().end().term.max((!is_intact).into());
@@ -99,9 +99,7 @@ impl Consensus {
             ballot.recovered_in = None;
             ballot.flags.is_whole &= is_intact;
             // What this disk says of the peers' recovery ids may be old too.
-            for held in
-                ballot.peer_recovery_ids.iter_mut().filter(|held| **held != PeerRecoveryId::Revoked)
-            {
+            for held in ballot.peer_recovery_ids.iter_mut().filter(|held| !held.is_void()) {
                 *held = PeerRecoveryId::Unknown;
             }
         });
@@ -139,9 +137,9 @@ impl Consensus {
             PeerRecoveryId::Unknown => false,
             // A node that was declared lost has missed its peers' new ids, and isn't believed.
             PeerRecoveryId::Is(ours) => {
-                ours != ballot.recovery_id && held != PeerRecoveryId::Revoked && is_credible
+                ours != ballot.recovery_id && !held.is_void() && is_credible
             }
-            PeerRecoveryId::Revoked => true,
+            PeerRecoveryId::Revoked | PeerRecoveryId::Vacant => true,
         };
         if is_superseded && self.phase() == Phase::Active {
             self.begin_recovery(host, true);
@@ -150,10 +148,10 @@ impl Consensus {
         // Until it has chosen a source, a recovering node has built nothing on what it holds.
         let is_open =
             matches!(self.state, State::Recovering(Recovery::Joining | Recovery::Asking { .. }));
-        let is_unsettled =
-            held == PeerRecoveryId::Unknown || is_open && held != PeerRecoveryId::Revoked;
+        let is_unsettled = held == PeerRecoveryId::Unknown || is_open && !held.is_void();
         if held != claimed && (is_unsettled || status.role == Role::Joining) {
             self.set_peer_recovery_id(host, peer, claimed);
+            self.note_arrival(peer, status.recovery_id);
         }
         // A halted node answers as one with an empty disk, so that its peers can recover.
         let end = if self.phase() == Phase::Halted { LogEnd::default() } else { self.log().end() };
@@ -227,7 +225,9 @@ impl Consensus {
                 let is_present = |peer| has_joined(peer) && self.is_alive(host, peer);
                 let other = third(source);
                 // The spare may never reach the target, so ask again as soon as that can succeed.
-                let can_ask = is_present(other) || self.witnesses().all(|peer| peer != other);
+                // A peer that has forgotten this node's id takes it again only in a first round.
+                let is_back = self.is_alive(host, other) && self.peers[other].status.is_some();
+                let can_ask = is_back || self.witnesses().all(|peer| peer != other);
                 if spare == Spare::InUse && can_ask {
                     return Some(Recovery::Joining);
                 } else if is_present(other) && !is_present(source) && step.with_spare().is_some() {
@@ -244,9 +244,11 @@ impl Consensus {
         }
     }
 
-    /// The peers that must answer: both, unless both survivors hold that the third is lost.
+    /// The peers that must answer: both, unless both survivors hold that the third is lost, or
+    /// [the node that this one replaces](super::succession) has answered in its place.
     pub(super) fn witnesses(&self) -> impl Iterator<Item = PeerIndex> {
-        PEERS.into_iter().filter(|&peer| {
+        let sole = self.sole_witness();
+        PEERS.into_iter().filter(move |&peer| sole.is_none_or(|it| it == peer)).filter(|&peer| {
             let agreed = self.known(third(peer)).is_some_and(|status| status.third_is_lost);
             !(agreed && self.flushed_recovery_id(peer) == PeerRecoveryId::Revoked)
         })
@@ -256,7 +258,7 @@ impl Consensus {
         let (mut answers, mut full_members) = (Vec::new(), 0);
         for peer in self.witnesses() {
             let status = self.known(peer)?;
-            let report = status.report.filter(|report| report.round == round)?;
+            let report = status.for_recovery?.report.filter(|report| report.round == round)?;
             // One that is still joining has yet to be accepted, which will settle who it is.
             if status.role != Role::Joining && self.is_disputed(peer, status) {
                 return None;
@@ -266,7 +268,7 @@ impl Consensus {
         }
         let term = answers.iter().map(|&(_, term, _)| term).max()?;
         let (target, source_term, source) = *answers.iter().max()?;
-        let is_authority = full_members == PEERS.len();
+        let is_authority = full_members == PEERS.len() || self.sole_witness().is_some();
         // A log that ends in an earlier term could displace records that this node has promised.
         let spare = answers.iter().find(|it| it.2 != source && it.0.term == target.term);
         let spare = spare.filter(|_| is_authority).map_or(Spare::None, |it| Spare::Ready(it.1));
@@ -293,7 +295,7 @@ impl Consensus {
         if (flushed.recovery_id, flushed.recovered_in) != (recovery_id, Some(host.identity.boot)) {
             return;
         }
-        self.state = State::Follower;
+        (self.state, self.inheritance) = (State::Follower, None);
         self.recovered_at = host.instant();
         let text = format!("recovered with {} records", self.log().len());
         self.changes.push_back(Change::Note(Topic::Recovered, text));

@@ -6,8 +6,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use qgate_admin::BackendError;
-use qgate_cell::CellId;
+use qgate_admin::{BackendError, MoveAnswer};
+use qgate_cell::{CellId, Parting};
 use qgate_chain::Members;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 
@@ -24,7 +24,7 @@ const DRAIN_CHECK_GAP: Duration = Duration::from_millis(1);
 const ABSENCE_MAX: Duration = Duration::from_secs(5);
 
 /// Carries out one order of `qgate move`, and says where the cell is.
-pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement, BackendError> {
+pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer, BackendError> {
     let MoveOrder { cell, placement, step } = order;
     let (id, failed) = (CellId::of(&cell), |error: Error| BackendError::Failed(error.to_string()));
     follow_engine(node);
@@ -38,21 +38,31 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
         return Err(BackendError::Refused(format!("{cell} is released; undo that first")));
     }
     setup.roster.note_placement(&cell, placement);
+    let event_loop = node.loops().of(&cell).clone();
     let is_leaving = matches!(step, MoveStep::Leave);
-    let must_finish = stays || matches!(step, MoveStep::Prepare);
+    let must_finish = stays || matches!(step, MoveStep::Prepare | MoveStep::Retire { .. });
+    let (mut parting, mut inherited) = (None, None);
     match step {
         MoveStep::Stay | MoveStep::Prove { .. } => _ = setup.left.remove(&cell),
         MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
         MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
-            let asked = node
-                .loops()
-                .of(&cell)
+            let asked = event_loop
                 .with_engine(move |engine, now| engine.replace_member(now, id, &old, &new));
             let answer = asked.recv().or(Err(BackendError::Unavailable))?;
             answer.map_err(|error| BackendError::Refused(error.to_string()))?;
         }
+        MoveStep::Retire { logged_term } => {
+            if setup.roster.placement(&cell).is_some_and(|it| !it.has(&setup.name)) {
+                let asked = event_loop.with_engine(move |it, _| it.take_parting(id, logged_term));
+                parting = asked.recv().or(Err(BackendError::Unavailable))?;
+            }
+            if parting.is_none() {
+                return Err(BackendError::Refused("it has no last word to give".into()));
+            }
+        }
+        MoveStep::Inherit { term, recovery_id } => inherited = Some(Parting { term, recovery_id }),
     }
     let current = node.setup();
     if setup.left != current.left || setup.roster != current.roster {
@@ -68,7 +78,14 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<Placement,
     if let Some(error) = node.move_error().filter(|_| must_finish) {
         return Err(BackendError::Failed(error.to_owned()));
     }
-    Ok(node.setup().roster.placement(&cell).expect("it was just noted").clone())
+    let asked = event_loop.with_engine(move |engine, now| {
+        inherited.into_iter().for_each(|parting| engine.inherit(now, id, parting));
+        engine.logged_members(id)
+    });
+    let logged = asked.recv().or(Err(BackendError::Unavailable))?;
+    let logged = logged.map(|(it, term)| (Placement::new(it.nodes, it.since), term));
+    let placement = node.setup().roster.placement(&cell).expect("it was just noted").clone();
+    Ok(MoveAnswer { placement, logged, parting })
 }
 
 /// Catches up with the moves that the engine knows of, even if `qgate move` has been interrupted,

@@ -1,6 +1,6 @@
 //! What wakes a process, and what it then tells its engine.
 
-use qgate_cell::{CellId, DeclareError, Now, Standing};
+use qgate_cell::{CellId, DeclareError, Now, Parting, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
 
@@ -32,6 +32,7 @@ pub(crate) enum Input {
     LeaveCell,
     Replace { old: Name, new: Name },
     Members(Members),
+    Inherit(Parting),
     Reload { without: Option<usize> },
 }
 
@@ -58,6 +59,7 @@ impl Input {
             | Self::LeaveCell
             | Self::Replace { .. }
             | Self::Members(_)
+            | Self::Inherit(_)
             | Self::Reload { .. } => Source::Commands,
             Self::Packet { .. } | Self::LinkDown { .. } => Source::Peers,
             Self::Standing { .. } | Self::Accepted { .. } => Source::Addresses,
@@ -140,6 +142,7 @@ impl Process {
             Input::Members(members) => {
                 self.engine.set_members(now, env.cell_ids[0], members, rank(self.caller, 0));
             }
+            Input::Inherit(parting) => self.engine.inherit(now, env.cell_ids[0], parting),
             Input::Reload { without } => {
                 for (number, &cell) in env.cell_ids.iter().enumerate() {
                     let mut listed = env.settings.controller_configs(number);

@@ -17,6 +17,11 @@ fn move_away_from(world: &mut World, node: usize) {
     assert!(world.run_until(ms(3_000), World::has_moved));
 }
 
+/// Whether the node that replaces C has started, and has yet to catch up.
+fn is_joining(world: &World) -> bool {
+    world.status(C, 0).is_some_and(|it| it.phase == Phase::Recovering)
+}
+
 #[test]
 fn cell_moves_to_three_new_nodes_and_loses_no_write_that_a_node_took() {
     on_one_cell(|mut world| {
@@ -64,6 +69,7 @@ fn old_nodes_copy_does_not_count_once_it_is_being_replaced() {
         // B can't flush the record, so the move is given up and C takes its place again.
         world.inject(Fault::StallDisk(B), FOR_GOOD);
         world.begin_move(C);
+        world.interrupt_move(ms(460));
         world.run_for(ms(400));
         assert_eq!(world.status(C, 0).unwrap().phase, Phase::Active);
         let write = world.write(A, 0).unwrap();
@@ -109,8 +115,6 @@ fn outlasts_a_failure_in_a_move(seed: u64, delay: Duration, victim: usize) -> Op
     world.run_for(ms(3_000));
     world.set_loaded(false);
     world.begin_move(C);
-    let is_joining =
-        |world: &World| world.status(C, 0).is_some_and(|it| it.phase == Phase::Recovering);
     assert!(world.run_until(ms(3_000), is_joining));
     world.run_for(delay);
     if !is_joining(&world) {
@@ -155,11 +159,74 @@ fn node_that_waits_for_records_of_its_lost_source_heeds_a_declaration() {
     });
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "writes have stopped")]
+fn cell_outlasts_the_loss_of_either_node_that_stays_at_any_step() {
+    let mut stopped = Vec::new();
+    for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
+        for (victim, survivor) in [(A, B), (B, A)] {
+            let mut world = plant(Settings::default(), seed);
+            world.set_loaded(true);
+            world.begin_move(C);
+            world.run_for(us(delay_us));
+            let fail = if seed % 2 == 0 { Fault::Kill } else { Fault::PowerCut };
+            world.inject(fail(victim, Moment::Now), FOR_GOOD);
+            world.set_loaded(false);
+            world.run_for(ms(3_000));
+            stopped.extend((!forwards(&mut world, survivor)).then_some((seed, victim)));
+            assert_eq!(moves(&passes(world)), 1);
+        }
+    }
+    assert_eq!(stopped, []);
+}
+
+#[test]
 fn cell_outlasts_a_failure_before_its_new_node_has_heard_both_others() {
     assert!(outlasts_a_failure_in_a_move(0, ms(0), A).unwrap(), "writes have stopped");
+}
+
+#[test]
+fn new_node_asks_again_when_its_source_comes_back_from_before_they_met() {
+    for delay in (0..40).step_by(4) {
+        let mut world = plant(Settings::default(), delay);
+        world.set_loaded(true);
+        world.run_for(ms(3_000));
+        world.set_loaded(false);
+        world.begin_move(C);
+        assert!(world.run_until(ms(3_000), is_joining));
+        world.inject(Fault::Isolate(C), ms(20));
+        world.run_for(ms(19));
+        world.back_up(A);
+        // A alone has its last write, and fails while C copies its history.
+        world.inject(Fault::CutLink(A, B), ms(100));
+        world.write(A, 0).unwrap();
+        world.run_for(ms(delay));
+        world.inject(Fault::RollBack(A), ms(100));
+        world.run_for(ms(500));
+        passes(world);
+    }
+}
+
+#[test]
+fn no_lost_disk_undoes_what_a_new_node_committed_with_its_one_peer() {
+    for (lost, cut_off) in [(Fault::RollBack(B), C), (Fault::Wipe(C), B)] {
+        on_one_cell(|mut world| {
+            world.begin_move(C);
+            assert!(world.run_until(ms(3_000), is_joining));
+            // Both have let the old node go, and neither has met the new one.
+            world.inject(Fault::Isolate(C), ms(100));
+            world.run_for(ms(50));
+            world.back_up(B);
+            world.inject(Fault::Isolate(A), ms(2_050));
+            world.run_for(ms(1_900));
+            assert!(forwards(&mut world, B));
+
+            world.inject(Fault::Isolate(cut_off), ms(3_000));
+            world.inject(lost, ms(5));
+            world.run_for(ms(2_500));
+            assert!(!forwards(&mut world, A));
+            passes(world);
+        });
+    }
 }
 
 /// Moves the cell off A and C, which then come back from copies that are older than that, just as

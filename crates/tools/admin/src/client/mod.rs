@@ -14,13 +14,13 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
-use qgate_config::keys::{MoveOrder, Placement, Roster};
+use qgate_config::keys::{MoveOrder, Roster};
 use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
 use tokio_util::io::StreamReader;
 
-use crate::{ReleaseOrder, Report, Reports};
+use crate::{MoveAnswer, ReleaseOrder, Report, Reports};
 pub(crate) use connector::Credential;
 pub use declare::Objection;
 pub use error::ClientError;
@@ -66,7 +66,7 @@ impl Client {
     }
 
     /// Gives one node an order of a move, and returns where that node knows the cell to be.
-    pub fn move_cell(&self, node: &str, order: &MoveOrder) -> Result<Placement, ClientError> {
+    pub fn move_cell(&self, node: &str, order: &MoveOrder) -> Result<MoveAnswer, ClientError> {
         self.runtime.block_on(self.dialer.post(node, "/api/move", order))
     }
 

@@ -9,13 +9,13 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use qgate_config::Role;
-use qgate_config::keys::{MoveOrder, Placement, Roster};
+use qgate_config::keys::{MoveOrder, Roster};
 use serde::Deserialize;
 
 use super::refusal::Refusal;
 use super::shared::{Channel, Node, Shared};
 use super::{audit, console, monitor, search};
-use crate::{Activity, CellSnapshot, Declaration, ReleaseOrder, Report, metrics};
+use crate::{Activity, CellSnapshot, Declaration, MoveAnswer, ReleaseOrder, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
 
@@ -143,7 +143,7 @@ async fn roster(State(shared): Node) -> Result<Json<Roster>, Refusal> {
 async fn move_cell(
     State(shared): Node,
     Json(order): Json<MoveOrder>,
-) -> Result<Json<Placement>, Refusal> {
+) -> Result<Json<MoveAnswer>, Refusal> {
     let obey = move |backend: &dyn crate::Backend| backend.move_cell(&order);
     Ok(Json(monitor::call(&shared.backend, obey).await?))
 }

@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex};
 
 use qgate_admin::{
     Backend, BackendError, CellSnapshot, ControllerSnapshot, Declaration, Disk, FenceMode,
-    LineState, PeerSnapshot, Server, Snapshot,
+    LineState, MoveAnswer, PeerSnapshot, Server, Snapshot,
 };
 use qgate_cell::{CellStatus, Counters, Phase};
-use qgate_config::keys::{MoveOrder, Placement};
+use qgate_config::keys::MoveOrder;
 use qgate_config::{Plant, Role, keys};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -205,8 +205,8 @@ impl Backend for Script {
         Ok(())
     }
 
-    fn move_cell(&self, order: &MoveOrder) -> Result<Placement, BackendError> {
-        Ok(order.placement.clone())
+    fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
+        Ok(MoveAnswer { placement: order.placement.clone(), logged: None, parting: None })
     }
 
     fn roster(&self) -> Result<qgate_config::keys::Roster, BackendError> {
