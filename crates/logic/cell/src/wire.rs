@@ -218,7 +218,9 @@ impl Message<'_> {
     /// Refuses a PDU that no frame could hold, and a poll that would be an unlogged write.
     fn check(&self) -> Result<(), PacketError> {
         let pdu = match *self {
-            Self::Poll(poll) if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) => {
+            Self::Poll(poll) | Self::LastingPoll(poll)
+                if Dialect::Enron.classify(poll.pdu) != Ok(Access::Read) =>
+            {
                 return Err(PacketError::Misbehaved("a relayed poll isn't a read"));
             }
             Self::PollReply { answer: Some(pdu), .. }
