@@ -334,6 +334,11 @@ impl Connection {
         self.freshness.prove(now, path, &self.stream, is_drained)
     }
 
+    /// Whether its newest request had another id than the one before.
+    pub(super) fn counts_ids(&self) -> bool {
+        self.count.is_some_and(|(_, run)| run > 0)
+    }
+
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.
     pub(super) fn was_left_behind(&self) -> bool {
         self.hung_up && tcp_info(&self.stream).tcpi_rcv_ooopack > 0

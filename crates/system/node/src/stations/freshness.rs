@@ -74,8 +74,16 @@ impl Freshness {
 
     /// Puts it in doubt if a cut of `path` may have hit it, and says whether that is news.
     pub(super) fn doubt(&mut self, now: Instant, path: &PathWatch, socket: &TcpStream) -> bool {
-        let was_silent = path.is_silent() || self.watch().is_some_and(PathWatch::is_silent);
-        now >= self.doubt_at(path) && self.begin_proof(now, socket, was_silent)
+        now >= self.doubt_at(path) && self.begin_proof(now, socket, self.is_silent(path))
+    }
+
+    /// Whether a reply lies in the socket of a station that is still cut off.
+    pub(super) fn has_stranded_reply(&self, path: &PathWatch, socket: &TcpStream) -> bool {
+        self.is_in_doubt() && self.is_silent(path) && unacknowledged_bytes(socket) > 0
+    }
+
+    fn is_silent(&self, path: &PathWatch) -> bool {
+        path.is_silent() || self.watch().is_some_and(PathWatch::is_silent)
     }
 
     /// Sends the probe of a round, and says whether earlier answers have now put it in doubt.

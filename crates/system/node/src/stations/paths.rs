@@ -248,6 +248,12 @@ impl Stations {
             return;
         };
         let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
+        // The station would take it for the reply to its next write, which the doubt drops.
+        if !connection.counts_ids()
+            && connection.freshness.has_stranded_reply(self.paths.watch(path), connection.socket())
+        {
+            return self.reset(now, slot_in(id));
+        }
         let look_at = connection.prove(now, self.paths.watch(path));
         self.paths.proofs.extend(look_at.unwrap_or(Some(now + PROBE_INTERVAL)).map(|at| (at, id)));
     }
