@@ -43,6 +43,8 @@ pub struct Backlog {
     pub last_unit: Option<u8>,
     /// That of the first poll in its queue.
     pub polled_unit: Option<u8>,
+    /// That of the first write.
+    pub written_unit: Option<u8>,
     /// When to ask again for a request that is being kept back, unless that is past.
     pub due_at: Instant,
     /// Whether this node leads, and so may use all the connections that the device allows.

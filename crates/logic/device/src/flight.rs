@@ -122,6 +122,9 @@ impl<Q: RequestSource> Flight<Q> {
             }
         }
         let sent_at = self.sent_at;
+        if self.job.is_probe() && answer.is_none() {
+            step.queue.handle_vain_probe(step.now, step.key, step.instant().since(sent_at));
+        }
         let answered = |pdu| WriteResult::Answered { sent_at, pdu };
         self.job.finish(step, answer.map_or(WriteResult::Delivered { sent_at }, answered));
     }

@@ -39,6 +39,8 @@ pub trait RequestSource {
     fn handle_silence(&mut self, _: Self::Key, _: Instant) {}
     /// Only a queue that serves stations needs this.
     fn handle_working(&mut self, _: Now, _: Self::Key, _: bool) {}
+    /// Nor does any other need this.
+    fn handle_vain_probe(&mut self, _: Now, _: Self::Key, _: Duration) {}
     /// Only a queue that shares polls needs this.
     fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
 }
@@ -118,6 +120,10 @@ impl<J: Journal> RequestSource for Engine<J> {
 
     fn handle_working(&mut self, now: Now, key: ControllerId, is_working: bool) {
         self.handle_working(now, key, is_working);
+    }
+
+    fn handle_vain_probe(&mut self, now: Now, key: ControllerId, wait: Duration) {
+        self.handle_vain_probe(now, key, wait);
     }
 
     fn handle_answer_time(&mut self, key: ControllerId, time: Duration) {

@@ -178,6 +178,13 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Reports that a line's own read has kept requests waiting for so long, and got no answer.
+    pub fn handle_vain_probe(&mut self, now: Now, controller: ControllerId, wait: Duration) {
+        self.traffic(now, controller.cell.number, |it, host| {
+            it.gate.egress.handle_vain_probe(host, controller.slot, wait)
+        });
+    }
+
     /// Reports a change in whether this node's network path to a controller is cut, as found
     /// without connecting to it. At first it's taken to be whole.
     pub fn handle_path(

@@ -107,7 +107,10 @@ impl<Q: RequestSource> Channel<Q> {
         let mut flights = self.connection.iter().flat_map(|it| it.flights());
         // Such a write may be a broadcast, and a poll can follow it on its own connection.
         let is_here = self.connection.as_ref().is_some_and(|it| it.has_unanswered_write());
-        probe.is_draining() && step.device.holds_writes() && !is_here
+        let settles =
+            |it: &DeviceConnection<Q>| step.instant() < it.opened_at + step.settings().settle;
+        let is_settling = self.connection.as_deref().is_some_and(settles);
+        probe.is_draining() && step.device.holds_writes() && !is_here && !is_settling
             || step.instant() < debts.silent_until()
             || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
             || may_have_successor(step)

@@ -31,6 +31,15 @@ impl<Q: RequestSource> Channel<Q> {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
                 continue;
             }
+            // It has moved up past writes that had expired, and its answer would go to nobody.
+            if job.is_write()
+                && !is_broadcast
+                && can_probe_debts(step)
+                && step.device.debts.must_probe(job.unit())
+            {
+                job.finish(step, WriteResult::NotSent(DropReason::ControllerBusy));
+                continue;
+            }
             self.batch.push(job);
             if is_broadcast {
                 break;
@@ -167,15 +176,19 @@ pub(super) fn probe<Q: RequestSource>(step: &Step<'_, Q>) -> Option<Job<Q>> {
     may_probe(step).then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
+fn can_probe_debts<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
+    step.device.codec() != Codec::Ids && step.settings().answers_reads && may_probe(step)
+}
+
 /// The probe that would bring a unit without ids back into step, if one is due.
 fn probe_for_debts<Q: RequestSource>(step: &mut Step<'_, Q>) -> Option<Job<Q>> {
-    if step.device.codec() == Codec::Ids || !step.settings().answers_reads || !may_probe(step) {
+    if !can_probe_debts(step) {
         return None;
     }
-    let Backlog { last_unit, polled_unit, .. } = step.backlog();
-    let [wanted, polled] =
-        [last_unit, polled_unit].map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
-    let unit = step.device.debts.take_probe(wanted, polled)?;
+    let Backlog { written_unit, polled_unit, last_unit, .. } = step.backlog();
+    let [written, polled, last] = [written_unit, polled_unit, last_unit]
+        .map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
+    let unit = step.device.debts.take_probe([written, polled, last], polled)?;
     Some(Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 

@@ -22,7 +22,7 @@ const REQUESTS_MAX: usize = 64;
 /// A unit that can prove nothing is taken to owe nothing after this many silences in a row. One
 /// that still might gets twice as many, and one for each request that a probe is queued behind.
 const SILENCES_MIN: usize = 3;
-/// A unit that confirms writes after so many lost probes in a row is taken to ignore all reads.
+/// A unit that gives the same kind of reply after so many lost probes in a row has no other to give.
 const DEAF_ROUNDS: u8 = 2;
 /// More probes in a row than this make no progress, or little.
 const HURRIED_MAX: u8 = 6;
@@ -61,8 +61,9 @@ struct Owed {
     has_ignored_probe: bool,
     /// Any probe has.
     has_lost_probe: bool,
-    /// How many silences in a row have followed a lost probe and then a write's confirmation.
+    /// How many silences in a row have followed a lost probe and then a reply of this shape.
     deaf_rounds: u8,
+    shape: Shape,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -91,8 +92,12 @@ struct Takeover {
     ends_at: Option<Instant>,
 }
 
+/// A reply's function and length.
+type Shape = (u8, usize);
+
 /// A reply that has gone to nobody.
 pub(crate) struct Withheld {
+    pub(crate) shape: Shape,
     /// Who may have owed it.
     pub(crate) debtor: u8,
     pub(crate) lead: Lead,
@@ -352,7 +357,7 @@ impl Debts {
         timeout: Duration,
     ) {
         if let Some(owed) = debtor.and_then(|unit| self.by_unit.get_mut(&unit)) {
-            owed.silences = 0;
+            (owed.silences, owed.deaf_rounds) = (0, 0);
         }
         let silence =
             self.silence.as_mut().filter(|it| it.withheld.rtu_unit.is_none_or(|it| it == signed));
@@ -388,16 +393,18 @@ impl Debts {
         });
         let is_over = self.silence_ends_at().is_some_and(|at| now >= at);
         let Some(silence) = self.silence.take_if(|_| is_over) else { return };
-        let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, .. } = silence.withheld;
+        let Withheld { debtor: unit, shape, lead, was_probe, is_signed, is_odd, .. } =
+            silence.withheld;
         // A dead unit never proves anything, and mustn't keep the others in doubt.
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
         let Some(owed) = self.by_unit.get_mut(&unit) else { return };
         (owed.hurried, owed.has_ignored_probe) = (0, false);
         let was_lost = std::mem::take(&mut owed.has_lost_probe);
-        owed.deaf_rounds = match !was_probe && lead == Lead::None && !silence.was_broken {
-            true => owed.deaf_rounds.saturating_add(was_lost.into()),
-            false => 0,
-        };
+        let can_vary = self.proofs.contains_key(&unit) || lead == Lead::Exception;
+        if std::mem::replace(&mut owed.shape, shape) != shape || silence.was_broken || can_vary {
+            owed.deaf_rounds = 0;
+        }
+        owed.deaf_rounds = owed.deaf_rounds.saturating_add(was_lost.into());
         let is_deaf = owed.deaf_rounds >= DEAF_ROUNDS;
         if owed.unknown == Unknown::Likely {
             (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
@@ -434,15 +441,24 @@ impl Debts {
         proof.or(self.by_unit.get(&unit).map(|it| it.lead)).unwrap_or_default()
     }
 
-    /// The unit to probe, so that a station's request needn't lose its answer. `wanted` has been
-    /// asked for, and `polled` has the next poll.
-    pub(crate) fn take_probe(&mut self, wanted: Option<u8>, polled: Option<u8>) -> Option<u8> {
-        let is_new = |unit: &u8| self.met.as_ref().is_some_and(|it| !it.contains(unit));
+    fn is_new(&self, unit: u8) -> bool {
+        self.met.as_ref().is_some_and(|it| !it.contains(&unit))
+    }
+
+    /// Whether the next reply of `unit` is its first in a takeover, and so goes to nobody.
+    pub(crate) fn must_probe(&self, unit: u8) -> bool {
+        self.takeover.is_some() && self.is_new(unit)
+    }
+
+    /// The unit to probe, so that a station's request needn't lose its answer. Those in `wanted`
+    /// have been asked for, and `polled` has the next poll.
+    pub(crate) fn take_probe(&mut self, wanted: [Option<u8>; 3], polled: Option<u8>) -> Option<u8> {
         if self.probe_due.is_some() || self.takeover.is_some() {
-            return self.probe_due.take().or(wanted.filter(is_new));
+            let due = self.probe_due.take();
+            return due.or(wanted.into_iter().flatten().find(|&it| self.must_probe(it)));
         }
         // The takeover has been its silence. A write is spared the probes, since its reply has an address.
-        let unit = polled.filter(is_new)?;
+        let unit = polled.filter(|&it| self.is_new(it))?;
         self.met.as_mut()?.insert(unit);
         self.unheard.insert(unit);
         let owed = self.by_unit.entry(unit).or_default();

@@ -47,6 +47,7 @@ pub(crate) struct Script {
     pub(crate) lease_ends_at: Option<Instant>,
     pub(crate) waiting: VecDeque<Dispatch<Permit, Order>>,
     pub(crate) reached: Option<bool>,
+    pub(crate) is_working: bool,
     pub(crate) handshakes: Vec<Supersedes>,
     pub(crate) late: HashMap<Order, Duration>,
     /// When the latest write that was answered had left.
@@ -233,6 +234,10 @@ impl RequestSource for Script {
                 Dispatch::Poll(order) => Some(order.unit),
                 _ => None,
             }),
+            written_unit: self.waiting.iter().find_map(|it| match it {
+                Dispatch::Write(Permit(order, _)) => Some(order.unit),
+                _ => None,
+            }),
             leads,
             has_predecessor,
             lease_ends_at: self.lease_ends_at,
@@ -283,6 +288,10 @@ impl RequestSource for Script {
 
     fn handle_poll_result(&mut self, _: Now, order: Order, answer: Option<&[u8]>) {
         self.settle(order, answer.map_or(Fate::Silence, |pdu| Fate::AnsweredWith(pdu.to_vec())));
+    }
+
+    fn handle_working(&mut self, _: Now, (): (), is_working: bool) {
+        self.is_working = is_working;
     }
 
     fn handle_reach(&mut self, _: Now, (): (), reached: bool) {

@@ -1,6 +1,6 @@
 //! One slow disk, controller or station must not stop another.
 
-use qgate_sim::{Fault, LinkQuality, Settings, World, ms};
+use qgate_sim::{Fault, Ids, LinkQuality, Load, Settings, World, ms};
 
 use crate::{A, B, C, lost_writes, passes, plant};
 
@@ -98,4 +98,23 @@ fn a_line_without_ids_is_served_by_distant_nodes_if_its_own_deadline_allows() {
         world.run_for(ms(400));
         assert!(requests.iter().all(|&it| world.history().requests[it].answer().is_some()));
     }
+}
+
+#[test]
+fn a_station_with_one_id_gets_no_answer_that_an_unanswered_probe_has_held_up() {
+    const POLL: [u8; 5] = [3, 0, 40, 0, 20];
+    let usual =
+        Settings { one_connection: true, controller_timeout: ms(3_000), ..Settings::default() };
+    let mut world =
+        plant(Settings { load: Load { ids: &[Ids::Constant], ..usual.load }, ..usual }, 0);
+    let first = world.poll(C, 0).unwrap();
+    world.run_for(ms(2_000));
+    world.inject(Fault::MuteController(0), ms(300));
+    world.inject(Fault::Shutdown(A), crate::FOR_GOOD);
+    let polls = [1_000, 5_000].map(|wait| {
+        world.run_for(ms(wait));
+        world.follow(first, &POLL).unwrap()
+    });
+    world.run_for(ms(100));
+    assert_eq!(polls.map(|it| world.history().requests[it].answer().is_some()), [false, true]);
 }

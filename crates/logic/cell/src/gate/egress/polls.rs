@@ -34,6 +34,11 @@ impl Egress {
         }
     }
 
+    pub(crate) fn handle_vain_probe(&mut self, host: &Host, slot: usize, wait: Duration) {
+        let controller = &mut self.controllers[slot];
+        controller.queue.discount(wait, controller.work.read(host));
+    }
+
     pub(in crate::gate) fn handle_relayed_poll(
         &mut self,
         host: &mut Host,

@@ -385,6 +385,35 @@ fn a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover() {
 }
 
 #[test]
+fn one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long() {
+    let polls = Cell::new(0);
+    let bus = Bus::new(RtuOverTcp, true, move |it| {
+        let is_heard = it.pdu[0] == 1 && it.pdu[4] <= 4 && polls.replace(polls.get() + 1) != 1;
+        (5 * MS, is_heard.then(|| vec![1, 1, 0]))
+    });
+    let (mut rig, start) = (bus.leader(|_| {}), now());
+    rig.queue.has_predecessor = false;
+    let fates = Vec::from_iter((0..8).map(|_| {
+        let poll = Order { unit: 2, pdu: vec![1, 0, 0, 0, 4] };
+        rig.queue.forget();
+        rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+        rig.fate(&poll)
+    }));
+    assert!(!fates[5..].contains(&Fate::Silence) && now() < start + 7 * TIMEOUT, "{fates:?}");
+}
+
+#[test]
+fn no_write_loses_its_answer_to_a_takeover_for_being_its_unit_s_first() {
+    for protocol in FRAMINGS {
+        let (bus, _) = stalling(protocol, true);
+        let mut rig = bus.leader(|_| {});
+        for write in [1, 2].map(|unit| rig.queue_write(unit, 10 * TIMEOUT)) {
+            assert_eq!(rig.fate(&write), Fate::Answered);
+        }
+    }
+}
+
+#[test]
 fn a_missed_request_costs_no_further_wait_if_the_probe_s_answer_is_unmistakable() {
     let bus = Bus::new(RtuOverTcp, true, |request| {
         (5 * MS, (request.pdu[4] != 10).then(|| answer_to(&request.pdu)))

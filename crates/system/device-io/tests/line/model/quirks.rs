@@ -46,6 +46,23 @@ fn a_device_that_is_deaf_at_first_needs_settle_ms() {
 }
 
 #[test]
+fn the_time_to_settle_is_the_device_s_even_if_a_probe_is_due() {
+    let device = Device::on_request(async |peer, request| {
+        if request.unit != 0 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |it| {
+        (it.settle, it.idle_close, it.broadcast_unit_0) = (400 * MS, 100 * MS, true);
+    });
+    assert_eq!([rig.write(1), rig.write(0)], [Fate::Answered, Fate::Delivered]);
+    rig.run_for(2_000 * MS);
+    rig.queue_poll(1, 1);
+    rig.run_for(300 * MS);
+    assert!(rig.queue.is_working);
+}
+
+#[test]
 fn a_new_leader_keeps_the_pause_after_its_predecessor_s_last_answer() {
     let device = Device::on_request(async |peer, request| peer.answer(&request));
     let mut rig = Rig::new(device.address, |it| it.gap = 100 * MS);

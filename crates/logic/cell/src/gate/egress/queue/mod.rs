@@ -128,6 +128,7 @@ impl Queue {
             expired_writes,
             last_unit,
             polled_unit,
+            written_unit: self.first_write().map(|it| it.unit),
             due_at,
             ..Backlog::default()
         }
