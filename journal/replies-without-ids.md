@@ -24,7 +24,7 @@ Two things rest on less than proof.
   first write to each unit would go unanswered after every failover, however much later it came.
 - **A unit that can prove nothing.** If all its replies look alike, a lost request and an endless run of stalls give the same bytes at the same times.
   Three silences in a row end the debt. While a probe might still help, it takes six, and one more for each request that is owed.
-  No probe helps a unit that has twice lost one and then confirmed a write.
+  No probe helps a unit that has twice lost one and then given the same kind of reply, unless it has answered or refused one.
 
 ## Options
 - **One silence as proof.** That was the first rule. A second stall looks just like it.

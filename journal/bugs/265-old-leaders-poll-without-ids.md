@@ -29,5 +29,6 @@ The checkers `RightReplies` and `Progress` allow for that difference. A leader t
 A read on such a line may take one more system call, to move the fence.
 
 ## Attempts
+Taking the lease from the plant's deadline caused [bug 353](353-distant-nodes-shut-line.md).
 One hang-up did not show the bug in a script, since the simulator's probe has another function than its polls. The test has two.
 Waiting for `transit_max_ms` and then a timeout would double the cost by default. It isn't needed, since the probes after a silence already allow for one reply that is still to come.

@@ -5,20 +5,24 @@ A model that had written none of the product, on real processes. The fix of [bug
 
 ## How it showed
 A display on a serial line confirmed writes and ignored reads. After a planned stop, the line's other unit got no write in the 45 s that were watched.
+A relay board that ignored all reads but those of its four coils shut its line for 20 s after one lost frame.
 
 ## Cause
 The display's confirmations were withheld until it had shown that it was in step. Each cost the line a silence, and then a probe that timed out.
 In the line's model it took eleven such rounds to give up on a proof.
 
 ## Fix
-A unit that has twice lost a probe and then confirmed a write gets no more probes. Three silences end its debt, as on a line with `answers_reads = false`.
+A unit that has twice lost a probe and then given the same kind of reply gets no more probes. Three silences end its debt, as on a line with `answers_reads = false`.
 
 ## Test
 `a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover`, in `device-io/tests/line/model/late_replies.rs`, fails without the fix and passes with it.
-In the finder's script, every request is now answered from 15 s after the stop, which is when it begins to count.
+So does `one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long`.
+In the finder's script for the display, every request is now answered from 15 s after the stop, which is when it begins to count.
+The board's outage fell to 8 s, and its script allows 6 s. What is left is the lost poll, two probes and the three silences of bug 19, with the station's own pauses.
 
 ## Cost
 Such a unit still loses four answers after a takeover, and keeps its line waiting for seven timeouts. It has the weaker guard of a unit whose replies all look alike.
 
 ## Attempts
-None failed. We didn't forget a unit that stays silent through the takeover, since a stalled one does that too.
+The first version also applied to a unit that had answered or refused probes. The line's model then gave a wrong answer in 5 of 40,000 seeds whose stalls come in a row, where it gives 2 without the rule and with the present one.
+We didn't forget a unit that stays silent through the takeover, since a stalled one does that too.

@@ -11,6 +11,7 @@ use qgate_cell::{
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
+use qgate_device::allows_further_connections;
 use qgate_fence::Fence;
 use qgate_paths::Path;
 
@@ -232,9 +233,13 @@ fn engine_controller(
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
         timeout: controller.timeout,
         max_in_flight: controller.max_in_flight,
-        // Without ids, two nodes could take each other's replies.
-        polls_without_leader: controller.max_connections != Some(1) && controller.has_ids(),
+        polls_without_leader: takes_two_nodes(controller),
     }
+}
+
+/// Two nodes would keep no pause between their requests, and without ids would mix up the replies.
+fn takes_two_nodes(controller: &Controller) -> bool {
+    controller.max_connections != Some(1) && allows_further_connections(controller)
 }
 
 /// A connection is known by its device's address. Controllers that share one have a connection
@@ -246,5 +251,16 @@ fn device_of(cell: &Cell, controller: &Controller) -> String {
     match cell.controllers.iter().any(comes_first) {
         true => format!("{address}/{}", controller.port),
         false => address.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_device_that_needs_a_pause_is_polled_only_by_its_leader() {
+        let with_gap = |ms| Controller { gap: Duration::from_millis(ms), ..Controller::default() };
+        assert_eq!([0, 100].map(|ms| takes_two_nodes(&with_gap(ms))), [true, false]);
     }
 }
