@@ -37,8 +37,12 @@ The survivors see the same log and the same bytes at the same moments. The same 
 | Drop it in silence (chosen) | Runs once, and its station sees a timeout | Doesn't run, and its station sees a timeout |
 
 Only the last gives no wrong result. The leader decides, with one look-up for each write while any lost write is listed, so it needs to know nothing about connections.
-The silence lasts 10 s, and two kinds of evidence end it early. The lost node may come back and report its reply. It withholds an answer from a closed connection, and then says that the answer is owed, which overrules the report.
+The silence lasts 10 s, and two kinds of evidence end it early. The lost node may report its reply, which it does only once that has left. It withholds an answer from a closed connection, and then says that the answer is owed, which overrules the report.
 Or the host sends other bytes under the same id, as a heartbeat that toggles does. A client that counts its ids never does that, and needs no such way out.
+
+## When nobody has seen a loss
+A node that sends no answer during a fault lists the write itself, since its peers may have stalled with it (bug 322). A node that restarts among restarted peers lists its writes from a note on its own disk (bug 264).
+A leader searches its predecessors' records for the twin of a write that has been held up (bug 222).
 
 # The second design
 

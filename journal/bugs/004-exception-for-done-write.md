@@ -19,4 +19,8 @@ A dropped frame gets silence if it repeats an unreported write, or if it may be 
 On a node that is cut off, or has not had a leader since it started, the writes that open a connection get silence in place of exception 10.
 
 ## Attempts
-Silence for every opening write without a leader broke two tests that rightly expect the exception, after two kills and after a pause. A node that saw a peer end and is then cut off while that peer restarts can still be wrong.
+Silence for every opening write without a leader broke two tests that rightly expect the exception, after two kills and after a pause.
+A node that saw a peer end and was then cut off while that peer restarted was still wrong. It now also needs the third node to be in touch, or to have ended too. `node_that_was_cut_off_after_a_peer_ended_refuses_no_resend` failed without that.
+
+What is left is a node that misses the restart with no such sign: both peers had ended, or only its link to the restarted one is cut. It would need lasting proof that a peer is down, such as refused connections, which the engine isn't told of.
+`node_that_was_cut_off_after_both_peers_ended_refuses_no_resend` is marked as expected to fail.

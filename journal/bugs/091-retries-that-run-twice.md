@@ -15,10 +15,17 @@ A node lists its own writes that a lost leader has left unanswered for over a de
 The list now also has the writes under a connection's opening id. And the leader compares every write with it, wherever that stood in its connection. A repeat that screening has let pass is dropped as `duplicate`, in silence, for 10 s after the loss, and is never confirmed.
 [The design](../resends.md) shows why nothing better is possible.
 
-A follower tells its peers of an answer under an opening id just before it sends that, so a command that was answered can be repeated at once.
+A follower tells its peers of an answer under an opening id just after it has sent that, so a command that was answered can be repeated at once.
 
-Four ways are left for such a retry to run twice. It can come after those 10 s. It can reach the leader within milliseconds of its original, before the leader knows of the loss, and on a healthy cell those two frames are two commands.
-Its node can be lost in the microseconds between telling its peers and answering. And its station can send other bytes under the same id first, which ends the silence.
+Three ways are left for such a retry to run twice. In each, the gate sees the same bytes at the same times as it would for a new command, so it can only run both or drop both.
+
+| the retry | the new command that looks the same | why it isn't dropped |
+| --- | --- | --- |
+| comes after those 10 s | The answer left just before the loss, and the station wants the command again. | Nothing ever ends the doubt if the node stays down. Any limit leaves a later retry, and without one the station could never give that command again. |
+| follows other bytes under the same id | A station writes on, off and on, or toggles a heartbeat. | It could be, for the same 10 s. But every fault would then stop such a heartbeat, and ordinary clients retry before they go on. |
+| races its original to the leader | Two programs on one host send the same first frame through two nodes. | The leader knows of no loss yet, so a healthy cell would drop commands. |
+
+So the first has no fix. The other two are choices between this rare wrong result and a common loss of service, and no change was tried for them.
 
 ## Test
 `retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out`, and the first five tests of the simulator's `retries.rs`. Four of those were seen to fail before the fix, and the fifth guards its limits.

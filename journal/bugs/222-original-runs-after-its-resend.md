@@ -13,12 +13,16 @@ The test found a second cause. The leader noted the resend's index before append
 ## Fix
 The leader goes by the controller's deadline, and notes the index afterwards. An original under an opening id is dropped too, if it is older than the plant's deadline.
 
+Only the leader that logged the resend has that note. So a write that is older than the plant's deadline now says how many records were committed when it came. If earlier leaders have logged more, the leader searches those for a twin from another node.
+It drops the write as `duplicate` if there is one, or if some of those records are no longer in its memory.
+
 ## Test
-`original_in_a_paused_node_does_not_follow_its_resend_within_its_controllers_deadline` in the simulator's `retries.rs` was seen to fail before the fix and to pass after it.
-`original_outlives_its_resends_leader` in `tools/faults/cases` shows what is left, and is expected to fail.
+`original_in_a_paused_node_does_not_follow_its_resend_within_its_controllers_deadline` and `original_in_a_paused_node_does_not_follow_its_resend_under_another_leader` in the simulator's `retries.rs`. Both were seen to fail before their fix.
+`original_outlives_its_resends_leader` in `tools/faults/cases` shows it on real processes.
 
 ## Cost
-The leader keeps one small entry for each connection's first write for that longer time.
+The leader keeps one small entry for each connection's first write for that longer time. A write that waits through a change of leader while the log is sealed past it is dropped, even if it had no resend.
 
 ## Attempts
-Only the leader that logged the resend remembers it. If the lead also changes before the original turns up, within that one deadline, both can still run. Searching the log for each such write would be quadratic in a backlog.
+This was first left open, because searching the log for each such write would be quadratic in a backlog. The leader now reads each record once, into an index.
+Going by the records' times would need the nodes' clocks to agree.

@@ -7,20 +7,22 @@ The seeded simulator's narrower `ResendsRunOnce`. A model traced it. It has not 
 A node was lost under a write that ran, and the resend was carried out again or got exception 10. In each run that was traced, another node had restarted or been cut off at about that time.
 
 ## Cause
-Only a node's peers know which of its writes it had replied to, and only in memory until they see it lost. If the one peer that knows is cut off, the other two form a quorum without that knowledge.
-About one fresh seed in 50,000 fails though that peer is there. In each of the three that were looked at, the third node had just restarted or come out of a stall. Their exact causes are not traced.
-
-About one seed in 150,000 also has a frame answered from the log though its connection had carried a new request. In both that were looked at, the station had sent the frame
-of a lost write again on a busy connection. Why the node still expected that try is not traced.
+Only a node's peers knew which of its writes it had replied to, and only in memory until they saw it lost. If the one peer that knew was cut off, the other two formed a quorum without that knowledge.
+The rare seeds that failed though such a peer was there led to bugs 367 to 369.
 
 ## Fix
-None. `ResendsRunOnce` excuses only the case in which no peer is both informed and in touch.
+A node notes on its disk how far it has replied, and which processes it was telling. If the first peer that it hears after a crash is not one of those, it lists its own later writes of the last minute, and their repeats get silence.
+
+One case is open. If the lost node stays down, and each peer that was hearing it crashes within half a second, nobody knows.
 
 ## Test
-`resend_runs_once_though_the_only_witness_of_the_loss_is_cut_off` in the simulator's `lapses.rs` is marked as expected to fail.
+`resend_runs_once_though_the_only_witness_of_the_loss_is_cut_off` in the simulator's `lapses.rs` was expected to fail, and now passes. `resend_runs_once_though_all_nodes_crash_and_its_own_stays_down` is marked as expected to fail.
 
 ## Cost
-None.
+About 50 bytes of log for each busy cell every 20 ms, in flushes that are due anyway. The note lags, so after two nodes have crashed together, a command that was answered just before can get silence when it is repeated. So can one of the last minute after a disk is restored.
+`OnlyResendsAbsorbed` allows that drop, and still no answer.
 
 ## Attempts
-None was made. A restarted node could list all of its earlier process's latest writes as possibly unanswered, which would cost clients that reuse their ids a minute of silence after each crash.
+Each node first noted its peers' progress too, which would close the open case. But a node that heard a restarted peer first then took the third for lost, and silenced commands that it had answered (seed 1486).
+Telling a dead peer from a slow one would need a wait, and a resend can come within it.
+Giving the note a flush of its own would cost a slow disk a turn. Writing it without any flush left the simulator's nodes never at rest.

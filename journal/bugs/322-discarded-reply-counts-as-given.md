@@ -12,13 +12,16 @@ The connection discards the reply, by the fixes of bugs 248 and 305, but doesn't
 passes for a new command.
 
 ## Fix
-Open. The finder's script still fails after the fix of bug 320, which keeps back other answers in the engine and calls them owed. The connection should report what it discards in the same way.
+The connection tells the engine of each answer that it doesn't send, before the replies are reported. If a fault has touched the write, the node says that its answer is owed.
+
+Being owed used to count only for a write that some peer had listed, which none does when all three nodes stall together. So a node now lists each write that it has left without an answer during a fault, and tells its peers.
 
 ## Test
-None in the project.
+The case `retry_follows_kept_answer`, and `retry_is_not_run_after_a_stall_of_all_nodes_had_its_answer_kept_back` in the simulator. Both were seen to fail before the fix. The finder's script was not run again.
 
 ## Cost
-None.
+After such a write, a station that reuses its ids gets silence for the same command for 10 s. A change of leader by plan counts as a fault here.
 
 ## Attempts
-None was made.
+Listing only the writes whose answers had come missed a node that wakes past the write's timeout. It gives up before it has heard of the commit, and now lists the write when it does.
+On a healthy cell nothing is listed. There the device was slower than the station's timeout, and the retry would run without a gate too.

@@ -12,7 +12,7 @@ from ..modbus import Device, read, write
 from ..plant import DEVICE, NODES, Plant, cell, controller
 
 BUG = 222
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 DOSE, ID = 7, 11
 
 

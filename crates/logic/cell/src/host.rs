@@ -8,7 +8,7 @@ use qgate_consensus::wire::{self, Item};
 use qgate_consensus::{CellKey, CellNumber, Fifo, Instant, Journal, PeerId};
 
 use crate::dispatch::Requester;
-use crate::request::Event;
+use crate::request::{Event, Leaving};
 use crate::slab::{OpenPoll, Pending, Slab};
 use crate::wire::Message;
 
@@ -21,6 +21,8 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) own_replies: Vec<u8>,
     /// The cells that have replied to a write since the node last said that replies were sent.
     pub(crate) replied: Vec<CellNumber>,
+    /// The answers among those replies.
+    pub(crate) leaving: Vec<Leaving>,
     /// By [`PeerId`], what its next packet reports: in order, the cells and the ranges of
     /// sequences whose stations have been handed their replies.
     reports: Vec<Vec<(CellNumber, (u64, u64))>>,
@@ -67,6 +69,7 @@ impl<J> Host<J> {
             records: Slab::default(),
             own_replies: Vec::new(),
             replied: Vec::new(),
+            leaving: Vec::new(),
             reports: Vec::new(),
             woke_at: Instant::default(),
             slept: Duration::ZERO,

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use qgate_consensus::{Connectivity, Fitness, Health, PEERS, PeerIndex, RETRY_GAP};
+use qgate_consensus::{Connectivity, Fitness, Health, PEERS, PeerIndex, RETRY_GAP, third};
 
 /// Fewer requests a second than this aren't worth moving the lead for.
 const LOAD_MIN: u32 = 20;
@@ -49,6 +49,9 @@ pub(crate) struct Follower {
 pub(crate) struct Load {
     pub(crate) own: u32,
     pub(crate) peers: [u32; 2],
+    /// The peers' latest. They count from this node's next measurement, or the first node to
+    /// measure new traffic would seem to have all of it.
+    pub(crate) reported: [u32; 2],
 }
 
 /// Why a follower would lead better, from the weakest reason to the strongest.
@@ -125,7 +128,10 @@ impl Situation {
 /// Half would keep it away from a node that has just come back, and has measured no load yet.
 impl Load {
     fn draws_the_lead_to(&self, peer: PeerIndex) -> bool {
-        self.peers[peer] >= LOAD_MIN && 4 * u64::from(self.peers[peer]) >= 3 * self.total()
+        // The last leader may have handed over because of a rise that doesn't count here yet.
+        let rise = self.reported[third(peer)].saturating_sub(self.peers[third(peer)]);
+        let total = self.total() + u64::from(rise);
+        self.peers[peer] >= LOAD_MIN && 4 * u64::from(self.peers[peer]) >= 3 * total
     }
 
     fn keeps_the_lead(&self) -> bool {
@@ -172,7 +178,7 @@ mod tests {
             since_handover: Duration::MAX,
             addresses_are_away: false,
             followers,
-            load: Load { own, peers },
+            load: Load { own, peers, reported: peers },
         }
     }
 
@@ -189,6 +195,13 @@ mod tests {
         assert_eq!(preferred_leader(&cell([0, 1, 2], [40, 0, 60])), None);
         assert_eq!(preferred_leader(&cell([2, 0, 1], [60, 40, 0])), None);
         assert_eq!(preferred_leader(&cell([0, 1, 2], [0, 0, LOAD_MIN - 1])), None);
+    }
+
+    #[test]
+    fn the_lead_is_not_given_straight_back_while_the_third_node_s_load_is_rising() {
+        let mut cell = cell([0, 1, 2], [0, 25, 0]);
+        cell.load.reported[1] = 25;
+        assert_eq!(preferred_leader(&cell), None);
     }
 
     #[test]

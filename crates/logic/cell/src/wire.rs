@@ -117,6 +117,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) arrival: Instant,
     /// If a write may be a resend, the sender has screened it against the log before this index.
     pub(crate) unseen_from: Option<u64>,
+    /// If a write has been held up, so many records were committed before it came.
+    pub(crate) came_after: Option<u64>,
     /// The sender's slot for a write's controller. It's most likely the receiver's too.
     pub(crate) slot: usize,
     /// The device that the write's station meant.
@@ -168,6 +170,8 @@ pub(crate) struct UnreportedWrite<'a> {
     pub(crate) was_under_way: bool,
     /// The index of its newest `Resend` record whose answer found the connection closed, or 0.
     pub(crate) unheard: u64,
+    /// That of its newest whose node was lost before it had reported the reply, or 0.
+    pub(crate) unreported_resend: u64,
     /// How much longer a resend is recognised.
     pub(crate) remaining_us: u32,
 }
@@ -182,8 +186,10 @@ pub(crate) enum Handing {
     Uncleared,
     /// The same, and that leader saw the node's process end, so it holds in later terms too.
     Ended,
-    /// The node has asked to hand it over, or has reported some reply.
+    /// The node has asked to hand it over, and may have been lost before it did.
     Possible,
+    /// The node has reported some reply, which it does only once that has left.
+    Reported,
     /// The node itself says that the answer never left, or that its station does not reuse ids.
     Owed,
 }

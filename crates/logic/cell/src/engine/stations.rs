@@ -1,12 +1,12 @@
 //! Requests from the stations.
 
 use qgate_chain::DropReason;
-use qgate_consensus::{CellId, Journal, Now};
+use qgate_consensus::{CellId, Instant, Journal, Now};
 
 use super::Engine;
 use crate::config::ControllerId;
 use crate::replica::Replica;
-use crate::request::{Access, Event, Offer, Reply, Request};
+use crate::request::{Access, Event, Leaving, Offer, Reply, Request, Ticket};
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.
@@ -54,12 +54,23 @@ impl<J: Journal> Engine<J> {
     /// The reply for an [`Event::Offer`], given whether its connection `is_open` at both ends.
     pub fn settle_offer(&mut self, now: Now, offer: &Offer, is_open: bool) -> Reply {
         if is_open {
+            let Offer { ticket, cell, subject, .. } = *offer;
+            self.host.leaving.push(Leaving { ticket, cell, subject, arrival: Instant::default() });
             return Reply::Answer(offer.answer.clone());
         }
         self.control(now, offer.cell.id, |it, _| {
             it.gate.ingress.handle_withheld(now.instant, offer.subject)
         });
         Reply::Silence
+    }
+
+    /// Reports, before [`Self::handle_replies_sent`], that a request's answer won't be sent after all.
+    pub fn handle_kept_back(&mut self, now: Now, ticket: Ticket) {
+        if let Some(&answer) = self.host.leaving.iter().find(|it| it.ticket == ticket) {
+            self.traffic_by_id(now, answer.cell.id, |it, host| {
+                it.gate.ingress.handle_kept_back(host, answer)
+            });
+        }
     }
 
     /// Reports that every [`Event::Reply`] taken so far has been written to its station's socket.
@@ -79,6 +90,7 @@ impl<J: Journal> Engine<J> {
             }
         }
         self.host.replied.clear();
+        self.host.leaving.clear();
     }
 
     fn handle_request(&mut self, now: Now, access: Access, request: &Request<'_>) {

@@ -157,6 +157,7 @@ impl Gate {
                         deadline,
                         arrival,
                         unseen_from,
+                        came_after: self.ingress.resends.came_after(host, arrival),
                         slot,
                         device,
                         body,
@@ -296,7 +297,8 @@ impl Gate {
         self.egress.sweep(host, consensus);
         self.take_own_replies(host);
         self.settle_doubts(host, consensus);
-        self.ingress.sweep(host, consensus);
+        let deadline_max = self.egress.controllers.deadline_max(host);
+        self.ingress.sweep(host, consensus, deadline_max);
     }
 
     /// Does what takes time in proportion to what is remembered, and gives back the room that a

@@ -18,8 +18,17 @@ impl Gate {
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Proposal { term, condition, deadline, arrival, unseen_from, slot, device, body } =
-            proposal;
+        let Proposal {
+            term,
+            condition,
+            deadline,
+            arrival,
+            unseen_from,
+            came_after,
+            slot,
+            device,
+            body,
+        } = proposal;
         let record = Record::decode(body)?;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
@@ -62,15 +71,26 @@ impl Gate {
                     .is_ok_and(|cutoff| cutoff + host.timing.deadline < now + timing.cutoff());
                 // An older one may have come before the write that it repeats, and is dropped anyway.
                 let is_awaited = deadline.is_ok() || now < arrival + 2 * timing.deadline;
-                let has_twin = (deadline.is_ok() || unseen_from.is_some())
-                    && self.ingress.resends.has_twin(
-                        (now, timing.deadline),
+                // Only the leader that logs a resend notes it.
+                let inherited = came_after.filter(|&it| Some(it) < consensus.term_start());
+                let is_outrun = inherited.zip(deadline.ok()).is_some_and(|(from, cutoff)| {
+                    now < cutoff && self.ingress.resends.may_be_outrun(log, &write, from, cutoff)
+                });
+                let has_twin = is_outrun
+                    || (deadline.is_ok() || unseen_from.is_some())
+                        && self.ingress.resends.has_twin(
+                            (now, timing.deadline),
+                            log,
+                            &write,
+                            (arrival, unseen_from, was_held_up),
+                        )
+                    || self.ingress.may_be_retry(
+                        host,
                         log,
+                        controllers,
                         &write,
-                        (arrival, unseen_from, was_held_up),
-                    )
-                    || self.ingress.may_be_retry(host, log, controllers, &write, arrival)
-                        && is_awaited;
+                        (arrival, is_awaited),
+                    );
                 let deadline = if has_twin { Err(DropReason::Duplicate) } else { deadline };
                 self.egress.log_write(
                     host,
@@ -82,7 +102,7 @@ impl Gate {
                 );
                 // A layout may have gone into the log ahead of it.
                 if unseen_from.is_some() && !has_twin {
-                    let place = (write.transaction, consensus.log().len() - 1);
+                    let place = (&write, consensus.log().len() - 1);
                     self.ingress.resends.note_opener(place, arrival, now + timing.deadline);
                 }
             }

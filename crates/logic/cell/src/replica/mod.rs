@@ -38,9 +38,6 @@ pub(crate) struct Replica {
     /// Whether the cell is on each link's list of those with something to say.
     is_listed: [bool; 2],
     load: Load,
-    /// The peers' latest loads. They count from this node's next measurement, or the first node to
-    /// measure new traffic would seem to have all of it.
-    reported_loads: [u32; 2],
     /// When the load was last measured, and how many requests had arrived by then.
     measured: (Instant, u64),
     /// The phase and leader when the node was last told of a change.
@@ -84,7 +81,6 @@ impl Replica {
             has_missed: [true; 2],
             is_listed: [false; 2],
             load: Load::default(),
-            reported_loads: [0; 2],
             measured: (host.instant(), 0),
             announced: (Phase::Recovering, None),
             is_steady: false,
@@ -343,7 +339,7 @@ impl Replica {
             }
             Message::Gone => self.resynchronise(host, peer),
             Message::Load(load) => {
-                self.reported_loads[peer] = load;
+                self.load.reported[peer] = load;
                 // A peer that knows its load to have fallen would only give the lead back.
                 self.load.peers[peer] = self.load.peers[peer].min(load);
             }
@@ -366,7 +362,7 @@ impl Replica {
     pub(crate) fn resynchronise(&mut self, host: &mut Host, peer: PeerIndex) {
         self.disturb(host);
         (self.told[peer], self.has_missed[peer]) = (None, false);
-        (self.load.peers[peer], self.reported_loads[peer]) = (0, 0);
+        (self.load.peers[peer], self.load.reported[peer]) = (0, 0);
         host.link_mut(self.consensus.peer_id(peer)).introduce(self.key);
         self.consensus.resynchronise(peer);
         self.gate.resynchronise(host, &self.consensus, peer);
@@ -519,7 +515,7 @@ impl Replica {
         let (now, requests) = (host.instant(), counters.writes + counters.polls);
         let (then, earlier) = std::mem::replace(&mut self.measured, (now, requests));
         let rate = ((requests - earlier) as f64 / now.since(then).as_secs_f64()) as u32;
-        self.load.peers = self.reported_loads;
+        self.load.peers = self.load.reported;
         let load = rate.midpoint(self.load.own);
         if std::mem::replace(&mut self.load.own, load) != load {
             for peer in PEERS {

@@ -108,10 +108,20 @@ pub struct Offer {
 /// Whose answer is on offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Offered {
-    /// One of this process's writes.
-    Write { sequence: u64 },
+    /// One of this process's writes, which is at `index`.
+    Write { sequence: u64, index: u64 },
     /// The resend at `index`, of the write at `of`.
     Resend { index: u64, of: u64 },
+}
+
+/// A write's answer that the node has been given, and may yet keep back.
+#[derive(Clone, Copy)]
+pub(crate) struct Leaving {
+    pub(crate) ticket: Ticket,
+    pub(crate) cell: CellKey,
+    pub(crate) subject: Offered,
+    /// When its request came, or the start of time if a fault is known to have touched that.
+    pub(crate) arrival: Instant,
 }
 
 /// Something that the node must act on.

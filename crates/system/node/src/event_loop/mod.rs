@@ -193,6 +193,9 @@ impl EventLoop {
         self.serve_controllers();
         self.handle_events();
         self.stations.write();
+        while let Some(ticket) = self.stations.poll_kept_back() {
+            self.engine.handle_kept_back(clock::now(), ticket);
+        }
         self.engine.handle_replies_sent();
 
         self.rests_until = began + gaps.turn;

@@ -367,7 +367,7 @@ impl Connection {
     /// An RTU station takes any reply for that of its newest request, and so gets no other.
     pub(super) fn push_reply(&mut self, ticket: Ticket, told: Told, pdu: &[u8]) -> usize {
         let (before, framing) = (self.unsent.len(), self.framing.expect("a request has come"));
-        let later = (self.frames as u16).wrapping_sub(ticket.number).wrapping_sub(1);
+        let later = self.later_than(ticket);
         let is_awaited = |later| match framing {
             Framing::Mbap => !self.repeats.was_given_up(ticket.transaction, later),
             Framing::Rtu => later == 0,
@@ -380,6 +380,16 @@ impl Connection {
             self.must_send |= framing == Framing::Rtu;
         }
         self.unsent.len() - before
+    }
+
+    /// Whether its station has had the answer to some try of this request.
+    pub(super) fn has_answered(&mut self, ticket: Ticket) -> bool {
+        self.tries.has_answered(self.later_than(ticket))
+    }
+
+    /// How many requests have followed this one.
+    fn later_than(&self, ticket: Ticket) -> u16 {
+        (self.frames as u16).wrapping_sub(ticket.number).wrapping_sub(1)
     }
 
     /// Sends as much as the socket takes, in one call. Returns a request whose reply it has kept back.

@@ -61,6 +61,8 @@ pub(crate) struct Stations {
     /// How many connections have requests that await their end.
     busy: usize,
     to_write: Vec<u64>,
+    /// The requests whose replies haven't been sent, until the engine has been told.
+    kept_back: Vec<Ticket>,
     /// The connections whose answers to polls are gathering, and when those leave.
     gathering: Vec<u64>,
     gathers_until: Option<Instant>,
@@ -100,6 +102,7 @@ impl Stations {
             intake: Intake::new(clock::instant(), deadline),
             busy: 0,
             to_write: Vec::new(),
+            kept_back: Vec::new(),
             gathering: Vec::new(),
             pausing: BTreeSet::new(),
             gathers_until: None,
@@ -169,7 +172,9 @@ impl Stations {
     /// Takes the end of a request. What the station gets leaves with the next [`Self::write`], but
     /// the answer to a poll may wait for those of the connection's other requests.
     pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply, waited: Option<Duration>) {
-        let Some(slot) = self.slot_of(ticket.connection) else { return };
+        let Some(slot) = self.slot_of(ticket.connection) else {
+            return self.kept_back.push(ticket);
+        };
         let connection = &mut self.connections[slot];
         connection.outstanding -= 1;
         self.busy -= usize::from(connection.outstanding == 0);
@@ -192,7 +197,11 @@ impl Stations {
         };
         if let Some((told, pdu)) = pdu {
             // A station that has sent its FIN still gets the answer, in case it only half closed.
-            self.unsent_bytes += connection.push_reply(ticket, told, pdu);
+            let added = connection.push_reply(ticket, told, pdu);
+            self.unsent_bytes += added;
+            if added == 0 && !connection.has_answered(ticket) {
+                self.kept_back.push(ticket);
+            }
         }
         if !may_gather {
             connection.send_soon();
@@ -215,6 +224,7 @@ impl Stations {
             self.unsent_bytes -= connection.unsent_bytes();
             let result = connection.write();
             self.unsent_bytes += connection.unsent_bytes();
+            self.kept_back.extend(result.as_ref().ok().copied().flatten());
             let hoards = connection.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
             if result.is_err() || hoards || connection.is_finished() {
                 self.close(slot);
@@ -223,6 +233,11 @@ impl Stations {
             }
         }
         self.to_write = to_write;
+    }
+
+    /// A request whose reply was not sent, because its station had left or stopped waiting.
+    pub(crate) fn poll_kept_back(&mut self) -> Option<Ticket> {
+        self.kept_back.pop()
     }
 
     /// Gives up on silent stations and on frames that never finish, and retries ports that failed

@@ -73,22 +73,32 @@ impl Tries {
         told: Told,
         is_awaited: impl FnOnce(u16) -> bool,
     ) -> bool {
-        let place = self.newest.places.end.wrapping_sub(u64::from(later) + 1);
-        let mut both = [&mut self.newest, &mut self.former].into_iter();
-        let Some(series) = both.find(|it| it.places.contains(&place)) else {
-            return is_awaited(later);
-        };
+        let Some((series, later_tries)) = self.find(later) else { return is_awaited(later) };
         if told == Told::Refusal {
             series.unrefused = series.unrefused.saturating_sub(1);
         }
-        let later_tries = if series.has_own_id { series.places.end - 1 - place } else { 0 };
+        let later_tries = if series.has_own_id { later_tries } else { 0 };
         let is_sent = series.told.is_none()
             && (told == Told::Answer || series.unrefused == 0)
-            && is_awaited(later - later_tries as u16);
+            && is_awaited(later - later_tries);
         if is_sent {
             series.told = Some(told);
         }
         is_sent
+    }
+
+    /// Whether some try of such a request has been answered.
+    pub(super) fn has_answered(&mut self, later: u16) -> bool {
+        self.find(later).is_some_and(|(series, _)| series.told == Some(Told::Answer))
+    }
+
+    /// The series of such a request, and how many of the later ones are in it too.
+    fn find(&mut self, later: u16) -> Option<(&mut Series, u16)> {
+        let place = self.newest.places.end.wrapping_sub(u64::from(later) + 1);
+        let mut both = [&mut self.newest, &mut self.former].into_iter();
+        let series = both.find(|it| it.places.contains(&place))?;
+        let later_tries = series.places.end - 1 - place;
+        Some((series, later_tries as u16))
     }
 
     /// Whether the answer that is about to leave will do for all that lies `unread`.

@@ -11,7 +11,7 @@ use qgate_chain::{DropReason, Outcome, Record};
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms, us};
 use crate::fault::Fault;
-use crate::history::{History, Request};
+use crate::history::{History, Process, Request};
 use crate::{NodeIndex, others};
 
 /// A write is remembered for this long, give or take the clocks' drift.
@@ -50,7 +50,10 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
                 other != number
                     && key(it) == key(request)
                     && it.arrived.abs_diff(request.arrived) <= WINDOW.mul_f64(1.1)
-                    && (is_race(history, first, second) || is_lost(first) || is_lost(other))
+                    && (is_race(history, first, second)
+                        || is_lost(first)
+                        || is_lost(other)
+                        || was_forgotten(history, it, request))
             };
             ensure!(
                 history.requests.iter().enumerate().any(is_twin),
@@ -198,6 +201,21 @@ fn was_reported(history: &History, number: usize) -> bool {
     let faults = || history.faults_in(span.clone()).map(|(fault, _)| fault);
     let misleads = |peer| faults().any(|it| it.can_part(node, peer) && it.stops() != Some(peer));
     !write.replies.is_empty() && !others(node).into_iter().any(misleads)
+}
+
+/// Whether a write's node crashed before it had noted the reply on its disk, and a peer that had
+/// heard of that reply also stopped before the write's repeat. A disk that is set back loses both notes.
+fn was_forgotten(history: &History, write: &Request, again: &Request) -> bool {
+    let (Some(&(replied, _)), node) = (write.replies.first(), history.node_of(write)) else {
+        return false;
+    };
+    let stopped_by = |process: &Process, until| {
+        process.stopped_at.is_some_and(|at| (replied..until).contains(&at))
+    };
+    let mut faults = history.faults_in(replied..again.arrived);
+    faults.any(|(fault, _)| matches!(fault, Fault::RollBack(it) if it == node))
+        || stopped_by(&history.processes[write.process], again.arrived.min(replied + NOTED_WITHIN))
+            && history.processes.iter().any(|it| it.node != node && stopped_by(it, again.arrived))
 }
 
 /// The requests that the chain has, before this one, as resends of the same write.

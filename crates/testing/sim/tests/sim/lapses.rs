@@ -101,9 +101,62 @@ fn third_try_does_not_run_before_the_loss_of_the_second_ones_node_is_noticed() {
     });
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "it ran twice")]
+fn third_try_does_not_run_on_the_node_that_was_lost_with_the_second_ones_answer() {
+    for wait in (3..30).map(|step| us(100 * step)) {
+        let mut world = plant(Settings::default(), 0);
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(50));
+        world.run_for(ms(500));
+        world.run_until(ms(10_000), |world| world.leader(0) == Some(A));
+        let second = world.resend_through(A, first).unwrap();
+        world.run_for(wait);
+        if world.history().requests[second].heard {
+            break;
+        }
+        world.inject(Fault::PowerCut(A, Moment::Now), ms(50));
+        world.run_for(ms(5_000));
+        assert_eq!(world.leader(0), Some(A));
+        world.resend_through(A, first);
+        world.run_for(ms(600));
+        assert_eq!(deliveries(&passes(world), first), 1);
+    }
+}
+
+#[test]
+fn resend_does_not_run_through_a_node_that_returns_just_as_the_original_s_is_lost() {
+    for wait in 4..18 {
+        let mut world = plant(Settings::default(), 0);
+        world.inject(Fault::Isolate(C), ms(200));
+        world.run_for(ms(176));
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Pause(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(wait));
+        world.resend_through(C, first);
+        world.run_for(ms(600));
+        assert_eq!(deliveries(&passes(world), first), 1);
+    }
+}
+
+#[test]
+fn repeat_behind_a_new_command_that_could_not_be_screened_gets_no_answer_on_any_try() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(50));
+        world.run_for(ms(500));
+        world.inject(Fault::Isolate(B), ms(200));
+        world.run_for(ms(50));
+        let new = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        let tries = [first, new, first].map(|request| {
+            world.run_for(ms(400));
+            world.resend(request).unwrap()
+        });
+        world.run_for(ms(400));
+        assert_eq!(passes(world).requests[tries[2]].replies[0].1, Reply::Silence);
+    });
+}
+
+#[test]
 fn resend_runs_once_though_the_only_witness_of_the_loss_is_cut_off() {
     let mut world = plant(Settings::default(), 0);
     let first = write_in_flight(&mut world);
@@ -113,4 +166,47 @@ fn resend_runs_once_though_the_only_witness_of_the_loss_is_cut_off() {
     world.resend_through(A, first);
     world.run_for(ms(100));
     assert_eq!(deliveries(&passes(world), first), 1, "it ran twice");
+}
+
+/// `C` sees these peers end and is then cut off, and they go on without it. Demands that it
+/// refuses no resend of a write that they have carried out.
+fn refuses_no_resend_after_missing_the_restart_of(ended: &[usize]) {
+    let mut world = plant(Settings::default(), 0);
+    ended.iter().for_each(|&node| world.inject(Fault::Kill(node, Moment::Now), ms(200)));
+    world.run_for(ms(100));
+    world.inject(Fault::Isolate(C), FOR_GOOD);
+    world.run_for(ms(3_000));
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(100));
+    let again = world.resend_through(C, first).unwrap();
+    world.run_for(ms(200));
+    assert_eq!(world.history().requests[again].replies[0].1, Reply::Silence, "it was refused");
+}
+
+#[test]
+fn node_that_was_cut_off_after_a_peer_ended_refuses_no_resend() {
+    refuses_no_resend_after_missing_the_restart_of(&[B]);
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn node_that_was_cut_off_after_both_peers_ended_refuses_no_resend() {
+    refuses_no_resend_after_missing_the_restart_of(&[A, B]);
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it ran twice")]
+fn resend_runs_once_though_all_nodes_crash_and_its_own_stays_down() {
+    let mut world = plant(Settings::default(), 0);
+    let first = write_in_flight(&mut world);
+    for (node, down) in [(A, ms(50)), (B, FOR_GOOD), (C, ms(50))] {
+        world.inject(Fault::Kill(node, Moment::Now), down);
+    }
+    world.run_for(ms(3_000));
+    world.resend_through(A, first);
+    world.run_for(ms(100));
+    assert_eq!(deliveries(world.history(), first), 1, "it ran twice");
 }

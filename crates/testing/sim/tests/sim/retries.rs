@@ -134,6 +134,24 @@ fn original_in_a_paused_node_does_not_follow_its_resend_within_its_controllers_d
 }
 
 #[test]
+fn original_in_a_paused_node_does_not_follow_its_resend_under_another_leader() {
+    for (away, sealing) in [(FOR_GOOD, ms(0)), (ms(50), ms(0)), (ms(50), ms(5_000))] {
+        let long = Settings { controller_deadline: Some(ms(10_000)), ..Settings::default() };
+        let mut world = plant(long, 0);
+        world.poll(B, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::Pause(B, Moment::Now), ms(600) + sealing);
+        let first = world.write(B, 0).unwrap();
+        world.run_for(ms(300));
+        world.resend_through(C, first);
+        world.run_for(ms(100) + sealing);
+        world.inject(Fault::Kill(A, Moment::Now), away);
+        world.run_for(ms(12_000));
+        assert_eq!(deliveries(&passes(world), first), 1, "{away:?} {sealing:?}");
+    }
+}
+
+#[test]
 fn resend_that_waited_at_a_paused_leader_gives_it_time_to_notice_the_loss() {
     let mut world = plant_with_slow_controllers();
     world.poll(B, 0);
@@ -226,12 +244,52 @@ fn command_under_a_constant_id_stays_replaced_when_the_next_is_lost_with_the_lea
 }
 
 #[test]
+fn retry_is_not_run_at_whichever_step_its_follower_died_before_answering() {
+    for ids in [&[Ids::Constant], &[Ids::ByMessage]] {
+        for steps in 0.. {
+            let mut world = plant_with(ids);
+            let poll = world.poll(B, 0).unwrap();
+            world.run_for(ms(20));
+            let first = opening_write(&mut world, B);
+            world.inject(Fault::Kill(B, Moment::AfterSteps(steps)), FOR_GOOD);
+            world.run_for(ms(100));
+            if world.history().requests[first].heard {
+                break;
+            }
+            if ids == &[Ids::ByMessage] {
+                world.repeat(poll);
+            }
+            world.resend(first);
+            world.run_for(ms(100));
+            assert_eq!(deliveries(&passes(world), first), 1, "{ids:?} {steps}");
+        }
+    }
+}
+
+#[test]
+fn retry_is_not_run_after_a_stall_of_all_nodes_had_its_answer_kept_back() {
+    for node in [A, B] {
+        let mut world = plant_with(&[Ids::Constant]);
+        world.poll(node, 0);
+        world.run_for(ms(20));
+        let first = opening_write(&mut world, node);
+        [A, B, C].into_iter().for_each(|it| world.inject(Fault::Pause(it, Moment::Now), ms(500)));
+        world.run_for(ms(2_000));
+        assert!(!world.history().requests[first].heard);
+        let retry = world.resend(first).unwrap();
+        ends_in_silence(world, first, &[retry]);
+    }
+}
+
+#[test]
 fn repeat_under_an_opening_id_runs_if_its_follower_died_just_after_answering() {
     let mut world = plant_with(&[Ids::Constant]);
     let first = opening_write(&mut world, B);
     while !world.history().requests[first].heard {
         world.run_for(us(1));
     }
+    // Its word to the peers leaves in its next turn, long before its next beat.
+    world.run_for(us(100));
     world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
     world.run_for(ms(1_500));
     world.repeat(first);

@@ -13,8 +13,8 @@ use super::Ingress;
 use crate::gate::Controllers;
 use crate::gate::route::Route;
 use crate::host::Host;
-use crate::request::Offered;
-use crate::wire::{Message, UnreportedWrite};
+use crate::request::{Leaving, Offered};
+use crate::wire::{Handing, Message, UnreportedWrite};
 
 impl Ingress {
     /// Notes that the stations have been handed all replies so far, and has the peers told.
@@ -24,6 +24,9 @@ impl Ingress {
                 host.report(consensus.peer_id(peer), self.cell.number, replied.clone());
             }
         });
+        if self.relay.take_report_urgency() {
+            PEERS.into_iter().for_each(|peer| host.link_mut(consensus.peer_id(peer)).hurry());
+        }
     }
 
     /// Takes the word of a peer's `process` that it has replied to these writes.
@@ -34,11 +37,20 @@ impl Ingress {
     /// Keeps an answer for the next resend, on whichever node that arrives.
     pub(crate) fn handle_withheld(&mut self, now: Instant, subject: Offered) {
         match subject {
-            Offered::Write { sequence } => self.relay.owe(now, sequence),
+            Offered::Write { sequence, index } => self.relay.owe_answer(now, sequence, index),
             Offered::Resend { index, of } => {
                 self.resends.handle_unheard(index, of);
                 self.untold.rewind(of);
             }
+        }
+    }
+
+    /// Takes back an answer that its connection hasn't sent. On a healthy cell its station has only
+    /// been quicker than its controller, and a repeat runs as it would without a gate.
+    pub(crate) fn handle_kept_back(&mut self, host: &mut Host, answer: Leaving) {
+        if self.relay.was_disturbed(host, answer.arrival) {
+            self.handle_withheld(host.instant(), answer.subject);
+            host.advance_soon();
         }
     }
 
@@ -60,7 +72,7 @@ impl Ingress {
         log: &Log,
         controllers: &Controllers,
         write: &Write<'_>,
-        arrival: Instant,
+        (arrival, is_awaited): (Instant, bool),
     ) -> bool {
         let own = |write| self.relay.own_handing(host, write);
         // A name that this process has never known may be an earlier one of any controller.
@@ -68,7 +80,13 @@ impl Ingress {
             let slot = controllers.slot_of_logged(index, name);
             slot.is_none() || slot == controllers.slot_of_logged(log.len(), write.controller)
         };
-        self.resends.may_be_retry((host.instant(), arrival), log, write, own, is_same_device)
+        self.resends.may_be_retry(
+            (host.instant(), arrival, is_awaited),
+            log,
+            write,
+            own,
+            is_same_device,
+        )
     }
 
     /// Takes a peer's message about one answer.
@@ -116,11 +134,8 @@ impl Ingress {
                 self.relay.handle_cleared(host, sequence, may_go);
             }
         }
-        while let Some(sequence) = self.relay.next_leaving() {
-            // No resend can have its answer, so the leader's verdict on that index is not awaited.
-            for link in links {
-                host.link_mut(link).post(self.cell, &Message::Answering { sequence, index: 0 });
-            }
+        while let Some(index) = self.relay.next_unlisted() {
+            self.resends.list_own(host.instant(), consensus.log(), index, Handing::Owed);
         }
         while let Some(sequence) = self.relay.next_owed() {
             for link in links {
@@ -138,7 +153,7 @@ impl Ingress {
     pub(super) fn list_orphans(&mut self, host: &mut Host, log: &Log) {
         let now = host.instant();
         while let Some((index, write)) = self.relay.next_orphan(host, log) {
-            self.resends.list_own(now, log, index);
+            self.resends.list_own(now, log, index, Handing::Unknown);
             if let Some(ticket) = write.ticket.filter(|_| write.is_counted) {
                 self.resends.expect_retry(now, ticket, write.pdu(), write.earlier);
             }

@@ -24,7 +24,7 @@ use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
 use self::resends::{Knowledge, Resends, Screening};
 use super::egress::Controllers;
-use super::route::{Route, has_ended_peer, has_lost_both_peers};
+use super::route::{Route, has_ended_peer, has_lost_both_peers, has_silent_peer};
 use super::untold::Untold;
 use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
@@ -232,10 +232,20 @@ impl Ingress {
         {
             let Outgoing { deadline, ref body, condition, unseen_from, slot, device } =
                 host.records[handle].record;
+            let came_after = self.resends.came_after(host, deadline.arrival);
             let arrival = leader.convert(deadline.arrival);
             let deadline = deadline.at(host.instant()).map(|at| leader.convert(at));
-            let proposal =
-                Proposal { term, condition, deadline, arrival, unseen_from, slot, device, body };
+            let proposal = Proposal {
+                term,
+                condition,
+                deadline,
+                arrival,
+                unseen_from,
+                came_after,
+                slot,
+                device,
+                body,
+            };
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }
@@ -252,6 +262,7 @@ impl Ingress {
         } else if self.is_up_to_date
             && consensus.phase() == Phase::Active
             && has_ended_peer(host, consensus)
+            && !has_silent_peer(host, consensus)
         {
             Knowledge::Unchanged
         } else {
@@ -310,10 +321,16 @@ impl Ingress {
     }
 
     /// Deals with all that has run out of time.
-    pub(in crate::gate) fn sweep(&mut self, host: &mut Host, consensus: &Consensus) {
+    pub(in crate::gate) fn sweep(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        deadline_max: Duration,
+    ) {
         let is_leaving = host.is_leaving || consensus.is_leaving();
         self.order.sweep(host.instant());
         self.list_orphans(host, consensus.log());
+        self.resends.note_length(host.instant(), consensus.log(), deadline_max);
         self.relay.sweep(host, consensus.log().applied(), is_leaving);
         self.order.set_commit_wait(host.instant(), self.relay.commit_wait(), &host.timing);
         let is_running = |incarnation| {

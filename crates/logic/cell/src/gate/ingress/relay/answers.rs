@@ -15,7 +15,7 @@ use super::Relay;
 use super::waking::Entrance;
 use crate::gate::route::Route;
 use crate::host::Host;
-use crate::request::{Event, LateAt, Offer, Offered, Pdu, Reply, Ticket};
+use crate::request::{Event, LateAt, Leaving, Offer, Offered, Pdu, Reply, Ticket};
 use crate::slab::{Ids, Pending};
 use crate::wire::{Condition, Handing};
 
@@ -31,6 +31,8 @@ pub(super) struct Ending {
     pub(super) arrival: Instant,
     pub(super) reply_by: Instant,
     waited: Option<Duration>,
+    /// Where it is in the chain, if its outcome has come.
+    pub(super) index: Option<u64>,
     pub(super) entrance: Option<Entrance>,
     late_at: LateAt,
 }
@@ -46,6 +48,7 @@ impl Ending {
             arrival,
             reply_by: *reply_by,
             waited,
+            index: None,
             late_at: write.late_at,
             entrance: match write.record.condition {
                 Condition::Floating { epoch } => {
@@ -122,8 +125,12 @@ impl Relay {
         // A broadcast never gets an answer, so it is over once it has been forwarded.
         let is_over = ending.ticket.unit == 0 && ending.waited.is_some();
         // Its station misses nothing then, and one that reuses its ids means each repeat as new.
-        if self.was_disturbed(host, ending) && !(is_over && ending.ids == Ids::Opening) {
-            self.owe(host.instant(), ending.sequence);
+        if self.was_disturbed(host, ending.arrival) && !(is_over && ending.ids == Ids::Opening) {
+            let place = self.committed.binary_search_by_key(&ending.sequence, |&(_, it)| it);
+            match ending.index.or(place.ok().map(|it| self.committed[it].0)).filter(|_| !is_over) {
+                Some(index) => self.owe_answer(host.instant(), ending.sequence, index),
+                None => self.owe(host.instant(), ending.sequence),
+            }
         }
         if is_over {
             self.ended.push(((ending.ticket.connection, ending.sequence), true));
@@ -199,8 +206,29 @@ impl Relay {
         }
     }
 
-    pub(in crate::gate) fn next_leaving(&mut self) -> Option<u64> {
-        self.leaving.pop()
+    /// The same for the write at `index`, whose station has been left without the answer. No peer
+    /// need have taken this node for lost, so the node lists the write itself.
+    pub(in crate::gate) fn owe_answer(&mut self, now: Instant, sequence: u64, index: u64) {
+        self.unlisted.push(index);
+        self.owe(now, sequence);
+    }
+
+    /// Takes the index of a write that has had its reply. A node that wakes may give up on one
+    /// before it has heard of the commit.
+    pub(super) fn list_if_owed(&mut self, host: &mut Host, sequence: u64, index: u64) {
+        if self.owed().any(|it| it == sequence) {
+            self.unlisted.push(index);
+            host.advance_soon();
+        }
+    }
+
+    pub(in crate::gate) fn next_unlisted(&mut self) -> Option<u64> {
+        self.unlisted.pop()
+    }
+
+    /// Whether the peers should hear of the replies that have just left without waiting for a beat.
+    pub(in crate::gate) fn take_report_urgency(&mut self) -> bool {
+        std::mem::take(&mut self.is_report_urgent)
     }
 
     pub(in crate::gate) fn next_owed(&mut self) -> Option<u64> {
@@ -219,7 +247,9 @@ impl Relay {
     fn handing(&self, sequence: u64) -> Handing {
         if self.owed().any(|it| it == sequence) {
             Handing::Owed
-        } else if self.replied.contains(sequence) || self.unsent.contains(&sequence) {
+        } else if self.replied.contains(sequence) {
+            Handing::Reported
+        } else if self.unsent.contains(&sequence) {
             Handing::Possible
         } else {
             Handing::Unknown
@@ -259,29 +289,30 @@ impl Relay {
             return self.keep_back(host, ending);
         }
         self.ended.push(((ticket.connection, sequence), true));
-        if ids == Ids::Counting && age > host.timing.deadline && self.was_disturbed(host, ending) {
+        if ids == Ids::Counting
+            && age > host.timing.deadline
+            && self.was_disturbed(host, ending.arrival)
+        {
             self.owe(now, sequence);
         }
         // The station of a node that has been away may have left, to resend through another.
         let was_away = age >= PATIENCE && arrival <= self.stranded_at.max(host.woke_at);
-        // Its station's next command may have the same bytes, so a follower says so at once.
-        if ids == Ids::Opening
-            && !was_away
-            && !matches!(self.route, Route::Leader { peer: None, .. })
-        {
-            self.leaving.push(sequence);
-        }
+        // Its station's next command may have the same bytes. A leader's haste would shift its beats.
+        self.is_report_urgent |=
+            ids == Ids::Opening && !matches!(self.route, Route::Leader { peer: None, .. });
+        let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
+        let subject = Offered::Write { sequence, index };
         let event = if ids != Ids::Counting && was_away {
-            let subject = Offered::Write { sequence };
-            Event::Offer(Box::new(Offer { ticket, answer, waited, cell: self.cell, subject }))
+            Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject }))
         } else {
+            host.leaving.push(Leaving { ticket, cell, subject, arrival });
             Event::Reply { ticket, reply: Reply::Answer(answer), waited }
         };
         self.emit(host, sequence, event);
     }
 
-    /// Whether a peer may have taken this node for lost while the write was under way.
-    fn was_disturbed(&self, host: &Host, ending: Ending) -> bool {
-        ending.arrival <= self.rerouted_at.max(self.stranded_at).max(host.woke_at)
+    /// Whether a peer may have taken this node for lost since a write's arrival.
+    pub(in crate::gate) fn was_disturbed(&self, host: &Host, arrival: Instant) -> bool {
+        arrival <= self.rerouted_at.max(self.stranded_at).max(host.woke_at)
     }
 }

@@ -29,6 +29,9 @@ impl Relay {
         let place = self.place_of(sequence).filter(|_| incarnation == host.identity.incarnation)?;
         if host.records[self.pending[place].handle].awaits_outcome() {
             self.committed.push_back((index, sequence));
+            if !self.pending[place].is_awaited {
+                self.list_if_owed(host, sequence, index);
+            }
             return None;
         }
         let write = host.records.remove(self.pending.remove(place).handle);
@@ -96,7 +99,10 @@ impl Relay {
             }
             Outcome::InDoubt => (None, None),
         };
-        let Some(ending) = Ending::of(sequence, &write, waited) else { return };
+        let Some(mut ending) = Ending::of(sequence, &write, waited) else {
+            return self.list_if_owed(host, sequence, index);
+        };
+        ending.index = Some(index);
         match answer {
             Some(answer) => self.answer(host, (ending, index), answer.into()),
             None => self.give_silence(host, ending),

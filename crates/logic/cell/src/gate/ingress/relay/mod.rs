@@ -69,8 +69,9 @@ pub(in crate::gate) struct Relay {
     /// The writes whose repeats are owed their answers, and until when.
     owed: Vec<(u64, Instant)>,
     untold_owed: Vec<u64>,
-    /// The writes under an opening id whose answers are leaving, until the peers have been told.
-    leaving: SmallVec<[u64; 2]>,
+    /// The indexes of those that got silence, until they have been listed.
+    unlisted: Vec<u64>,
+    is_report_urgent: bool,
     /// The frames that the leader has dropped as duplicates, each with its connection's count of earlier ones.
     duplicates: VecDeque<(Ticket, Pdu, u32)>,
     rerouted_at: Instant,
@@ -122,10 +123,11 @@ impl Relay {
             inquiry: None,
             owed: Vec::new(),
             untold_owed: Vec::new(),
-            leaving: SmallVec::new(),
+            unlisted: Vec::new(),
+            is_report_urgent: false,
             duplicates: VecDeque::new(),
             rerouted_at: now,
-            peer_lost_at: now,
+            peer_lost_at: Instant::default(),
             orphans_until: 0,
             searched: 0,
             stranded_at: now,
@@ -169,7 +171,7 @@ impl Relay {
         !(self.held.is_empty()
             && self.untold_owed.is_empty()
             && self.duplicates.is_empty()
-            && self.leaving.is_empty())
+            && self.unlisted.is_empty())
     }
 
     pub(super) fn next_duplicate(&mut self) -> Option<(Ticket, Pdu, u32)> {
@@ -396,7 +398,7 @@ impl Relay {
         self.held.shrink_to(4);
         self.owed.shrink_to_fit();
         self.untold_owed.shrink_to_fit();
-        self.leaving.shrink_to_fit();
+        self.unlisted.shrink_to_fit();
         self.duplicates.shrink_to_fit();
     }
 

@@ -14,6 +14,7 @@
 //! answer to the first that it logs, and drops the others. If that frame's connection has closed by
 //! the commit, its node withholds the answer and tells the peers, who keep it for the next resend.
 
+mod key;
 mod peer_writes;
 mod screening;
 mod suspects;
@@ -24,22 +25,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{Origin, Outcome, Record, Write, WriteRef};
+use qgate_chain::{Origin, Outcome, Record, WallTime, Write, WriteRef};
 use qgate_consensus::wire::PacketError;
-use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, third};
+use qgate_consensus::{Instant, Log, Now, PeerIndex, RESEND_WINDOW, micros, third};
 use qgate_prefetch::{prefetch, prefetch_all};
 
+use self::key::{Key, digest};
 use self::peer_writes::{PeerWrites, Reports, index_before, is_resendable};
 pub(super) use self::screening::{Knowledge, Screening};
 use self::screening::{Tries, Waiting};
 use self::twins::Openers;
-use self::unreported::{Resent, Sender, Unreported, UnreportedWrites};
+use self::unreported::{Resent, Unreported, UnreportedWrites};
 use crate::wire::{Handing, UnreportedWrite};
 
 #[derive(Default)]
 pub(in crate::gate) struct Resends {
     peers: [PeerWrites; 2],
     losses: Vec<Loss>,
+    /// The loss of this node's last process, and who can have seen it, until a peer has been heard.
+    recalled: Option<Box<(Loss, [Option<u64>; 2])>>,
     unreported: UnreportedWrites,
     /// This node's connections on which a later frame than the first may be a resend.
     resending: BTreeMap<u64, Tries>,
@@ -69,6 +73,8 @@ struct Loss {
     under_way_until: Instant,
     /// When its writes can no longer be resent.
     until: Instant,
+    /// If only the disk tells of it, the time of its oldest write that can still be resent.
+    recalled_from: Option<WallTime>,
 }
 
 impl Resends {
@@ -81,8 +87,27 @@ impl Resends {
         prefetch(&self.unreported);
     }
 
+    /// Takes the first write that an earlier process hadn't reported, and the peers that it was telling.
+    pub(super) fn recall(&mut self, now: Now, (first, witnesses): (Origin, [Option<u64>; 2])) {
+        let (reports, until) = (Reports::before(first), now.instant + RESEND_WINDOW);
+        let recalled_from = Some(WallTime(now.wall.0.saturating_sub(micros(RESEND_WINDOW).into())));
+        let loss = Loss { reports, witness: None, under_way_until: until, until, recalled_from };
+        self.recalled = Some(Box::new((loss, witnesses)));
+    }
+
+    /// The process of each peer that seems well, unless what was recalled may yet be needed.
+    pub(super) fn witnesses(&self) -> Option<[Option<u64>; 2]> {
+        let of = |peer: &PeerWrites| peer.current().map(|it| it.process);
+        self.recalled.is_none().then(|| self.peers.each_ref().map(of))
+    }
+
     /// Takes a peer's word that it has replied to its writes with these sequences.
     pub(super) fn handle_reported(&mut self, peer: PeerIndex, process: u64, replied: Range<u64>) {
+        // A peer that has run since before this node's restart knows better than the disk.
+        if let Some(recalled) = self.recalled.take().filter(|it| !it.1.contains(&Some(process))) {
+            self.losses.push(recalled.0);
+            self.searched = 0;
+        }
         // A peer that was running all along has seen any true loss, and tells of its writes. A node
         // that comes back from a cut would otherwise take all that it has missed for unreported.
         if self.peers[peer].is_lost && self.losses.iter().any(|it| it.reports.process == process) {
@@ -91,7 +116,7 @@ impl Resends {
         let news = self.peers[peer].handle_reported(process, replied);
         for write in self.unreported.of(process, news) {
             match self.unreported.get(write).is_some_and(|it| it.was_under_way) {
-                true => self.learn(write, Handing::Possible),
+                true => self.learn(write, Handing::Reported),
                 false => self.unreported.remove(write),
             }
         }
@@ -124,15 +149,22 @@ impl Resends {
             peer.is_lost = true;
             self.searched = self.searched.min(index_before(log, reports.first_unreported(), 0));
             let (under_way_until, until) = (now + deadline, now + RESEND_WINDOW);
-            self.losses.push(Loss { reports, witness, under_way_until, until });
+            self.losses.push(Loss {
+                reports,
+                witness,
+                under_way_until,
+                until,
+                recalled_from: None,
+            });
             self.follow_log(now, log);
         }
     }
 
     /// Lists this node's own write at `index`, as if the node had been lost.
-    pub(super) fn list_own(&mut self, now: Instant, log: &Log, index: u64) {
+    pub(super) fn list_own(&mut self, now: Instant, log: &Log, index: u64, handing: Handing) {
         if let (Some((at, write)), Some(entry)) = (log.write_at(index), log.get(index)) {
             self.remember(at, Unreported::new(entry.body, &write, true, now + RESEND_WINDOW));
+            self.learn(at, handing);
             self.note_changed(index);
             self.searched = self.searched.min(index);
         }
@@ -177,9 +209,11 @@ impl Resends {
         let Some(known) = self.unreported.get_mut(told.write) else { return Ok(()) };
         let is_news = known.answer.is_none() && told.answer.is_some()
             || known.unheard < told.unheard
+            || known.unreported_resend < told.unreported_resend
             || known.handing < told.handing;
         known.answer = known.answer.take().or(told.answer.map(Into::into));
         known.unheard = known.unheard.max(told.unheard);
+        known.unreported_resend = known.unreported_resend.max(told.unreported_resend);
         known.handing = known.handing.max(told.handing);
         known.is_told = known.is_told.map(|was| was && !is_news);
         self.has_news = self.has_news.map(|had| had || is_news);
@@ -257,18 +291,30 @@ impl Resends {
                 continue;
             }
             match (entry.record(), loss.flatten()) {
-                (Record::Write(write), Some(loss)) => {
+                (Record::Write(write), Some(loss)) if Some(write.time) >= loss.recalled_from => {
                     let was_under_way = now <= loss.under_way_until;
+                    let is_recalled = loss.recalled_from.is_some();
                     let new = Unreported::new(entry.body, &write, was_under_way, loss.until);
                     let new = Unreported { seen_from: Some(index), is_in_log: true, ..new };
                     self.remember(at, new);
+                    if is_recalled {
+                        self.note_changed(index);
+                    }
                 }
                 (Record::Outcomes(list), _) => list.for_each(|(of, it)| self.settle(log, of, it)),
                 (Record::Resend { origin, of, .. }, _) => {
+                    let is_lost = self.losses.iter().any(|it| it.reports.is_unreported(origin));
+                    let mut is_news = false;
                     for (_, it) in self.unreported.at(of) {
+                        if is_lost && it.unreported_resend < index {
+                            (it.unreported_resend, is_news) = (index, true);
+                        }
                         if it.last_resend.is_none_or(|last| index > last.index) {
                             it.last_resend = Some(Resent { index, origin, seen_at: now });
                         }
+                    }
+                    if is_news {
+                        self.note_changed(of);
                     }
                 }
                 _ => {}
@@ -289,6 +335,7 @@ impl Resends {
         self.searched = self.searched.min(len);
         self.peers.iter_mut().for_each(|it| it.handle_truncated(len));
         self.unreported.handle_truncated(log, len);
+        self.openers.handle_truncated();
     }
 
     /// Forgets what can no longer be resent. A lost process that `is_running` again replies to
@@ -329,16 +376,18 @@ impl Resends {
         self.unreported.get(write).is_none_or(|it| {
             it.until <= now
                 || it.is_void(log, write)
-                || it.was_given(log, write.index, arrival)
+                || it.was_heard(log, write.index, arrival)
                     && !it.last_resend.is_some_and(is_unreported)
         })
     }
 
     /// The unreported writes of lost nodes whose answers a resend can have, and that have the same
-    /// host, id and bytes as `frame`.
+    /// host, id and bytes as `frame`, oldest first.
     fn lost_twins<'a>(&'a self, frame: Key<'a>) -> impl Iterator<Item = WriteRef> {
-        let alike = self.unreported.sent_under(frame.sender()).map(|(at, it)| (at, it.record()));
-        alike.filter(move |(_, it)| is_resendable(it) && Key::of(it) == frame).map(|(at, _)| at)
+        let alike =
+            self.unreported.alike(frame.sender(), digest(frame.controller), digest(frame.pdu));
+        let twins = alike.filter(|(_, it)| is_resendable(&it.record())).map(|(at, _)| at);
+        Vec::from_iter(twins).into_iter().rev()
     }
 
     /// All such writes of peers that seem well, once they have been searched.
@@ -347,12 +396,12 @@ impl Resends {
         log: &'a Log,
         frame: Key<'a>,
     ) -> impl Iterator<Item = (WriteRef, Write<'a>)> {
-        let all = self.peers.iter().flat_map(move |it| it.with_transaction(log, frame.transaction));
+        let all = self.peers.iter().flat_map(move |it| it.with_digest(log, digest(frame)));
         all.filter(move |(_, it)| Key::of(it) == frame)
     }
 
     fn remember(&mut self, write: WriteRef, new: Unreported) {
-        let may_be_answered = self.reports().any(|it| it.may_have_answered(new.origin));
+        let handing = self.reports().map(|it| it.handing(new.origin)).max().unwrap_or_default();
         self.may_vouch = true;
         self.has_unsearched |= new.seen_from.is_none();
         if let Some(known) = self.unreported.get_mut(write) {
@@ -360,9 +409,7 @@ impl Resends {
         } else if self.unreported.insert(write, new) {
             self.has_news = [true; 2];
         }
-        if may_be_answered {
-            self.learn(write, Handing::Possible);
-        }
+        self.learn(write, handing);
     }
 
     fn learn_of(&mut self, Origin { incarnation, sequence }: Origin, handing: Handing) {
@@ -408,30 +455,11 @@ impl Resends {
     }
 }
 
-/// What a resend has in common with its original.
-#[derive(Clone, Copy, PartialEq)]
-struct Key<'a> {
-    transaction: u16,
-    host: std::net::IpAddr,
-    controller: &'a str,
-    unit: u8,
-    pdu: &'a [u8],
-}
-
-impl<'a> Key<'a> {
-    fn of(&Write { station, controller, unit, transaction, pdu, .. }: &Write<'a>) -> Self {
-        Self { transaction, host: station.ip(), controller, unit, pdu }
-    }
-
-    fn sender(&self) -> Sender {
-        (self.transaction, self.unit, self.host)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use qgate_chain::{Answer, Hash, Summary, WallTime, WriteVersion};
     use qgate_modbus::function::WRITE_REGISTER;
+    use qgate_tally::Step;
 
     use super::*;
 
@@ -477,6 +505,40 @@ mod tests {
     }
 
     #[test]
+    fn the_work_for_a_frame_does_not_grow_with_the_lost_writes_under_its_id() {
+        let decodes = |lost: u16, is_alike: bool| {
+            let pdus = Vec::from_iter((0..=lost).map(|it| {
+                let [high, low] = if is_alike { [0; 2] } else { it.to_be_bytes() };
+                [WRITE_REGISTER, 0, 0, high, low]
+            }));
+            let write_of = |incarnation, sequence: u16| {
+                let Record::Write(write) = write(0, 7) else { unreachable!() };
+                let origin = Origin { incarnation, sequence: sequence.into() };
+                Write { origin, pdu: &pdus[usize::from(sequence)], ..write }
+            };
+            let log = Log::of((0..lost).map(|it| Record::Write(write_of(1, it))));
+            let (mut resends, time) = (Resends::default(), (Instant(0), Duration::from_secs(1)));
+            resends.handle_reported(0, 1, 0..0);
+            resends.handle_lost(time, &log, 0, 1);
+            let mut check = |sequence, unseen_from| {
+                let frame = write_of(2, sequence);
+                resends.has_twin(time, &log, &frame, (time.0, unseen_from, false));
+                resends.may_be_retry((time.0, time.0, true), &log, &frame, |_| None, |_, _| true);
+            };
+            // The first loses a race, and the second has the log searched.
+            check(0, Some(0));
+            check(lost, None);
+            Step::Decode.take();
+            check(lost, None);
+            check(lost, Some(0));
+            Step::Decode.take()
+        };
+        for is_alike in [false, true] {
+            assert_eq!(decodes(2_000, is_alike), decodes(200, is_alike));
+        }
+    }
+
+    #[test]
     fn an_unheard_answer_is_not_owed_by_a_node_that_may_have_missed_a_later_resend() {
         let write = write(1, 2);
         let (body, mut sealed) = (&write.to_body(), Summary::default());
@@ -491,6 +553,7 @@ mod tests {
                 handing: Handing::Owed,
                 was_under_way: true,
                 unheard,
+                unreported_resend: 0,
                 remaining_us: 1_000,
             };
             resends.handle_unreported(Instant(0), told, |_| None).unwrap();
@@ -513,6 +576,7 @@ mod tests {
                 handing: Handing::Unknown,
                 was_under_way: true,
                 unheard: 0,
+                unreported_resend: 0,
                 remaining_us: 1_000,
             };
             resends.handle_unreported(Instant(0), told, |_| None).unwrap();

@@ -8,7 +8,10 @@ use std::ops::Range;
 use qgate_chain::{Origin, Write, WriteRef, WriteVersion};
 use qgate_consensus::{Fifo, Log};
 
+use super::key::{Key, digest};
+use super::unreported::ALIKE_MAX;
 use crate::gate::ingress::sequences::Sequences;
+use crate::wire::Handing;
 
 #[derive(Default)]
 pub(super) struct PeerWrites {
@@ -33,10 +36,18 @@ pub(super) struct Reports {
 struct PeerWrite {
     index: u64,
     sequence: u64,
-    transaction: u16,
+    /// That of its [`Key`].
+    digest: u64,
 }
 
 impl Reports {
+    /// Those of a process that has replied to all its writes before this one.
+    pub(super) fn before(Origin { incarnation, sequence }: Origin) -> Self {
+        let mut replied = Sequences::default();
+        replied.insert(0..sequence);
+        Self { process: incarnation, replied, cleared: Sequences::default() }
+    }
+
     pub(super) fn first_unreported(&self) -> Origin {
         Origin { incarnation: self.process, sequence: self.replied.first_missing() }
     }
@@ -49,10 +60,15 @@ impl Reports {
         write.incarnation == self.process && !self.replied.contains(write.sequence)
     }
 
-    /// Whether the process has replied to a write, or has said that it's about to.
-    pub(super) fn may_have_answered(&self, write: Origin) -> bool {
-        self.has_replied(write)
-            || write.incarnation == self.process && self.cleared.contains(write.sequence)
+    /// What the process has said of a write's answer.
+    pub(super) fn handing(&self, write: Origin) -> Handing {
+        if self.has_replied(write) {
+            Handing::Reported
+        } else if write.incarnation == self.process && self.cleared.contains(write.sequence) {
+            Handing::Possible
+        } else {
+            Handing::Unknown
+        }
     }
 
     pub(super) fn handle_answering(&mut self, write: Origin) {
@@ -69,7 +85,7 @@ impl PeerWrites {
         if self.process() != Some(process) {
             *self = Self::default();
         }
-        let anew = || Reports { process, replied: <_>::default(), cleared: <_>::default() };
+        let anew = || Reports::before(Origin { incarnation: process, sequence: 0 });
         let known = &mut self.reports.get_or_insert_with(anew).replied;
         let news = replied.start.max(known.first_missing())..replied.end;
         known.insert(replied);
@@ -100,15 +116,17 @@ impl PeerWrites {
         self.reports.as_ref().filter(|_| !self.is_lost)
     }
 
-    /// While it seems well, its unreported writes that have this transaction id, oldest first.
-    pub(super) fn with_transaction<'a>(
+    /// While it seems well, its newest unreported writes whose keys have this digest.
+    pub(super) fn with_digest<'a>(
         &'a self,
         log: &'a Log,
-        transaction: u16,
+        digest: u64,
     ) -> impl Iterator<Item = (WriteRef, Write<'a>)> {
-        let listed = self.writes.iter().filter(move |it| it.transaction == transaction);
-        let writes = listed.filter_map(|it| log.write_at(it.index));
-        writes.filter(|(_, write)| self.current().is_some_and(|it| it.is_unreported(write.origin)))
+        let is_unreported =
+            |sequence| self.current().is_some_and(|it| !it.replied.contains(sequence));
+        let alike = self.writes.iter().rev().filter(move |it| it.digest == digest);
+        let listed = alike.filter(move |it| is_unreported(it.sequence)).take(ALIKE_MAX);
+        listed.filter_map(|it| log.write_at(it.index))
     }
 
     /// Brings the list up to date.
@@ -121,7 +139,7 @@ impl PeerWrites {
             reports.is_unreported(write.origin).then_some(PeerWrite {
                 index,
                 sequence: write.origin.sequence,
-                transaction: write.transaction,
+                digest: digest(Key::of(&write)),
             })
         });
         self.writes.extend(new);
@@ -159,7 +177,11 @@ mod tests {
 
     fn find(peer: &mut PeerWrites, log: &Log, transaction: u16) -> Vec<u64> {
         peer.search(log);
-        peer.with_transaction(log, transaction).map(|(at, _)| at.index).collect()
+        let qgate_chain::Record::Write(frame) = write(0, transaction) else { unreachable!() };
+        let found = peer.with_digest(log, digest(Key::of(&frame)));
+        let mut indexes = Vec::from_iter(found.map(|(at, _)| at.index));
+        indexes.sort_unstable();
+        indexes
     }
 
     #[test]

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use qgate_chain::{Hash, Outcome, WriteRef};
+use qgate_chain::{Outcome, WriteRef};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
-use super::{Key, Resends};
+use super::{Key, Resends, digest};
 use crate::config::ControllerConfig;
 use crate::host::Host;
 use crate::request::{Access, OwnedRequest, Request, Ticket};
@@ -115,6 +115,7 @@ impl Resends {
         }
         let may_be_new = self.follows_a_new_command(request, frame);
         if is_informed && may_be_new {
+            self.resending.entry(request.ticket.connection).and_modify(|it| it.next = 0);
             return Screening::New(Doubt::NONE);
         }
         let is_current = |&write: &WriteRef| !may_be_new && !self.is_over(now, log, write, arrival);
@@ -147,8 +148,11 @@ impl Resends {
             None => {
                 self.peers.iter_mut().for_each(|peer| peer.search(log));
                 let twin = self.open_twins(log, frame).map(|(at, _)| at.index + 1).max();
-                // Without a peer's reports, none of its writes has been looked at.
-                let has_searched = self.peers.iter().all(|peer| peer.process().is_some());
+                // A peer's writes have been looked at only if it seems well, or its loss is believed.
+                let has_searched = self.peers.iter().all(|peer| {
+                    peer.current().is_some()
+                        || self.losses.iter().any(|it| Some(it.reports.process) == peer.process())
+                });
                 let searched = if has_searched { log.commit_len() } else { 0 };
                 let unseen_from = twin.unwrap_or(0).max(searched);
                 match twin {
@@ -237,10 +241,8 @@ impl Resends {
         let tries = tries.into_iter().flat_map(|it| &it.unanswered);
         let earlier = tries.take_while(|it| !it.is(request.ticket, request.pdu));
         earlier.filter(|it| it.is_unjudged).any(|tried| {
-            let alike = self.unreported.sent_under((tried.transaction, tried.unit, frame.host));
-            !alike.map(|(_, it)| it.record()).any(|write| {
-                write.controller == frame.controller && digest(write.pdu) == tried.digest
-            })
+            let sender = (tried.transaction, tried.unit, frame.host);
+            self.unreported.alike(sender, digest(frame.controller), tried.digest).next().is_none()
         })
     }
 
@@ -310,10 +312,6 @@ impl Try {
         (self.transaction, self.unit) == (ticket.transaction, ticket.unit)
             && self.digest == digest(pdu)
     }
-}
-
-fn digest(pdu: &[u8]) -> u64 {
-    Hash::ZERO.link(pdu).tag()
 }
 
 impl Waiting {

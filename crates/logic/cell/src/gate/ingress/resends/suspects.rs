@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use qgate_chain::{Origin, Write};
+use qgate_chain::{Origin, Write, WriteRef};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
-use super::{Key, Resends};
+use super::unreported::Unreported;
+use super::{Key, Resends, digest};
 use crate::wire::Handing;
 
 /// How long after a loss such a repeat is dropped. That outlasts a client's usual retries, and one
@@ -18,11 +19,12 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 impl Resends {
     /// Whether a write that is about to be logged repeats one whose station may have had no reply.
+    /// One that `is_awaited` no longer is dropped anyway, and only shows that its station has moved on.
     /// `own` says what this process knows of a write's answer, if the write is its own.
     /// `is_same_device` says whether the controller in the record at some index may be this write's.
     pub(in crate::gate) fn may_be_retry(
         &mut self,
-        (now, arrival): (Instant, Instant),
+        (now, arrival, is_awaited): (Instant, Instant, bool),
         log: &Log,
         write: &Write<'_>,
         own: impl Fn(Origin) -> Option<Handing>,
@@ -32,39 +34,52 @@ impl Resends {
             return false;
         }
         self.follow_log(now, log);
-        let (frame, mut replaced) = (Key::of(write), Vec::new());
-        let alike = self.unreported.sent_under(frame.sender()).filter(|(_, it)| !it.is_replaced);
-        let alike = alike.filter(|(at, it)| is_same_device(at.index, it.record().controller));
-        let alike = Vec::from_iter(alike);
-        for &(at, lost) in &alike {
+        let frame = Key::of(write);
+        let (sender, own_name, pdu) = (frame.sender(), digest(frame.controller), digest(frame.pdu));
+        // An overloaded leader has thousands of these, and must get through them.
+        if !is_awaited && self.unreported.alike(sender, own_name, pdu).next().is_some() {
+            return false;
+        }
+        let is_on_device =
+            |at: WriteRef, it: &Unreported| is_same_device(at.index, it.record().controller);
+        let names = self.unreported.controllers_of(sender);
+        let names = Vec::from_iter(
+            names.filter(|&(name, at, it)| name == own_name || is_on_device(at, it)),
+        );
+        let newest = names.iter().filter(|it| is_on_device(it.1, it.2)).max_by_key(|it| it.1);
+        let is_suspect = |at: WriteRef, lost: &Unreported| {
             let other = lost.record();
             // A write that is proposed again, or that was logged out of turn, follows nothing.
             let is_earlier = lost.origin.incarnation != write.origin.incarnation
                 || lost.origin.sequence < write.origin.sequence;
             // Only the leader of that time saw a command of a later loss take its id.
-            let was_replaced = alike.last().is_some_and(|(_, last)| {
+            let was_replaced = newest.is_some_and(|(.., last)| {
                 last.origin.incarnation != lost.origin.incarnation && last.record().pdu != other.pdu
             });
             // Under a new name even a sure resend comes here, and has the whole window.
             let has_lapsed = other.controller == frame.controller
                 && lost.until + SILENCE_MAX <= now + RESEND_WINDOW;
-            if !is_earlier || was_replaced || has_lapsed {
-                continue;
-            }
-            let handing = lost.handing.max(own(lost.origin).unwrap_or_default());
-            if other.pdu != frame.pdu {
-                replaced.push(at);
-            } else if lost.was_under_way
-                && handing != Handing::Possible
+            is_earlier && !was_replaced && !has_lapsed && is_on_device(at, lost)
+        };
+        let mut alike = names.iter().flat_map(|it| self.unreported.alike(sender, it.0, pdu));
+        let is_retry = alike.any(|(at, lost)| {
+            lost.was_under_way
+                && !lost.is_replaced
+                && lost.handing != Handing::Reported
+                && is_suspect(at, lost)
+                && (lost.handing == Handing::Owed || own(lost.origin) != Some(Handing::Reported))
                 && !self.is_over(now, log, at, arrival)
-            {
-                return true;
+        });
+        drop(alike);
+        if !is_retry {
+            // Their station has given their id to another command, and may have no way to tell more.
+            let sent = names.iter().flat_map(|it| self.unreported.sent_under(sender, it.0));
+            let others =
+                sent.filter(|&(at, it)| it.record().pdu != frame.pdu && is_suspect(at, it));
+            for at in Vec::from_iter(others.map(|(at, _)| at)) {
+                self.unreported.replace(at);
             }
         }
-        // Their station has given their id to another command, and may have no way to tell more.
-        for at in replaced {
-            self.unreported.get_mut(at).into_iter().for_each(|it| it.is_replaced = true);
-        }
-        false
+        is_retry && is_awaited
     }
 }

@@ -3,30 +3,83 @@
 //! A station that sees its node die can resend within a millisecond. The original and the resend
 //! then race to the leader, and either can win. The second to be logged is dropped in silence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_chain::Write;
 use qgate_consensus::{Instant, Log};
 
 use super::peer_writes::is_resendable;
-use super::{Key, Resends};
+use super::unreported::ALIKE_MAX;
+use super::{Key, Resends, digest};
+use crate::host::Host;
+use crate::wire::Handing;
+
+/// Far more writes than a cell logs in a race.
+const SEARCHED_MAX: usize = 1 << 16;
 
 /// What the leader has logged so lately that a twin of it could still be in time.
 #[derive(Default)]
 pub(super) struct Openers {
-    /// By transaction id and index, the writes that may be resends: their arrival and their deadline.
-    frames: BTreeMap<(u16, u64), (Instant, Instant)>,
+    /// By the digest of their keys and their index, the writes that may be resends: their arrival and their deadline.
+    frames: BTreeMap<(u64, u64), (Instant, Instant)>,
     /// The hosts that have lost such a race, and whose pipelines may follow: the index of the
     /// winner, and until when.
     racing: BTreeMap<IpAddr, (u64, Instant)>,
+    searched: Searched,
+    /// On any node, how many records were committed at some times within the longest deadline.
+    lengths: VecDeque<(Instant, u64)>,
+}
+
+/// A stretch of the log, which is read once however many writes are compared with it.
+#[derive(Default)]
+struct Searched {
+    indexes: Range<u64>,
+    /// By the digest of a key and a process, the index of the newest such write.
+    newest: BTreeMap<(u64, u64), u64>,
+    /// When it is no longer worth keeping.
+    until: Instant,
+}
+
+impl Searched {
+    /// The newest write with this digest of each process, if that is at index `from` or beyond.
+    fn find(
+        &mut self,
+        log: &Log,
+        from: u64,
+        key: u64,
+        until: Instant,
+    ) -> impl Iterator<Item = u64> {
+        let from = from.max(log.base());
+        let known = if self.indexes.end <= from { from..from } else { self.indexes.clone() };
+        for index in (from..known.start).chain(known.end..log.len()) {
+            if let Some((_, write)) = log.write_at(index) {
+                let place = (digest(Key::of(&write)), write.origin.incarnation);
+                let newest = self.newest.entry(place).or_default();
+                *newest = index.max(*newest);
+            }
+        }
+        (self.indexes, self.until) = (from.min(known.start)..log.len(), self.until.max(until));
+        let alike = self.newest.range((key, 0)..=(key, u64::MAX));
+        alike.map(|(_, &index)| index).filter(move |&index| index >= from)
+    }
 }
 
 impl Openers {
     pub(super) fn sweep(&mut self, now: Instant) {
         self.frames.retain(|_, &mut (_, until)| now < until);
         self.racing.retain(|_, &mut (_, until)| now < until);
+        // Races that never end must not make it grow for ever.
+        let is_long = self.searched.newest.len() > SEARCHED_MAX && !self.racing.is_empty();
+        if self.searched.until <= now || is_long {
+            self.handle_truncated();
+        }
+    }
+
+    pub(super) fn handle_truncated(&mut self) {
+        self.searched = Searched::default();
     }
 }
 
@@ -59,14 +112,18 @@ impl Resends {
                     && is_resendable(twin)
                     && origin.incarnation != process
                     // A node that has searched nothing has not waited for the twin's report either.
-                    && (from == 0 || !self.reports().any(|it| it.may_have_answered(origin)))
+                    && (from == 0 || !self.reports().any(|it| it.handing(origin) >= Handing::Possible))
             });
             lost.chain(open.map(|(at, _)| at)).map(|at| at.index).next()
         });
-        let Openers { frames, racing } = &mut self.openers;
+        let Openers { frames, racing, searched, .. } = &mut self.openers;
+        if original.is_none() && frames.is_empty() && racing.is_empty() {
+            return false;
+        }
+        let key = digest(frame);
         // A frame that came first and is logged second has been outrun by its own resend.
         let resend = || {
-            let mut alike = frames.range((frame.transaction, 0)..=(frame.transaction, u64::MAX));
+            let mut alike = frames.range((key, 0)..=(key, u64::MAX)).rev().take(ALIKE_MAX);
             let is_resend =
                 |index, came| (came > arrival || was_held_up) && twin_at(index).is_some();
             let found = alike.find(|&(&(_, index), &(came, _))| is_resend(index, came));
@@ -83,20 +140,54 @@ impl Resends {
         }
         if let Some(&(winner, until)) = racing.get(&frame.host)
             && now < until
-            && (winner + 1..log.len()).any(|index| twin_at(index).is_some())
+            && searched.find(log, winner + 1, key, until).any(|index| twin_at(index).is_some())
         {
             return true;
         }
         false
     }
 
+    /// Notes how long the chain is, for the writes that arrive from now on.
+    pub(in crate::gate) fn note_length(&mut self, now: Instant, log: &Log, deadline_max: Duration) {
+        let lengths = &mut self.openers.lengths;
+        if lengths.back().is_none_or(|&(_, len)| len < log.commit_len()) {
+            lengths.push_back((now, log.commit_len()));
+        }
+        while lengths.get(1).is_some_and(|&(at, _)| at + deadline_max < now) {
+            lengths.pop_front();
+        }
+    }
+
+    /// How many records were committed before a write came, if it is older than a healthy cell allows.
+    pub(in crate::gate) fn came_after(&self, host: &Host, arrival: Instant) -> Option<u64> {
+        let lengths = Some(&self.openers.lengths)
+            .filter(|_| arrival + host.timing.deadline < host.instant())?;
+        let later = lengths.partition_point(|&(at, _)| at < arrival);
+        // One that came before this process had the cell has only the length at that start.
+        lengths.get(later.saturating_sub(1)).map(|&(_, len)| len)
+    }
+
+    /// Whether another node may have had a resend of a write logged, at index `from` or beyond.
+    /// The write's time runs out at `cutoff`.
+    pub(in crate::gate) fn may_be_outrun(
+        &mut self,
+        log: &Log,
+        write: &Write<'_>,
+        from: u64,
+        cutoff: Instant,
+    ) -> bool {
+        let is_twin = |(_, it): (_, Write<'_>)| it.origin.incarnation != write.origin.incarnation;
+        let mut alike = self.openers.searched.find(log, from, digest(Key::of(write)), cutoff);
+        from < log.base() || alike.any(|index| log.write_at(index).is_some_and(is_twin))
+    }
+
     /// Notes that a write which may be a resend is at `index`, and can have a twin `until` then.
     pub(in crate::gate) fn note_opener(
         &mut self,
-        (transaction, index): (u16, u64),
+        (write, index): (&Write<'_>, u64),
         arrival: Instant,
         until: Instant,
     ) {
-        self.openers.frames.insert((transaction, index), (arrival, until));
+        self.openers.frames.insert((digest(Key::of(write)), index), (arrival, until));
     }
 }

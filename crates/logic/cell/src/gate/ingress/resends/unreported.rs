@@ -1,30 +1,53 @@
 //! The writes that a lost node had not reported, and what is known of their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::iter::successors;
 use std::ops::{Range, RangeInclusive};
 
 use qgate_chain::{Origin, Record, Write, WriteRef};
 use qgate_consensus::{Instant, Log, PeerIndex, micros};
 
-use super::Key;
+use super::key::{Key, Sender, digest};
 use crate::wire::{Handing, UnreportedWrite};
 
 /// Twice what a node can have under way in one cell. Past it, the oldest are forgotten.
 const UNREPORTED_MAX: usize = 1 << 15;
 /// Writes that were not under way at the loss are listed only up to here, so they crowd none out.
 const LATER_MAX: usize = 1 << 10;
+/// A frame is compared with only the newest so many writes that are alike. Modbus allows an id once
+/// among a connection's open requests, and a flood that ignores this must not slow the leader.
+pub(super) const ALIKE_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct UnreportedWrites {
     by_index: BTreeMap<WriteRef, Unreported>,
     /// The process and sequence of each.
     by_origin: BTreeSet<(u64, u64, WriteRef)>,
-    by_sender: BTreeSet<(Sender, WriteRef)>,
+    /// By sender and PDU.
+    by_frame: Groups,
+    /// By sender, those that haven't been replaced.
+    by_sender: Groups,
 }
 
-/// A write's transaction id, unit and host.
-pub(super) type Sender = (u16, u8, IpAddr);
+/// Writes by a digest of what they share, and then by that of their controller's name.
+#[derive(Default)]
+struct Groups(BTreeSet<(u64, u64, WriteRef)>);
+
+impl Groups {
+    /// The newest of one group and one name, newest first.
+    fn newest(&self, group: u64, name: u64) -> impl Iterator<Item = WriteRef> {
+        let places = (group, name, *at_index(0).start())..=(group, name, *at_index(u64::MAX).end());
+        self.0.range(places).rev().take(ALIKE_MAX).map(|it| it.2)
+    }
+
+    /// Each name in one group, with its newest write.
+    fn names(&self, group: u64) -> impl Iterator<Item = (u64, WriteRef)> {
+        let before = move |end| self.0.range(..end).next_back().filter(|it| it.0 == group);
+        let last = before((group, u64::MAX, *at_index(u64::MAX).end()));
+        let all = successors(last, move |it| before((group, it.1, *at_index(0).start())));
+        all.map(|&(_, name, write)| (name, write))
+    }
+}
 
 pub(super) struct Unreported {
     pub(super) body: Box<[u8]>,
@@ -43,6 +66,8 @@ pub(super) struct Unreported {
     pub(super) last_resend: Option<Resent>,
     /// The index of its newest `Resend` record whose answer was withheld, or 0.
     pub(super) unheard: u64,
+    /// That of its newest whose node was lost before it had reported the reply, or 0.
+    pub(super) unreported_resend: u64,
     /// This node may have missed its `Resend` records before this index. None until it has looked.
     pub(super) seen_from: Option<u64>,
     /// Whether each peer has been told all this.
@@ -76,13 +101,40 @@ impl UnreportedWrites {
         self.by_index.range(WriteRef { index, tag: 0 }..).map(|(&write, it)| (write, it))
     }
 
-    /// Those of one sender, in the order of the log.
+    /// The digest of each controller's name that a sender has a write for, with its newest. Replaced
+    /// ones are left out.
+    pub(super) fn controllers_of(
+        &self,
+        sender: Sender,
+    ) -> impl Iterator<Item = (u64, WriteRef, &Unreported)> {
+        self.by_sender.names(digest(sender)).map(|(name, it)| (name, it, &self.by_index[&it]))
+    }
+
+    /// Its newest for one of those names.
     pub(super) fn sent_under(
         &self,
         sender: Sender,
+        name: u64,
     ) -> impl Iterator<Item = (WriteRef, &Unreported)> {
-        let rest = self.by_sender.range((sender, *at_index(0).start())..);
-        rest.take_while(move |it| it.0 == sender).map(|&(_, write)| (write, &self.by_index[&write]))
+        self.by_sender.newest(digest(sender), name).map(|it| (it, &self.by_index[&it]))
+    }
+
+    /// Its newest whose controller's name and PDU have these digests, whether replaced or not.
+    pub(super) fn alike(
+        &self,
+        sender: Sender,
+        name: u64,
+        pdu: u64,
+    ) -> impl Iterator<Item = (WriteRef, &Unreported)> {
+        self.by_frame.newest(digest((sender, pdu)), name).map(|it| (it, &self.by_index[&it]))
+    }
+
+    /// Notes that a write's host has sent its controller other bytes under its id.
+    pub(super) fn replace(&mut self, write: WriteRef) {
+        if let Some(known) = self.by_index.get_mut(&write) {
+            known.is_replaced = true;
+            self.by_sender.0.remove(&known.places(write)[1]);
+        }
     }
 
     /// A peer's word can be about a record that another has since replaced, so there may be several.
@@ -111,7 +163,9 @@ impl UnreportedWrites {
             self.remove_first_if(|_| true);
         }
         self.by_origin.insert((new.origin.incarnation, new.origin.sequence, write));
-        self.by_sender.insert((Key::of(&new.record()).sender(), write));
+        let [frame, sender] = new.places(write);
+        self.by_frame.0.insert(frame);
+        self.by_sender.0.insert(sender);
         self.by_index.insert(write, new);
         true
     }
@@ -119,7 +173,9 @@ impl UnreportedWrites {
     pub(super) fn remove(&mut self, write: WriteRef) {
         if let Some(gone) = self.by_index.remove(&write) {
             self.by_origin.remove(&(gone.origin.incarnation, gone.origin.sequence, write));
-            self.by_sender.remove(&(Key::of(&gone.record()).sender(), write));
+            let [frame, sender] = gone.places(write);
+            self.by_frame.0.remove(&frame);
+            self.by_sender.0.remove(&sender);
         }
     }
 
@@ -182,6 +238,7 @@ impl Unreported {
             until,
             last_resend: None,
             unheard: 0,
+            unreported_resend: 0,
             seen_from: None,
             is_told: [false; 2],
         }
@@ -206,6 +263,11 @@ impl Unreported {
         chain.is_resent(index) && !self.went_unheard() && self.last_resend.is_none_or(is_earlier)
     }
 
+    /// The same, and that resend's node isn't known to have been lost with the answer.
+    pub(super) fn was_heard(&self, log: &Log, index: u64, arrival: Instant) -> bool {
+        self.was_given(log, index, arrival) && !self.is_last_resend(self.unreported_resend)
+    }
+
     /// What a peer or a later process must know of it, unless a resend has had its answer.
     pub(super) fn describe(
         &self,
@@ -213,13 +275,14 @@ impl Unreported {
         log: &Log,
         write: WriteRef,
     ) -> Option<UnreportedWrite<'_>> {
-        (!self.was_given(log, write.index, Instant::NEVER)).then(|| UnreportedWrite {
+        (!self.was_heard(log, write.index, Instant::NEVER)).then(|| UnreportedWrite {
             write,
             body: &self.body,
             answer: self.answer.as_deref(),
             handing: self.handing,
             was_under_way: self.was_under_way,
             unheard: self.unheard,
+            unreported_resend: self.unreported_resend,
             remaining_us: micros(self.until.since(now)),
         })
     }
@@ -232,7 +295,18 @@ impl Unreported {
     }
 
     fn went_unheard(&self) -> bool {
-        self.unheard > 0 && self.last_resend.is_none_or(|it| it.index <= self.unheard)
+        self.is_last_resend(self.unheard)
+    }
+
+    fn is_last_resend(&self, index: u64) -> bool {
+        index > 0 && self.last_resend.is_none_or(|it| it.index <= index)
+    }
+
+    /// Where it stands by frame and by sender.
+    fn places(&self, write: WriteRef) -> [(u64, u64, WriteRef); 2] {
+        let key = Key::of(&self.record());
+        let groups = [digest((key.sender(), digest(key.pdu))), digest(key.sender())];
+        groups.map(|group| (group, digest(key.controller), write))
     }
 
     pub(super) fn record(&self) -> Write<'_> {
