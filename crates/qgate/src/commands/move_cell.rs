@@ -102,7 +102,9 @@ impl Move<'_> {
         let stayers: Vec<_> = stayers.cloned().collect();
         stayers.iter().try_for_each(|node| self.await_member(node))?;
         self.check_plant_file(new)?;
-        self.order(new, MoveStep::Prepare).with_context(|| format!("{new} can't take the cell"))?;
+        let prepared = self.order(new, MoveStep::Prepare);
+        let prepared = prepared.with_context(|| format!("{new} can't take the cell"))?;
+        prepared.old_copy.map_or(Ok(()), |copy| self.check_old_copy(new, copy, &stayers))?;
         // The old node doesn't come back once it has been replaced.
         self.check_fitness(new, &stayers)?;
         stayers.iter().try_for_each(|node| self.check_fitness(node, &[new.to_owned()]))?;
@@ -214,15 +216,37 @@ impl Move<'_> {
 
     /// Has `node` show that it can flush, and connect to `peers`.
     fn check_fitness(&self, node: &str, peers: &[String]) -> anyhow::Result<()> {
+        self.insist(node, MoveStep::Prove { peers: peers.to_vec() })
+            .map_err(|error| anyhow!("{node} is needed for the next step: {error}"))
+    }
+
+    /// A node that held the cell before a loss may have records that the cell went on without.
+    fn check_old_copy(
+        &self,
+        new: &str,
+        (len, tag): (u64, u64),
+        stayers: &[String],
+    ) -> anyhow::Result<()> {
+        let cell = &self.cell.name;
+        stayers.iter().try_for_each(|node| match self.insist(node, MoveStep::Compare { len, tag }) {
+            Err(ClientError::Refused(why)) => bail!(
+                "{new} has an old copy of the cell, which {node} contradicts: {why}. If a loss was \
+                 accepted since, stop {new}, move history/{cell} out of its data folder, keep that, \
+                 and start it"
+            ),
+            other => other.with_context(|| format!("{node} is needed for the next step")),
+        })
+    }
+
+    /// Repeats an order for a while, until the node obeys.
+    fn insist(&self, node: &str, step: MoveStep) -> Result<(), ClientError> {
         let started = Instant::now();
-        while let Err(error) = self.order(node, MoveStep::Prove { peers: peers.to_vec() }) {
-            ensure!(
-                started.elapsed() < LINK_TIME_MAX,
-                "{node} is needed for the next step: {error}"
-            );
-            thread::sleep(RETRY_AFTER);
+        loop {
+            match self.order(node, step.clone()) {
+                Err(_) if started.elapsed() < LINK_TIME_MAX => thread::sleep(RETRY_AFTER),
+                answer => return answer.map(drop),
+            }
         }
-        Ok(())
     }
 
     /// Nodes that were given a roster from before the cell existed may have begun it afresh.

@@ -55,6 +55,28 @@ fn no_node_is_declared_lost_while_an_archive_lies_unread_beside_a_survivor() {
 }
 
 #[test]
+fn a_release_outlasts_a_restore_on_two_nodes() {
+    let mut rig = Rig::start();
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    let (archive, data) = (tempfile::tempdir().unwrap(), rig.cluster.nodes[0].data.clone());
+    run(qgate("release", &plant).args(["--cell", &cell])).unwrap();
+    eventually(|| {
+        run(qgate("archive", &plant).arg(&data).arg("--to").arg(archive.path()))?;
+        let events = run(qgate("log", archive.path()).args(["--cell", &cell, "--events"]))?;
+        events.contains("released since").then_some(()).ok_or(events)
+    });
+    lose_disks(&mut rig);
+    copy_in(archive.path(), &cell, &data);
+    copy_in(archive.path(), &cell, &rig.cluster.nodes[1].data);
+    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
+    let lost = &rig.plant.nodes[2].name;
+    eventually(|| {
+        run(qgate("declare-lost", &plant).args(["--node", lost, "--accept-loss"])).map(drop)
+    });
+    (0..2).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].released));
+}
+
+#[test]
 fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
     let mut rig = Rig::start();
     let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
@@ -79,6 +101,11 @@ fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
     rig.cluster.nodes[0].kill();
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&away, &data).unwrap();
+
+    // Its peers then have the place where the chains part only on their disks, as they soon would.
+    for node in &mut rig.cluster.nodes[1..] {
+        node.stop().and_then(|()| node.start()).unwrap();
+    }
 
     // Until the node has run, only an archive that goes past the loss can tell.
     let refusal = archive_to(late.path()).unwrap_err();

@@ -285,6 +285,26 @@ fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
 }
 
 #[test]
+fn a_move_takes_up_no_token_that_a_reload_has_not() {
+    let site = Site::start(1);
+    let (plant, client) = (&site.rig.plant, Client::admin(&site.rig.plant).unwrap());
+    assert_succeeds(
+        Command::new(QGATE)
+            .args(["key", "replace-admin"])
+            .arg(site.rig.plant_file())
+            .output()
+            .unwrap(),
+    );
+    let cell = plant.cells[0].name.clone();
+    let placement = Roster::load(&plant.keys).unwrap().unwrap().placement(&cell).unwrap().clone();
+    for step in [MoveStep::Leave, MoveStep::Stay] {
+        let order = MoveOrder { cell: cell.clone(), placement: placement.clone(), step };
+        client.move_cell(&plant.nodes[0].name, &order).unwrap();
+    }
+    assert!(Client::admin(plant).unwrap().report(&plant.nodes[0].name).is_err());
+}
+
+#[test]
 fn nothing_moves_to_a_node_that_is_not_ready() {
     let mut site = Site::start(1);
     let port = site.rig.address(3, site.rig.plant.cells[0].controllers[0].port);
@@ -533,6 +553,18 @@ fn a_former_node_adds_no_lost_records_to_the_archive() {
     assert_succeeds(archive_from(&site, 1));
     let output = archive_from(&site, 0);
     assert!(String::from_utf8_lossy(&output.stderr).contains("has left this node"), "{output:?}");
+
+    // Nor does a sound node leave to make room for that copy.
+    site.rig.plant.cells[0].nodes[0] = site.rig.plant.nodes[0].name.clone();
+    site.rig.save();
+    assert_succeeds(site.qgate("init").output().unwrap());
+    site.rig.signal_reload();
+    let digest = site.rig.plant.fingerprint().to_string();
+    (0..3).for_each(|node| site.rig.await_snapshot(node, |it| it.plant_digest == digest));
+    let output = site.move_cell();
+    let refusal = String::from_utf8_lossy(&output.stderr);
+    assert!(refusal.contains(&format!("move history/{cell} out")), "{output:?}");
+    site.await_cells(3, 1);
 }
 
 #[test]

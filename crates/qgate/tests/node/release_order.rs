@@ -2,8 +2,9 @@
 
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
-use qgate_admin::Client;
+use qgate_admin::{Client, ReleaseOrder};
 use serde_json::Value;
 
 use crate::rig::{DEADLINE, Device, QGATE, Rig, eventually, read, write};
@@ -62,6 +63,24 @@ fn a_release_closes_the_cell_and_outlasts_reloads_and_restarts() {
     rig.cluster.nodes[1].kill();
     rig.cluster.nodes[1].start().unwrap();
     rig.await_snapshot(1, |it| !it.cells[0].released);
+}
+
+#[test]
+fn a_release_waits_for_the_answers_to_the_writes_in_flight() {
+    let rig = Rig::start();
+    rig.devices.iter().for_each(|device| device.set_write_time(Duration::from_millis(700)));
+    let mut stations = [rig.station(rig.leader(), 0), rig.station(rig.follower(), 1)];
+    let client = Client::admin(&rig.plant).unwrap();
+    let sent = stations.each_mut().map(|station| station.send(&write(1)));
+    eventually(|| {
+        rig.devices.iter().all(|it| it.values() == [1]).then_some(()).ok_or("not sent".into())
+    });
+    let cell = &rig.plant.cells[0];
+    client.release(&cell.nodes, &ReleaseOrder { cell: cell.name.clone(), undo: false });
+    for (mut station, sent) in stations.into_iter().zip(sent) {
+        assert_eq!(station.receive(), (sent, write(1)));
+        station.assert_closed();
+    }
 }
 
 #[test]

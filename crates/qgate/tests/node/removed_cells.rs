@@ -228,6 +228,14 @@ fn a_release_ends_in_the_chain_while_its_cell_is_removed() {
     change(&rig, &[]);
     await_last_word(&rig, &name, "released");
     rig.await_snapshot(0, |it| it.cell(&name).is_some_and(|it| it.released));
+
+    // No node may take that for a release whose end it has missed.
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    for node in &mut rig.cluster.nodes[1..] {
+        std::fs::remove_dir_all(&node.data).unwrap();
+        node.start().unwrap();
+    }
+    rig.await_snapshot(1, |it| it.cell(&name).is_some_and(|it| it.released));
 }
 
 #[test]

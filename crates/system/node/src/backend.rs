@@ -169,11 +169,20 @@ impl Backend for AdminBackend {
 
     fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
         // This waits for the disk and the network, which the supervisor must not.
-        if let MoveStep::Prove { peers } = &order.step {
-            let Surroundings { setup, store, .. } = &self.surroundings;
-            fitness::prove(&setup.current(), store.dir(), peers).map_err(refused)?;
+        let Surroundings { setup, store, .. } = &self.surroundings;
+        let mut old_copy = None;
+        match order.step {
+            MoveStep::Prove { ref peers } => {
+                fitness::prove(&setup.current(), store.dir(), peers).map_err(refused)?;
+            }
+            MoveStep::Prepare => old_copy = fitness::end_of_copy(store, &order.cell),
+            MoveStep::Compare { len, tag } => {
+                fitness::compare_copy(store, &order.cell, len, tag).map_err(refused)?;
+            }
+            _ => {}
         }
-        self.order(|answer| Order::Move(order.clone(), answer))
+        let answer = self.order(|answer| Order::Move(order.clone(), answer))?;
+        Ok(MoveAnswer { old_copy, ..answer })
     }
 
     fn roster(&self) -> Result<Roster, BackendError> {

@@ -6,7 +6,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
+use qgate_audit::Source;
 use qgate_durable as durable;
+use qgate_store::Store;
 
 use crate::setup::Setup;
 use crate::transport::handshake::{self, Purpose};
@@ -22,6 +24,22 @@ pub(crate) fn prove(setup: &Setup, data: &Path, peers: &[String]) -> Result<(), 
         let link = handshake::connect(setup, peer, Purpose::History);
         link.map(drop).map_err(|error| format!("it gets no link to {peer}: {error}"))
     })
+}
+
+/// The length and the tag of the node's copy of a chain, if it has one that it can read.
+pub(crate) fn end_of_copy(store: &Store, cell: &str) -> Option<(u64, u64)> {
+    let chain = Source::of_store(store).and_then(|source| source.chain(cell)).ok()?;
+    Some((chain.range().end, chain.tag_at(chain.range().end)?))
+}
+
+/// Fails if a node with such a copy would halt beside this one.
+pub(crate) fn compare_copy(store: &Store, cell: &str, len: u64, tag: u64) -> Result<(), String> {
+    // A copy that can't be read shows nothing.
+    let Ok(chain) = Source::of_store(store).and_then(|it| it.chain(cell)) else { return Ok(()) };
+    match len > chain.range().end || chain.tag_at(len).is_some_and(|own| own != tag) {
+        true => Err(format!("its chain doesn't begin with those {len} records")),
+        false => Ok(()),
+    }
 }
 
 /// The log of a quiet cell shows nothing of a disk that has hung.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
+use qgate_admin::NodeKeys;
 use qgate_cell::{CellId, Past, Timing};
 use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
 use qgate_config::{Cell, Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
@@ -37,6 +38,7 @@ pub(crate) struct Setup {
     known_keys: KnownKeys,
     pub(crate) secret: NodeSecret,
     pub(crate) tls: Tls,
+    access: AccessKeys,
 }
 
 /// The newest [`Setup`], for the threads beside the event loop.
@@ -47,9 +49,9 @@ impl Setup {
     pub(crate) fn load(options: &Options) -> Result<Self, Error> {
         let (mut plant, name) = (Plant::load(&options.plant)?, options.node.clone());
         plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
-        let (keys, tls) = (PublicKeys::load(&plant)?, Tls::load(&plant, &name)?);
-        let (secret, fingerprint) = (NodeSecret::load(&plant, &name)?, plant.fingerprint());
-        let known_keys = KnownKeys::admit(&options.data, &keys, &AccessKeys::load(&plant)?)?;
+        let (keys, fingerprint) = (PublicKeys::load(&plant)?, plant.fingerprint());
+        let NodeKeys { tls, secret, access } = NodeKeys::load(&plant, &name)?;
+        let known_keys = KnownKeys::admit(&options.data, &keys, &access)?;
         let (file, left) = (Arc::new(plant.clone()), BTreeMap::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         roster.admit(&mut plant, Some(&name))?;
@@ -78,6 +80,7 @@ impl Setup {
             known_keys,
             secret,
             tls,
+            access,
         }
         .placed()
     }
@@ -157,6 +160,11 @@ impl Setup {
                 self.roster.note_placement(&cell, placement.clone());
             }
         }
+    }
+
+    /// The keys for the admin port. The key folder may have changed since these were admitted.
+    pub(crate) fn node_keys(&self) -> NodeKeys {
+        NodeKeys { tls: self.tls.clone(), secret: self.secret.clone(), access: self.access.clone() }
     }
 
     /// This node's cells.

@@ -115,7 +115,7 @@ fn flush(log: &mut LogWriter, cells: &mut [Cell]) -> Result<(), Box<dyn Error>> 
             Some(Notice::Sealed { cell, len }) => {
                 cells.iter_mut().filter(|each| each.id == cell).for_each(|cell| cell.sealed = len);
             }
-            Some(Notice::Installed { .. } | Notice::Note { .. }) => {}
+            Some(Notice::Installed { .. } | Notice::Contradicted { .. } | Notice::Note { .. }) => {}
             None => thread::park(),
         }
     }

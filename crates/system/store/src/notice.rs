@@ -31,6 +31,13 @@ pub enum Notice {
         /// The fold of all its history.
         summary: Summary,
     },
+    /// Both peers' histories contradict this node's, so it can't catch up.
+    Contradicted {
+        /// The cell.
+        cell: CellId,
+        /// How many of its records were compared.
+        len: u64,
+    },
     /// Something belongs in a cell's chain.
     Note {
         /// The cell.

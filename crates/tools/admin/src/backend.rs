@@ -82,4 +82,6 @@ pub struct MoveAnswer {
     pub logged: Option<(Placement, u64)>,
     /// Its last word, if it has just retired.
     pub parting: Option<Parting>,
+    /// If it was told to prepare: the length and the tag of a copy that it has from earlier.
+    pub old_copy: Option<(u64, u64)>,
 }

@@ -33,7 +33,7 @@ pub use overview::{
 };
 pub use qgate_paths::Path;
 pub use report::{Activity, Recent, Report};
-pub use server::{Reload, Server, StartError};
+pub use server::{NodeKeys, Reload, Server, StartError};
 pub use snapshot::{
     CellSnapshot, ControllerSnapshot, Disk, FenceMode, LineState, PeerSnapshot, Snapshot,
 };

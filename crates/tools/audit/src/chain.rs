@@ -78,6 +78,12 @@ impl Chain {
         Self { recent, ..Self::new(cell, place, Snapshot::default()) }
     }
 
+    /// The start of the hash of the first `len` records, if this copy shows it. Damage there is an
+    /// error only for a reader that gets to it.
+    pub fn tag_at(&self, len: u64) -> Option<u64> {
+        Some(self.hash_at(len).ok()??.tag())
+    }
+
     /// Keeps up to `capacity` runs once they are decoded, for a reader that looks at each again.
     pub(crate) fn keeping_runs(self, capacity: usize) -> Self {
         Self { decoded: Arc::new(RunCache::new(capacity)), ..self }
@@ -273,8 +279,7 @@ impl Chain {
 
     /// Refuses a copy whose first `len` records are not those that the cell's quorum gave `tag` for.
     pub(crate) fn check_tag(&self, len: u64, tag: Option<u64>) -> Result<(), Error> {
-        // Damage there is an error only for a reader that gets to it.
-        match tag.and_then(|tag| Some(self.hash_at(len).ok()??.tag() == tag)) {
+        match tag.and_then(|tag| Some(self.tag_at(len)? == tag)) {
             Some(false) => Err(Error::Refused(format!(
                 "its copy of {} is not the chain that the cell's quorum has; read another node's",
                 self.cell

@@ -41,6 +41,13 @@ pub enum MoveStep {
         /// The nodes to connect to.
         peers: Vec<String>,
     },
+    /// Check that the new node's old copy of the chain begins its own, and do as for [`Self::Stay`].
+    Compare {
+        /// How many records that copy has.
+        len: u64,
+        /// The start of their hash.
+        tag: u64,
+    },
     /// Hand the cell over and stop guarding it, until a reload or a restart.
     Leave,
     /// As the leader, put one node in the place of another that has left.

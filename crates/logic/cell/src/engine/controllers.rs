@@ -80,8 +80,9 @@ impl<J: Journal> Engine<J> {
         ControllerId { cell, slot }: ControllerId,
         accepts: Accepts,
     ) -> Option<Dispatch> {
-        self.traffic(now, cell.number, |Replica { consensus, gate, .. }, host| {
-            gate.egress.next_request(host, consensus, slot, accepts)
+        self.traffic(now, cell.number, |replica, host| match replica.is_closed() {
+            true => None,
+            false => replica.gate.egress.next_request(host, &replica.consensus, slot, accepts),
         })?
     }
 

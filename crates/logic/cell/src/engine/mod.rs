@@ -150,6 +150,11 @@ impl<J: Journal> Engine<J> {
         });
     }
 
+    /// Reports that both peers' histories contradict the first `len` records of this node's.
+    pub fn handle_contradicted(&mut self, now: Now, cell: CellId, len: u64) {
+        self.control(now, cell, |it, host| it.consensus.handle_contradicted(host, len));
+    }
+
     /// Lets time pass, and works out what follows from this turn's inputs.
     pub fn handle_time(&mut self, now: Now) {
         self.set_time(now);

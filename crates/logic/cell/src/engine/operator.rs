@@ -28,6 +28,12 @@ impl<J: Journal> Engine<J> {
         self.cells.find(cell)?.consensus.log().last_committed()
     }
 
+    /// Ignores a cell's further requests until [`Self::set_released`]. Says whether releasing it
+    /// now would cost no answer.
+    pub fn close_cell(&mut self, now: Now, cell: CellId) -> bool {
+        self.control(now, cell, |replica, host| replica.close(host)).unwrap_or(true)
+    }
+
     /// Says since when this node has released a cell, if it has. A peer that recovers must hear that.
     pub fn set_released(&mut self, now: Now, cell: CellId, since: Option<WallTime>) {
         self.control(now, cell, |replica, host| replica.set_released(host, since));

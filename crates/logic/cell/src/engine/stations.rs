@@ -94,15 +94,11 @@ impl<J: Journal> Engine<J> {
     }
 
     fn handle_request(&mut self, now: Now, access: Access, request: &Request<'_>) {
-        self.traffic(
-            now,
-            request.controller.cell.number,
-            |Replica { consensus, gate, .. }, host| {
-                // A node that is leaving would otherwise never be rid of its requests.
-                if !consensus.is_leaving() {
-                    gate.ingress.handle_request(host, &gate.egress.controllers, access, request);
-                }
-            },
-        );
+        self.traffic(now, request.controller.cell.number, |replica, host| {
+            if replica.takes_requests() {
+                let gate = &mut replica.gate;
+                gate.ingress.handle_request(host, &gate.egress.controllers, access, request);
+            }
+        });
     }
 }

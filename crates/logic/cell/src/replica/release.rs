@@ -14,6 +14,10 @@ const HEARD_RELEASE: u8 = u8::MAX;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Release {
     None,
+    /// It is about to be, and takes no more requests.
+    Closing,
+    /// It has none left, and starts none for a peer, whose answer it would not wait for.
+    Closed,
     /// The peers say so, and this node has yet to act on it.
     Heard(WallTime),
     /// It has, and the writes that it took meanwhile have all run out by the given moment.
@@ -30,7 +34,7 @@ impl Release {
 
     pub(super) fn since(self) -> Option<WallTime> {
         match self {
-            Self::None => None,
+            Self::None | Self::Closing | Self::Closed => None,
             Self::Heard(since) | Self::Adopted(since, _) | Self::Applied(since) => Some(since),
         }
     }
@@ -40,6 +44,24 @@ impl Replica {
     /// The cell's id and when its release began, if it has only heard of that.
     pub(crate) fn release_heard(&self) -> Option<(CellId, WallTime)> {
         if let Release::Heard(since) = self.release { Some((self.key.id, since)) } else { None }
+    }
+
+    /// Takes no more requests until [`Self::set_released`], and says whether it has none in hand.
+    pub(crate) fn close(&mut self, host: &Host) -> bool {
+        if matches!(self.release, Release::None | Release::Closing) {
+            self.release =
+                if self.gate.is_drained(host) { Release::Closed } else { Release::Closing };
+        }
+        self.release != Release::Closing
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.release == Release::Closed
+    }
+
+    /// A node that is leaving or closing the cell would otherwise never be rid of its requests.
+    pub(crate) fn takes_requests(&self) -> bool {
+        !self.consensus.is_leaving() && !matches!(self.release, Release::Closing | Release::Closed)
     }
 
     /// Takes this node's own word on when it released the cell, if it has.
@@ -94,8 +116,10 @@ impl Replica {
         let ends = healths().map(|health| health.release_ended_at);
         let ended_at = ends.fold(self.release_ended_at(), Option::max);
         // Once two disks are lost, the chain may be all that is left of the order.
-        let is_loss = !self.consensus.incomplete_disks(host).is_empty();
-        let noted = healths().filter_map(|health| health.release_noted_since).filter(|_| is_loss);
+        let is_loss =
+            self.consensus.accepts_loss() || !self.consensus.incomplete_disks(host).is_empty();
+        let noted = healths().filter_map(|health| health.release_noted_since);
+        let noted = noted.chain(self.release_noted_since()).filter(|_| is_loss);
         let since = healths().filter_map(|health| health.released_since).chain(noted).max();
         // An end that both peers have missed has not taken effect.
         let is_everywhere = healths().all(|health| health.released_since.is_some());
@@ -107,7 +131,9 @@ impl Replica {
         let has_forgotten =
             self.consensus.phase() == Phase::Recovering && !self.consensus.is_whole();
         match self.release {
-            Release::None => !has_forgotten || self.has_heard_peers(),
+            Release::None | Release::Closing | Release::Closed => {
+                !has_forgotten || self.has_heard_peers()
+            }
             Release::Heard(_) | Release::Adopted(..) => false,
             // It still relays the notes on its release.
             Release::Applied(_) => true,

@@ -140,6 +140,14 @@ impl Consensus {
         self.upstream = None;
     }
 
+    /// Halts if the history that it waits for contradicts the first `len` of its committed records.
+    pub fn handle_contradicted(&mut self, host: &mut Host, len: u64) {
+        let source = self.upstream.as_ref().filter(|upstream| upstream.was_sealed);
+        if let Some(peer) = source.map(|it| it.peer).filter(|_| len <= self.log().commit_len()) {
+            self.halt(host, peer, len.saturating_sub(1));
+        }
+    }
+
     /// Takes a peer's message about the log.
     pub fn handle_message(
         &mut self,

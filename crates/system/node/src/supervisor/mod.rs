@@ -4,6 +4,7 @@
 //! changes nothing.
 
 mod births;
+mod drain;
 mod moves;
 mod owed_notes;
 mod releases;
@@ -118,8 +119,12 @@ impl Supervisor {
         let (loops, threads) = Loops::start(count, &surroundings, &room, fail)?;
         let births = BirthWatch::start(&surroundings.setup, loops.clone(), &orders)?;
         let backend = Arc::new(AdminBackend::new(surroundings.clone(), loops.clone(), orders));
-        let admin =
-            qgate_admin::Server::start(setup.served().clone(), &setup.name, backend.clone())?;
+        let admin = qgate_admin::Server::start(
+            setup.served().clone(),
+            &setup.name,
+            setup.node_keys(),
+            backend.clone(),
+        )?;
 
         let _path_checks = path_checks::start(
             surroundings.setup.clone(),
@@ -258,7 +263,7 @@ impl Supervisor {
         let connections_max = room_for_stations(new, crate::make_room_for_files()?)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
-        let admin = self.admin.prepare(new.served().clone())?;
+        let admin = self.admin.prepare(new.served().clone(), new.node_keys())?;
         self.close_forgotten_cells(new)?;
         self.apply(new)?;
         self.set_move_error(None);

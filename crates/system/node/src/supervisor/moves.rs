@@ -3,7 +3,6 @@
 //! The engine decides who the members are. The node follows it: it notes each move in its roster,
 //! connects to a new member, and opens or closes the cell's ports and folder.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_admin::{BackendError, MoveAnswer};
@@ -12,14 +11,12 @@ use qgate_chain::Members;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 
 use super::Supervisor;
-use crate::Error;
+use super::drain::drain;
 use crate::command::LoopHandle;
+use crate::{Engine, Error};
 
 /// How long a node that leaves a cell waits for the handover and its last answers.
-const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
-/// How much longer it stays for the answer to a write in flight, and to tell what it has dropped.
-const LAST_WORD_TIME_MAX: Duration = Duration::from_secs(2);
-const DRAIN_CHECK_GAP: Duration = Duration::from_millis(1);
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 /// A node that has left and hears no more takes its place again, since the cell may need it.
 const ABSENCE_MAX: Duration = Duration::from_secs(5);
 
@@ -32,7 +29,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
     if setup.file.cell(&cell).is_none() {
         return Err(BackendError::Refused(format!("its plant file has no cell {cell}")));
     }
-    let stays = matches!(step, MoveStep::Stay | MoveStep::Prove { .. });
+    let stays = matches!(step, MoveStep::Stay | MoveStep::Prove { .. } | MoveStep::Compare { .. });
     // A new node would serve the cell's stations until it had heard of the release.
     if node.releases.contains(&cell) && !stays {
         return Err(BackendError::Refused(format!("{cell} is released; undo that first")));
@@ -43,7 +40,9 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
     let must_finish = stays || matches!(step, MoveStep::Prepare | MoveStep::Retire { .. });
     let (mut parting, mut inherited) = (None, None);
     match step {
-        MoveStep::Stay | MoveStep::Prove { .. } => _ = setup.left.remove(&cell),
+        MoveStep::Stay | MoveStep::Prove { .. } | MoveStep::Compare { .. } => {
+            _ = setup.left.remove(&cell)
+        }
         MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
         MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {
@@ -69,7 +68,9 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
         let mut setup = setup.placed().map_err(failed)?;
         // A drained cell takes no more requests, so nothing may stop it from being closed.
         if is_leaving {
-            drain(node, &cell);
+            if !drain(node, &cell, DRAIN_TIME_MAX, Engine::leave_cell) {
+                tracing::warn!(%cell, "leaving the cell without a full handover");
+            }
             setup.left.entry(cell.clone()).and_modify(|left_at| *left_at = Instant::now());
         }
         node.take_up_move(setup);
@@ -85,7 +86,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
     let logged = asked.recv().or(Err(BackendError::Unavailable))?;
     let logged = logged.map(|(it, term)| (Placement::new(it.nodes, it.since), term));
     let placement = node.setup().roster.placement(&cell).expect("it was just noted").clone();
-    Ok(MoveAnswer { placement, logged, parting })
+    Ok(MoveAnswer { placement, logged, parting, old_copy: None })
 }
 
 /// Catches up with the moves that the engine knows of, even if `qgate move` has been interrupted,
@@ -118,20 +119,5 @@ pub(crate) fn follow_engine(node: &mut Supervisor) {
     match setup.placed() {
         Ok(setup) => node.take_up_move(setup),
         Err(error) => node.set_move_error(Some(error.to_string())),
-    }
-}
-
-fn drain(node: &Supervisor, cell: &str) {
-    let (id, started) = (CellId::of(cell), Instant::now());
-    let leave = || node.loops().of(cell).with_engine(move |engine, now| engine.leave_cell(now, id));
-    while leave().recv() == Ok(false) {
-        if started.elapsed() > DRAIN_TIME_MAX + LAST_WORD_TIME_MAX {
-            return tracing::warn!(%cell, "leaving the cell without a full handover");
-        }
-        // Nobody else could tell that the rest were never sent.
-        if started.elapsed() > DRAIN_TIME_MAX {
-            node.loops().of(cell).with_engine(move |engine, now| engine.give_up_queue(now, id));
-        }
-        thread::sleep(DRAIN_CHECK_GAP);
     }
 }

@@ -16,8 +16,9 @@ use qgate_chain::{RELEASE_REMINDER_SECONDS, Topic, WallTime};
 use qgate_durable as durable;
 
 use super::Supervisor;
+use super::drain::drain;
 use super::owed_notes::own_notes;
-use crate::clock;
+use crate::{Engine, clock};
 
 const FILE: &str = "released";
 /// Begins the line of a cell in [`Releases::dormant`].
@@ -27,6 +28,8 @@ const REMINDER_GAP: Duration = Duration::from_secs(RELEASE_REMINDER_SECONDS as u
 const COMMIT_TIME_MAX: Duration = Duration::from_secs(3);
 /// A node that has just taken up a release reaches no leader for one deadline.
 const ADOPTION_TIME_MAX: Duration = Duration::from_millis(500);
+/// How long a release waits for the answers that the cell owes. The command gives it 4 s in all.
+const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
@@ -114,15 +117,20 @@ fn adopt_heard(node: &mut Supervisor) {
 /// A removed cell has no gate that a write could pass, so its chain mustn't call it released for ever.
 fn follow_removals(node: &mut Supervisor) {
     let (setup, mut dormant) = (node.setup(), BTreeSet::new());
-    for (cell, &since) in &node.releases.since {
-        let was_dormant = node.releases.dormant.contains(cell);
-        if setup.is_removed(cell) {
+    for (cell, since) in node.releases.since.clone() {
+        let was_dormant = node.releases.dormant.contains(&cell);
+        if setup.is_removed(&cell) {
             let text = format!("the cell's removal ended the release that began at {}", Utc(since));
-            if was_dormant || commit_resumption(node, cell, text).is_ok() {
-                dormant.insert(cell.clone());
+            if was_dormant || commit_resumption(node, &cell, text).is_ok() {
+                dormant.insert(cell);
             }
         } else if was_dormant {
-            note_release(node, cell, since);
+            // Under its old date it would pass for a release whose end this node has missed.
+            let (id, since) = (CellId::of(&cell), clock::now().wall);
+            let event_loop = node.loops().of(&cell);
+            event_loop.with_engine(move |engine, now| engine.set_released(now, id, Some(since)));
+            note_release(node, &cell, since);
+            node.releases.since.insert(cell, since);
         }
     }
     if dormant != node.releases.dormant {
@@ -149,6 +157,10 @@ fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), Bac
     let since = *node.releases.since.entry(cell.to_owned()).or_insert(since);
     // A bad disk may be why the operator wants out, so the cell is given up all the same.
     let saved = node.releases.save();
+    // A station whose write has run unanswered would send it again, past the gate.
+    if !drain(node, cell, DRAIN_TIME_MAX, Engine::close_cell) {
+        tracing::warn!(%cell, "releasing the cell with requests or notes still in hand");
+    }
     note_release(node, cell, since);
     node.follow_releases().map_err(failed)?;
     tracing::warn!(%cell, "an operator released the cell");

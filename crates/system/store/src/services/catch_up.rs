@@ -43,6 +43,8 @@ pub(super) struct FetchJob {
     pub(super) cell: CellId,
     /// The other peer's copy was of no use.
     pub(super) is_second_try: bool,
+    /// That copy contradicted this node's.
+    pub(super) is_contradicted: bool,
 }
 
 /// What came of one turn.
@@ -51,6 +53,8 @@ enum TurnResult {
     Done(Arc<StoredCell>, Box<Summary>),
     /// The peer can't help, but these might.
     Useless(Vec<String>),
+    /// The same, since its copy contradicts the first so many records of this node's.
+    OtherChain(Vec<String>, u64),
 }
 
 pub(super) fn request(context: &Arc<ServiceState>, peer: &str, job: FetchJob) {
@@ -111,15 +115,22 @@ fn work(
             queue.front().copied()
         };
         // Only now, or a request made in answer to this would pass for a repeat.
+        let is_contradicted = matches!(step, TurnResult::OtherChain(..));
         match step {
             TurnResult::Done(stored, summary) => {
                 stored.post(Notice::Installed { cell: job.cell, summary: *summary })
             }
-            TurnResult::Useless(others) if !job.is_second_try => {
-                let again = FetchJob { is_second_try: true, ..job };
+            // One peer's copy may have been rewritten, and must not stop a sound node.
+            TurnResult::OtherChain(_, len) if job.is_contradicted => {
+                context.shared.notifier.post(Notice::Contradicted { cell: job.cell, len });
+            }
+            TurnResult::Useless(others) | TurnResult::OtherChain(others, _)
+                if !job.is_second_try =>
+            {
+                let again = FetchJob { is_second_try: true, is_contradicted, ..job };
                 others.iter().for_each(|other| request(context, other, again));
             }
-            TurnResult::More | TurnResult::Useless(_) => {}
+            TurnResult::More | TurnResult::Useless(_) | TurnResult::OtherChain(..) => {}
         }
         let Some(next) = next else { break };
         job = next;
@@ -138,21 +149,27 @@ fn take_turn(
     };
     let mut peers = context.network.peers(&stored.name);
     let kind = |peer: &str| FindingKind::Unvouched(peer.to_owned());
-    match fetcher.fetch(&stored) {
+    let error = match fetcher.fetch(&stored) {
         Ok(Some(summary)) => {
             peers.iter().for_each(|peer| _ = stored.set_finding(kind(peer), None));
             return Ok(TurnResult::Done(stored, summary.into()));
         }
         Ok(None) => return Ok(TurnResult::More),
-        Err(error @ PeerError::BadCopy(_)) => {
+        Err(error) => error,
+    };
+    match error {
+        PeerError::BadCopy(_) => {
             tracing::warn!(cell = stored.name, peer, "can't catch up from the peer: {error}");
         }
-        Err(PeerError::Unproven(why)) => {
-            let trouble = format!("won't copy {peer}'s history: {why}; run `qgate verify` on it");
+        PeerError::Unproven(_) | PeerError::OtherChain(_) => {
+            let trouble = format!("won't copy {peer}'s history: {error}; run `qgate verify` on it");
             stored.set_finding(kind(peer), Some(trouble));
         }
-        Err(error) => return Err(error),
+        _ => return Err(error),
     }
     peers.retain(|other| other != peer);
-    Ok(TurnResult::Useless(peers))
+    Ok(match error {
+        PeerError::OtherChain(len) => TurnResult::OtherChain(peers, len),
+        _ => TurnResult::Useless(peers),
+    })
 }

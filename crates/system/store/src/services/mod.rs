@@ -142,7 +142,11 @@ impl ServiceState {
     fn obey(self: &Arc<Self>, cell: CellId, order: Order) -> Result<(), crate::Error> {
         match order {
             Order::FetchFrom(peer) => {
-                catch_up::request(self, &peer, catch_up::FetchJob { cell, is_second_try: false });
+                catch_up::request(
+                    self,
+                    &peer,
+                    catch_up::FetchJob { cell, is_second_try: false, is_contradicted: false },
+                );
             }
             Order::SetHalted(is_halted) => {
                 let path = self.shared.cells.lock().get(&cell).map(|it| it.path.clone());

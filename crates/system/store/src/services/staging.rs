@@ -90,10 +90,9 @@ impl Staging {
             return Err(PeerError::BadCopy(format!("it can't read record {}", self.end.len)));
         }
         if records.head_at(self.end.len) != Some(self.end.hash) {
-            let len = self.end.len;
-            return Err(PeerError::Unproven(format!(
-                "it doesn't follow from the first {len} records"
-            )));
+            let (error, is_own) =
+                (PeerError::OtherChain(self.end.len), self.held.is_empty() && self.skip.is_none());
+            return Err(if is_own { error } else { PeerError::Unproven(error.to_string()) });
         }
         if self.held.front().is_some_and(|h| h.block.range().start + HELD_RECORDS_MAX <= self.len())
         {

@@ -60,6 +60,9 @@ pub(super) enum PeerError {
     /// Its copy is sound in itself, but may have been rewritten.
     #[error("{0}")]
     Unproven(String),
+    /// Its copy contradicts this node's history.
+    #[error("it doesn't follow from the first {0} records")]
+    OtherChain(u64),
     /// This node's own disk is at fault, which must stop the node.
     #[error(transparent)]
     Local(#[from] crate::Error),

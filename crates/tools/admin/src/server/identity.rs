@@ -24,18 +24,36 @@ pub(super) struct Identity {
     pub(super) dialer: Dialer,
 }
 
+/// A node's own keys, and those that it accepts.
+#[derive(Clone)]
+pub struct NodeKeys {
+    /// For connections to other nodes and from them.
+    pub tls: Tls,
+    /// What it signs with.
+    pub secret: NodeSecret,
+    /// The hashes of the tokens.
+    pub access: AccessKeys,
+}
+
+impl NodeKeys {
+    /// Reads them from the key folder.
+    pub fn load(plant: &Plant, node: &str) -> Result<Self, KeyError> {
+        let (tls, secret) = (Tls::load(plant, node)?, NodeSecret::load(plant, node)?);
+        Ok(Self { tls, secret, access: AccessKeys::load(plant)? })
+    }
+}
+
 impl Identity {
-    pub(super) fn load(plant: Arc<Plant>, name: &str) -> Result<Self, StartError> {
+    pub(super) fn new(plant: Arc<Plant>, name: &str, keys: NodeKeys) -> Result<Self, StartError> {
         let node = plant.named_node(name).map_err(KeyError::from)?.clone();
-        let tls = Tls::load(&plant, name)?;
-        let secret = NodeSecret::load(&plant, name)?;
+        let NodeKeys { tls, secret, access } = keys;
         let (web, web_authority) = web_server(&node, &secret)?;
         let speaking = |mut config: ServerConfig, protocol: &[u8]| {
             config.alpn_protocols = vec![protocol.to_vec()];
             Arc::new(config)
         };
         Ok(Self {
-            access: AccessKeys::load(&plant)?,
+            access,
             for_commands: speaking(tls.anonymous_server_config(), alpn::COMMAND),
             for_nodes: speaking((*tls.server_config()).clone(), alpn::NODE),
             for_web: speaking(web, alpn::WEB),

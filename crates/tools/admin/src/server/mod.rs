@@ -24,7 +24,7 @@ use tokio::sync::watch;
 
 use crate::Backend;
 use identity::Identity;
-pub use identity::StartError;
+pub use identity::{NodeKeys, StartError};
 use monitor::Monitor;
 use shared::Shared;
 
@@ -51,9 +51,10 @@ impl Server {
     pub fn start(
         plant: Arc<Plant>,
         node: &str,
+        keys: NodeKeys,
         backend: Arc<dyn Backend>,
     ) -> Result<Self, StartError> {
-        let identity = Identity::load(plant, node)?;
+        let identity = Identity::new(plant, node, keys)?;
         let address = identity.node.listen_address(identity.node.admin_port);
         let (sender, identity) = watch::channel(Arc::new(identity));
         let thread =
@@ -61,10 +62,10 @@ impl Server {
         Ok(Self { identity: Some(sender), thread: Some(thread), node: node.to_owned() })
     }
 
-    /// Reads the keys that go with a changed plant file, and changes nothing yet. This doesn't
+    /// Makes ready for a changed plant file or changed keys, and changes nothing yet. This doesn't
     /// belong on the event loop.
-    pub fn prepare(&self, plant: Arc<Plant>) -> Result<Reload, StartError> {
-        Ok(Reload(Identity::load(plant, &self.node)?))
+    pub fn prepare(&self, plant: Arc<Plant>, keys: NodeKeys) -> Result<Reload, StartError> {
+        Ok(Reload(Identity::new(plant, &self.node, keys)?))
     }
 
     /// Takes up a changed plant file or changed keys, except for the port's own address.

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use qgate_admin::{Client, ClientError};
+use qgate_admin::{Client, ClientError, NodeKeys};
 use qgate_config::{Plant, Role, keys};
 
 use crate::rig::{Rig, request};
@@ -86,7 +86,8 @@ fn replaced_keys_stop_working_after_a_reload() {
     assert!(matches!(new.report("a"), Err(ClientError::Distrust(_))));
 
     let server = rig.servers[0].as_ref().unwrap();
-    server.reload(server.prepare(rig.plant.clone()).unwrap());
+    let keys = NodeKeys::load(&rig.plant, "a").unwrap();
+    server.reload(server.prepare(rig.plant.clone(), keys).unwrap());
     assert!(matches!(old.report("a"), Err(ClientError::Distrust(_))));
     assert!(new.report("a").is_ok());
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use qgate_admin::{
     Backend, BackendError, CellSnapshot, ControllerSnapshot, Declaration, Disk, FenceMode,
-    LineState, MoveAnswer, PeerSnapshot, Server, Snapshot,
+    LineState, MoveAnswer, NodeKeys, PeerSnapshot, Server, Snapshot,
 };
 use qgate_cell::{CellStatus, Counters, Phase};
 use qgate_config::keys::MoveOrder;
@@ -51,7 +51,9 @@ impl Rig {
 
     pub(crate) fn restart(&mut self, node: usize) {
         self.servers[node] = None;
-        let server = Server::start(self.plant.clone(), NODES[node], self.backends[node].clone());
+        let keys = NodeKeys::load(&self.plant, NODES[node]).unwrap();
+        let server =
+            Server::start(self.plant.clone(), NODES[node], keys, self.backends[node].clone());
         self.servers[node] = Some(server.unwrap());
     }
 
@@ -206,7 +208,12 @@ impl Backend for Script {
     }
 
     fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
-        Ok(MoveAnswer { placement: order.placement.clone(), logged: None, parting: None })
+        Ok(MoveAnswer {
+            placement: order.placement.clone(),
+            logged: None,
+            parting: None,
+            old_copy: None,
+        })
     }
 
     fn roster(&self) -> Result<qgate_config::keys::Roster, BackendError> {

@@ -1,0 +1,22 @@
+# 382: a lost disk that comes back late never halts
+
+## Found by
+A model that had written none of the product, as it tested the tools for operators.
+
+## How it showed
+A folder with an abandoned chain came back over 20 s after the loss was accepted. Its node stayed `recovering` for good, and `status` said that it would rejoin by itself.
+
+## Cause
+Only the engine halted, and it compares only what its peer still has in memory. The store found the same contradiction in the sealed history, and told nobody but `status`. Every test had brought the disk back within seconds.
+
+## Fix
+The store tells the engine when the histories of both peers contradict its own, and the engine halts. One peer's is not enough, since that copy may have been rewritten.
+
+## Test
+`a_lost_disk_that_comes_back_adds_nothing_to_an_archive` in `crates/qgate/tests/node/backup.rs` now restarts the peers first, and was seen to fail without the fix.
+
+## Cost
+None.
+
+## Attempts
+None failed. While one peer is down or its copy is damaged, the node stays `recovering`.
