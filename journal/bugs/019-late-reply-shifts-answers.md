@@ -46,5 +46,8 @@ The pause adds 50 ms to that, or twice the time of an answer, up to a quarter of
 - Striking off nothing until a takeover was proved kept a unit that refuses probes waiting for eight timeouts, if one probe was lost. Two more silences now end that caution.
 - Probing with another function until that was answered starved the writes of a device that ignores it.
 - The line's model failed 3 of 20,000 seeds whose stalls come in a row. With the pause, only seed 18579 fails. We have not traced it.
+- One long stall across a takeover can still confirm a write that is like the stalled one, if it is its unit's first request. `nor_does_it_confirm_a_write_like_the_stalled_one` shows that, and is expected to fail.
+  A unit that is deaf while it stalls then sends the very bytes of a sound one, so only a read before the write can tell. We tried that, and the test passed. But a unit that only takes writes then had its
+  confirmation withheld after every change of leader, so that a retry would run twice. A write with the default deadline also expired behind the probes. We took it out as the worse fault.
 - A whole `timeout_ms` in place of that pause would also cover a unit that falters in its backlog for less than that. We didn't build it, since a line of 30 units would then serve nobody for 30 s after each change of leader.
 - Having the leader tell its peers what it is owed was not built. It would leave only the requests of its last moments unknown, and narrow the case of a takeover without ending it.

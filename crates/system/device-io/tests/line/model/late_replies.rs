@@ -135,6 +135,34 @@ fn one_long_stall_across_a_takeover_shifts_no_poll_s_answer() {
     }
 }
 
+/// This is a known issue, and a part of bug 19.
+#[test]
+#[should_panic(expected = "an unheard write was confirmed")]
+fn nor_does_it_confirm_a_write_like_the_stalled_one() {
+    const WRITE: [u8; 5] = [6, 0, 40, 0, 1];
+    let (bus, pause) = stalling(Tcp, false);
+    let mut old = bus.leader(|_| {}).in_step();
+    pause.set(5 * TIMEOUT + 20 * MS);
+    old.queue_pdu(2, &WRITE);
+    old.run_for(MS);
+    drop(old);
+    let mut new = bus.leader(|_| {});
+    new.run_for(5 * TIMEOUT);
+    let start = now();
+    let write = new.queue_pdu(2, &WRITE);
+    let fate = new.fate(&write);
+    let was_heard = bus.device.log.all().last().is_some_and(|it| it.at > start + 20 * MS);
+    assert!(was_heard || fate != Fate::Answered, "an unheard write was confirmed");
+}
+
+#[test]
+fn a_unit_that_only_takes_writes_loses_none_long_after_a_takeover() {
+    let bus = Bus::new(Tcp, true, |it| {
+        (5 * MS, (it.unit == 1 || it.pdu[0] == 6).then(|| answer_to(&it.pdu)))
+    });
+    assert_eq!(bus.leader(|_| {}).in_step().write(2), Fate::Answered);
+}
+
 /// Unit 2 stalls on an `old` request, and its leader `stays` for so many quarters of a timeout.
 /// The successor first asks that unit long after its takeover, and just before the stall ends.
 fn poll_after_a_long_stall(
