@@ -58,7 +58,7 @@ A machine that then shows only brief signs of life after three silences has stop
 
 **A cut loses probes, and a sleep only delays them.** So the node counts the answers that end a silence. If all have come, no older one can be left in the link, and the doubt ends as soon as no byte is missing.
 If bytes came during the doubt, one of those probes must have followed their acknowledgement, since that can [release an old command](bugs/350-acknowledgement-releases-abandoned.md).
-That machine's silence then means nothing until it has been steady for six rounds. Its lapses are remembered after its last connection, since a wireless panel may connect anew for each job.
+That machine's silence then means nothing until it has been steady for six rounds. Its lapses, and that it has answered, are remembered after its last connection, since a station may connect anew for each job.
 
 **Each connection answers for itself.** An address is no machine, since a NAT router gives one to many, and a firewall can cut a single connection. But a server that talks to a hall has 168 connections to a node, and probing each would take 2,200 packets a second.
 So where an address has over eight, or the loop's 128 probes a round don't suffice, one connection's answer vouches for the others. Its silence condemns none of them: they are all asked in the next round.

@@ -26,4 +26,6 @@ A command that a cut of over 300 ms held up is now dropped even if its station s
 
 ## Attempts
 This file used to argue that Linux's one keepalive a second sets the limit. That holds only for the kernel's own probes. The argument that some cut always escapes was right.
+The node often sees the one packet missing that `brief_cut_runs_abandoned` loses, and could drop each write that it has so seen. We didn't build that. Every lost packet would cost a write whose station still waits,
+and a cut that takes one probe along with the packet would escape as before.
 A write with a FIN right behind it looks abandoned, but `nc` and any client that closes without waiting look the same.

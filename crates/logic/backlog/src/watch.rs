@@ -43,9 +43,9 @@ pub struct PathWatch {
 }
 
 impl PathWatch {
-    /// Starts from a handshake. It keeps only the lapses, which may be those of earlier connections.
+    /// Starts from a handshake. It keeps what earlier connections have shown of the machine.
     pub fn begin(self, seen_at: Instant, round_trip: Duration) -> Self {
-        Self { seen_at, round_trip, answers_probes: false, unanswered: 0, ..self }
+        Self { seen_at, round_trip, unanswered: 0, ..self }
     }
 
     /// The same watch, for a connection that it has not covered since `clear_at`.
@@ -87,7 +87,7 @@ impl PathWatch {
         if sign >= Sign::LateAnswers {
             self.note_answer();
         }
-        if sign != Sign::Life || self.answers_probes || self.has_lapsed() {
+        if sign != Sign::Life || self.has_past() {
             return PROBE_INTERVAL;
         }
         self.unexplained = self.unexplained.wrapping_add(1);
@@ -138,8 +138,8 @@ impl PathWatch {
     }
 
     /// Whether there is anything that [`Self::begin`] would keep.
-    pub fn has_lapsed(&self) -> bool {
-        self.lapses > 0 || self.sleeps
+    pub fn has_past(&self) -> bool {
+        self.answers_probes || self.lapses > 0 || self.sleeps
     }
 }
 
@@ -244,6 +244,14 @@ mod tests {
         let mut watch = new_watch();
         run_on(&mut watch, "d----D");
         assert!(!run_on(&mut watch.begin(START, Duration::ZERO), "d----D").contains('!'));
+    }
+
+    #[test]
+    fn a_machine_that_answered_on_its_last_connection_is_watched_from_the_start_of_the_next() {
+        let mut watch = new_watch();
+        run_on(&mut watch, "aaaa");
+        assert!(watch.has_past());
+        assert!(run_on(&mut watch.begin(START, Duration::ZERO), "-----").ends_with('!'));
     }
 
     #[test]

@@ -22,15 +22,15 @@ const LOOKS_MAX: usize = 16;
 const PATHS_MAX: usize = 128;
 /// A machine with more connections has one probed for all.
 const OWN_PROBES_MAX: usize = 8;
-/// The machines without a connection whose lapses are remembered.
-const LAPSED_MAX: usize = 4096;
+/// The machines without a connection whose answers and lapses are remembered.
+const PAST_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Paths {
     all: Slab<Path>,
     by_host: HashMap<IpAddr, usize>,
-    /// A wireless station that connects for each job still dozes.
-    lapsed: HashMap<IpAddr, PathWatch>,
+    /// A station that connects for each job still answers probes, or still dozes.
+    past: HashMap<IpAddr, PathWatch>,
     /// When each path's round ends.
     rounds: BTreeSet<(Instant, usize)>,
     /// The connections that are owed a probe, and whether only because their witness is silent.
@@ -95,13 +95,11 @@ impl Paths {
     fn forget(&mut self, path: usize) {
         let Path { host, watch, .. } = self.all.remove(path);
         self.by_host.remove(&host);
-        if watch.has_lapsed() {
-            if let Some(&any) =
-                self.lapsed.keys().next().filter(|_| self.lapsed.len() == LAPSED_MAX)
-            {
-                self.lapsed.remove(&any);
+        if watch.has_past() {
+            if let Some(&any) = self.past.keys().next().filter(|_| self.past.len() == PAST_MAX) {
+                self.past.remove(&any);
             }
-            self.lapsed.insert(host, watch);
+            self.past.insert(host, watch);
         }
     }
 }
@@ -115,13 +113,13 @@ impl Stations {
         if connection.path.is_some() || connection.is_local || host.is_loopback() || is_shut_out {
             return;
         }
-        let Paths { all, by_host, lapsed, rounds, .. } = &mut self.paths;
+        let Paths { all, by_host, past, rounds, .. } = &mut self.paths;
         if all.len() == PATHS_MAX && !by_host.contains_key(&host) {
             return;
         }
         let path = *by_host.entry(host).or_insert_with(|| {
-            let past = lapsed.remove(&host).unwrap_or_default();
-            let watch = past.begin(clear_at, round_trip(&tcp_info(connection.socket())));
+            let known = past.remove(&host).unwrap_or_default();
+            let watch = known.begin(clear_at, round_trip(&tcp_info(connection.socket())));
             rounds.insert((now + PROBE_INTERVAL, all.vacant_key()));
             let (connections, probed, of_closed) = Default::default();
             all.insert(Path { host, watch, connections, probed, of_closed, round_at: now })
