@@ -13,7 +13,7 @@ Each frame on a healthy cell was refused by itself, though the station can't tel
 The tries of one frame on one connection get a refusal only once all of them have been dropped.
 
 ## Test
-`a_retry_is_refused_only_once_every_try_is`.
+The case `retry_is_refused_though_it_ran` failed without the fix, and passes with it. `a_retry_is_refused_only_once_every_try_is` has the rule.
 
 ## Cost
 After a write that got no reply, its identical repeats on that connection get silence in place of exception 10, until one is answered or the station sends something else.
