@@ -19,7 +19,7 @@ One case is open. If the lost node stays down, and each peer that was hearing it
 `resend_runs_once_though_the_only_witness_of_the_loss_is_cut_off` in the simulator's `lapses.rs` was expected to fail, and now passes. `resend_runs_once_though_all_nodes_crash_and_its_own_stays_down` is marked as expected to fail.
 
 ## Cost
-About 50 bytes of log for each busy cell every 20 ms, in flushes that are due anyway. The note lags, so after two nodes have crashed together, a command that was answered just before can get silence when it is repeated. So can one of the last minute after a disk is restored.
+About 50 bytes of log for each busy cell every 20 ms, in flushes that are due anyway. The note lags, so after two nodes have crashed together, a command that was answered just before can get silence when it is repeated. So can one of the last minute after a disk is restored, or was stalled as its node stopped (seed 205995).
 `OnlyResendsAbsorbed` allows that drop, and still no answer.
 
 ## Attempts
