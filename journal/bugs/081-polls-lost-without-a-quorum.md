@@ -26,8 +26,8 @@ In a simulated flood of 21 cells with two nodes killed, paused or cut off, the l
 The simulator's `no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing`, and the tests of `order.rs` for a dropped write, a write that is never answered, and a flood.
 The simulator's `no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back` tries stalls of 20 to 450 ms, and was seen to fail before the last rule and to pass with it.
 `slow_disks_lose_polls` in `tools/faults/cases` stages the same on real disks.
-It excuses a loss within a stall that another connection's polls show. A second model found that those polls go through the nodes too, so a node that stopped serving polls would excuse itself.
-The case now excuses at most 50 of its 500 polls, where a crowded machine lost up to 11. The program from before the last rule failed it in 2 of 3 runs, so the simulator's test is the one to rely on.
+It excuses a loss within a stall that another connection's polls show. A second model found that those polls go through the nodes too, so a node that stopped serving polls excused itself. With that planted, the case passed though 395 polls were lost.
+The case now excuses at most 50 of its 500 polls, where a crowded machine lost up to 11, and it catches that bug. The program from before the last rule failed it in 2 of 3 runs, so the simulator's test is the one to rely on.
 
 ## Cost
 The room for polls is no longer one fixed number. It grows with the logarithm of the number of connections that flood.

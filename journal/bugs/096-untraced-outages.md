@@ -24,4 +24,13 @@ None.
 None.
 
 ## Attempts
-The old loads have not been run again.
+A model made such faults again with `qgate plant faults --keep` on commit ffd979b. Each plant had 4 or 6 cores of a machine whose load was 50 to 120 on 32. No run broke a promise that the checker knows.
+
+| outage | faults | did it come back? |
+| --- | --- | --- |
+| 10.5 s after two nodes lost power | 80 | No. The worst of 60 with three cells was 1.8 s. That of 20 with a starved hall was 6.1 s, and that hall was also out for 8.3 s around a stall of two nodes. |
+| A hold of a second despite a source address | 310 stalls of 200 ms | No. A controller's writes were dropped as `held` for at most 0.21 s, and 0.43 s in the starved hall. |
+| Gaps from faults that should cost nothing | 240, aimed at followers | Yes, of up to 0.55 s. The same plant with no fault at all lost 193 of 24,948 writes and changed leaders 8 times. |
+
+So that machine's own stalls can account for the gaps, but no single gap was traced to one. Neither a higher nor a real-time priority removed them.
+The last row needs a quiet machine, and the first two causes remain unknown. The gaps were first seen with the black-box check, which was not run again.

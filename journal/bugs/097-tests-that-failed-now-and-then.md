@@ -11,11 +11,18 @@ long pipeline failed under load. Three other tests had each failed once.
 - The script measures the history's files over 20 s. Each sync pads a cell's `tail` to a whole sector, and that padding
   was 83% of the growth in one measured minute. The rest came to about 90 MB a day.
 - The pipeline's polls used up their timeout in the queue when cores were short.
-- The others were not traced. Nor were two more that failed only at a load of 50 to 100 on 32 cores. `a_move_that_was_cut_short_goes_on` lost one write in one of 25 runs, and
+- The others were not traced. Two more failed only at a load of 50 to 100 on 32 cores. `a_move_that_was_cut_short_goes_on` lost one write in one of 25 runs, and
   `a_slow_controller_is_retrofitted_ruled_released_and_guarded_again` had a station fail in two of 23.
   The lost write didn't recur in 269 runs on two or three crowded cores, nor in 90 with random pauses. Those showed [bug 333](333-replaced-node-never-learns.md) instead. The test now prints the chain's events if it fails.
+- The failures of the slow controller's test were mostly [bug 337](337-short-stall-discards-floating-answer.md). Beside 16 busy loops on four cores, 17 of 26 runs had a station fail, and the timelines showed writes that were forwarded and never confirmed.
+  With that bug fixed, 1 of 16 failed, in a run where the leader had been deposed. Once, `doctor` had reached no node in time.
+- `backlog_keeps_deposing_leaders` had failed once too. Beside 20 busy loops a core it failed in 1 of 4 runs, because its plant never became healthy at a deadline of 50 ms. The first failure's output was not kept, so that may have had another cause.
 
 ## Fix
+The slow controller's test repeats the steps in which no request may fail, up to three times, but only if the chain shows that the lead or an address moved. Any other failure ends it. It also waits for a `doctor` that reaches every node.
+It then passed 8 of 8 runs beside 36 busy loops on four cores. With bug 337 planted it failed 2 of 8 there, so that bug's own test is the one to rely on.
+The case of the backlog runs at a higher priority, with the same load and limits. It passed 6 of 6 runs beside 20 busy loops a core, and still fails with bug 221 planted.
+
 The pipeline's test now has a long timeout, and still demands every answer.
 The script still fails. By the code, a tail is rewritten once 512 KiB of it is superseded, which bounds the padding to
 22 MB for 42 cells. A run of 48 minutes grew by 0.85 GB a day throughout, and ended before any tail had been rewritten,
@@ -29,3 +36,6 @@ None.
 
 ## Attempts
 I expected the first rewrite within 25 minutes, and then within 48. The next run should last two hours.
+
+For the slow controller's test, the first guess was that a stall moved the floating address, and a longer deadline would have hidden bug 337. The chain showed no move.
+A higher priority alone still left 1 failure in 24 runs.
