@@ -13,7 +13,7 @@ Only the last pause was looked at.
 Commit 3e7dffe, the fix of bug 318, had already ended it. [Its rule](../late-answers.md) goes by the request's age.
 
 ## Test
-The simulator's `several_short_pauses_add_up` was added afterwards, and was not run on the old code. The finder's script failed on 29b0813, and passes from ffd979b on.
+The simulator's `several_short_pauses_add_up` was added afterwards, and was not run on the old code. The finder's script failed for the finder on 29b0813, and passes from ffd979b on.
 
 ## Cost
 None.

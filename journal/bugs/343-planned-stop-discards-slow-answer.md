@@ -12,13 +12,14 @@ But the leader exited without waiting for a poll, and its successor's second rea
 
 ## Fix
 A relayed poll says whether its node would take the answer from a former leader. A node that is stopping waits for those that are in flight.
+A successor that takes the source address ends their connections. So the handover then waits while one has been in flight for 150 ms.
 
 ## Test
 The simulator's `planned_stop_of_the_leader_costs_no_slow_answer` fails without the fix and passes with it. The finder's script passes.
 
 ## Cost
 One new message between nodes. A stop can take `timeout_ms` longer, up to its limit of 3 s.
-As after any change of leader, such a station loses a poll that had waited 300 ms and must be asked again. That is one which was still queued or pipelined, or whose connection the successor ended by taking the source address.
+As after any change of leader, such a station loses a poll that had waited 300 ms and must be asked again. That is one which was still queued, or which was pipelined.
 
 ## Attempts
 Waiting for every poll would keep a device's only connection from the successor for stations that lose nothing by a second read.

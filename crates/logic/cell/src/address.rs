@@ -102,6 +102,8 @@ pub struct IdleConnection {
     pub first_transaction: u16,
     /// That of the last, with its [run](crate::Request::counted).
     pub count: Option<(u16, u32)>,
+    /// Whether it had used that id before.
+    pub has_reused_id: bool,
     /// Whether they are RTU frames, once the first has shown that.
     pub is_rtu: Option<bool>,
     /// For how long its station has not been heard.

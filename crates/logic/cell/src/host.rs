@@ -28,7 +28,7 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     reports: Vec<Vec<(CellNumber, (u64, u64))>>,
     /// When this process last woke from a pause that its peers may have noticed.
     pub(crate) woke_at: Instant,
-    /// The length of all such pauses.
+    /// The length of all its pauses that a peer or a station may have noticed.
     pub(crate) slept: Duration,
     /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],

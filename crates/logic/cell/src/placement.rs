@@ -13,7 +13,7 @@ const LOAD_MIN: u32 = 20;
 /// Nodes measure at different moments, and need two measurements to agree on the load. So a node
 /// that is given the lead straight back keeps it for that long, unless something is wrong.
 const HANDOVER_GAP: Duration = RETRY_GAP.saturating_mul(2);
-/// How long a leader that is leaving stays for a slow controller's writes. A stop has 3 s in all.
+/// How long a leader that is leaving stays for a slow controller's requests. A stop has 3 s in all.
 const LEAVING_WAIT_MAX: Duration = Duration::from_millis(2_500);
 
 /// What the leader knows of its cell.
@@ -21,8 +21,8 @@ pub(crate) struct Situation {
     pub(crate) leader: Health,
     /// For how long it has been leaving, if it is.
     pub(crate) leaving_for: Option<Duration>,
-    /// A successor would have to take the source address from under a slow controller's write.
-    pub(crate) has_slow_write: bool,
+    /// A successor would have to take the source address from under a slow controller's request.
+    pub(crate) has_slow_request: bool,
     /// A controller takes only one node, and may serve nobody for a while after a change.
     pub(crate) is_move_costly: bool,
     /// How long ago this node last handed the lead over.
@@ -119,7 +119,7 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
 
 impl Situation {
     fn puts_off(&self, reason: Reason) -> bool {
-        self.has_slow_write
+        self.has_slow_request
             && self.leaving_for.map_or(reason <= Reason::HasABetterDisk, |it| it < LEAVING_WAIT_MAX)
     }
 }
@@ -173,7 +173,7 @@ mod tests {
         Situation {
             leader: healthy(leader),
             leaving_for: None,
-            has_slow_write: false,
+            has_slow_request: false,
             is_move_costly: false,
             since_handover: Duration::MAX,
             addresses_are_away: false,
@@ -222,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_slow_write_puts_off_only_a_handover_that_can_wait() {
-        let mut cell = Situation { has_slow_write: true, ..cell([1, 0, 2], [0; 3]) };
+        let mut cell = Situation { has_slow_request: true, ..cell([1, 0, 2], [0; 3]) };
         for (leaving_for, successor) in
             [(Some(Duration::ZERO), None), (Some(LEAVING_WAIT_MAX), Some(0)), (None, None)]
         {

@@ -64,6 +64,7 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
             requests: 0,
             first_transaction: 0,
             count: None,
+            has_reused_id: false,
             is_rtu: None,
             silence: std::time::Duration::ZERO,
         };

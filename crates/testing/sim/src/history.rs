@@ -75,6 +75,8 @@ pub struct Request {
     pub first_transaction: u16,
     /// For how many requests in a row its connection's ids have gone up by one.
     pub counted: u32,
+    /// Whether a recent request of its connection had its id.
+    pub reuses_id: bool,
     /// If it went to a floating address, the epoch in which its connection was accepted.
     pub epoch: Option<u64>,
     /// The controller that it's for.

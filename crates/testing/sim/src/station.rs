@@ -324,10 +324,12 @@ impl World {
         let first = open.requests.first().map_or(ticket, |&first| requests[first].ticket);
         let last = open.requests.last().map(|&last| &requests[last]);
         let last = last.filter(|it| it.ticket.transaction.wrapping_add(1) == ticket.transaction);
+        let mut recent = open.requests.iter().rev().take(16);
         let (number, process) = (requests.len(), open.process);
         let request = Request {
             command: number,
             counted: last.map_or(0, |it| it.counted + 1),
+            reuses_id: recent.any(|&it| requests[it].ticket.transaction == ticket.transaction),
             sent: self.env.now,
             arrived: Time::MAX,
             process,

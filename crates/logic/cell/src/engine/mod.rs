@@ -23,6 +23,7 @@ use crate::config::{CellConfig, ControllerConfig};
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::request::Event;
+use crate::request::TIMEOUT_MIN;
 
 /// All the cells of one node, and its links to their other nodes.
 pub struct Engine<J> {
@@ -200,8 +201,13 @@ impl<J: Journal> Engine<J> {
 
     fn set_time(&mut self, now: Now) {
         // A running engine is woken at least once a beat.
-        if now.instant > self.host.now.instant + self.host.timing.suspicion() {
-            self.host.slept += now.instant.since(self.host.now.instant);
+        let (gap, suspicion) =
+            (now.instant.since(self.host.now.instant), self.host.timing.suspicion());
+        // Under a long deadline, a station gives up much sooner than the peers do.
+        if gap > suspicion.min(TIMEOUT_MIN) {
+            self.host.slept += gap;
+        }
+        if gap > suspicion {
             self.host.woke_at = now.instant;
         }
         self.host.now = Now { instant: now.instant.max(self.host.now.instant), ..now };

@@ -486,7 +486,10 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             leaving_for: self.leaving_since.map(|since| now.since(since)),
-            has_slow_write: self.gate.addresses.carries_slow_write(self.gate.controllers()),
+            has_slow_request: self
+                .gate
+                .addresses
+                .carries_slow_request(now, self.gate.controllers()),
             is_move_costly: self.gate.has_exclusive_controller(),
             since_handover: match self.handovers {
                 0 => std::time::Duration::MAX,
@@ -503,8 +506,8 @@ impl Replica {
             self.consensus.hand_over(host, successor);
             self.handed_over_at = host.instant();
             self.handovers += 1;
-        } else if is_leaving && situation.has_slow_write {
-            // The end of a write is mere traffic, and wouldn't bring the cell back here.
+        } else if is_leaving && situation.has_slow_request {
+            // The end of a request is mere traffic, and wouldn't bring the cell back here.
             let again_at = now + host.timing.beat();
             host.advance_at(again_at);
         }

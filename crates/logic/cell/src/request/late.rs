@@ -10,7 +10,10 @@ use qgate_consensus::{Instant, Timing};
 use super::Request;
 
 /// How long the gate may hold up a reply. Common clients give up after 500 ms.
-const DELAY_MAX: Duration = Duration::from_millis(300);
+pub(crate) const DELAY_MAX: Duration = Duration::from_millis(300);
+
+/// No station's timeout is shorter.
+pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
 /// From when a request's reply is kept back.
 #[derive(Clone, Copy)]
@@ -21,7 +24,7 @@ impl LateAt {
 
     pub(crate) fn of(request: &Request<'_>, timing: &Timing) -> Self {
         match (request.counted, request.earlier, request.ticket.transaction) {
-            (1.., ..) => Self::NEVER,
+            (1.., ..) if !request.reuses_ids => Self::NEVER,
             // Only its next request will show whether it has ids. Most clients do, and one that
             // connects for each write must not lose the answer to a write that was in time.
             (0, 0, 1..) => Self(request.came_at + DELAY_MAX.max(timing.deadline)),
@@ -30,7 +33,7 @@ impl LateAt {
         }
     }
 
-    /// Whether its station has yet to show that it changes its id.
+    /// Whether its station has yet to show that each request has an id of its own.
     pub(crate) fn is_set(self) -> bool {
         self.0 != Instant::NEVER
     }

@@ -9,7 +9,8 @@ use qgate_chain::DropReason;
 use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
 use smallvec::SmallVec;
 
-pub(crate) use self::late::LateAt;
+pub use self::late::TIMEOUT_MIN;
+pub(crate) use self::late::{DELAY_MAX, LateAt};
 use crate::address::{Claim, IdleConnection};
 use crate::config::{ControllerConfig, ControllerId};
 
@@ -42,6 +43,8 @@ pub struct Request<'a> {
     /// The length of the run of transaction ids that ends with it, each one higher than the last.
     /// A connection's first id, one that repeats the last, and a jump to 0 count for nothing.
     pub counted: u32,
+    /// Its station has lately used an id again, as one does that has an id for each of its messages.
+    pub reuses_ids: bool,
     /// If it came by a floating address, the epoch of the last [`Event::Serve`] for that.
     pub epoch: Option<u64>,
     /// The PDU, which isn't empty.

@@ -65,6 +65,7 @@ impl Hall {
             first_transaction: 0,
             // The connections of a flood have long counted their ids on.
             counted: u32::MAX,
+            reuses_ids: false,
             epoch: None,
             pdu,
         };

@@ -156,6 +156,7 @@ pub(super) struct Arrived<'a> {
     pub(super) earlier: u32,
     pub(super) first_transaction: u16,
     pub(super) counted: u32,
+    pub(super) reuses_ids: bool,
 }
 
 impl Connection {
@@ -374,6 +375,7 @@ impl Connection {
         };
         if self.tries.admit(later, told, is_awaited) {
             self.replied = Some(ticket);
+            self.repeats.handle_reply(ticket.transaction, later);
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
             // Nothing more is read until it has left, so only the socket can hold a newer request.
@@ -400,7 +402,7 @@ impl Connection {
         if self.is_reply_given_up() && !self.has_only_retries() {
             (self.unsent, self.must_send) = (Vec::new(), false);
             self.tries.take_back();
-            self.repeats.handle_kept_back();
+            self.replied.inspect(|it| self.repeats.handle_kept_back(it.transaction));
             return Ok(self.replied);
         }
         let sent = match self.stream.write(&self.unsent) {
@@ -459,7 +461,7 @@ impl Connection {
     /// Takes over what a connection's earlier requests have shown another node.
     pub(super) fn resume(&mut self, idle: &IdleConnection) {
         (self.frames, self.first_transaction) = (idle.requests, idle.first_transaction);
-        self.count = idle.count;
+        (self.count, self.repeats.has_reused) = (idle.count, idle.has_reused_id);
         self.presence = Presence::resumed(clock::instant() - idle.silence);
         self.framing = idle.is_rtu.map(|is_rtu| if is_rtu { Framing::Rtu } else { Framing::Mbap });
     }
@@ -470,6 +472,7 @@ impl Connection {
             requests: self.frames,
             first_transaction: self.first_transaction,
             count: self.count,
+            has_reused_id: self.repeats.has_reused,
             is_rtu: self.framing.map(|framing| framing == Framing::Rtu),
             ..idle
         }
@@ -576,12 +579,21 @@ impl Connection {
         }
         // Only a whole frame can be left out.
         let Ok(Some(reply)) = Frame::parse_long(&self.unsent) else { return false };
-        let mut next_id = [0; 2];
         reply.wire_len() == self.unsent.len()
             && self.repeats.would_give_up(reply.transaction, clock::instant())
             && self.has_newer_request()
-            && self.stream.peek(&mut next_id).is_ok_and(|len| len == next_id.len())
-            && u16::from_be_bytes(next_id) == reply.transaction
+            && self.has_unread(reply.transaction)
+    }
+
+    /// Whether a request with this id has begun to come.
+    fn has_unread(&self, transaction: u16) -> bool {
+        let mut bytes = [0; READ_BYTES_MAX];
+        let len = self.stream.peek(&mut bytes).unwrap_or(0);
+        let bytes = [&self.partial, &bytes[..len]].concat();
+        let mut rests = std::iter::successors(Some(&bytes[..]), |rest| {
+            Some(&rest[Frame::parse(rest).ok()??.wire_len()..])
+        });
+        rests.any(|rest| rest.starts_with(&transaction.to_be_bytes()))
     }
 
     /// Whether all that lies unread are further tries of the request whose answer is about to leave.
@@ -672,9 +684,18 @@ impl Connection {
             let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);
             let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout);
             let is_behind = !is_try && (self.outstanding > 0 || !self.unsent.is_empty());
-            self.repeats.handle_request(frame.transaction, instant..=came_at, is_behind);
-            let arrived =
-                Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted };
+            let reuses_ids =
+                self.repeats.handle_request(frame.transaction, instant..=came_at, is_behind);
+            let arrived = Arrived {
+                frame,
+                at,
+                came_at,
+                early_ms,
+                earlier,
+                first_transaction,
+                counted,
+                reuses_ids,
+            };
             self.outstanding += usize::from(take(arrived));
             self.partial_since = Instant::NEVER;
         }
@@ -791,13 +812,15 @@ mod tests {
 
     #[test]
     fn a_reply_is_not_sent_once_a_late_repeat_of_its_id_lies_unread() {
-        for (next_id, is_sent) in [(7, false), (8, true)] {
+        for (next_ids, is_sent) in [(&[7][..], false), (&[8], true), (&[8, 7], false)] {
             let (pair, mut next) = (&mut pair(), Vec::new());
             feed(pair, &[0, 7, 0, 0, 0, 6, 1, 3, 0, 117, 0, 1]);
             let ticket = Ticket { connection: 0, number: 0, transaction: 7, unit: 1, function: 3 };
             pair.1.push_reply(ticket, Told::Answer, &[3, 2, 0, 117]);
             sleep(Duration::from_millis(150));
-            Frame { transaction: next_id, unit: 1, pdu: &[3, 0, 118, 0, 1] }.encode(&mut next);
+            for &transaction in next_ids {
+                Frame { transaction, unit: 1, pdu: &[3, 0, 118, 0, 1] }.encode(&mut next);
+            }
             pair.0.write_all(&next).unwrap();
             while pair.1.stream.peek(&mut [0]).is_err() {}
             assert_eq!(pair.1.is_reply_given_up(), !is_sent);
@@ -1014,6 +1037,7 @@ mod tests {
             requests: 0,
             first_transaction: 0,
             count: None,
+            has_reused_id: false,
             is_rtu: None,
             silence: Duration::ZERO,
         }));

@@ -1,70 +1,115 @@
-//! Tells which requests a station has given up, if it uses one transaction id again and again.
+//! Tells which requests a station has given up, if it uses its transaction ids again and again.
 //!
 //! Modbus TCP allows an id only once among a connection's open requests. So a station that repeats
 //! one has stopped waiting, and would take the old answer for the new one. A pipeline that goes by
 //! order alone would take the new answer for the old one. If a pause hides which it is, neither is sent.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use qgate_cell::Instant;
+use qgate_cell::{Instant, TIMEOUT_MIN};
 
-/// No timeout is shorter. A repeat that comes sooner is from a pipeline that goes by order alone.
-const TIMEOUT_MIN: Duration = Duration::from_millis(100);
+/// Enough for a station that has an id for each message in its table.
+const IDS_MAX: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Repeats {
-    /// The id of the newest request, and when that can have come.
-    newest: Option<(u16, RangeInclusive<Instant>)>,
-    /// The id that was last repeated after a wait, and how many requests have come from then on.
-    repeated: Option<(u16, u32)>,
-    /// A request under that id that can have come before this may be in a pipeline that has lost a reply.
+    /// The ids that were used last, with the newest at the back.
+    ids: VecDeque<Id>,
+    requests: u64,
+    /// Whether the newest request had an id that had been used before.
+    pub(super) has_reused: bool,
+}
+
+struct Id {
+    transaction: u16,
+    /// The place of its newest request among the connection's, and when that can have come.
+    place: u64,
+    came: RangeInclusive<Instant>,
+    is_replied: bool,
+    /// Its requests before this place have been given up.
+    awaited_from: u64,
+    /// One that can have come before this may be in a pipeline that has lost a reply.
     pipelined_until: Instant,
 }
 
+impl Id {
+    fn keep_back(&mut self) {
+        (self.awaited_from, self.pipelined_until) =
+            (self.place + 1, *self.came.end() + TIMEOUT_MIN);
+    }
+
+    fn is_given_up_at(&self, at: Instant) -> bool {
+        at.since(*self.came.start()) >= TIMEOUT_MIN
+    }
+}
+
 impl Repeats {
-    /// Takes a request. It `is_behind` if a request with other bytes is still open.
+    /// Takes a request. It `is_behind` if a request with other bytes is still open. Says whether its
+    /// id or the one before it had been used, so that a first write among such polls counts too.
     pub(super) fn handle_request(
         &mut self,
         transaction: u16,
         came: RangeInclusive<Instant>,
         is_behind: bool,
-    ) {
-        if self.would_give_up(transaction, *came.end()) {
-            self.repeated = Some((transaction, 0));
-            if is_behind {
-                self.handle_kept_back();
+    ) -> bool {
+        let (place, (awaited_from, pipelined_until)) = (self.requests, Default::default());
+        let mut new =
+            Id { transaction, place, came, is_replied: false, awaited_from, pipelined_until };
+        let known = self.place_of(transaction).and_then(|at| self.ids.remove(at));
+        let is_reused = known.is_some();
+        if let Some(mut old) = known {
+            if old.is_given_up_at(*new.came.end()) {
+                old.awaited_from = place;
+                if is_behind && !old.is_replied {
+                    old.keep_back();
+                }
             }
+            let is_pipelined = *new.came.start() < old.pipelined_until;
+            new.awaited_from = if is_pipelined { place + 1 } else { old.awaited_from };
+            new.pipelined_until = old.pipelined_until;
+        } else if self.ids.len() == IDS_MAX {
+            self.ids.pop_front();
         }
-        if let Some((id, since)) = &mut self.repeated {
-            let is_pipelined = *id == transaction && *came.start() < self.pipelined_until;
-            *since = if is_pipelined { 0 } else { since.saturating_add(1) };
-        }
-        self.newest = Some((transaction, came));
+        self.ids.push_back(new);
+        self.requests += 1;
+        std::mem::replace(&mut self.has_reused, is_reused) || is_reused
     }
 
-    /// Notes that the newest request gets no reply, because the next seems to give it up.
-    pub(super) fn handle_kept_back(&mut self) {
-        if let Some((id, came)) = &self.newest {
-            (self.repeated, self.pipelined_until) = (Some((*id, 0)), *came.end() + TIMEOUT_MIN);
+    /// Notes the reply to a request with this id, which so many `later` ones have followed.
+    pub(super) fn handle_reply(&mut self, transaction: u16, later: u16) {
+        if let Some(at) = self.place_of(transaction) {
+            self.ids[at].is_replied |= self.ids[at].place + u64::from(later) + 1 == self.requests;
+        }
+    }
+
+    /// Notes that the newest request with this id gets no reply, because the next seems to give it up.
+    pub(super) fn handle_kept_back(&mut self, transaction: u16) {
+        if let Some(at) = self.place_of(transaction) {
+            self.ids[at].keep_back();
         }
     }
 
     /// Whether a request with this id that came `at` that time would give up the earlier ones.
     pub(super) fn would_give_up(&self, transaction: u16, at: Instant) -> bool {
-        let newest = self.newest.as_ref();
-        newest
-            .is_some_and(|(id, came)| *id == transaction && at.since(*came.start()) >= TIMEOUT_MIN)
+        self.place_of(transaction).is_some_and(|it| self.ids[it].is_given_up_at(at))
     }
 
     /// Whether a request with this id, which so many `later` ones have followed, was given up.
     pub(super) fn was_given_up(&self, transaction: u16, later: u16) -> bool {
-        self.repeated.is_some_and(|(id, since)| id == transaction && u32::from(later) >= since)
+        let awaited_from = self.place_of(transaction).map(|it| self.ids[it].awaited_from);
+        awaited_from.is_some_and(|from| self.requests <= from + u64::from(later))
+    }
+
+    fn place_of(&self, transaction: u16) -> Option<usize> {
+        self.ids.iter().rposition(|it| it.transaction == transaction)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
@@ -82,6 +127,27 @@ mod tests {
         assert_eq!(given_up(&[(0, 0), (0, 1), (0, 500), (0, 501)]), [false, false, true, true]);
         assert_eq!(given_up(&[(0, 0), (0, 1), (0, 2)]), [false; 3]);
         assert_eq!(given_up(&[(1, 0), (2, 500), (2, 1000)]), [false, true, false]);
+        assert_eq!(given_up(&[(2, 0), (1, 500), (2, 1000)]), [false, false, true]);
+    }
+
+    #[test]
+    fn a_station_with_an_id_for_each_message_is_told_from_one_that_counts() {
+        let reuses = |ids: [u16; 5]| {
+            let (mut repeats, at) = (Repeats::default(), Instant::default());
+            ids.map(|id| repeats.handle_request(id, at..=at, false))
+        };
+        assert_eq!(reuses([1, 2, 3, 4, 5]), [false; 5]);
+        assert_eq!(reuses([1, 1, 2, 1, 2]), [false, true, true, true, true]);
+        assert_eq!(reuses([1, 1, 2, 3, 4]), [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn an_id_that_is_used_again_after_its_reply_loses_nothing_to_a_pause() {
+        let (mut repeats, start) = (Repeats::default(), Instant::default());
+        [1, 2].into_iter().for_each(|id| _ = repeats.handle_request(id, start..=start, true));
+        repeats.handle_reply(1, 1);
+        repeats.handle_request(1, start..=start + 2 * TIMEOUT_MIN, true);
+        assert!(!repeats.was_given_up(1, 0));
     }
 
     #[test]
@@ -89,7 +155,7 @@ mod tests {
         for (ms, is_given_up) in [(1, true), (500, false)] {
             let (mut repeats, start) = (Repeats::default(), Instant::default());
             repeats.handle_request(0, start..=start, false);
-            repeats.handle_kept_back();
+            repeats.handle_kept_back(0);
             let at = start + Duration::from_millis(ms);
             repeats.handle_request(0, at..=at, false);
             assert_eq!(repeats.was_given_up(0, 0), is_given_up);

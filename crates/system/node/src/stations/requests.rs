@@ -219,7 +219,8 @@ fn request_of<'a>(
     connection: u64,
     (controller, epoch, station, station_name): (ControllerId, Option<u64>, SocketAddr, &'a str),
 ) -> Request<'a> {
-    let Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted } = *arrived;
+    let Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted, reuses_ids } =
+        *arrived;
     let Frame { transaction, unit, pdu } = frame;
     let ticket = Ticket { connection, number: earlier as u16, transaction, unit, function: pdu[0] };
     Request {
@@ -234,6 +235,7 @@ fn request_of<'a>(
         earlier,
         first_transaction,
         counted,
+        reuses_ids,
         epoch,
         pdu,
     }

@@ -152,6 +152,7 @@ impl Process {
             earlier: sent.earlier,
             first_transaction: sent.first_transaction,
             counted: sent.counted,
+            reuses_ids: sent.reuses_id,
             epoch: sent.epoch,
             pdu: &sent.pdu,
         };

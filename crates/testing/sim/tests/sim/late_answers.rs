@@ -1,7 +1,7 @@
 //! Answers to stations that use one id, and would take a late answer for their next request's.
 
-use qgate_cell::Reply;
-use qgate_sim::{Fault, Ids, Load, Moment, Settings, World, ms};
+use qgate_cell::{Reply, Timing};
+use qgate_sim::{Fault, Ids, Load, Moment, Parting, Settings, World, ms};
 
 use crate::{A, B, C, plant};
 
@@ -176,13 +176,16 @@ fn wait_behind_an_unanswered_request_is_the_gate_s() {
 
 #[test]
 fn planned_stop_of_the_leader_costs_no_slow_answer() {
-    for pdu in [POLL, [6, 0, 1, 0, 1]] {
-        let (mut world, first) = station_with_one_id(Settings::default(), 1_000, B);
+    for (pdu, source_addresses) in
+        [POLL, [6, 0, 1, 0, 1]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, first) =
+            station_with_one_id(Settings { source_addresses, ..Settings::default() }, 1_000, B);
         let request = world.follow(first, &pdu).unwrap();
         world.run_for(ms(400));
         world.inject(Fault::Shutdown(A), crate::FOR_GOOD);
         world.run_for(ms(3_000));
-        assert!(is_answered(&world, request), "{pdu:?}");
+        assert!(is_answered(&world, request), "{pdu:?}, source address: {source_addresses}");
     }
 }
 
@@ -228,5 +231,71 @@ fn cut_that_moves_a_floating_address_has_its_answer_kept_back() {
         }
         let follower_lost = [Fault::Kill(C, Moment::Now)];
         assert_eq!(write_under(&follower_lost, 1_000, seed), (true, Some(A)), "seed {seed}");
+    }
+}
+
+#[test]
+fn station_with_an_id_for_each_message_gets_no_late_answer() {
+    let usual = Settings::default();
+    let load = Load { ids: &[Ids::ByMessage], ..usual.load };
+    let mut world = plant(Settings { load, service_time: ms(20), ..usual }, 0);
+    let first = world.poll(A, 0).unwrap();
+    for pdu in [[6, 0, 1, 0, 1], POLL] {
+        world.run_for(ms(100));
+        world.follow(first, &pdu);
+    }
+    world.run_for(ms(100));
+    let write = world.follow(first, &[6, 0, 1, 0, 2]).unwrap();
+    world.run_for(ms(8));
+    world.inject(Fault::Pause(A, Moment::Now), ms(840));
+    world.run_for(ms(2_000));
+    assert_eq!(crate::deliveries(world.history(), write), 1);
+    assert!(!is_answered(&world, write));
+}
+
+#[test]
+fn answer_that_a_paused_leader_held_up_is_not_given_to_a_closed_connection() {
+    for (pause, timeout) in [(700, 500), (150, 100)] {
+        let mut world = plant(Settings { service_time: ms(5), ..Settings::default() }, 0);
+        let first = world.poll(B, 0).unwrap();
+        world.run_for(ms(100));
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(pause));
+        world.run_for(ms(timeout));
+        world.part(write, Parting::Closes);
+        world.run_for(ms(1_000));
+        world.follow(first, &POLL);
+        world.run_for(ms(100));
+        world.resend(write);
+        world.run_for(ms(1_000));
+        assert_eq!(crate::deliveries(world.history(), write), 1, "{pause} ms");
+    }
+}
+
+#[test]
+fn pause_counts_though_a_long_deadline_hides_it_from_the_peers() {
+    for node in [A, B] {
+        let usual = Settings { timing: Timing::new(ms(2_000)), ..Settings::default() };
+        let (mut world, first) = station_with_one_id(usual, 20, node);
+        let poll = world.follow(first, &POLL).unwrap();
+        world.run_for(ms(8));
+        world.inject(Fault::Pause(A, Moment::Now), ms(700));
+        world.run_for(ms(3_000));
+        assert!(!is_answered(&world, poll), "on {node}");
+    }
+}
+
+#[test]
+fn write_whose_answer_was_kept_back_is_not_run_again_though_no_node_was_missed() {
+    for node in [A, B] {
+        let usual = Settings { timing: Timing::new(ms(2_000)), ..Settings::default() };
+        let (mut world, first) = station_with_one_id(usual, 20, node);
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(400));
+        world.run_for(ms(1_000));
+        assert!(!is_answered(&world, write), "on {node}");
+        world.resend(write);
+        world.run_for(ms(3_000));
+        assert_eq!(crate::deliveries(world.history(), write), 1, "on {node}");
     }
 }

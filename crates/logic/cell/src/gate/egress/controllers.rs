@@ -346,6 +346,10 @@ impl Controllers {
         slow.any(|it| (it.queue.has_writes() || it.permits_out > 0) && !it.reach.is_down())
     }
 
+    pub(in crate::gate) fn have_slow_poll(&self, now: Instant) -> bool {
+        self.slots.iter().any(|it| it.queue.has_slow_poll(now) && !it.reach.is_down())
+    }
+
     pub(in crate::gate) fn attend_all(&self, host: &mut Host) {
         let ids = self.slots().map(|slot| ControllerId { cell: self.cell, slot });
         host.events.extend(ids.map(Event::Attend));

@@ -66,6 +66,11 @@ impl InFlight {
         self.polls.iter().filter(|it| it.request == poll.turn)
     }
 
+    /// When the oldest poll was sent whose answer counts even under another leader.
+    pub(super) fn lasting_since(&self) -> Option<Instant> {
+        self.polls.iter().find(|it| it.asker.outlasts_route).map(|it| it.at)
+    }
+
     pub(super) fn askers(&self) -> impl Iterator<Item = &Asker> {
         self.polls.iter().map(|it| &it.asker)
     }

@@ -18,6 +18,7 @@ use qgate_consensus::Instant;
 use super::Queue;
 use super::in_flight::SentPoll;
 use crate::dispatch::{Asker, Poll};
+use crate::request::DELAY_MAX;
 
 /// Polls waiting for one controller.
 const POLLS_MAX: usize = 1024;
@@ -78,6 +79,11 @@ impl Queue {
 
     pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
         self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
+    }
+
+    /// Whether a poll has been in flight for so long that the answer to a second try could be kept back.
+    pub(in crate::gate) fn has_slow_poll(&self, now: Instant) -> bool {
+        self.in_flight.lasting_since().is_some_and(|at| at + DELAY_MAX / 2 <= now)
     }
 
     pub(in crate::gate) fn sent_at(&self, poll: &Poll) -> Option<Instant> {

@@ -66,6 +66,7 @@ impl Rig {
             earlier: 1,
             first_transaction: 0,
             counted: 0,
+            reuses_ids: false,
             epoch: None,
             pdu,
         };

@@ -9,13 +9,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_chain::Origin;
-use qgate_consensus::{Instant, Log, PATIENCE, RESEND_WINDOW};
+use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
 use super::Relay;
 use super::waking::Entrance;
 use crate::gate::route::Route;
 use crate::host::Host;
-use crate::request::{Event, LateAt, Leaving, Offer, Offered, Pdu, Reply, Ticket};
+use crate::request::{Event, LateAt, Leaving, Offer, Offered, Pdu, Reply, TIMEOUT_MIN, Ticket};
 use crate::slab::{Ids, Pending};
 use crate::wire::{Condition, Handing};
 
@@ -114,10 +114,12 @@ impl Relay {
         }
     }
 
-    /// Ends a write whose answer must not leave.
+    /// Ends a write whose answer must not leave. Its station will try again, even if no node was missed.
     pub(super) fn keep_back(&mut self, host: &mut Host, ending: Ending) {
-        self.ended.push(((ending.ticket.connection, ending.sequence), true));
-        self.give_silence(host, ending);
+        let Ending { sequence, ticket, waited, .. } = ending;
+        self.ended.push(((ticket.connection, sequence), true));
+        self.owe_answer(host.instant(), sequence, ending.index.expect("its outcome has come"));
+        self.emit(host, sequence, Event::Reply { ticket, reply: Reply::Silence, waited });
     }
 
     /// Ends a write that may have been carried out.
@@ -295,14 +297,14 @@ impl Relay {
         {
             self.owe(now, sequence);
         }
-        // The station of a node that has been away may have left, to resend through another.
-        let was_away = age >= PATIENCE && arrival <= self.stranded_at.max(host.woke_at);
+        // The station may have left during a fault, to resend on another connection.
+        let may_have_left = age >= TIMEOUT_MIN && self.was_disturbed(host, arrival);
         // Its station's next command may have the same bytes. A leader's haste would shift its beats.
         self.is_report_urgent |=
             ids == Ids::Opening && !matches!(self.route, Route::Leader { peer: None, .. });
         let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
         let subject = Offered::Write { sequence, index };
-        let event = if ids != Ids::Counting && was_away {
+        let event = if ids != Ids::Counting && may_have_left {
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject }))
         } else {
             host.leaving.push(Leaving { ticket, cell, subject, arrival });
