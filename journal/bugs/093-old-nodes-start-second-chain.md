@@ -32,3 +32,8 @@ While a move is pending, a start on a new folder waits up to a few seconds for e
 - The roster's list of cells that have run doesn't help. It stops three empty disks, and here two disks hold a sound start of the chain.
 - Waiting for the new nodes' word would keep a cell from recovering for as long as a move is planned to nodes that don't exist yet. That was bug 74.
 - The new nodes could call the old ones until they answer. That only shortens the second chain: the old nodes can't wait for a call that a plant without a move never gets.
+- The old node's last word, which closed [bug 119](119-move-wedges-on-hung-disk.md), is a note on its own machine, and is set back with it. So would new keys be.
+
+No rule can close the rest. Take a plant that never moved, in which two nodes reboot and the third is installed afresh, and give each the files that it has in this bug.
+A node acts only on its files and on what it hears. With the new nodes out of reach, the three hear only each other in both plants, so they do the same in both.
+The promises have the first plant go on by itself, and a controller keeps nothing that could tell the two apart. Only an operator's word before every such replacement would.

@@ -34,7 +34,7 @@ The seeds hardly reach it, so 66,000 were run once with a wait of 2 ms in place 
 
 ## Cost
 A few flushes for each step, and 3 s to notice a hung disk. If a node fails during the copy, writes still wait for its end.
-After a failure just as the new node joins, they wait a second, and up to about 20 s while the command waits for the silent node. The absent node's return has the new one recover again.
+After a failure just as the new node joins, they wait a second, and up to about 10 s while the command waits for the silent node. The absent node's return has the new one recover again.
 Two nodes that stay no longer recover from a reboot without a new node that has yet to join, unless it is declared lost. The status and the ballot have one more field or value.
 
 ## Attempts
@@ -46,5 +46,9 @@ that isn't committed, but that covers one flush of the gap, and only if the lead
 
 The third fix first retired the old node as soon as any log had the record. If that log's node then failed, the other two could no longer go on without the move.
 So an uncommitted record is acted on only once it is overdue.
+
+On real nodes, one that stays was then killed or paused within 0.2 s of the old node's leaving. Writes stayed off in 11 of 16 runs without the fix, and in 4 of 48 with it.
+In those four the old node had come back and voted while the command waited for a paused node, so the command's term was stale. It now reads that term again, and 40 more runs with a pause all went on, within 8 s.
+The real nodes' test failed in 2 of 3 runs without that.
 
 It takes two faults to stop the cell now: the old node is down as well, or the command is interrupted between the commit and the old node's word.

@@ -39,8 +39,16 @@ struct Move<'a> {
     cell: &'a Cell,
     client: Client,
     placement: Placement,
-    /// The newest record of a step that a node has in its log, and the last term of that log.
-    logged: Option<(Placement, u64)>,
+    logged: Option<Logged>,
+}
+
+/// The newest record of a step in any node's log, committed or not.
+#[derive(Clone)]
+struct Logged {
+    node: String,
+    placement: Placement,
+    /// The term in which that log ends.
+    term: u64,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -137,22 +145,25 @@ impl Move<'_> {
     }
 
     fn is_step_pending(&self) -> bool {
-        self.logged.as_ref().is_some_and(|(logged, _)| logged.since > self.placement.since)
+        self.logged.as_ref().is_some_and(|it| it.placement.since > self.placement.since)
     }
 
     /// Takes the old node's last word to the new one, which can then join with one of the others
     /// away. Says whether the step from `before` is thereby final, committed or not.
     fn retire_old_node(&mut self, before: &Placement) -> bool {
-        let Some((next, logged_term)) = self.logged.clone() else { return false };
+        let Some(Logged { node, placement: next, .. }) = self.logged.clone() else { return false };
         let old = Vec::from_iter(before.nodes.iter().filter(|node| !next.has(node)));
         let new = next.nodes.iter().find(|node| !before.has(node));
         let (&[old], Some(new), true) = (&old[..], new, next.since > before.since) else {
             return false;
         };
         if self.is_step_pending() {
-            // It may have taken its place again, while a silent node held this command up.
+            // It may have taken its place again, and voted, while a silent node held this up.
             self.order(old, MoveStep::Leave).ok();
+            self.learn_from(&node);
         }
+        let logged = self.logged.as_ref().filter(|it| it.placement == next);
+        let Some(logged_term) = logged.map(|it| it.term) else { return false };
         let (cell, mut placement) = (self.cell.name.clone(), self.placement.clone());
         placement.merge(next.clone());
         let order = MoveOrder { cell, placement, step: MoveStep::Retire { logged_term } };
@@ -187,8 +198,10 @@ impl Move<'_> {
     fn learn_from(&mut self, node: &str) {
         if let Ok(MoveAnswer { placement, logged, .. }) = self.order(node, MoveStep::Stay) {
             self.placement.merge(placement);
+            let logged =
+                logged.map(|(placement, term)| Logged { node: node.into(), placement, term });
             let known = self.logged.take().into_iter().chain(logged);
-            self.logged = known.max_by_key(|(placement, term)| (*term, placement.since));
+            self.logged = known.max_by_key(|it| (it.term, it.placement.since));
         }
     }
 

@@ -253,6 +253,11 @@ fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
         let order = MoveOrder { cell: cell.clone(), placement: placement.clone(), step };
         client.move_cell(&name(node), &order).map_err(|error| error.to_string())
     };
+    // Node 1 then has the longer log, so it leads, and the command asks it before the silent one.
+    site.rig.keep_two_nodes();
+    site.rig.station(1, 0).set(2);
+    order(0, MoveStep::Leave).unwrap();
+    site.rig.cluster.nodes[2].start().unwrap();
     let (mut leader, mut follower) = (0, 0);
     eventually(|| {
         order(0, MoveStep::Leave)?;
@@ -264,14 +269,20 @@ fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
         let replaced = order(leader, MoveStep::Replace { old: name(0), new: name(3) });
         replaced.map(drop).inspect_err(|_| site.rig.cluster.nodes[follower].resume())
     });
-    site.rig.cluster.nodes[follower].kill();
+    // The old node will vote in a new term, while the command waits for the silent one.
+    site.rig.await_snapshot(leader, |it| {
+        // It would come back by itself, and keep the leader in its term.
+        _ = order(0, MoveStep::Leave);
+        it.cells[0].status.leader.is_none()
+    });
 
     let moving = site.qgate("move").args(["--cell", cell]).stderr(Stdio::null()).spawn().unwrap();
     let _moving = Running(moving);
     site.await_cells(3, 1);
     site.rig.await_snapshot(3, |it| it.cells[0].status.phase == Phase::Active);
-    site.rig.station(3, 0).set(2);
+    site.rig.station(3, 0).set(3);
 
+    site.rig.cluster.nodes[follower].kill();
     site.rig.cluster.nodes[follower].start().unwrap();
     assert_succeeds(site.move_cell());
     site.rig.cluster.nodes[leader].kill();
@@ -279,8 +290,8 @@ fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
         it.cells[0].status.writable && it.cells[0].status.leader != Some(name(leader))
     };
     site.rig.await_snapshot(follower, has_new_leader);
-    site.rig.station(follower, 0).set(3);
-    assert_eq!(site.rig.devices[0].values(), [1, 2, 3]);
+    site.rig.station(follower, 0).set(4);
+    assert_eq!(site.rig.devices[0].values(), [1, 2, 3, 4]);
     site.await_signed(&[follower, 3]);
 }
 
