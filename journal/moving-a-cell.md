@@ -58,7 +58,7 @@ one peer. That peer must be a full member with the record, whose log ends in tha
 | The peer knew the old node by the same id | The word came from a machine that had itself been replaced |
 | An emptied position isn't a lost node | The two that stay recover without the new node, after the one that it joined was rolled back. The planted bug is `take-a-new-node-for-lost`. |
 
-The new node first waits a second for both peers, so a sound move never takes this path.
+The command acts on a record that isn't committed only if every sound node that stays has it. The new node first waits a second for both peers, so a sound move never takes this path.
 
 ## What the simulator found
 

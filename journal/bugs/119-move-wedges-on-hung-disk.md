@@ -34,7 +34,7 @@ The seeds hardly reach it, so 66,000 were run once with a wait of 2 ms in place 
 
 ## Cost
 A few flushes for each step, and 3 s to notice a hung disk. If a node fails during the copy, writes still wait for its end.
-After a failure just as the new node joins, they wait a second, and up to about 10 s while the command waits for the silent node. The absent node's return has the new one recover again.
+After a failure just as the new node joins, they wait a second, and up to about 10 s while the command waits for the silent node.
 Two nodes that stay no longer recover from a reboot without a new node that has yet to join, unless it is declared lost. The status and the ballot have one more field or value.
 
 ## Attempts
@@ -51,4 +51,17 @@ On real nodes, one that stays was then killed or paused within 0.2 s of the old 
 In those four the old node had come back and voted while the command waited for a paused node, so the command's term was stale. It now reads that term again, and 40 more runs with a pause all went on, within 8 s.
 The real nodes' test failed in 2 of 3 runs without that.
 
-It takes two faults to stop the cell now: the old node is down as well, or the command is interrupted between the commit and the old node's word.
+A second model then broke the fix in four more ways, on real nodes.
+
+| what it found | what changed |
+| --- | --- |
+| The old node was retired on a record whose only holder had since died. One lost disk then took `accept-loss`, which was worse than before. | An uncommitted record is acted on only if every sound node that stays has it, by fresh answers, and one of them reaches the new node. |
+| A leader that fell silent as it committed left the word ungiven for good. | Any run gives the word, whenever a member lacks the newest record. |
+| A node that had held the cell before took itself for a full member, and dropped the word. | It begins its recovery as it gets the word. |
+| The node that had been away made the new one recover again, which needs the third. | It takes the word of a new node that has the record. |
+
+The tests are `no_node_retires_on_a_record_that_a_sound_node_lacks` and `a_second_run_vouches_for_a_node_that_had_the_cell_before` on real nodes, and the simulator's
+`node_that_missed_the_new_one_joining_makes_a_quorum_with_it`.
+
+One single fault is left. If the link between the two that stay is cut just as the leader appends the record, writes stop until it is mended.
+Going on with the leader alone is what the first row undid. `cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step` shows it, and is expected to fail.

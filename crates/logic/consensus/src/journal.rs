@@ -188,8 +188,8 @@ pub(crate) enum PeerRecoveryId {
     Is(u64),
     /// An operator declared the node lost. It counts again only with a new recovery id.
     Revoked,
-    /// A move has emptied the position. The same holds, but its new node may already have joined
-    /// the third, so no recovery may do without it.
+    /// A move has emptied the position. Its new node may already have joined the third, so no
+    /// recovery may do without it.
     Vacant,
 }
 

@@ -38,13 +38,15 @@ pub struct Status {
     pub health: Health,
 }
 
-/// What a node tells a peer that is recovering.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a node tells a peer that is recovering, or that has missed its recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ForRecovery {
     /// The answer to `Role::Asking`.
     pub(crate) report: Option<RecoveryReport>,
     /// The receiver is the first to join the sender in a position that a move has emptied.
     pub(crate) vacancy: Option<Vacancy>,
+    /// The move by which the sender has joined, while the receiver was away.
+    pub(crate) joined_in: Option<u64>,
 }
 
 /// What a full member with a move's record knew as it let the old node go.

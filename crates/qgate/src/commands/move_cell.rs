@@ -1,5 +1,6 @@
 //! `qgate move`
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
@@ -39,16 +40,14 @@ struct Move<'a> {
     cell: &'a Cell,
     client: Client,
     placement: Placement,
-    logged: Option<Logged>,
+    /// What came of asking each node last.
+    accounts: BTreeMap<String, Account>,
 }
 
-/// The newest record of a step in any node's log, committed or not.
-#[derive(Clone)]
-struct Logged {
-    node: String,
-    placement: Placement,
-    /// The term in which that log ends.
-    term: u64,
+enum Account {
+    Silent,
+    /// As a full member: the nodes that its log names last, committed or not, and its last term.
+    Logged(Option<(Placement, u64)>),
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -58,8 +57,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
     let placement = roster.placement(&cell.name).cloned();
     let placement = placement.context("the roster doesn't have the cell; run `qgate init`")?;
-    let mut work =
-        Move { plant: &plant, cell, client: Client::admin(&plant)?, placement, logged: None };
+    let mut work = Move {
+        plant: &plant,
+        cell,
+        client: Client::admin(&plant)?,
+        placement,
+        accounts: BTreeMap::new(),
+    };
     if let Err(error) = work.finish() {
         // A node that has left but hasn't been replaced takes its place again.
         work.share_placement()?;
@@ -80,8 +84,8 @@ impl Move<'_> {
         self.check_one_chain()?;
         loop {
             self.share_placement()?;
-            // An earlier run may have left a record that can't be committed.
-            if self.is_step_pending() && self.retire_old_node(&self.placement.clone()) {
+            // An earlier run may have stopped short of this.
+            if self.pass_on_last_word() {
                 continue;
             }
             let new = self.cell.nodes.iter().find(|node| !self.placement.has(node));
@@ -121,7 +125,7 @@ impl Move<'_> {
         self.order(old, MoveStep::Leave).ok();
 
         let step = MoveStep::Replace { old: old.to_owned(), new: new.to_owned() };
-        let (started, before) = (Instant::now(), self.placement.clone());
+        let (started, since) = (Instant::now(), self.placement.since);
         loop {
             // Only the leader can do it, and either may be the leader by now.
             let mut refusals = Vec::new();
@@ -131,10 +135,12 @@ impl Move<'_> {
                 self.learn_from(node);
             }
             // An interrupted run may have left another replacement under way, which needs `old`.
-            let is_committed = self.placement.since > before.since;
-            if is_committed || started.elapsed() >= STEP_TIME_MAX {
+            if self.placement.since > since || started.elapsed() >= STEP_TIME_MAX {
+                // A silent node may have held this up since the other one answered.
+                self.ask_again(&stayers);
+                self.pass_on_last_word();
                 ensure!(
-                    self.retire_old_node(&before) || is_committed,
+                    self.placement.since > since,
                     "{old} couldn't be replaced by {new} ({})",
                     refusals.join("; ")
                 );
@@ -144,38 +150,78 @@ impl Move<'_> {
         }
     }
 
-    fn is_step_pending(&self) -> bool {
-        self.logged.as_ref().is_some_and(|it| it.placement.since > self.placement.since)
-    }
-
-    /// Takes the old node's last word to the new one, which can then join with one of the others
-    /// away. Says whether the step from `before` is thereby final, committed or not.
-    fn retire_old_node(&mut self, before: &Placement) -> bool {
-        let Some(Logged { node, placement: next, .. }) = self.logged.clone() else { return false };
-        let old = Vec::from_iter(before.nodes.iter().filter(|node| !next.has(node)));
-        let new = next.nodes.iter().find(|node| !before.has(node));
-        let (&[old], Some(new), true) = (&old[..], new, next.since > before.since) else {
+    /// Takes the last word of the newest step's old node to its new one, which can then join with
+    /// one of the others away. Says whether it did, which makes the step final, committed or not.
+    fn pass_on_last_word(&mut self) -> bool {
+        let logged = self.accounts.keys().filter_map(|node| self.logged_on(node));
+        let newest = logged.max_by_key(|(next, term)| (*term, next.since)).map(|it| it.0.clone());
+        let Some(next) = newest.filter(|it| it.since >= self.placement.since) else { return false };
+        let mut placement = self.placement.clone();
+        placement.merge(next.clone());
+        let leavers = placement.former.iter().filter(|(_, until)| **until == next.since);
+        let [old] = &Vec::from_iter(leavers.map(|(node, _)| node.clone()))[..] else {
             return false;
         };
-        if self.is_step_pending() {
+
+        self.ask_again(&next.nodes);
+        let term_on =
+            |it: &Self, node: &str| it.logged_on(node).filter(|it| it.0 == next).map(|it| it.1);
+        let (holders, lacking): (Vec<_>, Vec<_>) = (next.nodes.iter())
+            .filter(|node| !self.is_silent(node))
+            .partition(|node| term_on(self, node).is_some());
+        if self.is_silent(old) || lacking.is_empty() {
+            return false;
+        } else if self.placement.has(old) {
+            if !self.is_only_way(&holders, &lacking) {
+                return false;
+            }
             // It may have taken its place again, and voted, while a silent node held this up.
             self.order(old, MoveStep::Leave).ok();
-            self.learn_from(&node);
+            self.ask_again(&next.nodes);
         }
-        let logged = self.logged.as_ref().filter(|it| it.placement == next);
-        let Some(logged_term) = logged.map(|it| it.term) else { return false };
-        let (cell, mut placement) = (self.cell.name.clone(), self.placement.clone());
-        placement.merge(next.clone());
-        let order = MoveOrder { cell, placement, step: MoveStep::Retire { logged_term } };
+        let terms = holders.iter().filter_map(|node| term_on(self, node));
+        let Some(logged_term) = terms.max() else { return false };
+        let (cell, step) = (self.cell.name.clone(), MoveStep::Retire { logged_term });
         let Ok(MoveAnswer { placement, parting: Some(Parting { term, recovery_id }), .. }) =
-            self.client.move_cell(old, &order)
+            self.client.move_cell(old, &MoveOrder { cell, placement, step })
         else {
             return false;
         };
         self.placement.merge(placement);
-        // This is never tried again. Without it, the new node only waits for both others.
-        self.order(new, MoveStep::Inherit { term, recovery_id }).ok();
+        // Only the node in the old one's position can use it, and none is given it twice.
+        for node in lacking {
+            self.order(node, MoveStep::Inherit { term, recovery_id }).ok();
+        }
         true
+    }
+
+    /// Whether the cell can go on with a record that isn't committed, and in no other way. A sound
+    /// node that lacks it could go on with the old one, and would have nobody if its holder failed.
+    fn is_only_way(&self, holders: &[&String], lacking: &[&String]) -> bool {
+        let (stayers, new): (Vec<_>, Vec<_>) =
+            lacking.iter().map(|&node| node.clone()).partition(|node| self.placement.has(node));
+        let is_fit = |node: &str, peers: &[String]| {
+            self.order(node, MoveStep::Prove { peers: peers.to_vec() }).is_ok()
+        };
+        !new.is_empty()
+            && !stayers.iter().any(|node| is_fit(node, &[]))
+            && holders.iter().any(|node| is_fit(node, &new))
+    }
+
+    fn logged_on(&self, node: &str) -> Option<&(Placement, u64)> {
+        if let Account::Logged(logged) = self.accounts.get(node)? { logged.as_ref() } else { None }
+    }
+
+    fn is_silent(&self, node: &str) -> bool {
+        matches!(self.accounts.get(node), Some(Account::Silent))
+    }
+
+    fn ask_again(&mut self, nodes: &[String]) {
+        for node in nodes {
+            if !self.is_silent(node) {
+                self.learn_from(node);
+            }
+        }
     }
 
     /// Tells each node where the cell is, until none knows better, and then the key folder.
@@ -196,13 +242,11 @@ impl Move<'_> {
 
     /// Whether a node that doesn't answer matters is for the next step to say.
     fn learn_from(&mut self, node: &str) {
-        if let Ok(MoveAnswer { placement, logged, .. }) = self.order(node, MoveStep::Stay) {
-            self.placement.merge(placement);
-            let logged =
-                logged.map(|(placement, term)| Logged { node: node.into(), placement, term });
-            let known = self.logged.take().into_iter().chain(logged);
-            self.logged = known.max_by_key(|it| (it.term, it.placement.since));
-        }
+        let account = self.order(node, MoveStep::Stay).map_or(Account::Silent, |answer| {
+            self.placement.merge(answer.placement);
+            Account::Logged(answer.logged)
+        });
+        self.accounts.insert(node.to_owned(), account);
     }
 
     /// Waits until a node is a full member, however long it takes to copy the chain.

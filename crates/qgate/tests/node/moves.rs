@@ -258,17 +258,7 @@ fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
     site.rig.station(1, 0).set(2);
     order(0, MoveStep::Leave).unwrap();
     site.rig.cluster.nodes[2].start().unwrap();
-    let (mut leader, mut follower) = (0, 0);
-    eventually(|| {
-        order(0, MoveStep::Leave)?;
-        (1..3).for_each(|node| site.await_cells(node, 1));
-        leader = site.rig.leader();
-        follower = if leader == 1 { 2 } else { 1 };
-        // Its leader takes it for alive for a while yet, and it flushes nothing more.
-        site.rig.cluster.nodes[follower].pause();
-        let replaced = order(leader, MoveStep::Replace { old: name(0), new: name(3) });
-        replaced.map(drop).inspect_err(|_| site.rig.cluster.nodes[follower].resume())
-    });
+    let (leader, follower) = append_step(&site, (0, 3), true);
     // The old node will vote in a new term, while the command waits for the silent one.
     site.rig.await_snapshot(leader, |it| {
         // It would come back by itself, and keep the leader in its term.
@@ -293,6 +283,77 @@ fn a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move() {
     site.rig.station(follower, 0).set(4);
     assert_eq!(site.rig.devices[0].values(), [1, 2, 3, 4]);
     site.await_signed(&[follower, 3]);
+}
+
+/// Has a leader append the record that replaces `old` by `new` among the first four nodes, and
+/// returns it and its follower. The follower is paused just before, if it `hangs`.
+fn append_step(site: &Site, (old, new): (usize, usize), hangs: bool) -> (usize, usize) {
+    let (plant, client) = (&site.rig.plant, Client::admin(&site.rig.plant).unwrap());
+    let (cell, name) = (&plant.cells[0].name, |node: usize| plant.nodes[node].name.clone());
+    let placement = Roster::load(&plant.keys).unwrap().unwrap().placement(cell).unwrap().clone();
+    let order = |node, step| {
+        let order = MoveOrder { cell: cell.clone(), placement: placement.clone(), step };
+        client.move_cell(&name(node), &order).map(drop).map_err(|error| error.to_string())
+    };
+    let mut roles = (1, 2);
+    eventually(|| {
+        order(old, MoveStep::Leave)?;
+        (1..3).for_each(|node| site.await_cells(node, 1));
+        let leader = client.report(&name(1)).unwrap().snapshot.cells[0].status.leader.clone();
+        roles = if leader == Some(name(1)) { (1, 2) } else { (2, 1) };
+        let follower = &site.rig.cluster.nodes[roles.1];
+        if hangs {
+            // Its leader takes it for alive for a while yet, and it flushes nothing more.
+            follower.pause();
+        }
+        order(roles.0, MoveStep::Replace { old: name(old), new: name(new) })
+            .inspect_err(|_| follower.resume())
+    });
+    roles
+}
+
+#[test]
+fn a_second_run_vouches_for_a_node_that_had_the_cell_before() {
+    let mut site = Site::start(1);
+    assert_succeeds(site.move_cell());
+    site.rig.plant.cells[0].nodes[0] = site.rig.plant.nodes[0].name.clone();
+    site.rig.save();
+    assert_succeeds(site.qgate("init").output().unwrap());
+    site.rig.signal_reload();
+    let digest = site.rig.plant.fingerprint().to_string();
+    (0..3).for_each(|node| site.rig.await_snapshot(node, |it| it.plant_digest == digest));
+    let (leader, follower) = append_step(&site, (3, 0), false);
+    let new = site.rig.plant.nodes[0].name.clone();
+    site.rig.await_snapshot(leader, |it| it.cells[0].status.lag.iter().any(|it| it.0 == new));
+    site.rig.cluster.nodes[follower].kill();
+
+    let mut moving = site.qgate("move");
+    moving.args(["--cell", &site.rig.plant.cells[0].name]).stderr(Stdio::null());
+    let _moving = Running(moving.spawn().unwrap());
+    site.rig.await_snapshot(leader, |it| {
+        let status = &it.cells[0].status;
+        status.writable && status.lag.iter().any(|it| *it == (new.clone(), 0))
+    });
+    site.rig.station(leader, 0).set(2);
+}
+
+#[test]
+fn no_node_retires_on_a_record_that_a_sound_node_lacks() {
+    let mut site = Site::start(1);
+    let (leader, follower) = append_step(&site, (0, 3), true);
+    // The follower comes back without the record, on a file with which it can't reach the leader.
+    site.rig.cluster.nodes[follower].kill();
+    let mut astray = site.rig.plant.clone();
+    [leader, follower].into_iter().for_each(|node| astray.nodes[node].peer_port += 50);
+    std::fs::write(site.rig.plant_file(), astray.to_toml()).unwrap();
+    site.rig.cluster.nodes[follower].start().unwrap();
+    site.rig.await_snapshot(follower, |it| !it.cells.is_empty());
+    site.rig.save();
+
+    let output = site.move_cell();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && !said.contains("is on added9"), "{said}");
+    site.rig.await_snapshot(0, |it| it.cells.len() == 1);
 }
 
 #[test]

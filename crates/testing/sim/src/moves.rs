@@ -131,7 +131,11 @@ impl World {
         }
         let Some(parting) = self.machines[node].parting else { return };
         let Some((members, is_committed)) = self.logged_move(node, parting.term) else { return };
-        if !is_committed && (now < until || self.env.chance(INTERRUPTIONS)) {
+        if !is_committed
+            && (now < until
+                || self.could_go_on_without(node, &members)
+                || self.env.chance(INTERRUPTIONS))
+        {
             return;
         }
         let new = Name::parse(&members.nodes[node]).expect("the operator chose the name");
@@ -141,6 +145,16 @@ impl World {
         if members.since > operator.known.since {
             operator.known = members;
         }
+    }
+
+    /// Whether a sound node that stays lacks the record of `members`, and may yet need `old`.
+    fn could_go_on_without(&self, old: NodeIndex, members: &Members) -> bool {
+        let (now, cell) = (self.env.now, self.env.cell_ids[0]);
+        others(old).into_iter().map(|stayer| &self.machines[stayer]).any(|machine| {
+            let logged = machine.process.as_ref().and_then(|it| it.engine.logged_members(cell));
+            let is_sound = machine.is_awake(now) && machine.stalled_until <= now;
+            is_sound && logged.is_none_or(|it| it.0 != *members)
+        })
     }
 
     /// The record that replaces `node`, in a log that ends in `term` or later, and whether that

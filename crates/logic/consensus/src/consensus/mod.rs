@@ -217,7 +217,11 @@ impl Consensus {
     /// What to tell `peer` of this node.
     pub fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
         let ballot = self.storage.ballot();
-        let (report, vacancy) = (self.peers[peer].report, self.vacancy_for(peer));
+        let for_recovery = ForRecovery {
+            report: self.peers[peer].report,
+            vacancy: self.vacancy_for(peer),
+            joined_in: self.joined_without(peer),
+        };
         Status {
             recovery_id: ballot.recovery_id,
             term: ballot.term,
@@ -233,8 +237,7 @@ impl Consensus {
             accepts_loss: self.accepts_loss(),
             past: self.past(),
             loss_note: self.loss_note(),
-            for_recovery: (report.is_some() || vacancy.is_some())
-                .then_some(ForRecovery { report, vacancy }),
+            for_recovery: Some(for_recovery).filter(|it| *it != ForRecovery::default()),
             health,
         }
     }

@@ -139,7 +139,8 @@ impl Consensus {
             PeerRecoveryId::Is(ours) => {
                 ours != ballot.recovery_id && !held.is_void() && is_credible
             }
-            PeerRecoveryId::Revoked | PeerRecoveryId::Vacant => true,
+            PeerRecoveryId::Revoked => true,
+            PeerRecoveryId::Vacant => !self.has_joined(),
         };
         if is_superseded && self.phase() == Phase::Active {
             self.begin_recovery(host, true);
@@ -149,7 +150,9 @@ impl Consensus {
         let is_open =
             matches!(self.state, State::Recovering(Recovery::Joining | Recovery::Asking { .. }));
         let is_unsettled = held == PeerRecoveryId::Unknown || is_open && !held.is_void();
-        if held != claimed && (is_unsettled || status.role == Role::Joining) {
+        let has_filled = held == PeerRecoveryId::Vacant
+            && status.for_recovery.is_some_and(|it| it.joined_in == Some(self.members.since));
+        if held != claimed && (is_unsettled || has_filled || status.role == Role::Joining) {
             self.set_peer_recovery_id(host, peer, claimed);
             self.note_arrival(peer, status.recovery_id);
         }

@@ -25,7 +25,7 @@ use crate::timing::RETRY_GAP;
 #[derive(Clone, Copy)]
 pub(super) struct Inheritance {
     parting: Parting,
-    /// Until then it waits for both peers. One that it has done without has it recover again.
+    /// Until then it waits for both peers.
     patient_until: Instant,
     /// The peer that it recovers from alone.
     sole_witness: Option<PeerIndex>,
@@ -54,11 +54,27 @@ impl Consensus {
     }
 
     /// Takes the last word of the node that this one replaces. It serves for one recovery.
-    pub fn inherit(&mut self, host: &Host, parting: Parting) {
+    pub fn inherit(&mut self, host: &mut Host, parting: Parting) {
+        // A node that had the cell before takes itself for a full member until a peer says otherwise.
+        if self.phase() == Phase::Active && !self.has_joined() {
+            self.begin_recovery(host, true);
+        }
         if self.phase() == Phase::Recovering && self.inheritance.is_none() {
             let patient_until = host.instant() + RETRY_GAP;
             self.inheritance = Some(Inheritance { parting, patient_until, sole_witness: None });
         }
+    }
+
+    /// Whether this is a full member with the record of the present members. A new node gets that
+    /// only by joining.
+    pub(super) fn has_joined(&self) -> bool {
+        self.logged_members().is_some_and(|(logged, _)| logged == self.members)
+    }
+
+    /// The move by which this node has joined, if `peer` missed that and keeps its position empty.
+    pub(super) fn joined_without(&self, peer: PeerIndex) -> Option<u64> {
+        let is_empty = self.peers[peer].status?.your_recovery_id == PeerRecoveryId::Vacant;
+        (is_empty && self.has_joined()).then_some(self.members.since)
     }
 
     /// What this node can vouch for, if the move to the present members is about to replace `peer`.

@@ -207,6 +207,40 @@ fn new_node_asks_again_when_its_source_comes_back_from_before_they_met() {
 }
 
 #[test]
+fn node_that_missed_the_new_one_joining_makes_a_quorum_with_it() {
+    on_one_cell(|mut world| {
+        world.begin_move(C);
+        assert!(world.run_until(ms(3_000), is_joining));
+        world.inject(Fault::Isolate(C), ms(100));
+        world.run_for(ms(50));
+        world.inject(Fault::Isolate(A), ms(2_050));
+        world.run_for(ms(1_900));
+        assert!(forwards(&mut world, B));
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(2_500));
+        assert!(forwards(&mut world, A));
+        passes(world);
+    });
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "writes have stopped")]
+fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
+    for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
+        let mut world = plant(Settings::default(), seed);
+        world.begin_move(C);
+        world.run_for(us(delay_us));
+        world.inject(Fault::CutLink(A, B), FOR_GOOD);
+        world.run_for(ms(3_000));
+        assert!(
+            [A, B, C].into_iter().any(|node| forwards(&mut world, node)),
+            "writes have stopped"
+        );
+    }
+}
+
+#[test]
 fn no_lost_disk_undoes_what_a_new_node_committed_with_its_one_peer() {
     for (lost, cut_off) in [(Fault::RollBack(B), C), (Fault::Wipe(C), B)] {
         on_one_cell(|mut world| {
