@@ -19,8 +19,7 @@ long pipeline failed under load. Three other tests had each failed once.
 - `backlog_keeps_deposing_leaders` had failed once too. Beside 20 busy loops a core it failed in 1 of 4 runs, because its plant never became healthy at a deadline of 50 ms. The first failure's output was not kept, so that may have had another cause.
 
 ## Fix
-The slow controller's test repeats the steps in which no request may fail, up to three times, but only if the chain shows that the lead or an address moved. Any other failure ends it. It also waits for a `doctor` that reaches every node.
-It then passed 8 of 8 runs beside 36 busy loops on four cores. With bug 337 planted it failed 2 of 8 there, so that bug's own test is the one to rely on.
+The slow controller's test runs at a higher priority, and is otherwise unchanged: no request may fail. It passed 16 of 16 runs beside 36 busy loops on four cores.
 The case of the backlog runs at a higher priority, with the same load and limits. It passed 6 of 6 runs beside 20 busy loops a core, and still fails with bug 221 planted.
 
 The pipeline's test now has a long timeout, and still demands every answer.
@@ -38,4 +37,6 @@ None.
 I expected the first rewrite within 25 minutes, and then within 48. The next run should last two hours.
 
 For the slow controller's test, the first guess was that a stall moved the floating address, and a longer deadline would have hidden bug 337. The chain showed no move.
-A higher priority alone still left 1 failure in 24 runs.
+A higher priority alone still left 1 failure in 24 runs under that load, so the test was made to repeat its steps up to three times if the lead or an address had moved, and to rerun `doctor`.
+A second model read that and undid it. One move excused every failure of a round, even if a reload had caused the move, and with bug 337 planted the test failed only 2 of 8 runs.
+So a machine that stalls despite the priority can still fail it. That model also read the backlog's case, and found its load and limits unchanged.

@@ -15,11 +15,12 @@ use crate::station::{Station, Verdict};
 const SCAN_MS: &str = "120";
 /// What the manual gives the stations to reach a released cell's controller.
 const WAY_BACK_MAX: Duration = Duration::from_secs(5);
-const ROUNDS_MAX: usize = 4;
 
 #[test]
 #[ignore = "needs root, pymodbus, libmodbus and a C compiler"]
 fn a_slow_controller_is_retrofitted_ruled_released_and_guarded_again() {
+    // No request may fail, so other work must not stall the nodes. They inherit this thread's priority.
+    _ = rustix::process::setpriority_process(None, -20);
     let (mut rig, isolated) = reporting_cell();
     let (plc, mut program) = (Host::new(), compile(&rig, "libmodbus_controller", &["-lmodbus"]));
     plug(&plc, &rig.lan().floor);
@@ -36,7 +37,7 @@ fn a_slow_controller_is_retrofitted_ruled_released_and_guarded_again() {
             .contains("1 controller not cabled yet")
             .then_some(())
     });
-    let advice = doctor(&rig);
+    let advice = on_floor(&rig, &["doctor", PLANT_FILE]);
     let (_, rest) = advice.split_once("set deadline_ms = ").unwrap_or_else(|| panic!("{advice}"));
     let deadline = Duration::from_millis(rest.split(',').next().unwrap().parse().unwrap());
     rig.plant.cells[0].controllers[0].deadline = Some(deadline);
@@ -44,24 +45,22 @@ fn a_slow_controller_is_retrofitted_ruled_released_and_guarded_again() {
 
     plug(&plc, &isolated);
     holder(&rig, FLOATING);
-    let reporting = rig.plant.clone();
-    for round in 1..=ROUNDS_MAX {
-        let before = eventually("the chain is read", || Some(moves(&rig)).filter(|&it| it > 0));
-        if enforces_without_a_failure(&mut rig, &stations) {
-            break;
-        }
-        // A busy machine's stall can move the lead or the address, which may rightly cost a request.
-        let unforwarded = rig.writes(0).into_iter().filter(|it| it["outcome"] != "forwarded");
-        let is_spoilt = moves(&rig) > before;
-        assert!(
-            is_spoilt && round < ROUNDS_MAX,
-            "round {round}: {:?}",
-            Vec::from_iter(unforwarded)
-        );
-        eprintln!("a move has spoilt round {round}");
-        rig.plant = reporting.clone();
-        reload(&rig);
-    }
+    resume(&stations);
+    let failures = || Vec::from_iter(stations.iter().map(|it| it.count(Verdict::Failed)));
+    let at_cut_over = failures();
+    resume(&stations);
+    let report = on_floor(&rig, &["doctor", PLANT_FILE]);
+    assert!(!report.contains("deadline_ms"), "{report}");
+
+    let path = rig.folder().join(PLANT_FILE);
+    let text = fs::read_to_string(&path).unwrap() + &on_floor(&rig, &["draft-rules", PLANT_FILE]);
+    rig.plant.stations = Plant::parse(&text, &path).unwrap().stations;
+    rig.plant.cells[0].rules = RuleMode::Enforce;
+    reload(&rig);
+    resume(&stations);
+    let unforwarded =
+        || Vec::from_iter(rig.writes(0).into_iter().filter(|it| it["outcome"] != "forwarded"));
+    assert_eq!(failures(), at_cut_over, "{:?}", unforwarded());
     let intruder = rig.lan().floor.run(|| Station::plain(GATE, 9));
     eventually("a write outside the rules is denied", || {
         rig.writes(0).into_iter().find(|it| it["address"] == 9 && it["reason"] == "denied")
@@ -84,31 +83,6 @@ fn a_slow_controller_is_retrofitted_ruled_released_and_guarded_again() {
     eventually("writes are logged again", || (rig.writes(0).len() > logged).then_some(()));
     stations.into_iter().for_each(|station| _ = station.finish());
     rig.verify();
-}
-
-/// Runs `doctor`, and then drafts the rules and enforces them.
-fn enforces_without_a_failure(rig: &mut Rig, stations: &[Station]) -> bool {
-    let failures = || Vec::from_iter(stations.iter().map(|it| it.count(Verdict::Failed)));
-    resume(stations);
-    let before = failures();
-    resume(stations);
-    let report = doctor(rig);
-    assert!(!report.contains("deadline_ms"), "{report}");
-
-    let path = rig.folder().join(PLANT_FILE);
-    let text = fs::read_to_string(&path).unwrap() + &on_floor(rig, &["draft-rules", PLANT_FILE]);
-    rig.plant.stations = Plant::parse(&text, &path).unwrap().stations;
-    rig.plant.cells[0].rules = RuleMode::Enforce;
-    reload(rig);
-    resume(stations);
-    failures() == before
-}
-
-/// How often the chain has given the lead or an address to a node.
-fn moves(rig: &Rig) -> usize {
-    let events = on_floor(rig, &["log", "--plant", PLANT_FILE, "--events", "--format", "jsonl"]);
-    let events = events.lines().map(|line| line.parse::<Value>().unwrap());
-    events.filter(|it| it["event"] == "term" || it["event"] == "address").count()
 }
 
 /// A cell that has yet to start, and the isolated switch that its nodes are plugged into.
@@ -155,13 +129,6 @@ fn reload(rig: &Rig) {
         let status: Value = on_floor(rig, &["status", PLANT_FILE, "--json"]).parse().unwrap();
         (!status["problems"].to_string().contains("plant file")).then_some(())
     });
-}
-
-/// The report of a run that reached every node, as one on a busy machine may not.
-fn doctor(rig: &Rig) -> String {
-    eventually("doctor reaches every node", || {
-        Some(on_floor(rig, &["doctor", PLANT_FILE])).filter(|it| !it.contains("it does not answer"))
-    })
 }
 
 fn on_floor(rig: &Rig, args: &[&str]) -> String {
