@@ -22,6 +22,11 @@ One case is open. If the lost node stays down, and each peer that was hearing it
 About 50 bytes of log for each busy cell every 20 ms, in flushes that are due anyway. The note lags, so after two nodes have crashed together, a command that was answered just before can get silence when it is repeated. So can one of the last minute after a disk is restored, or was stalled as its node stopped (seed 205995).
 `OnlyResendsAbsorbed` allows that drop, and still no answer.
 
+A second model read that allowance, which had been widened twice after fresh seeds failed. Seeds 6406, 16870, 114461 and 205995 fail without it, and each part is a cost that is named above.
+But a stalled disk also excused replies that had been noted long before the stall, and now doesn't. Those seeds and 20,000 fresh ones still pass.
+The seeds are a weak guard here. Neither of two planted bugs that drop too many repeats failed any of 2,000: a note that never advances, and one that is heeded though the peers know better.
+Both fail `repeat_of_an_answered_write_runs_if_its_node_has_noted_the_reply_or_its_peers_remember_it`, which it added. That allows the note a lag of 40 ms.
+
 ## Attempts
 Each node first noted its peers' progress too, which would close the open case. But a node that heard a restarted peer first then took the third for lost, and silenced commands that it had answered (seed 1486).
 Telling a dead peer from a slow one would need a wait, and a resend can come within it.

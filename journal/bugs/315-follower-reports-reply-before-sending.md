@@ -16,6 +16,7 @@ Only a node's report ends the silence for a repeat, and a node reports a reply o
 ## Test
 `retry_is_not_run_at_whichever_step_its_follower_died_before_answering` kills the follower at every step. It was seen to fail before the fix. The finder's script was not run again.
 `repeat_under_an_opening_id_runs_if_its_follower_died_just_after_answering` killed the follower in the very microsecond of its answer. No rule can pass both that and the new test, since the peers see the same in both. It now waits 0.1 ms.
+A second model read that change. The 0.1 ms is the cost below, and the test demands all that it did after that.
 
 ## Cost
 If a node is lost between an answer and its report, an identical new command gets silence for 10 s. That gap is one turn for a follower's opening id, and otherwise up to a beat.

@@ -16,6 +16,8 @@ There is [one test](../late-answers.md). A station has ids only once it has chan
 ## Test
 The simulator's `first_request_of_a_connection_is_not_answered_late_whatever_its_id` fails without the fix and passes with it. The finder's script passes.
 Two older tests expected a reply to a first write after a pause of 300 ms. One now polls first, and the other has pauses on both sides of the limit.
+A second model read both, and found them as strict. At 300 ms an open connection's repeat is now held back, which is the cost below, and 270 ms still shows that an answered one runs.
+It added that the repeat runs exactly when the station has heard the first answer.
 
 ## Cost
 Any client loses the reply to a connection's first request if the gate has delayed that by 300 ms. Under an id other than 0 it is the deadline, if that is longer.

@@ -205,7 +205,7 @@ fn was_reported(history: &History, number: usize) -> bool {
 
 /// Whether a write's node crashed before it had noted the reply on its disk, and a peer that had
 /// heard of that reply also stopped before the write's repeat. A disk that is set back, or that is
-/// stalled as its node stops, may also name peers that have long gone.
+/// stalled from before that note until its node stops, may also name peers that have long gone.
 fn was_forgotten(history: &History, write: &Request, again: &Request) -> bool {
     let (Some(&(replied, _)), node) = (write.replies.first(), history.node_of(write)) else {
         return false;
@@ -216,10 +216,14 @@ fn was_forgotten(history: &History, write: &Request, again: &Request) -> bool {
     let stopped_at = history.processes[write.process].stopped_at.filter(|&at| at < again.arrived);
     let is_stale = |(fault, during): (Fault, &Range<Time>)| match fault {
         Fault::RollBack(it) => it == node,
-        Fault::StallDisk(it) => it == node && stopped_at.is_some_and(|at| during.contains(&at)),
+        Fault::StallDisk(it) => {
+            it == node
+                && during.start < replied + NOTED_WITHIN
+                && stopped_at.is_some_and(|at| during.contains(&at))
+        }
         _ => false,
     };
-    history.faults_in(replied..again.arrived).any(is_stale)
+    replied < again.arrived && history.faults_in(replied..again.arrived).any(is_stale)
         || stopped_by(&history.processes[write.process], again.arrived.min(replied + NOTED_WITHIN))
             && history.processes.iter().any(|it| it.node != node && stopped_by(it, again.arrived))
 }

@@ -210,3 +210,20 @@ fn resend_runs_once_though_all_nodes_crash_and_its_own_stays_down() {
     world.run_for(ms(100));
     assert_eq!(deliveries(world.history(), first), 1, "it ran twice");
 }
+
+/// This bounds the cost of the note that a node keeps of its replies.
+#[test]
+fn repeat_of_an_answered_write_runs_if_its_node_has_noted_the_reply_or_its_peers_remember_it() {
+    let soon = (7..24).step_by(2).map(|after| (&[B][..], ms(after)));
+    for (crashed, after) in soon.chain([(&[A, B, C][..], ms(40))]) {
+        let mut world = plant(Settings::default(), 0);
+        let first = write_in_flight(&mut world);
+        assert!(world.run_until(ms(1_000), |world| world.history().requests[first].heard));
+        world.run_for(after);
+        crashed.iter().for_each(|&node| world.inject(Fault::PowerCut(node, Moment::Now), ms(50)));
+        world.run_for(ms(3_000));
+        world.resend_through(B, first);
+        world.run_for(ms(600));
+        assert_eq!(deliveries(&passes(world), first), 2, "{crashed:?} {after:?}");
+    }
+}

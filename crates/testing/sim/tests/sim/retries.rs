@@ -105,6 +105,9 @@ fn repeat_under_a_constant_id_runs_once_a_paused_node_has_answered_an_open_conne
             world.run_for(ms(200));
             world.part(first, parting);
             world.run_for(ms(2_000));
+            // A repeat may be held back only from a station that never got its answer.
+            let is_heard = world.history().requests[first].heard;
+            assert_eq!(is_heard, runs == 2, "{node} {parting:?} {pause}");
             world.repeat(first);
             world.run_for(ms(100));
             assert_eq!(deliveries(&passes(world), first), runs, "{node} {parting:?} {pause}");
