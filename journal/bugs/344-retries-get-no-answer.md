@@ -15,6 +15,7 @@ That also holds for tries that lie unread as the answer leaves.
 
 ## Test
 `the_first_answer_does_for_a_retry_unless_its_station_has_one_id_for_everything` and `a_retry_s_own_answer_is_not_taken_for_the_next_request_s`. The finder's script fails without the fix, and passes with it.
+Those tests don't build without the fix. The case `retries_outrun_slow_device` does: it fails on ffd979b, and passes with the fix.
 
 ## Cost
 A hash of each request. A station that speaks RTU, or has been seen to keep its id, still needs a timeout that is longer than the device takes.

@@ -19,6 +19,7 @@ A unit that has twice lost a probe and then given the same kind of reply gets no
 So does `one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long`.
 In the finder's script for the display, every request is now answered from 15 s after the stop, which is when it begins to count.
 The board's outage fell to 8 s, and its script allows 6 s. What is left is the lost poll, two probes and the three silences of bug 19, with the station's own pauses.
+`nor_does_a_board_that_ignores_them` shows that, and is marked as expected to fail. It allows the other unit an outage of four timeouts, and sees six. A board that refuses those reads passes.
 
 ## Cost
 Such a unit still loses four answers after a takeover, and keeps its line waiting for seven timeouts. It has the weaker guard of a unit whose replies all look alike.

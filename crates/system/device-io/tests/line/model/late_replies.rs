@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use qgate_cell::Dispatch;
+use qgate_cell::{Dispatch, Instant};
 use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
 use qgate_modbus::{Span, Table};
 
@@ -428,6 +428,52 @@ fn one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_
         rig.fate(&poll)
     }));
     assert!(!fates[5..].contains(&Fate::Silence) && now() < start + 7 * TIMEOUT, "{fates:?}");
+}
+
+/// The longest time between two confirmations of unit 1, after a board of four coils has missed a poll.
+fn outage_beside_a_board(ignores_other_reads: bool) -> Duration {
+    let misses = Rc::new(Cell::new(false));
+    let is_missed = misses.clone();
+    let bus = Bus::new(RtuOverTcp, true, move |it| {
+        let answer = match (it.unit, it.pdu[0], it.pdu[4]) {
+            (1, ..) => Some(answer_to(&it.pdu)),
+            _ if is_missed.take() => None,
+            (_, 1, ..=4) => Some(vec![1, 1, 0]),
+            (_, function, _) => (!ignores_other_reads).then(|| vec![function | 0x80, 2]),
+        };
+        (5 * MS, answer)
+    });
+    let mut rig = bus.leader(|_| {});
+    rig.queue.has_predecessor = false;
+    let mut confirmed_at = Vec::<Instant>::new();
+    for round in 0..12 {
+        misses.set(round == 2);
+        let poll = Order { unit: 2, pdu: vec![1, 0, 0, 0, 4] };
+        rig.queue.forget();
+        rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+        rig.fate(&poll);
+        // Like a station's, this write can't wait out a silence.
+        let write = rig.queue_write(1, TIMEOUT / 2);
+        confirmed_at.extend((rig.fate(&write) == Fate::Answered).then(now));
+    }
+    confirmed_at.push(now());
+    confirmed_at.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap()
+}
+
+/// The poll's own timeout, the two more that the manual allows, and some round trips.
+const OUTAGE_MAX: Duration = TIMEOUT.saturating_mul(4);
+
+#[test]
+fn a_board_that_refuses_other_reads_shuts_the_line_for_no_longer_than_the_manual_says() {
+    assert!(outage_beside_a_board(false) < OUTAGE_MAX);
+}
+
+/// This is a known issue, and what is left of bug 354.
+#[test]
+#[should_panic(expected = "the line was shut")]
+fn nor_does_a_board_that_ignores_them() {
+    let outage = outage_beside_a_board(true);
+    assert!(outage < OUTAGE_MAX, "the line was shut for {outage:?}");
 }
 
 #[test]
