@@ -22,4 +22,5 @@ An incarnation has 48 random bits, where it had 64.
 A longer list would only move the bound.
 
 One finder's script no longer reaches its verdict. After each kill it waits 5 s for one unchanging frame to be confirmed, and that frame now gets 10 s of silence (bug 91).
-With a new id for each try, it shows the fault on 49e09ef and passes with the fix.
+An adapted copy has a new id for each try. It shows the fault on 49e09ef and passes with the fix.
+A second model read that copy and saw both results. Only the wait between restarts differs, and the write that is judged is the same.

@@ -27,5 +27,6 @@ Replacing one token also closes the other's connections. `log` and the feed conn
 My first test used `qgate log --follow`, and passed without the fix, since that command makes new requests as it goes.
 The test now holds one HTTP answer open.
 
-Two finders' scripts had to be adapted, and both then pass. One greets a node with protocol version 3, and now says 4. The other gave up if the reload closed
+Adapted copies of two finders' scripts were run, and both pass. One greets a node with protocol version 3, and now says 4. The other gave up if the reload closed
 the connection on which it was waiting for a 401. It now asks again, and still shows the fault on 49e09ef.
+A second model read both copies and ran them, and found their verdicts unchanged. The first can't be staged on 49e09ef, which speaks version 3. It still demands that the key gets history while it is valid.

@@ -87,6 +87,7 @@ The first two were the only failures of 80,000 more fresh seeds.
 
 Two more have been traced on ffd979b. Seed 15914 with `--no-ids` was [bug 347](347-stop-leaves-polls-open.md). Seed 5214 with `--scans` was the checker's mistake.
 Its poll waited out `timeout_ms` behind a controller that was never idle, as the manual allows. The checker also asked for that controller to be busy before the cell's first election, and now doesn't.
+A second model read that change to `may_go_unanswered`. It touches only a poll that came before its cell's first commit, and such a poll must now wait out a whole deadline after that commit. It found no strictness lost.
 
 ## Test
 The narrowed rows have spoiled records in the simulator's `tests/sim/checkers.rs`, the plant's `src/check/tests` and `tools/blackbox/selftest.py`.

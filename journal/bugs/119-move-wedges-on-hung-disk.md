@@ -31,6 +31,7 @@ but its bounds are too small to show that the same term is needed.
 For the third fix, the simulator's `cell_outlasts_a_failure_before_its_new_node_has_heard_both_others` and the real nodes' `a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move`
 were seen to fail without it. `cell_outlasts_the_loss_of_either_node_that_stays_at_any_step` tries 200 moments. The model check doesn't cover it.
 The seeds hardly reach it, so 66,000 were run once with a wait of 2 ms in place of the second, and with more moves, cuts and lost disks. None broke P1 to P3. One found [bug 356](356-new-node-waits-for-forgetful-source.md), and two failed a check of resends away from this path.
+`old_nodes_copy_does_not_count_once_it_is_being_replaced` now interrupts the operator, who would otherwise finish the step. A second model read it, and found its faults and assertions unchanged.
 
 ## Cost
 A few flushes for each step, and 3 s to notice a hung disk. If a node fails during the copy, writes still wait for its end.

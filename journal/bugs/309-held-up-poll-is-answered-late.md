@@ -18,6 +18,7 @@ as that of every RTU request is.
 
 ## Test
 The case `paused_node_answers_late` failed without the fix, and passes with it. The finder's script passes with all four of its faults.
+The case now waits until the pause has taken effect before it polls. A second model read that, and found its pause and verdict unchanged.
 
 ## Cost
 A Modbus TCP station that counts its ids from 0 can lose its first poll to such an outage too.
