@@ -16,7 +16,9 @@ The exporter asks the search's own code for the holes of that time, which are re
 `an_export_tells_of_a_release_whose_notes_lie_outside_it` in `tests/audit/releases.rs`, which fails without the fix.
 
 ## Cost
-Two optional fields. A search of a part of the export gets the note for the whole.
+Two optional fields. If a note lies outside the export, a search of any part of it gets that note.
 
 ## Attempts
 Beginning the export at the release's note would have it signed. But a note can be logged any number of records after the time that it speaks of, and whoever exports chooses the range anyway. So the fields are unsigned, and `verify`, which vouches only for forwarded writes, leaves them out.
+
+The first version also stated the releases whose notes are in the file. Another model found that no hour of such an export could then be cleared.

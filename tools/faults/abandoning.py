@@ -5,9 +5,10 @@ import time
 from collections.abc import Callable
 from typing import NoReturn
 
+from ..blackbox.wire import Frame
 from .case import require, shell, verdict, within
-from .modbus import Device, Station, write
-from .network import plug
+from .modbus import Device, Station, usual_answer, write
+from .network import lose, plug
 from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
 from .pulse import Pulse
 
@@ -43,6 +44,25 @@ class Abandoning:
         station = Station((address, port), SCREEN)
         require(station.ask(write(1)), "the first write got no answer")
         return station
+
+    def screen_without_ids(self, node: str) -> Station:
+        """A connection to `node` that has sent nothing but id 0 for a second."""
+        screen = self.screen(self.plant.address(node))
+        for _ in range(10):
+            screen.ask(write(1), transaction=0)
+            time.sleep(0.1)
+        return screen
+
+    def cut_as_it_runs(self, value: int) -> None:
+        """Has the screen's cable cut once, just before the controller confirms that value."""
+
+        def answer(request: Frame) -> bytes | None:
+            if request.pdu == write(value):
+                self.device.answer = usual_answer
+                lose(*SCREENS_CABLE)
+            return usual_answer(request)
+
+        self.device.answer = answer
 
     def give_up(self, screen: Station) -> None:
         """The command stays in the screen's TCP."""

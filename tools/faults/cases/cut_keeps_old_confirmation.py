@@ -5,12 +5,10 @@ The right result is that it takes no confirmation for that of "set 200", unless 
 """
 
 import contextlib
-import time
 
-from ...blackbox.wire import Frame
-from ..abandoning import NEW, OLD, SCREENS_CABLE, Abandoning
+from ..abandoning import NEW, OLD, Abandoning
 from ..case import Expect, require, verdict, within
-from ..modbus import receive, usual_answer, write
+from ..modbus import receive, write
 from ..network import lose
 
 BUG = 371
@@ -19,20 +17,11 @@ EXPECT = Expect.SOUND
 
 def run(trigger: bool) -> None:
     site = Abandoning()
-    screen = site.screen(site.plant.address("a"))
-    for _ in range(10):
-        screen.ask(write(1), transaction=0)
-        time.sleep(0.1)
-
-    def answer(request: Frame) -> bytes | None:
-        if trigger and site.device.values()[-1] == OLD:
-            lose(*SCREENS_CABLE)
-        return usual_answer(request)
-
-    site.device.answer = answer
+    screen = site.screen_without_ids("a")
+    if trigger:
+        site.cut_as_it_runs(OLD)
     is_confirmed = screen.ask(write(OLD), transaction=0, wait=1)
     require(OLD in site.device.values() and bool(is_confirmed) != trigger, "the cut missed")
-    site.device.answer = usual_answer
     reply = None
     with contextlib.suppress(OSError):
         screen.send(write(NEW), 0)

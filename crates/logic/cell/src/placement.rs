@@ -118,6 +118,13 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
 }
 
 impl Situation {
+    /// Whether a leader has waited so long for a lull in the slow writes that it must make one.
+    pub(crate) fn must_wind_down(&self) -> bool {
+        self.has_slow_request
+            && self.followers.iter().any(Option::is_some)
+            && self.leaving_for.is_some_and(|it| it >= LEAVING_WAIT_MAX / 2)
+    }
+
     fn puts_off(&self, reason: Reason) -> bool {
         self.has_slow_request
             && self.leaving_for.map_or(reason <= Reason::HasABetterDisk, |it| it < LEAVING_WAIT_MAX)

@@ -70,11 +70,14 @@ fn an_export_tells_of_a_release_whose_notes_lie_outside_it() {
     let is_told = |window: String| {
         let export = site.qgate(&format!("export plant a --cell paint {window}")).expect(0, "");
         std::fs::write(site.path("export"), &export.out).unwrap();
-        let log = site.qgate("log export --last 1").expect(0, "");
+        let log = site.qgate("log export --cell paint --controller oven").expect(0, "");
         [export.err, log.err].map(|said| said.contains("was released"))
     };
     let from = |second: i64| format!("--from {}", Utc(after(second * SECOND)));
     assert_eq!(is_told(format!("{} --before 5000", from(20))), [true; 2]);
     assert_eq!(is_told("--start 4000 --before 5000".into()), [true; 2]);
     assert_eq!(is_told(from(70)), [false; 2]);
+
+    assert_eq!(is_told("--start 0".into()), [false, true]);
+    assert_eq!([5, 20, 70].map(|second| is_noted(&site, "export", second)), [false, true, false]);
 }

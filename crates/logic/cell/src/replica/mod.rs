@@ -486,10 +486,11 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             leaving_for: self.leaving_since.map(|since| now.since(since)),
-            has_slow_request: self
-                .gate
-                .addresses
-                .carries_slow_request(now, self.gate.controllers()),
+            has_slow_request: self.gate.addresses.carries_slow_request(
+                now,
+                self.leaving_since,
+                self.gate.controllers(),
+            ),
             is_move_costly: self.gate.has_exclusive_controller(),
             since_handover: match self.handovers {
                 0 => std::time::Duration::MAX,
@@ -499,6 +500,7 @@ impl Replica {
             followers: PEERS.map(follower),
             load: self.load,
         };
+        self.gate.controllers_mut().are_winding_down = situation.must_wind_down();
         if let Some(successor) = placement::preferred_leader(&situation) {
             // The successor would otherwise hold the controllers for writes that are over.
             self.gate.egress.drop_unreachable_writes(host, &self.consensus);

@@ -335,9 +335,10 @@ impl Connection {
         self.freshness.prove(now, path, &self.stream, is_drained)
     }
 
-    /// Whether its newest request had another id than the one before.
-    pub(super) fn counts_ids(&self) -> bool {
-        self.count.is_some_and(|(_, run)| run > 0)
+    /// Whether it speaks RTU, or its newest request had the same id as the one before.
+    pub(super) fn lacks_ids(&self) -> bool {
+        self.framing != Some(Framing::Mbap)
+            || self.frames > 1 && self.count.is_some_and(|(_, run)| run == 0)
     }
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.

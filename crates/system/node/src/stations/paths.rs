@@ -247,7 +247,7 @@ impl Stations {
         };
         let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
         // The station would take it for the reply to its next write, which the doubt drops.
-        if !connection.counts_ids()
+        if connection.lacks_ids()
             && connection.freshness.has_stranded_reply(self.paths.watch(path), connection.socket())
         {
             return self.reset(now, slot_in(id));

@@ -337,7 +337,7 @@ fn node_that_returns_with_an_abandoned_chain_neither_takes_nor_gets_the_address(
 
 /// A cell with a source address, whose controller is at a slow write through `B`, after quick ones.
 fn slow_write_after(quick_writes: usize, seed: u64) -> (World, usize) {
-    let (source_addresses, controller_timeout) = (true, ms(1_000));
+    let (source_addresses, controller_timeout) = (true, ms(5_000));
     let mut world =
         plant(Settings { source_addresses, controller_timeout, ..Settings::default() }, seed);
     world.poll(B, 0);
@@ -352,7 +352,7 @@ fn slow_write_after(quick_writes: usize, seed: u64) -> (World, usize) {
 #[test]
 fn a_planned_stop_waits_for_the_answer_to_a_slow_write() {
     for seed in 0..8 {
-        let (mut world, request) = slow_write_after(0, seed);
+        let (mut world, request) = slow_write_after(if seed < 4 { 0 } else { 20 }, seed);
         world.inject(Fault::Shutdown(A), FOR_GOOD);
         world.run_for(ms(400));
         assert!(world.history().requests[request].heard);
@@ -365,11 +365,37 @@ fn a_planned_stop_waits_for_the_answer_to_a_slow_write() {
 fn a_slow_write_whose_connection_a_successor_took_is_not_run_again() {
     for seed in 0..8 {
         let (mut world, first) = slow_write_after(20, seed);
-        world.inject(Fault::Shutdown(A), FOR_GOOD);
-        world.run_for(ms(400));
+        world.inject(Fault::StallController(0), ms(4_000));
+        world.inject(Fault::CutLink(A, C), ms(4_000));
+        assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(B)));
+        world.run_for(ms(4_000));
         assert!(!world.history().requests[first].heard);
         world.resend(first).unwrap();
         world.run_for(ms(1_500));
         assert_eq!(deliveries(&passes(world), first), 1);
     }
+}
+
+#[test]
+fn a_planned_stop_cuts_off_no_write_of_controllers_that_are_never_idle() {
+    let settings = Settings {
+        source_addresses: true,
+        controllers_per_cell: 6,
+        service_time: ms(200),
+        controller_timeout: ms(1_000),
+        ..Settings::default()
+    };
+    let mut world = plant(settings, 0);
+    let mut requests = Vec::new();
+    for turn in 0..200 {
+        requests.extend((0..6).map(|controller| world.write(B, controller).unwrap()));
+        world.run_for(ms(20));
+        if turn == 25 {
+            world.inject(Fault::Shutdown(A), FOR_GOOD);
+        }
+    }
+    world.run_for(ms(1_000));
+    let history = world.history();
+    let run = Vec::from_iter(requests.into_iter().filter(|&it| deliveries(history, it) > 0));
+    assert!(run.len() > 50 && run.iter().all(|&it| history.requests[it].heard));
 }

@@ -220,7 +220,7 @@ pub(crate) fn extent(
     Ok(first_of(None)?.zip(first_of(Some(1))?).map(|(first, last)| first..last + 1))
 }
 
-/// The holes that a search of `times` would tell of, or without those, of the time of `records`.
+/// The holes in `times`, or else in the time of `records`, of which those records may have no note.
 pub(crate) fn holes_in(
     chain: &Chain,
     records: &Range<u64>,
@@ -234,9 +234,15 @@ pub(crate) fn holes_in(
     }
     let own = periods.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
     let times = times.or(own.map(|(from, until)| from..WallTime(until.0.saturating_add(1))));
-    let request = Arc::new(Request { times, ..Request::default() });
-    let mut pages = Pages::new(chain.clone(), request, None, 1);
-    // Damage is an error only for an export that covers it.
-    _ = pages.plan(&chain.range());
-    Ok(pages.holes_around(&chain.range()))
+    let Some(times) = times else { return Ok(Vec::new()) };
+    let holes = |times, notes: &Range<u64>| {
+        let request = Arc::new(Request { times: Some(times), ..Request::default() });
+        let mut pages = Pages::new(chain.clone(), request, None, 1);
+        // Damage is an error only for an export that covers it.
+        _ = pages.plan(&chain.range());
+        pages.holes_around(notes)
+    };
+    let mut at_start = holes(times.start..WallTime(times.start.0 + 1), &chain.range());
+    at_start.retain(|&hole| hole == Gap::Released);
+    Ok([at_start, holes(times, &(records.end..chain.range().end))].concat())
 }

@@ -231,8 +231,14 @@ impl Addresses {
     }
 
     /// Whether a successor would take the source address from under a slow controller's request.
-    pub(crate) fn carries_slow_request(&self, now: Instant, controllers: &Controllers) -> bool {
-        self.source.is_held() && (controllers.have_slow_write() || controllers.have_slow_poll(now))
+    pub(crate) fn carries_slow_request(
+        &self,
+        now: Instant,
+        leaving: Option<Instant>,
+        controllers: &Controllers,
+    ) -> bool {
+        self.source.is_held()
+            && (controllers.have_slow_write(now, leaving) || controllers.have_slow_poll(now))
     }
 
     /// Whether a floating address is on a node that isn't the first in succession.

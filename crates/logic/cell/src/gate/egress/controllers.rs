@@ -44,6 +44,8 @@ pub(crate) struct Controllers {
     troubled: u64,
     /// The same, of those that had holds or waiting requests.
     occupied: u64,
+    /// The leader is leaving, and gives the slow ones no further write.
+    pub(crate) are_winding_down: bool,
 }
 
 pub(crate) struct Controller {
@@ -59,6 +61,8 @@ pub(crate) struct Controller {
     pub(super) permits_out: u32,
     /// How many writes in a row it has answered sooner than a successor would cut them off.
     pub(super) quick_answers: u8,
+    /// When it was last given a write while it had none, or ended one.
+    pub(super) busy_since: Instant,
     /// The writes before this index may have come from another source port than the present one.
     pub(super) same_port_from: u64,
     /// Its place in the plant file, or none once it has been removed.
@@ -79,6 +83,7 @@ impl Controller {
             worked_until_held: Duration::ZERO,
             permits_out: 0,
             quick_answers: 0,
+            busy_since: Instant::default(),
             same_port_from: 0,
             place: None,
             is_wanted: false,
@@ -103,6 +108,7 @@ impl Controllers {
             touched: 0,
             troubled: 0,
             occupied: 0,
+            are_winding_down: false,
         };
         controllers.configure(configs, 0);
         controllers
@@ -334,16 +340,24 @@ impl Controllers {
         free.map(|it| it.config.timing().bearable_hold()).min()
     }
 
-    /// Whether it has a write to finish that may take longer than a successor would wait: its
-    /// deadline is longer than another controller's, or its own hasn't shown itself to be quick.
-    pub(crate) fn have_slow_write(&self) -> bool {
+    /// Whether it has a write to finish that may take longer than a successor would wait. Any may
+    /// that has been with its controller for long, or since this node began `leaving`.
+    pub(crate) fn have_slow_write(&self, now: Instant, leaving: Option<Instant>) -> bool {
+        let is_overdue = |it: &Controller| {
+            let limit = now - it.config.timing().bearable_hold();
+            it.permits_out > 0 && it.busy_since <= leaving.map_or(limit, |since| since.max(limit))
+        };
+        let listed = self.slots.iter().filter(|it| it.place.is_some() && !it.reach.is_down());
+        let mut open = listed.filter(|it| it.queue.has_writes() || it.permits_out > 0);
+        open.any(|it| is_overdue(it) || self.is_slow(it))
+    }
+
+    /// Whether its deadline is longer than another's, or it hasn't shown itself to be quick.
+    pub(super) fn is_slow(&self, controller: &Controller) -> bool {
         const QUICK_ANSWERS_MIN: u8 = 16;
-        let listed = self.slots.iter().filter(|it| it.place.is_some());
-        let shortest = listed.clone().map(|it| it.config.deadline).min();
-        let mut slow = listed.filter(|it| {
-            Some(it.config.deadline) > shortest || it.quick_answers < QUICK_ANSWERS_MIN
-        });
-        slow.any(|it| (it.queue.has_writes() || it.permits_out > 0) && !it.reach.is_down())
+        let mut listed = self.slots.iter().filter(|it| it.place.is_some());
+        controller.quick_answers < QUICK_ANSWERS_MIN
+            || listed.any(|it| it.config.deadline < controller.config.deadline)
     }
 
     pub(in crate::gate) fn have_slow_poll(&self, now: Instant) -> bool {

@@ -33,7 +33,7 @@ impl Egress {
         if let Some(order) = self.next_demand(now, consensus, slot) {
             return Some(order);
         }
-        let Controller { config, queue, holds, permits_out, worked_until_held, .. } =
+        let Controller { config, queue, holds, permits_out, busy_since, worked_until_held, .. } =
             &mut self.controllers[slot];
         let readiness = Readiness {
             now,
@@ -49,6 +49,9 @@ impl Egress {
             assert!(write.index < log.commit_len(), "only a committed write is sent");
             assert!(write.index < log.base() || log.contains(write), "it's the committed record");
             host.journal.note(self.cell, write, Progress::Sending);
+            if *permits_out == 0 {
+                *busy_since = now;
+            }
             *permits_out += 1;
         }
         Some(dispatch)
@@ -62,9 +65,10 @@ impl Egress {
         result: WriteResult<'_>,
     ) {
         let Permit { controller, write, arrival, unit, requester, .. } = permit;
-        let Controller { config, queue, holds, permits_out, quick_answers, work, .. } =
-            &mut self.controllers[controller.slot];
-        *permits_out -= 1;
+        let Controller {
+            config, queue, holds, permits_out, quick_answers, busy_since, work, ..
+        } = &mut self.controllers[controller.slot];
+        (*permits_out, *busy_since) = (*permits_out - 1, host.instant());
         queue.handle_write_ended(write);
         let in_vain = match result {
             WriteResult::Answered { .. } | WriteResult::NotSent(_) => None,
@@ -303,7 +307,11 @@ impl Egress {
         let now = host.instant();
         let slot = slot.ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
-            let latest = now + self.controllers[slot?].config.timing().cutoff();
+            let controller = &self.controllers[slot?];
+            if self.controllers.are_winding_down && self.controllers.is_slow(controller) {
+                return Err(DropReason::LeaderLost);
+            }
+            let latest = now + controller.config.timing().cutoff();
             if deadline > now { Ok((slot?, deadline.min(latest))) } else { Err(DropReason::Late) }
         });
         if admitted.is_ok() {
