@@ -69,6 +69,26 @@ impl Site {
         self.qgate("move").args(["--cell", &self.rig.plant.cells[0].name]).output().unwrap()
     }
 
+    /// Has the plant file name the first node again, where the cell began.
+    fn plan_way_back(&mut self) {
+        self.rig.plant.cells[0].nodes[0] = self.rig.plant.nodes[0].name.clone();
+        self.rig.save();
+        assert_succeeds(self.qgate("init").output().unwrap());
+        self.rig.signal_reload();
+        let digest = self.rig.plant.fingerprint().to_string();
+        (0..3).for_each(|node| self.rig.await_snapshot(node, |it| it.plant_digest == digest));
+    }
+
+    /// Spoils the first half of a node's history, in place.
+    fn damage_tail(&self, node: usize) {
+        use std::os::unix::fs::FileExt;
+        let tail = self.data(node).join("history").join(&self.rig.plant.cells[0].name).join("tail");
+        let file = std::fs::File::options().write(true).open(&tail).unwrap();
+        let frames = std::fs::read(&tail).unwrap();
+        let starts = (600..frames.len() / 2).step_by(64).filter(|&at| frames[at] != 0);
+        starts.for_each(|at| file.write_all_at(&[!frames[at]], at as u64).unwrap());
+    }
+
     fn release(&self, options: &[&str]) -> Output {
         let cell = &self.rig.plant.cells[0].name;
         self.qgate("release").args(["--cell", cell]).args(options).output().unwrap()
@@ -627,16 +647,31 @@ fn a_former_node_adds_no_lost_records_to_the_archive() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("has left this node"), "{output:?}");
 
     // Nor does a sound node leave to make room for that copy.
-    site.rig.plant.cells[0].nodes[0] = site.rig.plant.nodes[0].name.clone();
-    site.rig.save();
-    assert_succeeds(site.qgate("init").output().unwrap());
-    site.rig.signal_reload();
-    let digest = site.rig.plant.fingerprint().to_string();
-    (0..3).for_each(|node| site.rig.await_snapshot(node, |it| it.plant_digest == digest));
+    site.plan_way_back();
+    for is_damaged in [false, true] {
+        if is_damaged {
+            site.damage_tail(0);
+        }
+        let output = site.move_cell();
+        let refusal = String::from_utf8_lossy(&output.stderr);
+        assert!(refusal.contains(&format!("move history/{cell} out")), "{output:?}");
+        site.await_cells(3, 1);
+    }
+}
+
+#[test]
+fn damage_on_a_node_that_stays_contradicts_no_old_copy() {
+    let mut site = Site::start(1);
+    let mut station = site.rig.station(0, 0);
+    (2..100).for_each(|value| station.set(value));
+    site.await_signed(&[0, 1]);
+    assert_succeeds(site.move_cell());
+    site.await_cells(0, 0);
+    site.await_signed(&[1]);
+    site.plan_way_back();
+    site.damage_tail(1);
     let output = site.move_cell();
-    let refusal = String::from_utf8_lossy(&output.stderr);
-    assert!(refusal.contains(&format!("move history/{cell} out")), "{output:?}");
-    site.await_cells(3, 1);
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("contradicts"), "{output:?}");
 }
 
 #[test]

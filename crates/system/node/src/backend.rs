@@ -175,7 +175,9 @@ impl Backend for AdminBackend {
             MoveStep::Prove { ref peers } => {
                 fitness::prove(&setup.current(), store.dir(), peers).map_err(refused)?;
             }
-            MoveStep::Prepare => old_copy = fitness::end_of_copy(store, &order.cell),
+            MoveStep::Prepare => {
+                old_copy = fitness::end_of_copy(store, &order.cell).map_err(refused)?
+            }
             MoveStep::Compare { len, tag } => {
                 fitness::compare_copy(store, &order.cell, len, tag).map_err(refused)?;
             }

@@ -26,17 +26,29 @@ pub(crate) fn prove(setup: &Setup, data: &Path, peers: &[String]) -> Result<(), 
     })
 }
 
-/// The length and the tag of the node's copy of a chain, if it has one that it can read.
-pub(crate) fn end_of_copy(store: &Store, cell: &str) -> Option<(u64, u64)> {
-    let chain = Source::of_store(store).and_then(|source| source.chain(cell)).ok()?;
-    Some((chain.range().end, chain.tag_at(chain.range().end)?))
+/// The length and the tag of the node's copy of a chain, if it has one. A damaged one may
+/// hide records that the cell went on without.
+pub(crate) fn end_of_copy(store: &Store, cell: &str) -> Result<Option<(u64, u64)>, String> {
+    let source = Source::of_store(store).map_err(|error| error.to_string())?;
+    if !source.cells().iter().any(|it| it == cell) {
+        return Ok(None);
+    }
+    let chain = source.chain(cell).ok().filter(|chain| chain.damage().is_none());
+    let chain = chain.ok_or_else(|| {
+        format!(
+            "its old copy of the cell is damaged, and can't be compared with the chain; stop the \
+             node, move history/{cell} out of its data folder, keep that, and start it"
+        )
+    })?;
+    Ok(chain.tag_at(chain.range().end).map(|tag| (chain.range().end, tag)))
 }
 
 /// Fails if a node with such a copy would halt beside this one.
 pub(crate) fn compare_copy(store: &Store, cell: &str, len: u64, tag: u64) -> Result<(), String> {
     // A copy that can't be read shows nothing.
     let Ok(chain) = Source::of_store(store).and_then(|it| it.chain(cell)) else { return Ok(()) };
-    match len > chain.range().end || chain.tag_at(len).is_some_and(|own| own != tag) {
+    let is_beyond = len > chain.range().end && chain.damage().is_none();
+    match is_beyond || chain.tag_at(len).is_some_and(|own| own != tag) {
         true => Err(format!("its chain doesn't begin with those {len} records")),
         false => Ok(()),
     }

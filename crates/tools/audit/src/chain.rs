@@ -165,7 +165,7 @@ impl Chain {
     }
 
     /// The damage at which the chain ends, if any.
-    pub(crate) fn damage(&self) -> Option<&Damage> {
+    pub fn damage(&self) -> Option<&Damage> {
         self.damage.as_ref()
     }
 
