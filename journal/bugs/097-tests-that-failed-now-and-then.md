@@ -24,8 +24,8 @@ The case of the backlog runs at a higher priority, with the same load and limits
 
 The pipeline's test now has a long timeout, and still demands every answer.
 The script still fails. By the code, a tail is rewritten once 512 KiB of it is superseded, which bounds the padding to
-22 MB for 42 cells. A run of 48 minutes grew by 0.85 GB a day throughout, and ended before any tail had been rewritten,
-so that bound has not been seen on a real node. The store's own test now shows it, so the script's figure is what 20 s of padding extrapolate to, and no lasting growth.
+22 MB for 42 cells. The script's flood was then run for 68 minutes on real nodes. A node held 8.2 MB after 2 minutes and 37.3 MB after 50.
+Its tails were then rewritten, which left 17.2 MB after 54. That is about 250 MB a day, so the script's figure is what 20 s of padding extrapolate to, and no lasting growth.
 
 ## Test
 `the_padding_of_many_small_flushes_does_not_add_up`, in the history's tests, fails if the rewrite is taken out. The unit test of a denied host's budget counts its records.
@@ -34,7 +34,7 @@ so that bound has not been seen on a real node. The store's own test now shows i
 None.
 
 ## Attempts
-I expected the first rewrite within 25 minutes, and then within 48. The next run should last two hours.
+I expected the first rewrite within 25 minutes, and then within 48. It came after 52.
 
 For the slow controller's test, the first guess was that a stall moved the floating address, and a longer deadline would have hidden bug 337. The chain showed no move.
 A higher priority alone still left 1 failure in 24 runs under that load, so the test was made to repeat its steps up to three times if the lead or an address had moved, and to rerun `doctor`.
