@@ -44,6 +44,19 @@ Or the host sends other bytes under the same id, as a heartbeat that toggles doe
 A node that sends no answer during a fault lists the write itself, since its peers may have stalled with it (bug 322). A node that restarts among restarted peers lists its writes from a note on its own disk (bug 264).
 A leader searches its predecessors' records for the twin of a write that has been held up (bug 222).
 
+## What counts as proof
+A resend's answer counts as heard only once its own node has written it (bug 393), and a restart doesn't turn an unheard answer into a heard one (bug 394).
+The disk lags, so it gets no proof that a clearance could still undo (bug 400). A write that has lost a race is no twin of any other (bug 395).
+A node that has just started gives one peer time to notice the loss of the other (bug 404).
+
+`OnlyResendsAbsorbed` flagged two kinds of silence that were already part of the design, and now allows them. In seeds 700054213 and 700078231, a node had no quorum because two disks stalled, and sent no answer.
+In seed 700005951, damage set a log back, and its note of the node's replies with it, as a restored disk does (bug 264).
+
+Three seeds with `--no-ids` still fail, and we left their checks alone. In 700054412 an earlier leader's write lay in the network for over `transit_max_ms`, which is bug 31.
+In 700030383 two cells' leads returned one after the other, and `Progress` allows for only one such wait. Seed 700087011 fails that check too, and was not traced.
+Four other seeds fail. In 700209024 and 700264418 a true retry got its own answer, though its connection had carried new requests, where the manual says silence.
+In 700218788 with `--scans`, a short cut ended a long isolation early, so the checker took a node for lost that had answered. The `duplicate` in 700260820 was not traced.
+
 # The second design
 
 ## Problem

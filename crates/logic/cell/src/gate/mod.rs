@@ -212,6 +212,8 @@ impl Gate {
                     {
                         ingress.handle_withheld(host.instant(), it);
                         host.advance_soon();
+                    } else if origin == host.origin(origin.sequence) {
+                        ingress.resends.handle_offered(index);
                     }
                 }
                 (_, Some(origin)) => _ = ingress.relay.handle_committed(host, index, origin, None),

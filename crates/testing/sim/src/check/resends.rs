@@ -41,7 +41,11 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
         }
         if is_dropped_as_duplicate(evidence, number) {
             // A frame that waits on its node can be outrun by its own resend, which is then the twin.
-            let is_lost = |it| !was_reported(history, it) || lost_its_leader(evidence, it);
+            let is_lost = |it| {
+                !was_reported(history, it)
+                    || lost_its_leader(evidence, it)
+                    || lost_its_quorum(history, it)
+            };
             let is_twin = |(other, it): (usize, &Request)| {
                 let [first, second] =
                     if it.arrived <= request.arrived { [other, number] } else { [number, other] };
@@ -204,7 +208,7 @@ fn was_reported(history: &History, number: usize) -> bool {
 }
 
 /// Whether a write's node crashed before it had noted the reply on its disk, and a peer that had
-/// heard of that reply also stopped before the write's repeat. A disk that is set back, or that is
+/// heard of that reply also stopped before the write's repeat. A disk that is set back, damaged, or
 /// stalled from before that note until its node stops, may also name peers that have long gone.
 fn was_forgotten(history: &History, write: &Request, again: &Request) -> bool {
     let (Some(&(replied, _)), node) = (write.replies.first(), history.node_of(write)) else {
@@ -215,7 +219,7 @@ fn was_forgotten(history: &History, write: &Request, again: &Request) -> bool {
     };
     let stopped_at = history.processes[write.process].stopped_at.filter(|&at| at < again.arrived);
     let is_stale = |(fault, during): (Fault, &Range<Time>)| match fault {
-        Fault::RollBack(it) => it == node,
+        Fault::RollBack(it) | Fault::Corrupt(it) => it == node,
         Fault::StallDisk(it) => {
             it == node
                 && during.start < replied + NOTED_WITHIN
@@ -262,6 +266,19 @@ fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
             || others(leader).into_iter().all(is_parted)
             || is_replaced
                 && history.is_disturbed(span.start.saturating_sub(ELECTED_WITHIN)..span.end))
+}
+
+/// Whether a write's node sent no answer, and two nodes were unable to log at one moment meanwhile.
+fn lost_its_quorum(history: &History, number: usize) -> bool {
+    let write = &history.requests[number];
+    let disabled = history.faults_in(under_way(write)).filter_map(|(fault, during)| match fault {
+        Fault::StallDisk(node) => Some((node, during)),
+        _ => Some((fault.stops()?, during)),
+    });
+    let overlaps = |(node, one): (NodeIndex, &Range<Time>)| {
+        disabled.clone().any(|(it, other)| it != node && other.contains(&one.start))
+    };
+    matches!(write.replies[..], [(_, Reply::Silence)]) && disabled.clone().any(overlaps)
 }
 
 /// What came between a repeat that was dropped and its next try doesn't count. After a leader's

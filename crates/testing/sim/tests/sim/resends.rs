@@ -42,8 +42,12 @@ fn open_write_of_a_killed_node(world: &mut World) -> usize {
 }
 
 /// Resends a write through `C`, and returns how often its bytes have reached the controller.
-fn runs_after_resend(mut world: World, first: usize) -> usize {
-    let again = world.resend_through(C, first).unwrap();
+fn runs_after_resend(world: World, first: usize) -> usize {
+    runs_after_resend_through(C, world, first)
+}
+
+fn runs_after_resend_through(node: usize, mut world: World, first: usize) -> usize {
+    let again = world.resend_through(node, first).unwrap();
     world.run_for(ms(100));
     let history = passes(world);
     assert!(history.requests[again].heard);
@@ -153,6 +157,43 @@ fn answer_that_finds_its_connection_closed_is_kept_for_the_next_resend() {
             assert_eq!(runs_after_resend(world, answered), 2, "the answer is given once");
         });
     }
+}
+
+#[test]
+fn retry_that_arrives_with_the_commit_of_an_abandoned_resend_is_not_run() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(60));
+        world.inject(Fault::StallDisk(C), ms(10));
+        let closed = world.resend_through(A, first).unwrap();
+        world.part(closed, Parting::Closes);
+        world.run_for(ms(4));
+        world.write(A, 1);
+        world.run_for(ms(4));
+        // The leader then reads of the commit and reads the retry in one turn.
+        world.inject(Fault::Pause(A, Moment::Now), ms(6));
+        world.run_for(ms(4));
+        assert_eq!(runs_after_resend_through(A, world, first), 1);
+    });
+}
+
+#[test]
+fn retry_after_an_abandoned_resend_is_not_run_though_all_nodes_have_restarted() {
+    on_one_cell(|mut world| {
+        let first = open_write_of_a_killed_node(&mut world);
+        let closed = world.resend_through(C, first).unwrap();
+        world.part(closed, Parting::Closes);
+        world.run_for(ms(500));
+        for node in [A, C] {
+            world.inject(Fault::Kill(node, Moment::Now), ms(100));
+        }
+        world.run_for(ms(2_000));
+        world.resend_through(C, first).unwrap();
+        world.run_for(ms(1_000));
+        assert_eq!(deliveries(world.history(), first), 1);
+        passes(world);
+    });
 }
 
 #[test]
@@ -596,6 +637,30 @@ fn retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out() {
 }
 
 #[test]
+fn disk_does_not_vouch_for_an_answer_that_left_after_a_link_was_reset() {
+    for reset in [25, 260].map(ms) {
+        on_one_cell(|mut world| {
+            let first = write_in_flight(&mut world);
+            world.inject(Fault::ResetLink(A, B), reset);
+            world.inject(Fault::HoldLink(C, B), reset);
+            while world.history().requests[first].replies.is_empty() {
+                world.run_for(us(100));
+            }
+            (0..3).for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), ms(50)));
+            world.run_for(ms(2_000));
+            if world.history().requests[first].heard {
+                command_again(&mut world, C, first);
+                passes(world);
+            } else {
+                world.resend_through(C, first);
+                world.run_for(ms(1_000));
+                assert_eq!(deliveries(&passes(world), first), 1);
+            }
+        });
+    }
+}
+
+#[test]
 fn disk_does_not_vouch_for_an_answer_that_a_returning_node_then_handed_over() {
     let mut world = plant_with(&[Ids::ByMessage]);
     let first = write_in_flight(&mut world);
@@ -608,6 +673,21 @@ fn disk_does_not_vouch_for_an_answer_that_a_returning_node_then_handed_over() {
     let again = command_again(&mut world, C, first);
     let history = passes(world);
     assert_eq!(deliveries(&history, first), 1 + usize::from(history.requests[again].heard));
+}
+
+#[test]
+fn resend_through_a_leader_that_never_heard_the_lost_node_is_carried_out_once() {
+    for wait in [3, 5, 8].map(ms) {
+        on_one_cell(|mut world| {
+            let first = write_in_flight(&mut world);
+            world.inject(Fault::PowerCut(B, Moment::Now), FOR_GOOD);
+            world.inject(Fault::Kill(A, Moment::Now), ms(2));
+            world.run_for(wait);
+            world.resend_through(A, first);
+            world.run_for(ms(1_500));
+            assert_eq!(deliveries(&passes(world), first), 1);
+        });
+    }
 }
 
 #[test]

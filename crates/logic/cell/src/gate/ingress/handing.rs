@@ -19,6 +19,7 @@ use crate::wire::{Handing, Message, UnreportedWrite};
 impl Ingress {
     /// Notes that the stations have been handed all replies so far, and has the peers told.
     pub(crate) fn handle_replies_sent(&mut self, host: &mut Host, consensus: &Consensus) {
+        self.resends.handle_replies_sent();
         self.relay.report_replies(|replied| {
             for peer in PEERS {
                 host.report(consensus.peer_id(peer), self.cell.number, replied.clone());
@@ -100,7 +101,8 @@ impl Ingress {
         let incarnation = host.link(from).incarnation().expect("it has been heard");
         match message {
             Message::Answering { sequence, index } => {
-                if let Some(may_go) = self.clear(consensus, Origin { incarnation, sequence }, index)
+                if let Some(may_go) =
+                    self.clear(host.instant(), consensus, Origin { incarnation, sequence }, index)
                 {
                     host.link_mut(from).post(self.cell, &Message::Cleared { sequence, may_go });
                 }
@@ -129,7 +131,7 @@ impl Ingress {
             for link in links {
                 host.link_mut(link).post(self.cell, &Message::Answering { sequence, index });
             }
-            let verdict = self.clear(consensus, host.origin(sequence), index);
+            let verdict = self.clear(host.instant(), consensus, host.origin(sequence), index);
             if let (None, Some(may_go)) = (leader, verdict) {
                 self.relay.handle_cleared(host, sequence, may_go);
             }
@@ -213,9 +215,16 @@ impl Ingress {
     }
 
     /// Notes that the answer to the write at `index` is about to leave. A leader says if it may.
-    fn clear(&mut self, consensus: &Consensus, write: Origin, index: u64) -> Option<bool> {
+    fn clear(
+        &mut self,
+        now: Instant,
+        consensus: &Consensus,
+        write: Origin,
+        index: u64,
+    ) -> Option<bool> {
+        let is_vouched_for = self.resends.is_vouched_for(now, index);
         self.resends.handle_answering(write);
-        consensus.tip().map(|tip| !tip.is_resent(index))
+        consensus.tip().map(|tip| !tip.is_resent(index) && !is_vouched_for)
     }
 
     fn tell_changes(&mut self, host: &mut Host) {

@@ -181,7 +181,9 @@ impl Ingress {
         let key = |write: WriteRef| (UNREPORTED, write.index, write.tag);
         let mut old = std::mem::take(&mut self.on_disk.unreported);
         for it in self.resends.unreported(host.instant(), log).filter(|it| it.was_under_way) {
-            let UnreportedWrite { write, body, answer, handing, unreported_resend, .. } = it;
+            let UnreportedWrite { write, body, answer, handing, .. } = it;
+            // A later process can't vouch for an answer that went unheard, but must not take it for heard.
+            let unreported_resend = it.unreported_resend.max(it.unheard);
             self.on_disk.unreported.insert(write, (answer.is_some(), handing, unreported_resend));
             if old.remove(&write) != Some((answer.is_some(), handing, unreported_resend)) {
                 let until = WallTime(host.now.wall.0.saturating_add(it.remaining_us.into()));

@@ -68,7 +68,7 @@ impl Ingress {
             is_stranded: false,
             relay: Relay::new(cell, now, first_sequence),
             untold: Untold::new(),
-            resends: Resends::default(),
+            resends: Resends::new(now),
             on_disk: Box::default(),
         }
     }

@@ -40,6 +40,8 @@ use crate::wire::{Handing, UnreportedWrite};
 
 #[derive(Default)]
 pub(in crate::gate) struct Resends {
+    /// When this process took up the cell.
+    began_at: Instant,
     peers: [PeerWrites; 2],
     losses: Vec<Loss>,
     /// The loss of this node's last process, and who can have seen it, until a peer has been heard.
@@ -47,6 +49,8 @@ pub(in crate::gate) struct Resends {
     unreported: UnreportedWrites,
     /// This node's connections on which a later frame than the first may be a resend.
     resending: BTreeMap<u64, Tries>,
+    /// The indexes of this node's own resends whose answers may yet find their connections closed.
+    offered: Vec<u64>,
     openers: Openers,
     /// How much of the log has been searched for unreported writes and their outcomes.
     searched: u64,
@@ -78,8 +82,12 @@ struct Loss {
 }
 
 impl Resends {
+    pub(super) fn new(began_at: Instant) -> Self {
+        Self { began_at, ..Self::default() }
+    }
+
     pub(super) fn prefetch(&self) {
-        prefetch_all!(self.waiting, self.resending, self.openers);
+        prefetch_all!(self.waiting, self.resending, self.offered, self.openers);
     }
 
     pub(super) fn prefetch_reports(&self) {
@@ -221,6 +229,16 @@ impl Resends {
         Ok(())
     }
 
+    /// Notes that the answer for this node's resend at `index` is on its way to a socket.
+    pub(in crate::gate) fn handle_offered(&mut self, index: u64) {
+        self.offered.push(index);
+    }
+
+    /// Notes that each of those has left, or has been taken back.
+    pub(super) fn handle_replies_sent(&mut self) {
+        self.offered.clear();
+    }
+
     /// Takes back the answer of the write at index `of` from the resend at `index`.
     pub(super) fn handle_unheard(&mut self, index: u64, of: u64) {
         self.unreported.at(of).for_each(|(_, it)| it.unheard = it.unheard.max(index));
@@ -256,13 +274,23 @@ impl Resends {
         rest.filter_map(move |(write, it)| it.describe(now, log, write))
     }
 
-    /// All the writes that may yet be resent.
+    /// All the writes that may yet be resent, for the disk. That lags, so it gets no proof that a
+    /// clearance could still undo.
     pub(super) fn unreported<'a>(
         &'a self,
         now: Instant,
         log: &'a Log,
     ) -> impl Iterator<Item = UnreportedWrite<'a>> {
-        self.unreported.from(0).filter_map(move |(write, it)| it.describe(now, log, write))
+        self.unreported.from(0).filter_map(move |(write, it)| {
+            let is_early = it.handing == Handing::Ended && !it.has_ended_for_good(now);
+            let handing = if is_early { Handing::Uncleared } else { it.handing };
+            Some(UnreportedWrite { handing, ..it.describe(now, log, write)? })
+        })
+    }
+
+    /// Whether a disk may say that the answer to the write at `index` never left.
+    pub(super) fn is_vouched_for(&mut self, now: Instant, index: u64) -> bool {
+        self.unreported.at(index).any(|(_, it)| it.has_ended_for_good(now))
     }
 
     /// Notes whether `peer` knows of the writes at these indexes.
@@ -372,7 +400,9 @@ impl Resends {
     /// that time is a new command.
     fn is_over(&self, now: Instant, log: &Log, write: WriteRef, arrival: Instant) -> bool {
         // The resend's node may be lost too, and not yet be missed.
-        let is_unreported = |it: Resent| self.reports().any(|of| of.is_unreported(it.origin));
+        let is_unreported = |it: Resent| {
+            self.offered.contains(&it.index) || self.reports().any(|of| of.is_unreported(it.origin))
+        };
         self.unreported.get(write).is_none_or(|it| {
             it.until <= now
                 || it.is_void(log, write)
@@ -536,6 +566,19 @@ mod tests {
         for is_alike in [false, true] {
             assert_eq!(decodes(2_000, is_alike), decodes(200, is_alike));
         }
+    }
+
+    #[test]
+    fn the_loser_of_a_race_is_no_twin_of_a_later_command() {
+        let Record::Write(winner) = write(0, 7) else { unreachable!() };
+        let of =
+            |incarnation, sequence| Write { origin: Origin { incarnation, sequence }, ..winner };
+        let (mut resends, time) = (Resends::default(), (Instant(1), Duration::from_secs(1)));
+        resends.note_opener((&winner, 0), time.0, time.0 + time.1);
+        let log = Log::of([Record::Write(winner)]);
+        assert!(resends.has_twin(time, &log, &of(2, 0), (Instant(0), None, false)));
+        let log = Log::of([winner, of(2, 0)].map(Record::Write));
+        assert!(!resends.has_twin(time, &log, &of(1, 1), (time.0, None, false)));
     }
 
     #[test]

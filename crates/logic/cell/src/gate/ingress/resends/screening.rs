@@ -155,8 +155,11 @@ impl Resends {
                 });
                 let searched = if has_searched { log.commit_len() } else { 0 };
                 let unseen_from = twin.unwrap_or(0).max(searched);
+                // Only the other peer can tell of one that was lost just before this node started.
+                let awaits_word = !has_searched && now < self.began_at + time_to_notice_loss(host);
                 match twin {
                     Some(_) if is_early => Screening::Wait,
+                    None if awaits_word => Screening::Wait,
                     _ => Screening::New(Doubt {
                         unseen_from: is_informed.then_some(unseen_from),
                         is_silent: twin.is_some() || knowledge == Knowledge::Lacking || is_waking,

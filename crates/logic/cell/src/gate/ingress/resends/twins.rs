@@ -3,7 +3,7 @@
 //! A station that sees its node die can resend within a millisecond. The original and the resend
 //! then race to the leader, and either can win. The second to be logged is dropped in silence.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub(super) struct Openers {
     /// The hosts that have lost such a race, and whose pipelines may follow: the index of the
     /// winner, and until when.
     racing: BTreeMap<IpAddr, (u64, Instant)>,
+    /// The process and sequence of each write that has lost one. It never runs, so it is nobody's twin.
+    losers: BTreeSet<(u64, u64)>,
     searched: Searched,
     /// On any node, how many records were committed at some times within the longest deadline.
     lengths: VecDeque<(Instant, u64)>,
@@ -45,9 +47,10 @@ struct Searched {
 
 impl Searched {
     /// The newest write with this digest of each process, if that is at index `from` or beyond.
+    /// The `losers` are left out.
     fn find(
         &mut self,
-        log: &Log,
+        (log, losers): (&Log, &BTreeSet<(u64, u64)>),
         from: u64,
         key: u64,
         until: Instant,
@@ -55,7 +58,9 @@ impl Searched {
         let from = from.max(log.base());
         let known = if self.indexes.end <= from { from..from } else { self.indexes.clone() };
         for index in (from..known.start).chain(known.end..log.len()) {
-            if let Some((_, write)) = log.write_at(index) {
+            if let Some((_, write)) = log.write_at(index)
+                && !losers.contains(&(write.origin.incarnation, write.origin.sequence))
+            {
                 let place = (digest(Key::of(&write)), write.origin.incarnation);
                 let newest = self.newest.entry(place).or_default();
                 *newest = index.max(*newest);
@@ -74,12 +79,16 @@ impl Openers {
         // Races that never end must not make it grow for ever.
         let is_long = self.searched.newest.len() > SEARCHED_MAX && !self.racing.is_empty();
         if self.searched.until <= now || is_long {
-            self.handle_truncated();
+            self.searched = Searched::default();
+        }
+        if self.racing.is_empty() || self.losers.len() > SEARCHED_MAX {
+            self.losers.clear();
         }
     }
 
     pub(super) fn handle_truncated(&mut self) {
         self.searched = Searched::default();
+        self.losers.clear();
     }
 }
 
@@ -116,7 +125,7 @@ impl Resends {
             });
             lost.chain(open.map(|(at, _)| at)).map(|at| at.index).next()
         });
-        let Openers { frames, racing, searched, .. } = &mut self.openers;
+        let Openers { frames, racing, losers, searched, .. } = &mut self.openers;
         if original.is_none() && frames.is_empty() && racing.is_empty() {
             return false;
         }
@@ -130,21 +139,24 @@ impl Resends {
             // Under an opening id, two commands may just have crossed.
             found.filter(|_| was_held_up || is_resendable(write)).map(|(&(_, index), _)| index)
         };
-        if let Some(winner) = original.or_else(resend) {
+        let has_lost = if let Some(winner) = original.or_else(resend) {
             // Only what was logged within a deadline or so can be in a race.
             let is_recent = log.expires_at(winner) + deadline > now;
             if is_recent {
                 racing.insert(frame.host, (winner, now + deadline));
             }
-            return true;
+            true
+        } else {
+            racing.get(&frame.host).is_some_and(|&(winner, until)| {
+                now < until
+                    && (searched.find((log, losers), winner + 1, key, until))
+                        .any(|index| twin_at(index).is_some())
+            })
+        };
+        if has_lost {
+            losers.insert((process, write.origin.sequence));
         }
-        if let Some(&(winner, until)) = racing.get(&frame.host)
-            && now < until
-            && searched.find(log, winner + 1, key, until).any(|index| twin_at(index).is_some())
-        {
-            return true;
-        }
-        false
+        has_lost
     }
 
     /// Notes how long the chain is, for the writes that arrive from now on.
@@ -177,7 +189,8 @@ impl Resends {
         cutoff: Instant,
     ) -> bool {
         let is_twin = |(_, it): (_, Write<'_>)| it.origin.incarnation != write.origin.incarnation;
-        let mut alike = self.openers.searched.find(log, from, digest(Key::of(write)), cutoff);
+        let Openers { searched, losers, .. } = &mut self.openers;
+        let mut alike = searched.find((log, losers), from, digest(Key::of(write)), cutoff);
         from < log.base() || alike.any(|index| log.write_at(index).is_some_and(is_twin))
     }
 

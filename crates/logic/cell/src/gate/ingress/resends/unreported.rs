@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use qgate_chain::{Origin, Record, Write, WriteRef};
-use qgate_consensus::{Instant, Log, PeerIndex, micros};
+use qgate_consensus::{Instant, Log, PeerIndex, RESEND_WINDOW, micros};
 
 use super::key::{Key, Sender, digest};
 use crate::wire::{Handing, UnreportedWrite};
@@ -17,6 +18,8 @@ const LATER_MAX: usize = 1 << 10;
 /// A frame is compared with only the newest so many writes that are alike. Modbus allows an id once
 /// among a connection's open requests, and a flood that ignores this must not slow the leader.
 pub(super) const ALIKE_MAX: usize = 8;
+/// A link that is reset looks like the end of a process, which has this long to come back.
+const RETURN_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct UnreportedWrites {
@@ -253,6 +256,11 @@ impl Unreported {
                 true => log.get(write.index).is_some() && !log.contains(write),
                 false => chain.has_reached(self.origin),
             }
+    }
+
+    /// Whether its process has been taken for ended for so long that it may no longer hand over the answer.
+    pub(super) fn has_ended_for_good(&self, now: Instant) -> bool {
+        self.handing == Handing::Ended && self.until + RETURN_MAX <= now + RESEND_WINDOW
     }
 
     /// Whether a resend had been given its answer before a frame that arrived at that time.
