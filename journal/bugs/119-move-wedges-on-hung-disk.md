@@ -64,5 +64,8 @@ A second model then broke the fix in four more ways, on real nodes.
 The tests are `no_node_retires_on_a_record_that_a_sound_node_lacks` and `a_second_run_vouches_for_a_node_that_had_the_cell_before` on real nodes, and the simulator's
 `node_that_missed_the_new_one_joining_makes_a_quorum_with_it`.
 
+The last of those changes first left the new node without records, if the returning node still led: it dropped the new node's request as it took it in. Two seeds of the harsher
+simulator found that. The new node now asks only afterwards, which `new_node_follows_a_leader_that_missed_its_joining` tests.
+
 One single fault is left. If the link between the two that stay is cut just as the leader appends the record, writes stop until it is mended.
 Going on with the leader alone is what the first row undid. `cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step` shows it, and is expected to fail.

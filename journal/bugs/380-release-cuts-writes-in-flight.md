@@ -17,7 +17,9 @@ A release now drains the cell as a move does, with no handover. The node ignores
 No test shows the last step of the fix, whose race is a few milliseconds wide and was found by reading.
 
 ## Cost
-A release takes up to 3.5 s, and that long if the node has refusals or notes that no quorum takes. A write whose answer takes longer is still cut off, since the command must work in a bad night too.
+A release takes up to 3.5 s while a controller is slow to answer, and a node takes one order at a time. A write whose answer takes longer is still cut off, since the command must work in a bad night too.
 
 ## Attempts
-None failed.
+The first fix also waited without a quorum, where nothing can end. Each release then took the whole time, and overlapping ones called the last sound node missed.
+A node without a quorum now closes at once, which `releases_without_a_quorum_do_not_wait_for_notes_that_nobody_takes` shows.
+It also went on sending queued writes for 2.1 s, and cut a slow one off. They are now dropped at once, which `a_release_starts_no_write_that_was_waiting` shows.

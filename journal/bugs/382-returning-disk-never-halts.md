@@ -10,7 +10,7 @@ A folder with an abandoned chain came back over 20 s after the loss was accepted
 Only the engine halted, and it compares only what its peer still has in memory. The store found the same contradiction in the sealed history, and told nobody but `status`. Every test had brought the disk back within seconds.
 
 ## Fix
-The store tells the engine when the histories of both peers contradict its own, and the engine halts. One peer's is not enough, since that copy may have been rewritten.
+The store tells the engine when the histories of both peers contradict its own, and the engine halts. One peer's is not enough, since that copy may have been rewritten, unless that peer has been through a loss which this node has missed.
 
 ## Test
 `a_lost_disk_that_comes_back_adds_nothing_to_an_archive` in `crates/qgate/tests/node/backup.rs` now restarts the peers first, and was seen to fail without the fix.
@@ -19,4 +19,4 @@ The store tells the engine when the histories of both peers contradict its own, 
 None.
 
 ## Attempts
-None failed. While one peer is down or its copy is damaged, the node stays `recovering`.
+The first fix always asked for both peers, so two lost disks that came back vouched for each other. `two_lost_disks_that_come_back_together_both_halt` shows that.

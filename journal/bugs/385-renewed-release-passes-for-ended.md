@@ -10,13 +10,14 @@ A released cell was removed and put back, and then lost two disks. Those two nod
 The release was renewed under its old date, which lay before the end that the removal had noted. Its peers took the third node for one that had missed that end.
 
 ## Fix
-A renewed release begins at the moment of its renewal.
+Only an operator's end of a release outdates a peer's word. The end that a removal notes does not.
 
 ## Test
 The end of `a_release_ends_in_the_chain_while_its_cell_is_removed` in `crates/qgate/tests/node/removed_cells.rs` was seen to fail without the fix.
 
 ## Cost
-A node that was off while the cell was put back and guarded again now renews the release as a new one, which a recovering peer takes up. `release --undo` ends it.
+None.
 
 ## Attempts
-None failed.
+The first fix gave the renewed release a new date. A node that had missed both the return and `--undo` then passed a release that nobody had ordered on to each peer that rebooted.
+`a_node_that_missed_a_return_and_the_end_of_its_release_passes_no_release_on` was seen to fail with that fix.

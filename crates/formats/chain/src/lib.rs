@@ -26,7 +26,7 @@ pub use fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime};
 pub use link::{Hash, WriteRef};
 pub use outcome::{Answer, DropReason, Outcome, Outcomes};
 pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Record};
-pub use releases::{RELEASE_REMINDER_SECONDS, Releases, release_start_in};
+pub use releases::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Releases, release_start_in};
 pub use summary::Summary;
 pub use topic::Topic;
 pub use unread::Unread;

@@ -14,6 +14,9 @@ const PERIODS_MAX: usize = 64;
 /// A released node says so this often, so each such note speaks of as much time to come.
 pub const RELEASE_REMINDER_SECONDS: u32 = 3600;
 
+/// Begins the note that ends a release only for as long as its cell is out of the plant file.
+pub const ENDED_BY_REMOVAL: &str = "the cell's removal ended";
+
 /// The fold of a chain's notes on releases.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Releases {
@@ -42,7 +45,9 @@ impl Releases {
         let until = match topic {
             Topic::Released => time.saturating_add(i64::from(RELEASE_REMINDER_SECONDS) * 1_000_000),
             Topic::Resumed => {
-                self.ended_at = self.ended_at.max(Some(time));
+                if !text.starts_with(ENDED_BY_REMOVAL) {
+                    self.ended_at = self.ended_at.max(Some(time));
+                }
                 let begun = self.periods.iter_mut().filter(|period| period.from <= time);
                 begun.for_each(|period| period.until = period.until.min(time));
                 time
@@ -58,7 +63,7 @@ impl Releases {
         self.periods.iter().any(|it| it.from < end.0 && start.0 <= it.until && first <= it.noted_at)
     }
 
-    /// When a release last ended. One that began earlier is only on nodes that missed its end.
+    /// When an operator last ended a release. One that began earlier is only on nodes that missed its end.
     pub fn ended_at(&self) -> Option<WallTime> {
         self.ended_at.map(WallTime)
     }

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use qgate_cell::Phase;
+
 use crate::rig::{QGATE, Rig, eventually};
 
 #[test]
@@ -127,6 +129,36 @@ fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
     fs::rename(kept.join("halted"), history.join("halted")).unwrap();
     rig.cluster.nodes[0].start().unwrap();
     await_archived(&rig, 0, early.path(), 2);
+}
+
+#[test]
+fn two_lost_disks_that_come_back_together_both_halt() {
+    let mut rig = Rig::start();
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    rig.keep_two_nodes();
+    rig.station(0, 0).set(1);
+    (0..2).for_each(|node| _ = await_archived(&rig, node, tempfile::tempdir().unwrap().path(), 1));
+    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    for node in &rig.cluster.nodes[..2] {
+        fs::rename(&node.data, node.data.with_extension("away")).unwrap();
+    }
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
+    rig.cluster.wait_until_ready().unwrap();
+    let mut station = rig.station(2, 0);
+    (2..30).for_each(|value| station.set(value));
+    await_archived(&rig, 2, tempfile::tempdir().unwrap().path(), 28);
+    // The third node then has the place where the chains part only on its disk.
+    rig.cluster.nodes[2].stop().unwrap();
+    for node in &mut rig.cluster.nodes[..2] {
+        node.kill();
+        fs::remove_dir_all(&node.data).unwrap();
+        fs::rename(node.data.with_extension("away"), &node.data).unwrap();
+        node.lose_memo().unwrap();
+    }
+    rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    (0..2)
+        .for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.phase == Phase::Halted));
 }
 
 /// Has `node` archive the cell until `archive` shows `count` writes, and returns those.

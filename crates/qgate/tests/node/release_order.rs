@@ -84,6 +84,38 @@ fn a_release_waits_for_the_answers_to_the_writes_in_flight() {
 }
 
 #[test]
+fn a_release_starts_no_write_that_was_waiting() {
+    let rig = Rig::start_with(|plant| {
+        let controller = &mut plant.cells[0].controllers[0];
+        (controller.max_in_flight, controller.timeout) = (1, Duration::from_secs(3));
+        controller.deadline = Some(Duration::from_secs(10));
+    });
+    let (client, cell) = (Client::admin(&rig.plant).unwrap(), &rig.plant.cells[0]);
+    let mut station = rig.station(0, 0);
+    station.set(1);
+    rig.devices[0].set_write_time(Duration::from_secs(2));
+    (2..4).for_each(|value| _ = station.send(&write(value)));
+    eventually(|| (rig.devices[0].values().len() > 1).then_some(()).ok_or("not sent".into()));
+    client.release(&cell.nodes, &ReleaseOrder { cell: cell.name.clone(), undo: false });
+    assert_eq!(station.receive().1, write(2));
+    assert_eq!(rig.devices[0].values(), [1, 2]);
+}
+
+#[test]
+fn releases_without_a_quorum_do_not_wait_for_notes_that_nobody_takes() {
+    let mut rig = Rig::start();
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let mut station = rig.station(0, 0);
+    station.send(&write(1));
+    rig.await_snapshot(0, |it| {
+        !it.cells[0].status.writable && it.cells[0].status.counters.writes == 1
+    });
+    assert!(!release(&rig, &[]).1.contains(&format!("missed {}", rig.plant.nodes[0].name)));
+    let log = std::fs::read_to_string(&rig.cluster.nodes[0].log).unwrap();
+    assert!(log.contains("released the cell") && !log.contains("still in hand"), "{log}");
+}
+
+#[test]
 fn a_release_does_not_forget_an_unanswered_write() {
     let mut rig = Rig::start();
     let (leader, _) = rig.keep_two_nodes();

@@ -239,6 +239,48 @@ fn a_release_ends_in_the_chain_while_its_cell_is_removed() {
 }
 
 #[test]
+fn a_node_that_missed_a_return_and_the_end_of_its_release_passes_no_release_on() {
+    let mut rig = two_cells();
+    let name = rig.plant.cells[1].name.clone();
+    let release = |rig: &Rig, options: &[&str]| {
+        qgate("release", &rig.plant_file()).args(["--cell", &name]).args(options).output().unwrap()
+    };
+    let await_guarded = |rig: &Rig, node| {
+        rig.await_snapshot(node, |it| {
+            it.cell(&name).is_some_and(|it| it.status.phase == Phase::Active && it.status.writable)
+        })
+    };
+    assert!(release(&rig, &[]).status.success());
+    let cell = remove_second_cell(&mut rig);
+    let file = rig.cluster.nodes[2].data.join("released");
+    let await_dormant = |wanted| {
+        eventually(|| {
+            let text = std::fs::read_to_string(&file).unwrap();
+            (text.contains("removed") == wanted).then_some(()).ok_or(text)
+        })
+    };
+    await_dormant(true);
+    rig.cluster.nodes[2].kill();
+    rig.plant.cells.push(cell);
+    rig.save();
+    assert_succeeds(&mut qgate("init", &rig.plant_file()));
+    rig.signal_reload();
+    (0..2).for_each(|node| await_guarded(&rig, node));
+    eventually(|| {
+        let said = String::from_utf8(release(&rig, &["--undo"]).stdout).unwrap();
+        (said.matches("guards").count() == 2).then_some(()).ok_or(said)
+    });
+    rig.cluster.nodes[2].start().unwrap();
+    await_dormant(false);
+
+    rig.cluster.nodes[0].kill();
+    rig.cluster.nodes[0].lose_memo().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    await_guarded(&rig, 0);
+    rig.station(0, 1).set(1);
+}
+
+#[test]
 fn a_node_with_an_old_bundle_writes_to_no_device_that_both_its_peers_have_given_up() {
     for removes_cell in [true, false] {
         let mut rig = match removes_cell {

@@ -31,12 +31,14 @@ pub enum Notice {
         /// The fold of all its history.
         summary: Summary,
     },
-    /// Both peers' histories contradict this node's, so it can't catch up.
+    /// The history of the peer that the engine named contradicts this node's.
     Contradicted {
         /// The cell.
         cell: CellId,
         /// How many of its records were compared.
         len: u64,
+        /// So does the other peer's.
+        by_both: bool,
     },
     /// Something belongs in a cell's chain.
     Note {

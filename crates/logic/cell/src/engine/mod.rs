@@ -151,9 +151,9 @@ impl<J: Journal> Engine<J> {
         });
     }
 
-    /// Reports that both peers' histories contradict the first `len` records of this node's.
-    pub fn handle_contradicted(&mut self, now: Now, cell: CellId, len: u64) {
-        self.control(now, cell, |it, host| it.consensus.handle_contradicted(host, len));
+    /// Reports that one peer's history, or both, contradict the first `len` records of this node's.
+    pub fn handle_contradicted(&mut self, now: Now, cell: CellId, len: u64, by_both: bool) {
+        self.control(now, cell, |it, host| it.consensus.handle_contradicted(host, len, by_both));
     }
 
     /// Lets time pass, and works out what follows from this turn's inputs.

@@ -49,8 +49,9 @@ impl Replica {
     /// Takes no more requests until [`Self::set_released`], and says whether it has none in hand.
     pub(crate) fn close(&mut self, host: &Host) -> bool {
         if matches!(self.release, Release::None | Release::Closing) {
-            self.release =
-                if self.gate.is_drained(host) { Release::Closed } else { Release::Closing };
+            // Without a quorum nothing that it holds can end, and no write can leave.
+            let is_busy = self.status(host).writable && !self.gate.is_drained(host);
+            self.release = if is_busy { Release::Closing } else { Release::Closed };
         }
         self.release != Release::Closing
     }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use qgate_chain::{Hash, Record, Summary, Topic, WriteRef};
 
 use super::entries::Entry;
-use super::{Change, Consensus, State};
+use super::{Change, Consensus, State, last_loss};
 use crate::host::Host;
-use crate::journal::Vote;
+use crate::journal::{PeerRecoveryId, Vote};
 use crate::names::{PEERS, PeerIndex};
 use crate::priority::Priority;
 use crate::status::Role;
@@ -140,10 +140,15 @@ impl Consensus {
         self.upstream = None;
     }
 
-    /// Halts if the history that it waits for contradicts the first `len` of its committed records.
-    pub fn handle_contradicted(&mut self, host: &mut Host, len: u64) {
-        let source = self.upstream.as_ref().filter(|upstream| upstream.was_sealed);
-        if let Some(peer) = source.map(|it| it.peer).filter(|_| len <= self.log().commit_len()) {
+    /// Takes the store's word that its source's history contradicts the first `len` of its committed
+    /// records. That copy may have been rewritten, so this node halts only if the other peer's
+    /// contradicts them too, or if the source has been through a loss that this log has missed.
+    pub fn handle_contradicted(&mut self, host: &mut Host, len: u64, by_both: bool) {
+        let Some(&Upstream { peer, term, was_sealed: true, .. }) = self.upstream.as_ref() else {
+            return;
+        };
+        let has_missed_loss = last_loss(term) > last_loss(self.log().end().term);
+        if len <= self.log().commit_len() && (by_both || has_missed_loss) {
             self.halt(host, peer, len.saturating_sub(1));
         }
     }
@@ -328,7 +333,9 @@ impl Consensus {
                     let is_choice = matches!(status.role, Role::Candidate(_))
                         && self.storage.ballot().vote == Vote::For(peer);
                     let leads = status.role.is_leader();
-                    (leads || is_choice).then_some((leads, peer))
+                    // A peer drops any request for its log as it takes this node in.
+                    let knows_us = status.your_recovery_id != PeerRecoveryId::Vacant;
+                    ((leads || is_choice) && knows_us).then_some((leads, peer))
                 };
                 PEERS.into_iter().filter_map(follows).max().map(|(_, peer)| (peer, self.term()))
             }

@@ -265,7 +265,9 @@ impl EventLoop {
             Notice::Installed { cell, summary, .. } => {
                 self.engine.handle_installed(now, cell, summary);
             }
-            Notice::Contradicted { cell, len } => self.engine.handle_contradicted(now, cell, len),
+            Notice::Contradicted { cell, len, by_both } => {
+                self.engine.handle_contradicted(now, cell, len, by_both)
+            }
             Notice::Note { cell, topic, text } => self.engine.handle_note(now, cell, topic, &text),
             Notice::Failed(error) => return Err(Error::DiskFailed(error)),
         }

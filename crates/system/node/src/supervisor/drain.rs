@@ -11,9 +11,11 @@ use crate::Engine;
 const CHECK_GAP: Duration = Duration::from_millis(1);
 
 /// Repeats `close` until it says that the cell is drained, and says if that came within `time_max`.
+/// Queued writes are still sent for `queue_time`.
 pub(super) fn drain(
     node: &Supervisor,
     cell: &str,
+    queue_time: Duration,
     time_max: Duration,
     close: fn(&mut Engine, Now, CellId) -> bool,
 ) -> bool {
@@ -24,7 +26,7 @@ pub(super) fn drain(
         }
         // The rest of the time is for the answer to a write in flight, and to tell what was
         // dropped. Nobody else could tell that those were never sent.
-        if started.elapsed() > time_max * 3 / 5 {
+        if started.elapsed() >= queue_time {
             event_loop.with_engine(move |engine, now| engine.give_up_queue(now, id));
         }
         thread::sleep(CHECK_GAP);

@@ -17,6 +17,8 @@ use crate::{Engine, Error};
 
 /// How long a node that leaves a cell waits for the handover and its last answers.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
+/// For how much of that it still sends the writes that it has queued.
+const QUEUE_TIME: Duration = Duration::from_secs(3);
 /// A node that has left and hears no more takes its place again, since the cell may need it.
 const ABSENCE_MAX: Duration = Duration::from_secs(5);
 
@@ -68,7 +70,7 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
         let mut setup = setup.placed().map_err(failed)?;
         // A drained cell takes no more requests, so nothing may stop it from being closed.
         if is_leaving {
-            if !drain(node, &cell, DRAIN_TIME_MAX, Engine::leave_cell) {
+            if !drain(node, &cell, QUEUE_TIME, DRAIN_TIME_MAX, Engine::leave_cell) {
                 tracing::warn!(%cell, "leaving the cell without a full handover");
             }
             setup.left.entry(cell.clone()).and_modify(|left_at| *left_at = Instant::now());

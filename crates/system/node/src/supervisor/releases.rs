@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use qgate_admin::{BackendError, ReleaseOrder};
 use qgate_audit::log::Utc;
 use qgate_cell::CellId;
-use qgate_chain::{RELEASE_REMINDER_SECONDS, Topic, WallTime};
+use qgate_chain::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Topic, WallTime};
 use qgate_durable as durable;
 
 use super::Supervisor;
@@ -117,20 +117,15 @@ fn adopt_heard(node: &mut Supervisor) {
 /// A removed cell has no gate that a write could pass, so its chain mustn't call it released for ever.
 fn follow_removals(node: &mut Supervisor) {
     let (setup, mut dormant) = (node.setup(), BTreeSet::new());
-    for (cell, since) in node.releases.since.clone() {
-        let was_dormant = node.releases.dormant.contains(&cell);
-        if setup.is_removed(&cell) {
-            let text = format!("the cell's removal ended the release that began at {}", Utc(since));
-            if was_dormant || commit_resumption(node, &cell, text).is_ok() {
-                dormant.insert(cell);
+    for (cell, &since) in &node.releases.since {
+        let was_dormant = node.releases.dormant.contains(cell);
+        if setup.is_removed(cell) {
+            let text = format!("{ENDED_BY_REMOVAL} the release that began at {}", Utc(since));
+            if was_dormant || commit_resumption(node, cell, text).is_ok() {
+                dormant.insert(cell.clone());
             }
         } else if was_dormant {
-            // Under its old date it would pass for a release whose end this node has missed.
-            let (id, since) = (CellId::of(&cell), clock::now().wall);
-            let event_loop = node.loops().of(&cell);
-            event_loop.with_engine(move |engine, now| engine.set_released(now, id, Some(since)));
-            note_release(node, &cell, since);
-            node.releases.since.insert(cell, since);
+            note_release(node, cell, since);
         }
     }
     if dormant != node.releases.dormant {
@@ -158,8 +153,8 @@ fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), Bac
     // A bad disk may be why the operator wants out, so the cell is given up all the same.
     let saved = node.releases.save();
     // A station whose write has run unanswered would send it again, past the gate.
-    if !drain(node, cell, DRAIN_TIME_MAX, Engine::close_cell) {
-        tracing::warn!(%cell, "releasing the cell with requests or notes still in hand");
+    if !drain(node, cell, Duration::ZERO, DRAIN_TIME_MAX, Engine::close_cell) {
+        tracing::warn!(%cell, "releasing the cell with requests still in hand");
     }
     note_release(node, cell, since);
     node.follow_releases().map_err(failed)?;

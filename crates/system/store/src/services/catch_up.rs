@@ -116,13 +116,15 @@ fn work(
         };
         // Only now, or a request made in answer to this would pass for a repeat.
         let is_contradicted = matches!(step, TurnResult::OtherChain(..));
+        if let TurnResult::OtherChain(_, len) = step
+            && (job.is_contradicted || !job.is_second_try)
+        {
+            let by_both = job.is_contradicted;
+            context.shared.notifier.post(Notice::Contradicted { cell: job.cell, len, by_both });
+        }
         match step {
             TurnResult::Done(stored, summary) => {
                 stored.post(Notice::Installed { cell: job.cell, summary: *summary })
-            }
-            // One peer's copy may have been rewritten, and must not stop a sound node.
-            TurnResult::OtherChain(_, len) if job.is_contradicted => {
-                context.shared.notifier.post(Notice::Contradicted { cell: job.cell, len });
             }
             TurnResult::Useless(others) | TurnResult::OtherChain(others, _)
                 if !job.is_second_try =>

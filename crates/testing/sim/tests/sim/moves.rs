@@ -223,6 +223,23 @@ fn node_that_missed_the_new_one_joining_makes_a_quorum_with_it() {
     });
 }
 
+#[test]
+fn new_node_follows_a_leader_that_missed_its_joining() {
+    on_one_cell(|mut world| {
+        world.begin_move(C);
+        assert!(world.run_until(ms(3_000), is_joining));
+        // It joins at once when it meets one peer, before the lead can move to that one.
+        world.inject(Fault::Isolate(C), ms(1_100));
+        world.run_for(ms(1_095));
+        world.inject(Fault::CutLink(world.leader(0).unwrap(), C), ms(45));
+        world.run_for(ms(100));
+        let len = world.status(A, 0).unwrap().len;
+        assert!(forwards(&mut world, A));
+        assert!(world.run_until(ms(100), |it| it.status(C, 0).unwrap().len > len));
+        passes(world);
+    });
+}
+
 /// This is a known issue.
 #[test]
 #[should_panic(expected = "writes have stopped")]
