@@ -12,6 +12,7 @@ A station is spared only once it has changed its id, and while it uses none of i
 The leader has a *work clock* for each controller, in `cell/src/gate/egress/work.rs`. It runs while the line is in working order, which the line reports, and stands still while the process is paused.
 A reply says how far that clock ran since its poll was queued, or since its write was committed and free of holds. The station's node takes that from the request's age, and from the ages of those that waited behind it on its connection.
 A request that ends unanswered shows no work, so its time in flight is taken back from those that are queued behind it.
+So is a write's time from the start of a silence of all peers that lasts 100 ms, since the leader's own cable may have been cut.
 
 A line is in working order while it has a station's request in flight on a path that isn't stalled. It also is while it is up, and not getting over a lost reply, an unanswered write or a takeover.
 

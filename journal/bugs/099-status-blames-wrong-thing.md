@@ -21,3 +21,6 @@ The simulator's `no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller` fai
 
 ## Attempts
 None failed. An empty field still gives a new controller the default, since most lists leave such fields empty on purpose.
+
+The fault case fails at times on a starved machine: in 4 of 24 runs at the lowest priority under a load of 150. Writes there miss their 20 ms outside the stall too, and `controller_busy` is the reason that is left when no other applies.
+Counting only the drops behind the stalled write still failed under that load, so the case is unchanged. A leader that could tell its own delay from the controller's is left to try.

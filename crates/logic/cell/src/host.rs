@@ -30,6 +30,8 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) woke_at: Instant,
     /// The length of all its pauses that a peer or a station may have noticed.
     pub(crate) slept: Duration,
+    /// When it last heard no peer for long, so that its own cable may have been cut.
+    pub(crate) cut_off: Range<Instant>,
     /// For encoding lists, which then needs no allocation.
     pub(crate) buffers: [Vec<u8>; 2],
     /// How many of these cells' floating addresses each node holds, by its name.
@@ -73,6 +75,7 @@ impl<J> Host<J> {
             reports: Vec::new(),
             woke_at: Instant::default(),
             slept: Duration::ZERO,
+            cut_off: Range::default(),
             buffers: Default::default(),
             addresses_held: BTreeMap::new(),
             turns: 0,
@@ -103,6 +106,12 @@ impl Host {
     /// The time on a clock that stands still in those pauses.
     pub(crate) fn time_awake(&self) -> Instant {
         self.instant() - self.slept
+    }
+
+    /// For how long a cut may have held up the answer to a request that left at `sent_at`. That
+    /// goes on after the cut, until the controller's TCP tries again.
+    pub(crate) fn held_up_by_cut(&self, sent_at: Instant) -> Option<Duration> {
+        (sent_at < self.cut_off.end).then(|| self.instant().since(sent_at.max(self.cut_off.start)))
     }
 
     /// Has `peer` told that a cell's writes with these sequences have had their replies.

@@ -1,7 +1,9 @@
 //! Addresses in real kernels, on a switch between network namespaces.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::net::{
+    IpAddr, Ipv4Addr, Shutdown, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket,
+};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -113,8 +115,12 @@ fn a_tickle_ends_a_handshake_that_an_earlier_leader_left_half_done() {
     let _device = controller.run(|| TcpListener::bind(to)).unwrap();
     let dial = |wait| {
         let socket = node.run(|| Socket::new(Domain::IPV4, Type::STREAM, None)).unwrap();
+        socket.set_reuse_address(true).unwrap();
         socket.bind(&from.into()).unwrap();
-        socket.connect_timeout(&to.into(), wait)
+        // Closing isn't enough: a child that another test is starting holds a copy for a moment.
+        socket
+            .connect_timeout(&to.into(), wait)
+            .inspect_err(|_| _ = socket.shutdown(Shutdown::Both))
     };
     // The second SYN uses up the controller's one answer to such a segment.
     node.lose("tcp sport 502");

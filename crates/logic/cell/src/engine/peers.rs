@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Engine;
 use crate::host::{Host, Input};
+use crate::request::TIMEOUT_MIN;
 use crate::wire::{Message, take_item};
 
 /// So many items of a packet are read ahead, while their cells are being loaded.
@@ -115,6 +116,12 @@ impl<J: Journal> Engine<J> {
                     self.lose(PeerId(peer), incarnation);
                 }
             }
+        }
+        let last = self.host.links.iter().map(|it| &it.liveness).max_by_key(|it| it.heard_at());
+        let since = last.filter(|it| !it.hears() && !it.has_ended()).map(|it| it.heard_at());
+        // A shorter silence is most often a loaded machine's.
+        if let Some(since) = since.filter(|&it| it + TIMEOUT_MIN <= now) {
+            self.host.cut_off = since..now;
         }
     }
 

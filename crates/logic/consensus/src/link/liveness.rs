@@ -31,6 +31,10 @@ impl Liveness {
         self.hears
     }
 
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
+    }
+
     /// Whether packets get through in both directions.
     pub fn is_alive(&self) -> bool {
         self.alive_since.is_some()

@@ -335,10 +335,9 @@ impl Connection {
         self.freshness.prove(now, path, &self.stream, is_drained)
     }
 
-    /// Whether it speaks RTU, or its newest request had the same id as the one before.
+    /// Whether it speaks RTU, or its next request may have the id of an earlier one.
     pub(super) fn lacks_ids(&self) -> bool {
-        self.framing != Some(Framing::Mbap)
-            || self.frames > 1 && self.count.is_some_and(|(_, run)| run == 0)
+        self.framing != Some(Framing::Mbap) || self.repeats.reuses_ids()
     }
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.
@@ -405,6 +404,9 @@ impl Connection {
             self.tries.take_back();
             self.replied.inspect(|it| self.repeats.handle_kept_back(it.transaction));
             return Ok(self.replied);
+        }
+        if self.framing == Some(Framing::Rtu) {
+            self.padding.handle_reply(clock::instant());
         }
         let sent = match self.stream.write(&self.unsent) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
@@ -545,8 +547,7 @@ impl Connection {
             self.acknowledge();
         }
         if self.framing == Some(Framing::Rtu)
-            && rest.len() <= PADDING_MAX
-            && rest.len() < stream.len()
+            && self.padding.admits(rest.len(), receipt.time.instant)
         {
             self.padding.keep(now.instant, std::mem::take(&mut rest));
         }
@@ -608,13 +609,20 @@ impl Connection {
     fn has_newer_request(&self) -> bool {
         loop {
             let asked_at = clock::instant();
+            let unread = self.stream.peek(&mut [0; PADDING_MAX + 1]).unwrap_or(0);
             let has_input =
-                !self.partial.is_empty() || self.stream.peek(&mut [0]).is_ok_and(|len| len > 0);
+                !self.partial.is_empty() || unread > 0 && !self.is_padding(unread, asked_at);
             // A pause most often begins as a system call returns, and reading the clock makes none.
             if has_input || clock::instant().since(asked_at) < GLANCE_MAX {
                 return has_input;
             }
         }
+    }
+
+    /// Whether the few bytes that lie `unread` are only what an adapter has added to an RTU request.
+    fn is_padding(&self, unread: usize, now: Instant) -> bool {
+        let age = || Duration::from_millis(tcp_info(&self.stream).tcpi_last_data_recv.into());
+        self.framing == Some(Framing::Rtu) && self.padding.admits(unread, now - age())
     }
 
     /// Hands on an RTU request that nothing has followed until `now`.
@@ -664,6 +672,8 @@ impl Connection {
             let came_at = time.instant.max(instant);
             let early_ms = if early < UNCERTAINTY_MIN { 0 } else { early.as_millis() + 1 };
             let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
+
+            self.padding.handle_request(came_at);
 
             let earlier = self.frames;
             if earlier == 0 {
@@ -780,17 +790,19 @@ mod tests {
 
     /// Has a node to which no time seems to pass read `bytes`, and returns the PDUs that it hands on.
     fn feed_at_once(pair: &mut (std::net::TcpStream, Connection), bytes: &[u8]) -> Vec<Vec<u8>> {
-        let ((station, node), mut pdus) = (pair, Vec::new());
-        let (start, before) = (node.empty_at, (node.frames, node.partial.len()));
-        station.write_all(bytes).unwrap();
-        while before == (node.frames, node.partial.len()) {
-            node.handle_readable(start, false);
-            let take = |it: Arrived<'_>| {
-                pdus.push(it.frame.pdu.to_vec());
-                true
-            };
-            node.read(start, &mut ReadState::default(), take).unwrap();
-        }
+        pair.0.write_all(bytes).unwrap();
+        while pair.1.stream.peek(&mut [0]).is_err() {}
+        read_once(&mut pair.1)
+    }
+
+    fn read_once(node: &mut Connection) -> Vec<Vec<u8>> {
+        let (start, mut pdus) = (node.empty_at, Vec::new());
+        node.handle_readable(start, false);
+        let take = |it: Arrived<'_>| {
+            pdus.push(it.frame.pdu.to_vec());
+            true
+        };
+        node.read(start, &mut ReadState::default(), take).unwrap();
         pdus
     }
 
@@ -934,10 +946,46 @@ mod tests {
             let (pair, request) = (&mut pair(), rtu(1, &[3, 0, 117, 0, 1]));
             pair.1.framing = Some(Framing::Rtu);
             match comes_later {
-                true => [&request[..], &[0]].into_iter().for_each(|it| _ = feed(pair, it)),
+                true => {
+                    feed(pair, &request);
+                    sleep(Duration::from_millis(150));
+                    pair.0.write_all(&[0]).unwrap();
+                    while pair.1.stream.peek(&mut [0]).is_err() {}
+                    assert!(pair.1.has_newer_request());
+                    feed(pair, &[]);
+                }
                 false => _ = feed(pair, &[&request[..], &[0]].concat()),
             }
             assert_eq!(pair.1.has_newer_request(), comes_later);
+        }
+    }
+
+    #[test]
+    fn stray_bytes_in_segments_of_their_own_cost_neither_the_reply_nor_the_next_request() {
+        let (pdu, ticket) = (
+            [6, 0, 117, 0, 1],
+            Ticket { connection: 0, number: 0, transaction: 0, unit: 1, function: 6 },
+        );
+        for strays in [&[0][..], &[0xff], b"\r\n"] {
+            for is_read in [true, false] {
+                let pair = &mut pair();
+                pair.1.framing = Some(Framing::Rtu);
+                feed(pair, &rtu(1, &pdu));
+                // This thread may be held up, so the request is dated ahead.
+                pair.1.padding.handle_request(clock::instant() + Duration::from_secs(600));
+                for &byte in strays {
+                    pair.0.write_all(&[byte]).unwrap();
+                    while pair.1.stream.peek(&mut [0]).is_err() {}
+                    if is_read {
+                        assert!(read_once(&mut pair.1).is_empty());
+                    }
+                }
+                pair.1.push_reply(ticket, Told::Answer, &pdu);
+                assert!(pair.1.write().unwrap().is_none(), "{strays:?}");
+                if is_read {
+                    assert_eq!(feed_at_once(pair, &rtu(1, &pdu)), [pdu]);
+                }
+            }
         }
     }
 
@@ -965,6 +1013,17 @@ mod tests {
         sleep(Duration::from_millis(100));
         let is_kept = feed(pair, &bytes[3..]).is_empty();
         assert!(!is_kept || pair.1.pauses_until() <= clock::instant() + pair.1.pause_max);
+    }
+
+    #[test]
+    fn a_station_with_an_id_for_each_message_lacks_ids_unlike_one_that_counts() {
+        let lacks_ids = |ids: &[u16]| {
+            let pair = &mut pair();
+            ids.iter().for_each(|&id| _ = feed(pair, &command(id, 0)));
+            pair.1.lacks_ids()
+        };
+        assert_eq!([&[1, 1][..], &[1, 1, 2], &[1, 2, 1]].map(lacks_ids), [true; 3]);
+        assert_eq!([&[1][..], &[1, 2, 3], &[1, 1, 2, 3]].map(lacks_ids), [false; 3]);
     }
 
     #[test]

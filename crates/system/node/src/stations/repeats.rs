@@ -19,6 +19,8 @@ pub(super) struct Repeats {
     requests: u64,
     /// Whether the newest request had an id that had been used before.
     pub(super) has_reused: bool,
+    /// The same, of the one before.
+    had_reused: bool,
 }
 
 struct Id {
@@ -46,7 +48,7 @@ impl Id {
 
 impl Repeats {
     /// Takes a request. It `is_behind` if a request with other bytes is still open. Says whether its
-    /// id or the one before it had been used, so that a first write among such polls counts too.
+    /// station [reuses its ids](Self::reuses_ids).
     pub(super) fn handle_request(
         &mut self,
         transaction: u16,
@@ -73,7 +75,14 @@ impl Repeats {
         }
         self.ids.push_back(new);
         self.requests += 1;
-        std::mem::replace(&mut self.has_reused, is_reused) || is_reused
+        self.had_reused = std::mem::replace(&mut self.has_reused, is_reused);
+        self.reuses_ids()
+    }
+
+    /// Whether the newest request's id or the one before it had been used, so that a first write
+    /// among such polls counts too.
+    pub(super) fn reuses_ids(&self) -> bool {
+        self.has_reused || self.had_reused
     }
 
     /// Notes the reply to a request with this id, which so many `later` ones have followed.

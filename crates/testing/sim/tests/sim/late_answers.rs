@@ -299,3 +299,31 @@ fn write_whose_answer_was_kept_back_is_not_run_again_though_no_node_was_missed()
         assert_eq!(crate::deliveries(world.history(), write), 1, "on {node}");
     }
 }
+
+#[test]
+fn leader_s_cut_that_holds_an_answer_up_has_it_kept_back() {
+    for (service_ms, cut, is_in_time) in [(100, 450, false), (800, 60, true)] {
+        let (mut world, first) = station_with_one_id(Settings::default(), service_ms, B);
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        world.run_for(ms(30));
+        world.inject(Fault::StallCable(A), ms(cut));
+        world.run_for(ms(3_000));
+        assert_eq!(crate::deliveries(world.history(), write), 1);
+        assert_eq!(is_answered(&world, write), is_in_time, "{cut} ms");
+    }
+}
+
+#[test]
+fn write_that_waited_behind_an_unanswered_poll_is_not_run_again() {
+    let usual = Settings { window: 1, controller_deadline: Some(ms(2_000)), ..Settings::default() };
+    let (mut world, first) = station_with_one_id(usual, 1, A);
+    world.inject(Fault::MuteController(0), ms(100));
+    world.poll(B, 0);
+    world.run_for(ms(2_500));
+    let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+    world.run_for(ms(3_000));
+    assert!(!is_answered(&world, write));
+    world.resend(write);
+    world.run_for(ms(3_000));
+    assert_eq!(crate::deliveries(world.history(), write), 1);
+}

@@ -71,7 +71,8 @@ impl Egress {
         (*permits_out, *busy_since) = (*permits_out - 1, host.instant());
         queue.handle_write_ended(write);
         let in_vain = match result {
-            WriteResult::Answered { .. } | WriteResult::NotSent(_) => None,
+            WriteResult::Answered { sent_at, .. } => host.held_up_by_cut(sent_at),
+            WriteResult::NotSent(_) => None,
             WriteResult::Delivered { sent_at } => Some(host.instant().since(sent_at)),
             WriteResult::Unknown => Some(host.instant().since(arrival)),
         };
