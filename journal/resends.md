@@ -51,6 +51,7 @@ A node that has just started gives one peer time to notice the loss of the other
 
 `OnlyResendsAbsorbed` flagged two kinds of silence that were already part of the design, and now allows them. In seeds 700054213 and 700078231, a node had no quorum because two disks stalled, and sent no answer.
 In seed 700005951, damage set a log back, and its note of the node's replies with it, as a restored disk does (bug 264).
+A second model read both allowances. Neither allows an answer. The first holds only for a write that got silence, and the second is the recorded cost of that bug's fix.
 
 Three seeds with `--no-ids` still fail, and we left their checks alone. In 700054412 an earlier leader's write lay in the network for over `transit_max_ms`, which is bug 31.
 In 700030383 two cells' leads returned one after the other, and `Progress` allows for only one such wait. Seed 700087011 fails that check too, and was not traced.
