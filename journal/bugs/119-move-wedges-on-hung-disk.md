@@ -65,7 +65,8 @@ The tests are `no_node_retires_on_a_record_that_a_sound_node_lacks` and `a_secon
 `node_that_missed_the_new_one_joining_makes_a_quorum_with_it`.
 
 The last of those changes first left the new node without records, if the returning node still led: it dropped the new node's request as it took it in. Two seeds of the harsher
-simulator found that. The new node now asks only afterwards, which `new_node_follows_a_leader_that_missed_its_joining` tests.
+simulator found that. The new node now asks only afterwards, and 40,000 such seeds had no outage.
+No scripted test fails without that change: `new_node_follows_a_leader_that_missed_its_joining` passes either way, at each of 60 lengths of its cut.
 
 One single fault is left. If the link between the two that stay is cut just as the leader appends the record, writes stop until it is mended.
 Going on with the leader alone is what the first row undid. `cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step` shows it, and is expected to fail.
