@@ -20,11 +20,11 @@ the requests whose replies may still come. A unit answers in order, but may take
 Two things rest on less than proof.
 
 - **A takeover.** A new leader waits out its predecessor's lease, and takes each unit to owe replies of any shape. It waits for a silence that also outlasts `transit_max_ms`, distrusts the first answer after that,
-  and starts again if a late reply turns up. A unit that it hasn't asked in its first three timeouts has only a short pause for a silence, and its writes are spared the probes too. Otherwise the
+  and starts again if a late reply turns up. A unit that it hasn't asked in its first three timeouts has only a pause after each of its first two replies for a silence, and its writes are spared the probes too. Otherwise the
   first write to each unit would go unanswered after every failover, however much later it came.
 - **A unit that can prove nothing.** If all its replies look alike, a lost request and an endless run of stalls give the same bytes at the same times.
   Three silences in a row end the debt. While a probe might still help, it takes six, and one more for each request that is owed.
-  No probe helps a unit that has twice lost one and then given the same kind of reply, unless it has answered or refused one.
+  After a takeover, no probe helps a unit that has twice lost one and has only confirmed writes, each in time. [Bug 397](bugs/397-slow-unit-taken-for-deaf.md) says why that doesn't extend to polls.
 
 ## Options
 - **One silence as proof.** That was the first rule. A second stall looks just like it.

@@ -38,7 +38,7 @@ The simulator's `RightReplies` excuses a poll's answer after a stall of two time
 Nothing if the probe's answer is unmistakable. Otherwise one answer is withheld, and the line waits for another `timeout_ms`. A dead unit's first failure costs two timeouts where it cost one.
 A takeover takes three more probes. A unit that can prove nothing loses three answers after a lost request, where it lost one, and seven or more if it ignores every probe without `answers_reads = false`.
 After a change of leader, the first poll of each unit waits for two probes, or for two timeouts if the unit ignores them, and is then lost too.
-The pause adds 50 ms to that, or twice the time of an answer, up to a quarter of `timeout_ms`.
+The pause adds 50 ms to that, or twice the time of an answer, up to a quarter of `timeout_ms`. [Bug 398](398-slow-backlog-passes-for-probes.md) added a second.
 
 ## Attempts
 - Never ending a debt by silence shuts such a unit out for good after one lost frame.

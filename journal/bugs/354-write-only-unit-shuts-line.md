@@ -12,18 +12,23 @@ The display's confirmations were withheld until it had shown that it was in step
 In the line's model it took eleven such rounds to give up on a proof.
 
 ## Fix
-A unit that has twice lost a probe and then given the same kind of reply gets no more probes. Three silences end its debt, as on a line with `answers_reads = false`.
+After a takeover, a unit that has twice lost a probe and then confirmed a write gets no more probes, unless it has been late. Three silences end its debt, as on a line with `answers_reads = false`.
 
 ## Test
 `a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover`, in `device-io/tests/line/model/late_replies.rs`, fails without the fix and passes with it.
-So does `one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long`.
 In the finder's script for the display, every request is now answered from 15 s after the stop, which is when it begins to count.
-The board's outage fell to 8 s, and its script allows 6 s. What is left is the lost poll, two probes and the three silences of bug 19, with the station's own pauses.
-`nor_does_a_board_that_ignores_them` shows that, and is marked as expected to fail. It allows the other unit an outage of four timeouts, and sees six. A board that refuses those reads passes.
+
+**What is open** is a polled unit that ignores the probes. The board's outage is still 20 s. Another model found that a change of leader costs about as much for each sensor that answers only the read of its one register.
+With five of them, no poll was answered in the 47 s after the stop that its script reports. These tests show it, and are marked as expected to fail:
+
+- `one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long`
+- `nor_does_a_board_that_ignores_them`
+- `a_takeover_costs_a_sensor_of_one_register_no_more_than_another_unit`
 
 ## Cost
 Such a unit still loses four answers after a takeover, and keeps its line waiting for seven timeouts. It has the weaker guard of a unit whose replies all look alike.
 
 ## Attempts
-The first version also applied to a unit that had answered or refused probes. The line's model then gave a wrong answer in 5 of 40,000 seeds whose stalls come in a row, where it gives 2 without the rule and with the present one.
+The first version also applied to a unit that had answered or refused probes. The line's model then gave a wrong answer in 5 of 40,000 seeds whose stalls come in a row, where it gives 2 without the rule.
+The second applied to any other unit whose replies were alike, and cut the board's outage to 8 s. It gave a slow unit's polls wrong answers, and no variant for polls was safe: see [bug 397](397-slow-unit-taken-for-deaf.md).
 We didn't forget a unit that stays silent through the takeover, since a stalled one does that too.

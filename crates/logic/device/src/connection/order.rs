@@ -105,7 +105,6 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let (now, timeout) = (step.now.instant, device.settings.timeout);
         let withheld = Withheld {
             debtor,
-            shape: (reply.pdu[0], reply.pdu.len()),
             lead: Lead::of(job.pdu(), reply.pdu),
             was_probe: job.is_probe(),
             is_odd: flight.odd_reply.as_deref() == Some(reply.pdu),

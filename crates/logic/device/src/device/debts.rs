@@ -22,10 +22,12 @@ const REQUESTS_MAX: usize = 64;
 /// A unit that can prove nothing is taken to owe nothing after this many silences in a row. One
 /// that still might gets twice as many, and one for each request that a probe is queued behind.
 const SILENCES_MIN: usize = 3;
-/// A unit that gives the same kind of reply after so many lost probes in a row has no other to give.
+/// A unit that only confirms writes after so many lost probes is taken to ignore all reads.
 const DEAF_ROUNDS: u8 = 2;
 /// More probes in a row than this make no progress, or little.
 const HURRIED_MAX: u8 = 6;
+/// A slow unit's backlog may prolong a pause to so many times its length.
+const LULLS_MAX: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Debts {
@@ -36,8 +38,9 @@ pub(crate) struct Debts {
     /// The units that were asked or heard in the last takeover or have been polled since, if there was one.
     met: Option<BTreeSet<u8>>,
     silence: Option<Silence>,
-    /// The units that were first polled after the takeover's end, and have sent nothing since.
-    unheard: BTreeSet<u8>,
+    /// The units that were first polled after the takeover's end, and have had no silence or second
+    /// reply since. Each has the time of its first.
+    unheard: BTreeMap<u8, Option<Instant>>,
     lull: Lull,
     probe_due: Option<u8>,
 }
@@ -61,9 +64,11 @@ struct Owed {
     has_ignored_probe: bool,
     /// Any probe has.
     has_lost_probe: bool,
-    /// How many silences in a row have followed a lost probe and then a reply of this shape.
+    /// How many silences have followed a lost probe and then a write's confirmation.
     deaf_rounds: u8,
-    shape: Shape,
+    /// Only a takeover has put it in doubt, and it has since confirmed each write in time and sent
+    /// nothing else. With any other unit, a probe that seems lost may be late.
+    may_be_deaf: bool,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -92,12 +97,8 @@ struct Takeover {
     ends_at: Option<Instant>,
 }
 
-/// A reply's function and length.
-type Shape = (u8, usize);
-
 /// A reply that has gone to nobody.
 pub(crate) struct Withheld {
-    pub(crate) shape: Shape,
     /// Who may have owed it.
     pub(crate) debtor: u8,
     pub(crate) lead: Lead,
@@ -122,7 +123,8 @@ struct Silence {
 }
 
 /// A unit whose stall has just ended sends all that it owes, unasked and at its usual pace. So the
-/// first reply of one that has had no silence is followed by a pause, in which any others come out.
+/// first two replies of one that has had no silence are each followed by a pause, in which any others
+/// come out. Only the second shows that pace, since the first may come at any time.
 #[derive(Default)]
 struct Lull {
     length: Duration,
@@ -148,16 +150,24 @@ impl Debts {
     /// Notes that a request goes to `unit`, or that a reply bears its id.
     pub(crate) fn meet(&mut self, unit: u8) {
         if self.takeover.is_some() && self.met.as_mut().is_some_and(|it| it.insert(unit)) {
-            self.by_unit.entry(unit).or_default().unknown = Unknown::Likely;
+            let may_be_deaf = !self.is_owing(unit);
+            let owed = self.by_unit.entry(unit).or_default();
+            (owed.unknown, owed.may_be_deaf) = (Unknown::Likely, may_be_deaf);
         }
     }
 
     /// Notes a reply that fits a request to `unit`, whose next would take up to `pace`.
     pub(crate) fn note_reply(&mut self, unit: u8, now: Instant, pace: Duration, timeout: Duration) {
-        if self.unheard.remove(&unit) {
-            let length = pace.min(timeout / 4);
-            self.lull = Lull { length, ends_at: now + length, ends_by: now + timeout };
-        }
+        let Some(first_at) = self.unheard.get_mut(&unit) else { return };
+        let length = match first_at.replace(now) {
+            None => pace.min(timeout / 4),
+            Some(first_at) => {
+                self.unheard.remove(&unit);
+                timeout.min(now.since(first_at) * 3 / 2)
+            }
+        };
+        let ends_by = now + timeout.max(length * LULLS_MAX);
+        self.lull = Lull { length, ends_at: now + length, ends_by };
     }
 
     /// Notes a request whose reply may yet come. One probe follows, whose answer is unlike it.
@@ -181,6 +191,11 @@ impl Debts {
         let owed = self.by_unit.entry(unit).or_default();
         (owed.has_lost_probe, owed.has_ignored_probe) =
             (true, owed.has_ignored_probe || !was_usual);
+    }
+
+    /// Notes a late reply of `unit`, or a station's request that has had none in time.
+    pub(super) fn note_lateness(&mut self, unit: u8) {
+        self.by_unit.entry(unit).and_modify(|owed| owed.may_be_deaf = false);
     }
 
     pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
@@ -324,6 +339,7 @@ impl Debts {
                 (lead, _) => lead,
             };
         }
+        self.unheard.remove(&withheld.debtor);
         let silence = Silence { withheld, ends_at: now, ends_by: now, was_broken: false };
         self.silence.insert(silence).restart(now, timeout);
     }
@@ -357,8 +373,9 @@ impl Debts {
         timeout: Duration,
     ) {
         if let Some(owed) = debtor.and_then(|unit| self.by_unit.get_mut(&unit)) {
-            (owed.silences, owed.deaf_rounds) = (0, 0);
+            owed.silences = 0;
         }
+        self.note_lateness(debtor.unwrap_or(signed));
         let silence =
             self.silence.as_mut().filter(|it| it.withheld.rtu_unit.is_none_or(|it| it == signed));
         if let Some(silence) = silence {
@@ -393,19 +410,15 @@ impl Debts {
         });
         let is_over = self.silence_ends_at().is_some_and(|at| now >= at);
         let Some(silence) = self.silence.take_if(|_| is_over) else { return };
-        let Withheld { debtor: unit, shape, lead, was_probe, is_signed, is_odd, .. } =
-            silence.withheld;
+        let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, .. } = silence.withheld;
         // A dead unit never proves anything, and mustn't keep the others in doubt.
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
         let Some(owed) = self.by_unit.get_mut(&unit) else { return };
         (owed.hurried, owed.has_ignored_probe) = (0, false);
         let was_lost = std::mem::take(&mut owed.has_lost_probe);
-        let can_vary = self.proofs.contains_key(&unit) || lead == Lead::Exception;
-        if std::mem::replace(&mut owed.shape, shape) != shape || silence.was_broken || can_vary {
-            owed.deaf_rounds = 0;
-        }
+        owed.may_be_deaf &= !was_probe && lead == Lead::None && !self.proofs.contains_key(&unit);
         owed.deaf_rounds = owed.deaf_rounds.saturating_add(was_lost.into());
-        let is_deaf = owed.deaf_rounds >= DEAF_ROUNDS;
+        let is_deaf = owed.deaf_rounds >= DEAF_ROUNDS && owed.may_be_deaf;
         if owed.unknown == Unknown::Likely {
             (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
         } else {
@@ -460,7 +473,7 @@ impl Debts {
         // The takeover has been its silence. A write is spared the probes, since its reply has an address.
         let unit = polled.filter(|&it| self.is_new(it))?;
         self.met.as_mut()?.insert(unit);
-        self.unheard.insert(unit);
+        self.unheard.insert(unit, None);
         let owed = self.by_unit.entry(unit).or_default();
         if owed.unknown == Unknown::No {
             owed.unknown = Unknown::Unlikely;

@@ -129,6 +129,8 @@ impl Device {
         self.debts.note_lost(job.unit(), job.pdu(), is_unsigned, self.units.last_heard);
         if job.is_probe() {
             self.debts.note_lost_probe(job.unit(), job.pdu() == self.settings.probe_pdu());
+        } else {
+            self.debts.note_lateness(job.unit());
         }
         self.shapes.forget_replies();
     }

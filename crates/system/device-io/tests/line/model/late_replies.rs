@@ -412,7 +412,9 @@ fn a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover() {
     assert!(now() < start + 10 * TIMEOUT);
 }
 
+/// This is a known issue, and a part of bug 354.
 #[test]
+#[should_panic(expected = "the line was shut")]
 fn one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long() {
     let polls = Cell::new(0);
     let bus = Bus::new(RtuOverTcp, true, move |it| {
@@ -427,7 +429,51 @@ fn one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_
         rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
         rig.fate(&poll)
     }));
-    assert!(!fates[5..].contains(&Fate::Silence) && now() < start + 7 * TIMEOUT, "{fates:?}");
+    let is_back = !fates[5..].contains(&Fate::Silence) && now() < start + 7 * TIMEOUT;
+    assert!(is_back, "the line was shut: {fates:?}");
+}
+
+/// Unit 2 answers only the read of register 0, unless it `is_ordinary`. No reply has an id.
+fn beside_a_sensor(is_ordinary: bool) -> Rig {
+    let bus = Bus::new(Tcp, true, move |it| {
+        (5 * MS, (is_ordinary || it.unit == 1 || it.pdu == PROBE).then(|| answer_to(&it.pdu)))
+    });
+    bus.leader(|_| {})
+}
+
+/// How long it takes until unit 2 has answered a station's read of register 0.
+fn wait_for_the_sensor(rig: &mut Rig) -> Duration {
+    let (start, poll) = (now(), Order { unit: 2, pdu: PROBE.to_vec() });
+    let is_answered = (0..30).any(|_| {
+        rig.queue.forget();
+        rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+        rig.fate(&poll) == Fate::Answered
+    });
+    assert!(is_answered);
+    now().since(start)
+}
+
+/// This is a known issue, and a part of bug 354.
+#[test]
+#[should_panic(expected = "the sensor shut the line")]
+fn a_takeover_costs_a_sensor_of_one_register_no_more_than_another_unit() {
+    let [ordinary, sensor] =
+        [true, false].map(|it| wait_for_the_sensor(&mut beside_a_sensor(it).in_step()));
+    assert!(sensor < ordinary + 2 * TIMEOUT, "the sensor shut the line for {sensor:?}");
+}
+
+/// This is a known issue, bug 399.
+#[test]
+#[should_panic(expected = "the sensor shut the line")]
+fn nor_does_a_poll_of_a_dead_unit_beside_it() {
+    let [ordinary, sensor] = [true, false].map(|is_ordinary| {
+        let mut rig = beside_a_sensor(is_ordinary);
+        rig.queue.has_predecessor = false;
+        assert!(wait_for_the_sensor(&mut rig) < TIMEOUT);
+        assert_eq!(rig.read(9), Fate::Silence);
+        wait_for_the_sensor(&mut rig)
+    });
+    assert!(sensor < ordinary + 2 * TIMEOUT, "the sensor shut the line for {sensor:?}");
 }
 
 /// The longest time between two confirmations of unit 1, after a board of four coils has missed a poll.

@@ -15,6 +15,7 @@ mod quirks;
 mod rtu;
 mod scans;
 mod slow;
+mod slow_units;
 
 use std::net::SocketAddr;
 use std::time::Duration;

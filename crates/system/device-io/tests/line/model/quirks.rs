@@ -74,6 +74,29 @@ fn a_new_leader_keeps_the_pause_after_its_predecessor_s_last_answer() {
     assert!(device.log.receipts(&write)[0].at >= start + 100 * MS);
 }
 
+/// This is a known issue, and what is left of bug 355.
+#[test]
+#[should_panic(expected = "the pause was cut short")]
+fn so_it_does_if_that_answer_comes_after_the_takeover() {
+    let device = Device::on_request(async |peer, request| {
+        sleep(80 * MS).await;
+        peer.answer(&request);
+    });
+    let mut old = Rig::new(device.address, |it| it.gap = 100 * MS);
+    let mut new = Rig::new(device.address, |it| it.gap = 100 * MS);
+    assert_eq!(old.read(1), Fate::Answered);
+    old.run_for(100 * MS);
+    old.queue_poll(1, 1);
+    old.run_for(5 * MS);
+    drop(old);
+    let before = device.log.all().len();
+    new.queue.has_predecessor = true;
+    assert_eq!(new.write(1), Fate::Answered);
+    let all = device.log.all();
+    let pause = all[before].at.since(all[before - 1].at + 80 * MS);
+    assert!(pause >= 100 * MS, "the pause was cut short to {pause:?}");
+}
+
 #[test]
 fn a_device_that_needs_a_pause_needs_gap_ms() {
     let device = Device::on_connection(async |mut peer| {
