@@ -47,16 +47,18 @@ A leader searches its predecessors' records for the twin of a write that has bee
 ## What counts as proof
 A resend's answer counts as heard only once its own node has written it (bug 393), and a restart doesn't turn an unheard answer into a heard one (bug 394).
 The disk lags, so it gets no proof that a clearance could still undo (bug 400). A write that has lost a race is no twin of any other (bug 395).
-A node that has just started gives one peer time to notice the loss of the other (bug 404).
+A node that has just started gives one peer time to notice the loss of the other (bug 404), and one that is catching up refuses no such frame (bug 405).
+A resend that has timed out before it is logged leaves the answer for the next (bug 406).
 
 `OnlyResendsAbsorbed` flagged two kinds of silence that were already part of the design, and now allows them. In seeds 700054213 and 700078231, a node had no quorum because two disks stalled, and sent no answer.
+Seed 700432400 shows a retry that rightly gets its answer after such a silence, which the checker still flags.
 In seed 700005951, damage set a log back, and its note of the node's replies with it, as a restored disk does (bug 264).
 A second model read both allowances. Neither allows an answer. The first holds only for a write that got silence, and the second is the recorded cost of that bug's fix.
 
 Three seeds with `--no-ids` still fail, and we left their checks alone. In 700054412 an earlier leader's write lay in the network for over `transit_max_ms`, which is bug 31.
 In 700030383 two cells' leads returned one after the other, and `Progress` allows for only one such wait. Seed 700087011 fails that check too, and was not traced.
-Four other seeds fail. In 700209024 and 700264418 a true retry got its own answer, though its connection had carried new requests, where the manual says silence.
-In 700218788 with `--scans`, a short cut ended a long isolation early, so the checker took a node for lost that had answered. The `duplicate` in 700260820 was not traced.
+Other seeds fail too. In 700209024 and 700264418 a true retry got its own answer, though its connection had carried new requests, where the manual says silence.
+In 700218788 with `--scans`, a short cut ended a long isolation early, so the checker took a node for lost that had answered. In 700260820 and 700284916, the retry of a write whose answer a stalled controller had made late was dropped, which seems to be the rule of bug 387. The checker doesn't know that rule.
 
 # The second design
 

@@ -36,6 +36,8 @@ impl Gate {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
             Record::Write(Write { time, station, .. })
                 if let Condition::Resend { of } = condition
+                    // One that has timed out would only make the answer look heard.
+                    && !self.ingress.resends.has_replied(origin)
                     && self.has_answer_to_give(host, consensus, of) =>
             {
                 consensus.propose_record(host, &Record::Resend { origin, time, station, of });

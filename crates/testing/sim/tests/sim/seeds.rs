@@ -15,6 +15,16 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
+fn node_that_is_catching_up_refuses_no_resend() {
+    run_seed(700_298_086, false).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
+fn resend_that_has_timed_out_does_not_use_up_the_answer() {
+    scan_seed(700_407_201, false).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
 fn controllers_that_queue_requests_break_no_promise() {
     assert_eq!(failures(300, scan_seed), [""; 0], "`qgate-sim replay --scans SEED` shows a run");
 }

@@ -278,7 +278,10 @@ impl Ingress {
                 let waiting = &requests[0];
                 let (access, request) = (waiting.access, waiting.request());
                 match screening {
-                    Screening::New(doubt) => {
+                    Screening::New(mut doubt) => {
+                        // A log that is still catching up may lack the original.
+                        doubt.is_silent |=
+                            doubt.unseen_from.is_some() && consensus.phase() != Phase::Active;
                         self.admit(host, controllers, (access, doubt), &request, waiting.since)
                     }
                     Screening::Resend { of, answer } => {

@@ -205,7 +205,7 @@ impl Resends {
         let (origin, own) = (write.origin, own(write.origin));
         let is_known_better = own.is_some()
             || self.peers.iter().filter_map(PeerWrites::current).any(|it| it.is_unreported(origin))
-            || self.reports().any(|it| it.has_replied(origin));
+            || self.has_replied(origin);
         if is_known_better && !told.was_under_way {
             return Ok(());
         }
@@ -243,6 +243,11 @@ impl Resends {
     pub(super) fn handle_unheard(&mut self, index: u64, of: u64) {
         self.unreported.at(of).for_each(|(_, it)| it.unheard = it.unheard.max(index));
         self.note_changed(of);
+    }
+
+    /// Whether a peer has reported its reply to one of its requests.
+    pub(in crate::gate) fn has_replied(&self, request: Origin) -> bool {
+        self.reports().any(|it| it.has_replied(request))
     }
 
     /// Whether a leader may log a resend of the write at `index`, which `is_resent` in its log already.
