@@ -57,7 +57,7 @@ A second model read both allowances. Neither allows an answer. The first holds o
 
 Two seeds with `--no-ids` still fail, and we left their checks alone. In 700054412 an earlier leader's write lay in the network for over `transit_max_ms`, which is bug 31.
 In 700030383 two cells' leads returned one after the other, and `Progress` allows for only one such wait.
-Other seeds fail too. In 700209024 and 700264418 a true retry got its own answer, though its connection had carried new requests, where the manual says silence.
+Other seeds fail too. In 25803, 700209024 and 700264418 a true retry got its own answer, though its connection had carried new requests, where the manual says silence. Its earlier try there had been dropped, and the cause was not found.
 In 700218788 with `--scans`, a short cut ended a long isolation early, so the checker took a node for lost that had answered. In 700260820 and 700284916, the retry of a write whose answer a stalled controller had made late was dropped, which seems to be the rule of bug 387. The checker doesn't know that rule.
 With `--scans`, 700078231 and 700095572 fail with a `duplicate` that was not traced. Two seeds failed only before that day's last changes, and no fix is known to be theirs:
 700087011 with `--no-ids` failed `Progress`, and 700096899 with `--scans` failed `LateWritesMarked`.
