@@ -79,3 +79,23 @@ This is the longest unbroken run of lost writes to one controller, in ms, in the
 | Killed and restarted | 723, 727, 699 | 907, 807, 852 |
 
 The outage is 48 to 85 ms longer after a pause, and 80 to 184 ms longer after a kill. We did not trace either to a fix.
+
+## After bug 406
+
+Three more alternating runs compared 49e09ef with 628560c, both with thin LTO. Every verdict was clean, and no flood lost a write or a poll.
+
+| | 49e09ef | 628560c |
+| --- | --- | --- |
+| Flood: median, ms | 1.49, 1.46, 1.46 | 1.59, 1.53, 1.60 |
+| 99th percentile, ms | 3.17, 2.43, 2.48 | 3.28, 3.36, 3.49 |
+| 99.9th percentile, ms | 8.10, 5.02, 6.43 | 6.75, 9.09, 7.55 |
+| Cores | 5.21, 5.15, 5.20 | 5.42, 5.38, 5.55 |
+| Paused, with a source address | 1.1/2.4, 1.6/1.9, 1.8/1.8 | 2.1/2.4, 2.6/2.6, 1.3/1.3 |
+| Killed, with a source address | 1.0/1.6, 1.3/1.6, 1.1/1.6 | 1.3/1.9, 2.1/2.1, 1.5/2.7 |
+| Paused, without | 1.3/1.3, 1.3/1.3, 0.8/0.8 | 52/52, 60/65, 47/75 |
+| Killed, without | 0.8/2.1, 1.3/1.3, 1.1/1.9 | 103/134, 158/173, 167/173 |
+| Polls lost, with | 0, 0, 0 | 42, 218, 606 |
+| Polls lost, without | 0, 0, 0 | 0, 5, 244 |
+
+The lost polls were not traced. Most were in cells that the failed node only followed, where a fault should cost nothing.
+Builds without LTO of an hour earlier were slower: a 99th percentile of 5.4 to 7.3 ms and a 99.9th of up to 13.4 ms, against 2.6 to 3.0 and 9.3 for 49e09ef.

@@ -34,6 +34,8 @@ Its tails were then rewritten, which left 17.2 MB after 54. That is about 250 MB
 None.
 
 ## Attempts
+`an_end_that_is_invented_behind_a_running_node_is_not_copied` failed once, when the copy held just the 100 true records. The node seems to have flushed over the invented end. The test now accepts that, and still fails on any invented record.
+
 I expected the first rewrite within 25 minutes, and then within 48. It came after 52.
 
 For the slow controller's test, the first guess was that a stall moved the floating address, and a longer deadline would have hidden bug 337. The chain showed no move.

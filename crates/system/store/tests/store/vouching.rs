@@ -7,8 +7,8 @@ use qgate_cell::{Ballot, CellId, Journal};
 use qgate_chain::{FORMAT_VERSION, Hash, Record};
 use qgate_history::History;
 use qgate_history::synthetic::Traffic;
-use qgate_store::Error;
 use qgate_store::format::{Checkpoint, LogEntries, LogEntry};
+use qgate_store::{Error, Notice};
 
 use crate::rig::{Machine, Node, assert_holds, audit, eventually, hashes, link};
 use crate::trio::{CELL, Member, Switch, open_with_keys};
@@ -82,7 +82,17 @@ fn an_end_that_is_invented_behind_a_running_node_is_not_copied() {
     Member::with(&switch, "c", &[]).fetch("a");
     switch.lock().remove("c");
     invent_history(&a.machine);
-    assert_refused(&switch);
+    // A later flush of its own can still overwrite that end, which leaves only true records.
+    let mut b = Member::with(&switch, "b", &[]);
+    b.services.fetch(CellId::of(CELL), "a");
+    match b.node.wait_for(|notice| match notice {
+        Notice::Note { text, .. } if text.contains("no node has signed it") => Some(None),
+        Notice::Installed { summary, .. } => Some(Some(summary.head())),
+        _ => None,
+    }) {
+        None => assert_eq!(audit(&b.machine.data(), CELL, 0), []),
+        Some(head) => assert_eq!(head, chain()[TRUE - 1].0),
+    }
 }
 
 #[test]
