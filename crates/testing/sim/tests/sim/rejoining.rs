@@ -1,7 +1,7 @@
 //! What a node that has been away must hear from its peers before it takes writes.
 
 use qgate_cell::Reply;
-use qgate_sim::{Fault, Moment, Settings, World, ms, us};
+use qgate_sim::{Fault, LinkQuality, Moment, Settings, World, ms, us};
 
 use crate::{A, B, C, deliveries, on_one_cell, passes, plant};
 
@@ -77,6 +77,26 @@ fn cell_that_is_added_to_a_running_node_hears_of_unreported_writes() {
     for seed in 0..8 {
         let settings = Settings { cells_added_after: ms(10), ..Settings::default() };
         resend_at_the_restart_is_carried_out_once(settings, 1, seed);
+    }
+}
+
+/// Such a cell has missed the list that began its session. The packets of the next one arrive
+/// apart, and its node's disk can't stand in for them.
+#[test]
+fn cell_that_is_added_to_an_empty_node_takes_no_write_amid_a_long_list() {
+    let (cells_added_after, links) = (ms(10), LinkQuality::clear(ms(1)));
+    for seed in 0..16 {
+        let settings = Settings { cells_added_after, links, ..Settings::default() };
+        let mut world = plant(patient(settings), seed);
+        let first = kill_with_unreported_writes(&mut world, 1, 1_000);
+        world.run_for(ms(200));
+        world.inject(Fault::Wipe(B), ms(100));
+        world.run_for(ms(100) + us(1));
+        let again = world.resend_through(B, first).unwrap();
+        world.run_for(ms(5_500));
+        let history = passes(world);
+        assert!(history.requests[again].heard, "seed {seed}");
+        assert_eq!(deliveries(&history, first), 1, "seed {seed}");
     }
 }
 

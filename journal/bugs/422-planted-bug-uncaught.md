@@ -1,0 +1,23 @@
+# 422: no test caught a status that overtakes the lists
+
+## Found by
+CI, when it planted `status-overtakes-the-lists`.
+
+## How it showed
+The simulator's tests passed with the planted bug, which they had caught before.
+
+## Cause
+The product was sound, and the tests had lost their grip. A restarted node now finds its own unreported writes on its disk, and a leader drops a repeat that a follower lets through.
+The simulator's links also have no limit on bandwidth, so a whole list is sent before the status that answers the node's first.
+
+## Fix
+A new script has the node come back on an empty disk, and add the cell only after its sessions have begun. It then depends on a second copy of the list, whose packets arrive apart.
+
+## Test
+`cell_that_is_added_to_an_empty_node_takes_no_write_amid_a_long_list` fails with the planted bug, where the resend gets silence in about half of the seeds, and passes without it.
+
+## Cost
+Six seconds of tests.
+
+## Attempts
+An empty disk alone, up to nine cells, and a cut in place of a restart all passed with the bug planted. We had run the planted bugs too late to see this before the work was handed in.
