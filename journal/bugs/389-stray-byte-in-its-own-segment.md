@@ -18,7 +18,7 @@ The kernel's time of the last data dates those that lie unread. The next request
 The test of bug 332 now waits 150 ms before the byte that stands for a newer request.
 
 ## Cost
-None. A stray byte that comes after the reply still spoils the next request, as in 0.3.0.
+None. A stray byte that came after the reply still spoilt the next request, which became [bug 415](415-stray-byte-after-reply.md).
 
 ## Attempts
 Taking any two bytes for padding would read every request that comes byte by byte at a false offset too, where it could pass its checksum by chance.

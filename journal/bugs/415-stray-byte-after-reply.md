@@ -7,16 +7,16 @@ A model that was asked to break the latest fixes, on real nodes.
 Nagle's rule kept the byte back until the reply. The next write then closed the connection. Release 0.3.0 does the same.
 
 ## Cause
-`Padding::handle_reply` stops looking for such bytes at the reply.
+`Padding::handle_reply` stopped looking for such bytes at the reply.
 
 ## Fix
-None yet. The checksum could decide there too.
+Up to two bytes that come within 100 ms after the reply are set aside too. They are left off only if they make no request with the next read, and that read is exactly one request by itself.
 
 ## Test
-None yet.
+`stray_bytes_that_follow_the_reply_do_not_spoil_the_next_request` fails without the fix and passes with it. The finder's script lost 14 of 96 writes before, and none after.
 
 ## Cost
-None.
+None. Such a byte still closes the connection if the next request comes in pieces, or is read together with it.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+We didn't apply the looser rule for bytes that come before the reply. A station that sends byte by byte, and at once after each reply, would have every request read at a false offset too, where it could pass its checksum by chance.

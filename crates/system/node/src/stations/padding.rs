@@ -16,28 +16,37 @@ pub(super) struct Padding {
     bytes: Vec<u8>,
     /// After this they can be the start of nothing.
     until: Instant,
-    /// Until this the station awaits its reply, and so has no reason to begin another request.
-    awaited_until: Instant,
+    /// Until this they may come.
+    expected_until: Instant,
+    /// Once the reply has left, they are as likely to be the start of a request that comes in pieces.
+    has_replied: bool,
+    /// Some of them were read after it.
+    are_late: bool,
 }
 
 impl Padding {
     pub(super) fn handle_request(&mut self, came_at: Instant) {
         self.clear();
-        self.awaited_until = came_at + TIMEOUT_MIN;
+        // The station awaits its reply for that long, and so has no reason to begin another request.
+        (self.expected_until, self.has_replied) = (came_at + TIMEOUT_MIN, false);
     }
 
+    /// Nagle's rule holds them back until the request is acknowledged, which the reply may do.
     pub(super) fn handle_reply(&mut self, now: Instant) {
-        self.awaited_until = self.awaited_until.min(now);
+        (self.expected_until, self.has_replied) = (now + TIMEOUT_MIN, true);
     }
 
     /// Whether `len` further bytes may be padding, if the last of them came `at` that time.
     pub(super) fn admits(&self, len: usize, at: Instant) -> bool {
-        self.bytes.len() + len <= PADDING_MAX && at <= self.awaited_until
+        self.bytes.len() + len <= PADDING_MAX && at <= self.expected_until
     }
 
     pub(super) fn keep(&mut self, now: Instant, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
         self.until = now + PARTIAL_FRAME_TIME_MAX;
+        if !bytes.is_empty() {
+            self.are_late = self.has_replied;
+        }
     }
 
     pub(super) fn clear(&mut self) {
@@ -58,10 +67,65 @@ impl Padding {
             return stream;
         }
         let parse = |start| rtu::Frame::parse_first_request(dialect, &stream[start..]);
+        if self.are_late {
+            // At a false offset, a request could pass its checksum by chance. So they are left off
+            // only if they make none, and what has now come is just one.
+            let fresh = std::mem::take(&mut self.bytes).len();
+            let is_just_one =
+                matches!(parse(fresh), Ok(Some(it)) if fresh + it.wire_len() == stream.len());
+            let is_padding = is_just_one && !matches!(parse(0), Ok(Some(_)));
+            return if is_padding { &stream[fresh..] } else { stream };
+        }
         let starts = (0..=self.bytes.len()).rev();
         let whole = starts.clone().find(|&it| matches!(parse(it), Ok(Some(_))));
         let start = whole.or_else(|| starts.clone().find(|&it| parse(it).is_ok())).unwrap_or(0);
         self.bytes.truncate(if whole.is_some() { 0 } else { start });
         &stream[start..]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn request(unit: u8, pdu: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        rtu::Frame { unit, pdu }.encode(&mut bytes);
+        bytes
+    }
+
+    /// What is taken for the next request, if `first` comes just after a reply and `rest` later.
+    fn after_a_reply(first: &[u8], rest: &[u8]) -> Vec<u8> {
+        let at = |ms| Instant::default() + Duration::from_millis(ms);
+        let mut padding = Padding::default();
+        padding.handle_request(at(0));
+        padding.handle_reply(at(200));
+        assert!(padding.admits(first.len(), at(210)));
+        padding.keep(at(210), first);
+        let stream = [padding.bytes(at(250)), rest].concat();
+        padding.strip(Dialect::Standard, &stream).to_vec()
+    }
+
+    #[test]
+    fn stray_bytes_that_follow_the_reply_do_not_spoil_the_next_request() {
+        for strays in [&[0][..], &[0xff], b"\r\n"] {
+            for unit in 1..=247 {
+                let next = request(unit, &[6, 0, 117, 0, 1]);
+                assert_eq!(after_a_reply(strays, &next), next, "{strays:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_request_that_begins_just_then_keeps_its_start_even_if_its_rest_looks_like_another() {
+        let inner = request(1, &[6, 0, 2, 4, 9]);
+        let outer = request(65, &inner);
+        for split in 1..=PADDING_MAX {
+            for end in (split + 1..=outer.len()).filter(|&it| (split, it) != (1, 1 + inner.len())) {
+                assert_eq!(after_a_reply(&outer[..split], &outer[split..end]), outer[..end]);
+            }
+        }
     }
 }
