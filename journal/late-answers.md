@@ -7,12 +7,12 @@ Nothing on the wire shows that timeout, but it was chosen for the device. So the
 ## The rule
 A reply is kept back if its age, less the time for which its controller was at work, is 300 ms or more. That holds for answers, refusals and the answers to resends, and `cell/src/request/late.rs` judges them all.
 
-A station is spared only once it has changed its id, and while it uses none of its last 16 again. A connection's first request shows nothing, so it comes under the rule. If its id isn't 0 it is most likely a counting client's, and has the deadline if that is longer.
+A station is spared only once it has changed its id, and while it uses none of its last 16 again, other than for a retry. A connection's first request shows nothing, so it comes under the rule. If its id isn't 0 it is most likely a counting client's, and has the deadline if that is longer.
 
 The leader has a *work clock* for each controller, in `cell/src/gate/egress/work.rs`. It runs while the line is in working order, which the line reports, and stands still while the process is paused.
 A reply says how far that clock ran since its poll was queued, or since its write was committed and free of holds. The station's node takes that from the request's age, and from the ages of those that waited behind it on its connection.
 A request that ends unanswered shows no work, so its time in flight is taken back from those that are queued behind it.
-So is a write's time from the start of a silence of all peers that lasts 100 ms, since the leader's own cable may have been cut.
+So is a request's time from the start of a silence of all peers that lasts 200 ms, since the leader's own cable may have been cut. That holds only if its answer comes when the device's TCP would have repeated a lost one.
 
 A line is in working order while it has a station's request in flight on a path that isn't stalled. It also is while it is up, and not getting over a lost reply, an unanswered write or a takeover.
 

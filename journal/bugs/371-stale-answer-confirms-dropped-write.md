@@ -21,5 +21,5 @@ Such a station has to connect again after a cut of 300 ms that caught a reply.
 ## Attempts
 A reset at the moment of the drop comes too late, since the kernel can repeat the old reply before the new write has arrived. Going by unacknowledged bytes alone would reset sound connections after a pause of the node, whose replies have only just left.
 
-The first version also reset a connection that had carried only one request. Two other models found that this cost counting clients their confirmations. So a fixed-id station's very first write is not covered.
+The first version also reset a connection that had carried only one request. Two other models found that this cost counting clients their confirmations. [Bug 408](408-first-request-stale-confirmation.md) is about a fixed-id station's very first write.
 One of them also found [what the reset costs a patient station](396-reset-lets-retry-run.md).

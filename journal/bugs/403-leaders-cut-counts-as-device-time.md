@@ -10,14 +10,15 @@ The leader's cable was cut for 0.31 s under the write of a fixed-id station on a
 The work clock stood still in a pause, but not in a cut. The device had acknowledged the write, so its line looked sound.
 
 ## Fix
-A node notes when it has heard no peer for 100 ms. A write that was with its controller in that time is excused only until the silence began.
+A node notes when it has heard no peer for 200 ms, whether or not it has taken them for lost. A request that was with its controller then is excused only until the silence began, if its answer comes when a repeat would have.
+[Bug 407](407-blip-discards-slow-answer.md) set those bounds.
 
 ## Test
-The simulator's `leader_s_cut_that_holds_an_answer_up_has_it_kept_back` fails without the fix and passes with it. So does the finder's script.
+The simulator's `leader_s_cut_that_holds_an_answer_up_has_it_kept_back` fails without the fix and passes with it. So does the finder's script. `cut_counts_though_a_long_deadline_hides_it_from_the_peers` failed until the rule covered polls and long deadlines.
 
 ## Cost
-Such a station loses a slow write's answer if the leader hears neither peer for 100 ms under it, even if the controller's path was sound.
-A cut still counts as the device's time if it hits only the controller's path, or is too short for the peers to be taken for lost, as under a long deadline.
+Such a station can lose a slow answer if the leader hears neither peer for 200 ms under it, even if the controller's path was sound.
+A cut still counts as the device's time if it hits only the controller's path, or if the device's TCP takes much longer than Linux to repeat itself.
 
 ## Attempts
 Leaving out only the cut itself would excuse the wait for the device's TCP to try again, which can be as long.

@@ -10,13 +10,13 @@ A cut of 0.55 s caught the answer to a fixed-id station's first write. Its secon
 `Connection::lacks_ids` is false after one request, so the connection isn't reset.
 
 ## Fix
-None yet. A first id of 0 could count as no id, as it does in `LateAt::of`.
+A connection that has sent nothing but id 0 lacks ids from its first request on, as the rule for late answers already had it.
 
 ## Test
-None yet.
+`a_first_id_of_zero_is_no_id` fails without the fix and passes with it. So does the finder's script.
 
 ## Cost
-None.
+A client that counts from 0 has to connect again if a cut of 300 ms catches its first answer.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+The first one worked for id 0. A station whose fixed id is another still looks like a counting client at its first request.

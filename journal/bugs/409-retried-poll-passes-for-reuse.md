@@ -10,13 +10,13 @@ With no fault, a client repeated a poll under the same id, as pymodbus does. Its
 `Repeats::handle_request` takes any repeated id for reuse, even a try that `Tries` has recognised.
 
 ## Fix
-None yet. A recognised try should not count.
+A try that `Tries` has recognised leaves what the connection's ids have shown as it was. The try itself is spared the limit of 300 ms if its first try was, which it wasn't before either.
 
 ## Test
-None yet.
+`a_retry_shows_nothing_new_of_a_station_s_ids` and `a_retry_is_spared_like_its_first_try` fail without the fix and pass with it. So do the finder's two scripts.
 
 ## Cost
 None.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+The first one worked.

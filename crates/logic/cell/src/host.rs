@@ -8,9 +8,12 @@ use qgate_consensus::wire::{self, Item};
 use qgate_consensus::{CellKey, CellNumber, Fifo, Instant, Journal, PeerId};
 
 use crate::dispatch::Requester;
-use crate::request::{Event, Leaving};
+use crate::request::{Event, Leaving, TIMEOUT_MIN};
 use crate::slab::{OpenPoll, Pending, Slab};
 use crate::wire::Message;
+
+/// How soon Linux's TCP repeats a lost answer. A shorter cut delays it by no more, which the gate may.
+pub(crate) const FIRST_REPEAT: Duration = Duration::from_millis(200);
 
 /// The time, the links and the disk, with what only the gates share.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
@@ -109,9 +112,13 @@ impl Host {
     }
 
     /// For how long a cut may have held up the answer to a request that left at `sent_at`. That
-    /// goes on after the cut, until the controller's TCP tries again.
+    /// goes on after the cut, until the controller's TCP tries again, which doubles its waits.
     pub(crate) fn held_up_by_cut(&self, sent_at: Instant) -> Option<Duration> {
-        (sent_at < self.cut_off.end).then(|| self.instant().since(sent_at.max(self.cut_off.start)))
+        let (Range { start, end }, now) = (&self.cut_off, self.instant());
+        // One that left well into a cut went unacknowledged, which its line has seen.
+        let was_caught = sent_at < *start + TIMEOUT_MIN;
+        let repeated_by = *end + end.since(*start) + FIRST_REPEAT;
+        (was_caught && now <= repeated_by).then(|| now.since(sent_at.max(*start)))
     }
 
     /// Has `peer` told that a cell's writes with these sequences have had their replies.

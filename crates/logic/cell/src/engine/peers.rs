@@ -8,8 +8,7 @@ use qgate_consensus::{Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId
 use smallvec::SmallVec;
 
 use super::Engine;
-use crate::host::{Host, Input};
-use crate::request::TIMEOUT_MIN;
+use crate::host::{FIRST_REPEAT, Host, Input};
 use crate::wire::{Message, take_item};
 
 /// So many items of a packet are read ahead, while their cells are being loaded.
@@ -118,9 +117,8 @@ impl<J: Journal> Engine<J> {
             }
         }
         let last = self.host.links.iter().map(|it| &it.liveness).max_by_key(|it| it.heard_at());
-        let since = last.filter(|it| !it.hears() && !it.has_ended()).map(|it| it.heard_at());
-        // A shorter silence is most often a loaded machine's.
-        if let Some(since) = since.filter(|&it| it + TIMEOUT_MIN <= now) {
+        let since = last.filter(|it| !it.has_ended()).map(|it| it.heard_at());
+        if let Some(since) = since.filter(|&it| it + FIRST_REPEAT <= now) {
             self.host.cut_off = since..now;
         }
     }

@@ -337,7 +337,10 @@ impl Connection {
 
     /// Whether it speaks RTU, or its next request may have the id of an earlier one.
     pub(super) fn lacks_ids(&self) -> bool {
-        self.framing != Some(Framing::Mbap) || self.repeats.reuses_ids()
+        // Few clients count from 0, and a first request can show no more.
+        self.framing != Some(Framing::Mbap)
+            || self.repeats.reuses_ids()
+            || self.first_transaction == 0 && self.count == Some((0, 0))
     }
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.
@@ -695,8 +698,13 @@ impl Connection {
             let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);
             let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout);
             let is_behind = !is_try && (self.outstanding > 0 || !self.unsent.is_empty());
-            let reuses_ids =
+            let is_reused =
                 self.repeats.handle_request(frame.transaction, instant..=came_at, is_behind);
+            // Clients that count also keep the id for a retry.
+            if !is_try {
+                self.repeats.note_command(is_reused);
+            }
+            let reuses_ids = self.repeats.reuses_ids();
             let arrived = Arrived {
                 frame,
                 at,
@@ -1024,6 +1032,26 @@ mod tests {
         };
         assert_eq!([&[1, 1][..], &[1, 1, 2], &[1, 2, 1]].map(lacks_ids), [true; 3]);
         assert_eq!([&[1][..], &[1, 2, 3], &[1, 1, 2, 3]].map(lacks_ids), [false; 3]);
+    }
+
+    #[test]
+    fn a_first_id_of_zero_is_no_id() {
+        let pair = &mut pair();
+        let lacks_ids = [0, 1].map(|id| {
+            feed(pair, &command(id, 0));
+            pair.1.lacks_ids()
+        });
+        assert_eq!(lacks_ids, [true, false]);
+    }
+
+    #[test]
+    fn a_retry_shows_nothing_new_of_a_station_s_ids() {
+        for (opening_id, lacks_ids) in [(None, false), (Some(6), false), (Some(7), true)] {
+            let pair = &mut retried(opening_id, true);
+            assert_eq!(pair.1.lacks_ids(), lacks_ids);
+            feed(pair, &command(8, 2));
+            assert_eq!(pair.1.lacks_ids(), lacks_ids);
+        }
     }
 
     #[test]

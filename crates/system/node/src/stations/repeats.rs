@@ -17,7 +17,7 @@ pub(super) struct Repeats {
     /// The ids that were used last, with the newest at the back.
     ids: VecDeque<Id>,
     requests: u64,
-    /// Whether the newest request had an id that had been used before.
+    /// Whether the newest request, retries aside, had an id that had been used before.
     pub(super) has_reused: bool,
     /// The same, of the one before.
     had_reused: bool,
@@ -48,7 +48,7 @@ impl Id {
 
 impl Repeats {
     /// Takes a request. It `is_behind` if a request with other bytes is still open. Says whether its
-    /// station [reuses its ids](Self::reuses_ids).
+    /// id has been used before.
     pub(super) fn handle_request(
         &mut self,
         transaction: u16,
@@ -75,8 +75,12 @@ impl Repeats {
         }
         self.ids.push_back(new);
         self.requests += 1;
+        is_reused
+    }
+
+    /// Notes whether a request that is no retry had such an id.
+    pub(super) fn note_command(&mut self, is_reused: bool) {
         self.had_reused = std::mem::replace(&mut self.has_reused, is_reused);
-        self.reuses_ids()
     }
 
     /// Whether the newest request's id or the one before it had been used, so that a first write
@@ -143,7 +147,11 @@ mod tests {
     fn a_station_with_an_id_for_each_message_is_told_from_one_that_counts() {
         let reuses = |ids: [u16; 5]| {
             let (mut repeats, at) = (Repeats::default(), Instant::default());
-            ids.map(|id| repeats.handle_request(id, at..=at, false))
+            ids.map(|id| {
+                let is_reused = repeats.handle_request(id, at..=at, false);
+                repeats.note_command(is_reused);
+                repeats.reuses_ids()
+            })
         };
         assert_eq!(reuses([1, 2, 3, 4, 5]), [false; 5]);
         assert_eq!(reuses([1, 1, 2, 1, 2]), [false, true, true, true, true]);

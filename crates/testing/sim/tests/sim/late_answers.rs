@@ -314,6 +314,41 @@ fn leader_s_cut_that_holds_an_answer_up_has_it_kept_back() {
 }
 
 #[test]
+fn cut_that_cannot_have_held_an_answer_up_for_long_costs_nothing() {
+    for (service_ms, cut) in [(450, 150), (600, 150), (1_200, 300)] {
+        let (mut world, first) = station_with_one_id(Settings::default(), service_ms, B);
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        world.run_for(ms(30));
+        world.inject(Fault::StallCable(A), ms(cut));
+        world.run_for(ms(3_000));
+        assert!(is_answered(&world, write), "{cut} ms of {service_ms}");
+    }
+}
+
+#[test]
+fn cut_counts_though_a_long_deadline_hides_it_from_the_peers() {
+    for pdu in [POLL, [6, 0, 1, 0, 1]] {
+        let usual = Settings { timing: Timing::new(ms(2_000)), ..Settings::default() };
+        let (mut world, first) = station_with_one_id(usual, 100, B);
+        let request = world.follow(first, &pdu).unwrap();
+        world.run_for(ms(30));
+        world.inject(Fault::StallCable(A), ms(450));
+        world.run_for(ms(3_000));
+        assert!(!is_answered(&world, request), "{pdu:?}");
+    }
+}
+
+#[test]
+fn node_that_has_long_heard_no_peer_answers_slow_polls() {
+    let (mut world, first) = station_with_one_id(Settings::default(), 600, A);
+    [B, C].into_iter().for_each(|peer| world.inject(Fault::CutLink(A, peer), ms(9_000)));
+    world.run_for(ms(3_000));
+    let poll = world.follow(first, &POLL).unwrap();
+    world.run_for(ms(2_000));
+    assert!(is_answered(&world, poll));
+}
+
+#[test]
 fn write_that_waited_behind_an_unanswered_poll_is_not_run_again() {
     let usual = Settings { window: 1, controller_deadline: Some(ms(2_000)), ..Settings::default() };
     let (mut world, first) = station_with_one_id(usual, 1, A);

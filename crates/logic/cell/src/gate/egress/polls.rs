@@ -22,14 +22,15 @@ impl Egress {
     ) {
         let slot = poll.controller.slot;
         let Controller { queue, work, .. } = &mut self.controllers[slot];
-        if answer.is_none()
-            && let Some(sent_at) = queue.sent_at(&poll)
-        {
-            queue.discount(host.instant().since(sent_at), work.read(host));
-        }
+        let in_vain = queue.sent_at(&poll).and_then(|sent_at| match answer {
+            Some(_) => host.held_up_by_cut(sent_at),
+            None => Some(host.instant().since(sent_at)),
+        });
+        in_vain.inspect(|&wait| queue.discount(wait, work.read(host)));
         queue.handle_poll_ended(host.instant(), &poll);
         while let Some(asker) = self.controllers[slot].queue.pop_served(&poll) {
             let worked = self.controllers[slot].work.read(host) - asker.worked;
+            let worked = worked.saturating_sub(in_vain.unwrap_or_default());
             self.reply_to_poll(host, asker, answer.map(|pdu| (pdu, worked)));
         }
     }
