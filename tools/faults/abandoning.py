@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from ..blackbox.wire import Frame
 from .case import require, shell, verdict, within
-from .modbus import Device, Station, usual_answer, write
+from .modbus import Device, Station, receive, usual_answer, write
 from .network import lose, plug
 from .plant import NETWORK_DEVICE, PORT, Plant, cell, controller
 from .pulse import Pulse
@@ -63,6 +63,21 @@ class Abandoning:
             return usual_answer(request)
 
         self.device.answer = answer
+
+    def judge_two_writes(self, screen: Station, transaction: int, trigger: bool) -> NoReturn:
+        """A cut catches the confirmation of one write, and the screen sends another under its id."""
+        if trigger:
+            self.cut_as_it_runs(OLD)
+        is_confirmed = screen.ask(write(OLD), transaction=transaction, wait=1)
+        require(OLD in self.device.values() and bool(is_confirmed) != trigger, "the cut missed")
+        reply = None
+        with contextlib.suppress(OSError):
+            screen.send(write(NEW), transaction)
+            lose()
+            screen.sock.settimeout(4)
+            reply = receive(screen.sock)
+        has_run = within(2, lambda: NEW in self.device.values())
+        verdict(reply is not None and not has_run, f"the station gets {reply} for its second write")
 
     def give_up(self, screen: Station) -> None:
         """The command stays in the screen's TCP."""
