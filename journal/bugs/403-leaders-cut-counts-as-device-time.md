@@ -15,6 +15,7 @@ A node notes when it has heard no peer for 200 ms, whether or not it has taken t
 
 ## Test
 The simulator's `leader_s_cut_that_holds_an_answer_up_has_it_kept_back` fails without the fix and passes with it. So does the finder's script. `cut_counts_though_a_long_deadline_hides_it_from_the_peers` failed until the rule covered polls and long deadlines.
+For what is left, the case `controller_cut_shifts_answers` is expected to fail.
 
 ## Cost
 Such a station can lose a slow answer if the leader hears neither peer for 200 ms under it, even if the controller's path was sound.
@@ -22,3 +23,6 @@ A cut still counts as the device's time if it hits only the controller's path, o
 
 ## Attempts
 Leaving out only the cut itself would excuse the wait for the device's TCP to try again, which can be as long.
+
+A cut of the controller's own cable leaves no trace on a node. The request has been acknowledged, and the repeated answer looks like a slow one. A direct connection is delayed just as much.
+Keeping back every slow answer would shut out slow devices. A node could see such a cut only by probing each controller throughout each request, which was not built, since it would load small devices all the time.

@@ -14,9 +14,13 @@ A connection that has sent nothing but id 0 lacks ids from its first request on,
 
 ## Test
 `a_first_id_of_zero_is_no_id` fails without the fix and passes with it. So does the finder's script.
+The bug stays open for a fixed id other than 0, and the case `first_write_keeps_old_confirmation` is expected to fail.
 
 ## Cost
 A client that counts from 0 has to connect again if a cut of 300 ms catches its first answer.
 
 ## Attempts
-The first one worked for id 0. A station whose fixed id is another still looks like a counting client at its first request.
+A station whose fixed id is 1 has sent the very bytes of a counting client when the node must decide, and its second request can come after the old answer has left. Each way to close that breaks something else.
+
+- Resetting on every first request was the first fix of bug 371. It cost clients that connect for each job their confirmations, and their retries ran twice. They are far more common.
+- Running the second write, as release 0.3.0 does, would make the confirmation true. But it would also run a command that the station has given up, which is bug 90. That was not built.
