@@ -34,7 +34,8 @@ Its tails were then rewritten, which left 17.2 MB after 54. That is about 250 MB
 None.
 
 ## Attempts
-`an_end_that_is_invented_behind_a_running_node_is_not_copied` failed once, when the copy held just the 100 true records. The node seems to have flushed over the invented end. The test now accepts that, and still fails on any invented record.
+`an_end_that_is_invented_behind_a_running_node_is_not_copied` failed once, when the copy held just the 100 true records. The node seems to have flushed over the invented end. The test was made to accept that. A second model found that it could then pass without ever seeing a refusal, so it now audits each copy's disk and demands a refusal within ten rounds.
+That model also read the test of the tickle, which now shuts a failed dial down to free its port, and found its assertions unchanged.
 
 I expected the first rewrite within 25 minutes, and then within 48. It came after 52.
 

@@ -16,6 +16,8 @@ They still spoilt the next request on that connection, which became [bug 362](36
 ## Test
 `a_stray_byte_behind_an_rtu_request_is_no_newer_request_unlike_one_that_comes_later` fails without the fix and passes with it.
 
+The fix of bug 389 made its later byte come after 150 ms. A second model read that change and found it as strict, since the byte is now checked both unread and read.
+
 ## Cost
 A paused node that reads a request together with just the first two bytes of the next can send the old answer, if the rest has not come by then.
 

@@ -25,6 +25,8 @@ With five of them, no poll was answered in the 47 s after the stop that its scri
 - `nor_does_a_board_that_ignores_them`
 - `a_takeover_costs_a_sensor_of_one_register_no_more_than_another_unit`
 
+The first of those passed until bug 397 was fixed. A second model read the change, and found its limits the same.
+
 ## Cost
 Such a unit still loses four answers after a takeover, and keeps its line waiting for seven timeouts. It has the weaker guard of a unit whose replies all look alike.
 

@@ -17,6 +17,8 @@ A successor leaves the source address to the old leader only until that one's wr
 ## Test
 `a_planned_stop_waits_for_the_answer_to_a_slow_write` and `a_slow_write_whose_connection_a_successor_took_is_not_run_again`, in the simulator's `addresses.rs`. Both fail without the fix, and so does `a_planned_stop_cuts_off_no_write_of_controllers_that_are_never_idle`. The finder's script passes.
 
+The second test now moves the lead by a cut link, since a stop waits. A second model read that change, found the assertions the same, and saw the test fail without the third rule.
+
 ## Cost
 A planned stop can take 2.5 s longer in more cells. Slow controllers that are never all idle lose the writes of one answer's time. A quick controller's rare slow write still loses its answer if it begins just before a handover, and its retry gets silence.
 

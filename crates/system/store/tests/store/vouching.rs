@@ -75,6 +75,11 @@ fn an_invented_end_of_a_history_is_neither_signed_nor_copied_however_often_its_n
 
 #[test]
 fn an_end_that_is_invented_behind_a_running_node_is_not_copied() {
+    assert!((0..10).any(|_| is_refused_behind_a_running_node()), "no round kept the invented end");
+}
+
+/// Fails if an invented record is copied, and says whether the copy was refused.
+fn is_refused_behind_a_running_node() -> bool {
     let switch = Switch::default();
     let a = Member::on(&switch, stopped("a"));
     eventually(|| a.signed()[0] == TRUE as u64);
@@ -85,14 +90,14 @@ fn an_end_that_is_invented_behind_a_running_node_is_not_copied() {
     // A later flush of its own can still overwrite that end, which leaves only true records.
     let mut b = Member::with(&switch, "b", &[]);
     b.services.fetch(CellId::of(CELL), "a");
-    match b.node.wait_for(|notice| match notice {
-        Notice::Note { text, .. } if text.contains("no node has signed it") => Some(None),
-        Notice::Installed { summary, .. } => Some(Some(summary.head())),
+    let is_refused = b.node.wait_for(|notice| match notice {
+        Notice::Note { text, .. } if text.contains("no node has signed it") => Some(true),
+        Notice::Installed { .. } => Some(false),
         _ => None,
-    }) {
-        None => assert_eq!(audit(&b.machine.data(), CELL, 0), []),
-        Some(head) => assert_eq!(head, chain()[TRUE - 1].0),
-    }
+    });
+    let copied = if is_refused { 0 } else { TRUE };
+    assert_eq!(audit(&b.machine.data(), CELL, 0), hashes(&chain()[..copied]));
+    is_refused
 }
 
 #[test]
