@@ -51,16 +51,22 @@ A node that has just started gives one peer time to notice the loss of the other
 A resend that has timed out before it is logged leaves the answer for the next (bug 406).
 
 `OnlyResendsAbsorbed` flagged two kinds of silence that were already part of the design, and now allows them. In seeds 700054213 and 700078231, a node had no quorum because two disks stalled, and sent no answer.
-Seed 700432400 shows a retry that rightly gets its answer after such a silence, which the checker still flags.
 In seed 700005951, damage set a log back, and its note of the node's replies with it, as a restored disk does (bug 264).
 A second model read both allowances. Neither allows an answer. The first holds only for a write that got silence, and the second is the recorded cost of that bug's fix.
 
-Two seeds with `--no-ids` still fail, and we left their checks alone. In 700054412 an earlier leader's write lay in the network for over `transit_max_ms`, which is bug 31.
-In 700030383 two cells' leads returned one after the other, and `Progress` allows for only one such wait.
-Other seeds fail too. In 25803, 700209024 and 700264418 a true retry got its own answer, though its connection had carried new requests, where the manual says silence. Its earlier try there had been dropped, and the cause was not found.
-In 700218788 with `--scans`, a short cut ended a long isolation early, so the checker took a node for lost that had answered. In 700260820 and 700284916, the retry of a write whose answer a stalled controller had made late was dropped, which seems to be the rule of bug 387. The checker doesn't know that rule.
-With `--scans`, 700078231 and 700095572 fail with a `duplicate` that was not traced. Two seeds failed only before that day's last changes, and no fix is known to be theirs:
-700087011 with `--no-ids` failed `Progress`, and 700096899 with `--scans` failed `LateWritesMarked`.
+## Fresh seeds that failed
+Each was traced. None lost or reordered a record. A seed repeats only on the commit that it ran on, so the bugs have scripted tests.
+
+| seeds | cause |
+| --- | --- |
+| 25803, 700209024, 700264418 | A retry behind new requests got its answer, where the manual says silence. That is bug 423. |
+| 700078231 with `--scans` | The retry of a refused write was dropped as `duplicate`. That is [bug 424](bugs/424-retry-of-refused-write-is-called-duplicate.md), which is open. |
+| 810111873 with `--scans` | The same after a race. That is [bug 426](bugs/426-race-drops-retry-of-refused-write.md), which is open. |
+| 700054412 with `--no-ids` | An earlier leader's write lay in the network for over `transit_max_ms`, and later writes got each other's answers. That is [bug 31](bugs/031-order-without-a-source-address.md), which is open. The checker excuses it only for polls. |
+| 810082946 | A node restarted in 83 µs, and took its leader for lost for 3 ms. A stray packet of its last process seems to be why. The retry of a write that was under way then was dropped, as the manual allows after a loss. The checker expects no loss there, and we left it so. |
+| Eight others | The checkers were wrong about the manual. That is [bug 425](bugs/425-checkers-lacked-cases-of-silence.md). |
+
+Two seeds failed only on earlier commits, and no fix is known to be theirs: 700087011 with `--no-ids` failed `Progress`, and 700096899 with `--scans` failed `LateWritesMarked`.
 
 # The second design
 

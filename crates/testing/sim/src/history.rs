@@ -170,6 +170,8 @@ pub struct Process {
     pub stop: Option<Stop>,
     /// When it stopped.
     pub stopped_at: Option<Time>,
+    /// Each change in the leader that its status named.
+    pub leaders: Vec<Sighting>,
     /// The bytes that its engine held at the end of the run, if it ran until then.
     pub heap_bytes: Option<u64>,
     /// The most bytes of log that ever waited for a flush to start.
@@ -178,6 +180,17 @@ pub struct Process {
     pub has_installed: bool,
     /// What it had counted for each cell when it stopped, or when the run ended.
     pub counters: Vec<Counters>,
+}
+
+/// The leader that a process saw from some time on.
+#[derive(Clone, Debug)]
+pub struct Sighting {
+    /// That time.
+    pub at: Time,
+    /// The cell.
+    pub cell: usize,
+    /// The leader's name, if it had one.
+    pub leader: Option<String>,
 }
 
 /// How a process stopped.

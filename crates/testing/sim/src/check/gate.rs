@@ -102,11 +102,13 @@ pub(super) fn progress(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     let took = history.served_at.map(|served| served - history.healed_at);
     ensure!(took.is_some(), "writes were never served again");
-    // Without ids, the lead's return to its first choice costs the wait for old requests once more.
-    let mut changes = (0..history.cells.len()).flat_map(|cell| evidence.changes_of_leader(cell));
-    let waits_again = history.lacks_ids
-        && changes.any(|(_, at)| history.healed_at < at && Some(at) < history.served_at);
-    let wait = history.transit_max.saturating_sub(history.timeout) * u32::from(waits_again);
+    // Without ids, a lead's return to its first choice costs the wait for old requests once more.
+    // All cells must serve at one moment, and their leads return one after the other.
+    let is_meanwhile = |(_, at)| history.healed_at < at && Some(at) < history.served_at;
+    let waits_again =
+        |&cell: &usize| history.lacks_ids && evidence.changes_of_leader(cell).any(is_meanwhile);
+    let waits = (0..history.cells.len()).filter(waits_again).count() as u32;
+    let wait = history.transit_max.saturating_sub(history.timeout) * waits;
     ensure!(took <= Some(RECOVERY_MAX + wait), "writes were served again only after {took:?}");
     ensure!(history.agreed_at.is_some(), "the nodes never came to rest");
     Ok(())

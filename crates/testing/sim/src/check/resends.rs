@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use qgate_cell::Reply;
 use qgate_chain::{DropReason, Outcome, Record};
 
 use super::{Evidence, Finding, ensure};
+use crate::address::Shared;
 use crate::clock::{Time, ms, us};
 use crate::fault::Fault;
 use crate::history::{History, Process, Request};
@@ -41,11 +42,7 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
         }
         if is_dropped_as_duplicate(evidence, number) {
             // A frame that waits on its node can be outrun by its own resend, which is then the twin.
-            let is_lost = |it| {
-                !was_reported(history, it)
-                    || lost_its_leader(evidence, it)
-                    || lost_its_quorum(history, it)
-            };
+            let is_lost = |it| is_lost(evidence, it);
             let is_twin = |(other, it): (usize, &Request)| {
                 let [first, second] =
                     if it.arrived <= request.arrived { [other, number] } else { [number, other] };
@@ -77,7 +74,7 @@ pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
             "which is too old"
         } else if !follows_only_repeats(evidence, number) {
             "though its connection had carried a new request"
-        } else if was_reported(history, original) && !lost_its_leader(evidence, original) {
+        } else if !is_lost(evidence, original) {
             "whose answer its node had reported"
         } else if earlier_resends(evidence, number).any(|it| was_given(history, it)) {
             "whose answer a resend had been given already"
@@ -143,11 +140,23 @@ fn lost_at(history: &History, first: &Request, again: &Request) -> Option<Time> 
             && during.start > process.started_at
             && during.end > again.arrived + history.deadline
             && first.process != again.process
+            && !is_mended(history, *fault, during.start..again.arrived + history.deadline)
     });
     let losses = silences.map(|(_, during)| during.start).chain(process.stopped_at);
     losses
         .filter(|&at| at < again.arrived && replied.is_none_or(|(replied, _)| *replied > at))
         .min()
+}
+
+/// Whether an isolation that began with `span` ended in it. A link's latest cut says when it is back.
+fn is_mended(history: &History, fault: Fault, span: Range<Time>) -> bool {
+    let Fault::Isolate(node) = fault else { return false };
+    history.faults_in(span.clone()).any(|(cut, during)| {
+        matches!(cut, Fault::Isolate(_) | Fault::CutLink(..) | Fault::CutOneWay(..))
+            && others(node).into_iter().any(|peer| cut.can_part(node, peer))
+            && span.start <= during.start
+            && during.end <= span.end
+    })
 }
 
 /// Whether a write's loss had a witness. Only the peers know which replies a node has made, so one
@@ -268,7 +277,46 @@ fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
                 && history.is_disturbed(span.start.saturating_sub(ELECTED_WITHIN)..span.end))
 }
 
-/// Whether a write's node sent no answer, and two nodes were unable to log at one moment meanwhile.
+/// Whether, by the manual, a repeat of a write may be a resend.
+fn is_lost(evidence: &Evidence<'_>, number: usize) -> bool {
+    let history = evidence.history;
+    !was_reported(history, number)
+        || lost_its_leader(evidence, number)
+        || matches!(history.requests[number].replies[..], [(_, Reply::Silence)])
+            && (lost_its_quorum(history, number)
+                || saw_another_leader(history, number)
+                || lost_its_address(evidence, number))
+}
+
+/// From a request's arrival to its reply.
+fn wait_of(request: &Request) -> RangeInclusive<Time> {
+    request.arrived..=request.replies.first().map_or(Time::MAX, |(at, _)| *at)
+}
+
+/// Whether a write's node had a change of leader while the write waited.
+fn saw_another_leader(history: &History, number: usize) -> bool {
+    let write = &history.requests[number];
+    let mut seen = history.processes[write.process].leaders.iter();
+    seen.any(|it| it.cell == history.cell_of(number) && wait_of(write).contains(&it.at))
+}
+
+/// Whether a write that its controller answered came by a floating address, which moved meanwhile.
+fn lost_its_address(evidence: &Evidence<'_>, number: usize) -> bool {
+    let (history, write) = (evidence.history, &evidence.history.requests[number]);
+    let (cell, own) = (history.cell_of(number), Shared::Floating { controller: write.controller });
+    let is_move = |(index, record): (u64, &Record<'_>)| {
+        matches!(*record, Record::Address { address, .. } if address == own.ip())
+            && history.cells[cell]
+                .committed_at(index)
+                .is_some_and(|at| wait_of(write).contains(&at))
+    };
+    let delivery = evidence.write_of(number).and_then(|it| it.delivery);
+    write.epoch.is_some()
+        && delivery.is_some_and(|(_, it)| it.answer.is_some())
+        && (0..).zip(&evidence.records[cell]).any(is_move)
+}
+
+/// Whether two nodes were unable to log at one moment while a write was under way.
 fn lost_its_quorum(history: &History, number: usize) -> bool {
     let write = &history.requests[number];
     let disabled = history.faults_in(under_way(write)).filter_map(|(fault, during)| match fault {
@@ -278,7 +326,7 @@ fn lost_its_quorum(history: &History, number: usize) -> bool {
     let overlaps = |(node, one): (NodeIndex, &Range<Time>)| {
         disabled.clone().any(|(it, other)| it != node && other.contains(&one.start))
     };
-    matches!(write.replies[..], [(_, Reply::Silence)]) && disabled.clone().any(overlaps)
+    disabled.clone().any(overlaps)
 }
 
 /// What came between a repeat that was dropped and its next try doesn't count. After a leader's

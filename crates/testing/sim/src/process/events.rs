@@ -7,6 +7,7 @@ use super::cpu::Work;
 use crate::clock::ms;
 use crate::env::{Action, Env, trace};
 use crate::fault::Fault;
+use crate::history::Sighting;
 
 impl Process {
     pub(super) fn handle_event(&mut self, env: &mut Env, event: Event) {
@@ -43,6 +44,7 @@ impl Process {
                 trace!(env, "{}", self.describe(env, cell));
                 self.work(env, Work::Change);
                 self.record_end_of_loss(env, cell);
+                self.record_leader(env, cell);
                 for new in self.peers.follow(&mut self.engine, cell, self.caller.name) {
                     // The node that was replaced has fallen silent to this one.
                     let fault = Fault::CutLink(self.caller.node, new.node);
@@ -54,6 +56,15 @@ impl Process {
                 let cell = env.cell_number(cell);
                 env.history.cells[cell].halted.push(self.caller.node);
             }
+        }
+    }
+
+    fn record_leader(&self, env: &mut Env, cell: CellId) {
+        let leader = self.engine.cell_status(cell).and_then(|it| it.leader);
+        let (cell, own) = (env.cell_number(cell), &mut env.history.processes[self.caller.process]);
+        let last = own.leaders.iter().rfind(|it| it.cell == cell);
+        if last.and_then(|it| it.leader.as_ref()) != leader.as_ref() {
+            own.leaders.push(Sighting { at: env.now, cell, leader });
         }
     }
 

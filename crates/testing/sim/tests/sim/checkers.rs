@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use qgate_cell::Reply;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WallTime, WriteRef};
 use qgate_sim::check::Promise;
-use qgate_sim::history::{Commit, Delivery, Entry, Request, Stop};
+use qgate_sim::history::{Commit, Delivery, Entry, Request, Sighting, Stop};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
 use crate::{A, B, C, logged, passes, plant, write};
@@ -455,6 +455,23 @@ fn retry_on_the_same_connection_is_absorbed_only_after_the_leaders_loss() {
         befall(&mut history, Fault::Pause(node, Moment::Now));
         retry_on_its_connection(&mut history);
         assert_eq!(Promise::OnlyResendsAbsorbed.check(&history).is_ok(), is_lawful, "{node}");
+    }
+}
+
+#[test]
+fn change_of_leader_makes_a_repeat_a_resend_only_if_the_write_then_got_silence() {
+    for (seen_after, is_silent) in [(1, true), (1, false), (95, true)] {
+        let mut history = CLEAN.clone();
+        let first = &mut history.requests[1];
+        if is_silent {
+            (first.replies, first.heard) = (vec![(first.arrived + ms(90), Reply::Silence)], false);
+        }
+        let seen = Sighting { at: first.arrived + ms(seen_after), cell: 0, leader: None };
+        history.processes[first.process].leaders.push(seen);
+        resend(&mut history);
+        absorb(&mut history);
+        let found = Promise::OnlyResendsAbsorbed.check(&history);
+        assert_eq!(found.is_ok(), is_silent && seen_after < 90, "{found:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a node must still know of a lost write after it has missed something itself.
 
 use qgate_cell::Reply;
+use qgate_chain::DropReason;
 use qgate_sim::{Fault, Moment, Settings, ms, us};
 
 use crate::resends::write_in_flight;
@@ -226,4 +227,77 @@ fn repeat_of_an_answered_write_runs_if_its_node_has_noted_the_reply_or_its_peers
         world.run_for(ms(600));
         assert_eq!(deliveries(&passes(world), first), 2, "{crashed:?} {after:?}");
     }
+}
+
+/// This is a known issue, bug 423.
+#[test]
+#[should_panic(expected = "left: [true, true]")]
+fn repeat_behind_new_requests_gets_no_old_answer_though_a_resend_follows_it() {
+    on_one_cell(|mut world| {
+        world.poll(B, 0);
+        world.run_for(ms(20));
+        world.inject(Fault::StallController(0), ms(15));
+        let [one, other] = [(); 2].map(|()| world.write(B, 0).unwrap());
+        world.run_for(ms(5));
+        world.inject(Fault::Kill(B, Moment::Now), ms(100));
+        world.run_for(ms(90));
+        // The connection opens with a resend that its node can't judge, and so expects again.
+        world.inject(Fault::Isolate(B), ms(200));
+        world.run_for(ms(50));
+        world.resend_through(B, one).unwrap();
+        world.run_for(ms(1_000));
+        for register in [1, 2] {
+            world.follow(one, &[6, 0, register, 0, 0]).unwrap();
+            world.run_for(ms(60));
+        }
+        let [_, resent] = [other, one].map(|it| world.resend(it).unwrap());
+        world.run_for(ms(100));
+        let again = world.resend(other).unwrap();
+        world.run_for(ms(100));
+        let history = world.history();
+        assert_eq!([resent, again].map(|it| history.requests[it].heard), [true, false]);
+        assert_eq!(deliveries(&passes(world), other), 1);
+    });
+}
+
+/// This is a known issue, bug 424.
+#[test]
+#[should_panic(expected = "it was taken for a duplicate")]
+fn retry_of_a_write_that_its_node_has_refused_is_no_duplicate() {
+    let mut world = plant(Settings::default(), 0);
+    world.poll(C, 0);
+    world.run_for(ms(20));
+    for node in [B, C] {
+        world.inject(Fault::StallDisk(node), ms(3_000));
+    }
+    let first = world.write(C, 0).unwrap();
+    world.run_for(ms(5));
+    // The leader's word that it has dropped the write comes after the deadline.
+    world.inject(Fault::StallCable(A), ms(70));
+    world.run_for(ms(150));
+    let replies = &world.history().requests[first].replies;
+    assert!(matches!(replies[..], [(_, Reply::Dropped(DropReason::NoQuorum))]), "{replies:?}");
+    world.resend_through(C, first).unwrap();
+    world.run_for(ms(4_000));
+    let duplicates =
+        world.finish().processes[C].counters[0].dropped[DropReason::Duplicate as usize];
+    assert_eq!(duplicates, 0, "it was taken for a duplicate");
+}
+
+/// This is a known issue, bug 426.
+#[test]
+#[should_panic(expected = "it was taken for a duplicate")]
+fn retry_of_a_refused_write_runs_though_the_frame_before_it_was_in_a_race() {
+    let mut world = plant(Settings { window: 1, ..Settings::default() }, 0);
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    world.inject(Fault::StallController(0), ms(44));
+    let [raced, refused] = [(); 2].map(|()| world.write(B, 0).unwrap());
+    world.resend_through(C, raced).unwrap();
+    world.run_for(ms(46));
+    let replies = &world.history().requests[refused].replies;
+    assert!(matches!(replies[..], [(_, Reply::Dropped(_))]), "{replies:?}");
+    world.resend(refused).unwrap();
+    world.run_for(ms(100));
+    assert_eq!(deliveries(&passes(world), refused), 1, "it was taken for a duplicate");
 }
