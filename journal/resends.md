@@ -59,7 +59,7 @@ Each was traced. None lost or reordered a record. A seed repeats only on the com
 
 | seeds | cause |
 | --- | --- |
-| 25803, 700209024, 700264418 | A retry behind new requests got its answer, where the manual says silence. That is bug 423. |
+| 25803, 700209024, 700264418 | A retry behind new requests got its answer, where the manual says silence. That was [bug 423](bugs/423-repeat-behind-new-requests-gets-old-answer.md). |
 | 700078231 with `--scans` | The retry of a refused write was dropped as `duplicate`. That is [bug 424](bugs/424-retry-of-refused-write-is-called-duplicate.md), which is open. |
 | 810111873 with `--scans` | The same after a race. That is [bug 426](bugs/426-race-drops-retry-of-refused-write.md), which is open. |
 | 700054412 with `--no-ids` | An earlier leader's write lay in the network for over `transit_max_ms`, and later writes got each other's answers. That is [bug 31](bugs/031-order-without-a-source-address.md), which is open. The checker excuses it only for polls. |

@@ -1,6 +1,7 @@
 //! Tells whether a frame is a resend, and keeps it back while that can't be known.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_chain::{Outcome, WriteRef};
@@ -21,6 +22,8 @@ const CONNECTIONS_MAX: usize = 2048;
 pub(super) struct Tries {
     /// The one that follows this many requests, none of which is known to be new.
     next: u32,
+    /// Those before it that may have followed a new request, since a later try took `next` past them.
+    skipped: Option<Range<u32>>,
     /// The frames that may be resends and got no answer, and which the station may try again.
     unanswered: Vec<Try>,
     pub(super) until: Instant,
@@ -193,12 +196,16 @@ impl Resends {
         earlier: u32,
     ) {
         let known = self.resending.get(&ticket.connection);
-        let follows_only_resends = earlier <= known.map_or(0, |it| it.next);
+        let follows_only_resends = known.map_or(earlier == 0, |it| it.is_in_run(earlier));
         if follows_only_resends || known.is_some_and(|it| it.expects(ticket, pdu, earlier)) {
             let tries = self.tries(now, ticket);
             tries.add(Try::of(ticket, pdu));
             if follows_only_resends {
-                tries.next = tries.next.max(earlier.saturating_add(1));
+                let behind = earlier.saturating_add(1);
+                tries.next = tries.next.max(behind);
+                if let Some(skipped) = tries.skipped.as_mut().filter(|it| it.start == behind) {
+                    skipped.start = behind.saturating_add(1);
+                }
             }
         }
     }
@@ -252,6 +259,10 @@ impl Resends {
     /// Looks out for a resend in the frame that follows.
     fn expect_more(&mut self, now: Instant, request: &Request<'_>) -> &mut Tries {
         let tries = self.tries(now, request.ticket);
+        if request.earlier > tries.next {
+            let first = tries.skipped.as_ref().map_or(u32::MAX, |it| it.start);
+            tries.skipped = Some(first.min(tries.next + 1)..request.earlier);
+        }
         tries.next = request.earlier.saturating_add(1);
         tries
     }
@@ -271,13 +282,22 @@ impl Resends {
         {
             self.resending.pop_first();
         }
-        let anew =
-            || Tries { next: 0, unanswered: Vec::with_capacity(1), until: now + RESEND_WINDOW };
+        let anew = || Tries {
+            next: 0,
+            skipped: None,
+            unanswered: Vec::with_capacity(1),
+            until: now + RESEND_WINDOW,
+        };
         self.resending.entry(ticket.connection).or_insert_with(anew)
     }
 }
 
 impl Tries {
+    /// Whether the frame that followed `earlier` requests is known to have followed only resends.
+    fn is_in_run(&self, earlier: u32) -> bool {
+        earlier <= self.next && !self.skipped.as_ref().is_some_and(|it| it.contains(&earlier))
+    }
+
     /// Whether the frame that follows `earlier` requests is another try of one of these.
     fn expects(&self, ticket: Ticket, pdu: &[u8], earlier: u32) -> bool {
         let is_try = |it: &Try| it.is(ticket, pdu) && it.only_after.is_none_or(|it| it == earlier);
