@@ -10,13 +10,13 @@ A cell with a source address had devices that are slow to poll. At a planned sto
 A slow poll also starts the wind-down, which stops no polls. And a controller counts as slow until it has answered 16 writes.
 
 ## Fix
-None yet. Only a slow write should start it, and only for its own controller.
+The wind-down refuses a controller's writes only if its present or last write was slow. It waits for no poll that was sent after the stop began, since it makes no lull in those.
 
 ## Test
-None yet.
+`a_planned_stop_drops_no_write_of_a_prompt_controller_while_it_waits_for_a_slow_one`, in the simulator's `addresses.rs`, fails without the fix. The finder's script passes.
 
 ## Cost
-None.
+If slow polls leave no lull, the handover cuts them off after 1.25 s instead of 2.5 s.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+We did not let only a slow write start the wind-down. While an old poll kept the lead here, a new slow write could then begin just before the handover.

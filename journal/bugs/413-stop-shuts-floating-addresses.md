@@ -4,19 +4,21 @@
 A model that was asked to break the latest fixes, on real nodes.
 
 ## How it showed
-All of the cell's floating addresses refused connections, and reset idle ones, until a slow request to one controller had ended. This came with the fix of bug 343.
+All of the cell's floating addresses refused connections, and reset idle ones, until a slow request to one controller had ended.
 
 ## Cause
-One departure is worked out for the whole cell, so every address stops serving at once and moves only at the end.
+One departure was worked out for the whole cell. The fix of bug 232 then kept an address for as long as it had a connection, and an idle one that waits for the next holder counts as such.
 
 ## Fix
-None yet. Each address should wait for its own controller alone.
+Each address waits only for the requests to its own controller. It waits for a write to the end, since its retry would run again.
+It waits for a poll to the end only if no other station is known to use the address. Otherwise a poll gets one deadline, as in 0.3.0.
 
 ## Test
-None yet.
+`at_a_planned_stop_an_address_waits_for_the_requests_of_its_own_controller_alone` and `at_a_planned_stop_only_a_slow_write_keeps_an_address_from_its_other_stations`, in the simulator's `addresses.rs`. Both fail without the fix. The finder's script passes.
 
 ## Cost
-None.
+A slow poll through an address that several stations use is reset. A slow write still shuts its own controller's address to other stations until it has ended.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+The finder blamed the fix of bug 343, but 0.3.0 already had one departure for the cell.
+An address can't both move and stay, so one of the poll and the other stations must lose. A gateway with a dead unit would lose its writes at every stop if the poll won.

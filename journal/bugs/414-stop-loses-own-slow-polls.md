@@ -7,16 +7,16 @@ A model that was asked to break the latest fixes, on real nodes.
 With a source address, such a poll got no answer, and the stop waited a whole timeout for it.
 
 ## Cause
-A local poll isn't marked as outlasting the route, so the lead and the address move under it.
+Only relayed polls put off the handover, so the lead and the source address moved under a local one.
 
 ## Fix
-None yet. It should put off the handover as a relayed one does.
+A leader that is leaving keeps the source address until its own stations have their replies, for up to 1.25 s. It reads no more from them, so that wait ends by itself.
 
 ## Test
-None yet.
+`a_planned_stop_keeps_the_source_address_for_a_slow_poll_of_the_leaders_own_station`, in the simulator's `addresses.rs`, fails without the fix. The finder's script passes.
 
 ## Cost
-None.
+The handover can come 1.25 s later. Stations that keep slow devices busy all the time lose about as many polls as before, since it then comes under their next ones.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+Marking a local poll as outlasting the route would have helped only stations without ids, and the finder saw the others lose theirs too.

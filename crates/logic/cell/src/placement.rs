@@ -14,7 +14,9 @@ const LOAD_MIN: u32 = 20;
 /// that is given the lead straight back keeps it for that long, unless something is wrong.
 const HANDOVER_GAP: Duration = RETRY_GAP.saturating_mul(2);
 /// How long a leader that is leaving stays for a slow controller's requests. A stop has 3 s in all.
-const LEAVING_WAIT_MAX: Duration = Duration::from_millis(2_500);
+pub(crate) const LEAVING_WAIT_MAX: Duration = Duration::from_millis(2_500);
+/// How much of that it waits for a lull, before it makes one.
+pub(crate) const WIND_DOWN_AFTER: Duration = Duration::from_millis(1_250);
 
 /// What the leader knows of its cell.
 pub(crate) struct Situation {
@@ -122,7 +124,7 @@ impl Situation {
     pub(crate) fn must_wind_down(&self) -> bool {
         self.has_slow_request
             && self.followers.iter().any(Option::is_some)
-            && self.leaving_for.is_some_and(|it| it >= LEAVING_WAIT_MAX / 2)
+            && self.leaving_for.is_some_and(|it| it >= WIND_DOWN_AFTER)
     }
 
     fn puts_off(&self, reason: Reason) -> bool {

@@ -472,6 +472,12 @@ impl Replica {
     fn place_lead(&mut self, host: &mut Host) {
         let (now, is_leaving) = (host.instant(), host.is_leaving || self.consensus.is_leaving());
         self.leaving_since = is_leaving.then(|| self.leaving_since.unwrap_or(now));
+        // The handover or the exit would cut off a write that ended later.
+        if let Some(since) = self.leaving_since
+            && (host.is_leaving || self.consensus.is_leader())
+        {
+            self.gate.egress.finish_by(host, &self.consensus, since + placement::LEAVING_WAIT_MAX);
+        }
         if !self.consensus.is_leader() {
             return;
         }
@@ -489,6 +495,7 @@ impl Replica {
             has_slow_request: self.gate.addresses.carries_slow_request(
                 now,
                 self.leaving_since,
+                &self.gate.ingress,
                 self.gate.controllers(),
             ),
             is_move_costly: self.gate.has_exclusive_controller(),
@@ -500,7 +507,7 @@ impl Replica {
             followers: PEERS.map(follower),
             load: self.load,
         };
-        self.gate.controllers_mut().are_winding_down = situation.must_wind_down();
+        self.gate.egress.wind_down(now, situation.must_wind_down());
         if let Some(successor) = placement::preferred_leader(&situation) {
             // The successor would otherwise hold the controllers for writes that are over.
             self.gate.egress.drop_unreachable_writes(host, &self.consensus);

@@ -3,7 +3,7 @@
 use qgate_cell::Readiness;
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Load, Moment, Settings, World, ms, us};
+use qgate_sim::{Fault, History, Load, Moment, Parting, Settings, World, ms, us};
 
 use crate::stalls::write_into;
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, logged, passes, plant, records, write};
@@ -398,4 +398,96 @@ fn a_planned_stop_cuts_off_no_write_of_controllers_that_are_never_idle() {
     let history = world.history();
     let run = Vec::from_iter(requests.into_iter().filter(|&it| deliveries(history, it) > 0));
     assert!(run.len() > 50 && run.iter().all(|&it| history.requests[it].heard));
+}
+
+/// A cell whose controllers answer at once, unless they are stalled, for which they have 5 s.
+fn patient_cell(settings: Settings) -> World {
+    let mut world = plant(Settings { controller_timeout: ms(5_000), ..settings }, 0);
+    world.run_for(ms(2_000));
+    world
+}
+
+#[test]
+fn a_planned_stop_starts_no_queued_write_that_it_would_cut_off() {
+    for source_addresses in [true, false] {
+        let mut world = patient_cell(Settings {
+            source_addresses,
+            controller_deadline: Some(ms(5_000)),
+            service_time: ms(350),
+            ..Settings::default()
+        });
+        let requests = Vec::from_iter((0..12).map(|_| world.write(B, 0).unwrap()));
+        world.run_for(ms(100));
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        // A real node exits by then.
+        world.run_for(ms(3_000));
+        let heard = Vec::from_iter(requests.iter().map(|&it| world.history().requests[it].heard));
+        world.run_for(ms(3_000));
+        let run = Vec::from_iter(requests.iter().map(|&it| deliveries(world.history(), it) > 0));
+        assert!(run[5] && run == heard, "source address: {source_addresses}");
+    }
+}
+
+#[test]
+fn a_planned_stop_drops_no_write_of_a_prompt_controller_while_it_waits_for_a_slow_one() {
+    let mut world = patient_cell(Settings { source_addresses: true, ..Settings::default() });
+    world.inject(Fault::StallController(1), ms(2_200));
+    let slow = world.write(B, 1).unwrap();
+    world.run_for(ms(100));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    for turn in 0..12 {
+        world.run_for(ms(150));
+        assert!(forwards(&mut world, B), "turn {turn}");
+    }
+    assert!(passes(world).requests[slow].heard);
+}
+
+#[test]
+fn a_planned_stop_keeps_the_source_address_for_a_slow_poll_of_the_leaders_own_station() {
+    let mut world = patient_cell(Settings { source_addresses: true, ..Settings::default() });
+    world.inject(Fault::StallController(0), ms(700));
+    let poll = world.poll(A, 0).unwrap();
+    world.run_for(ms(50));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    world.run_for(ms(600));
+    assert_eq!(world.leader(0), Some(A));
+    world.run_for(ms(100));
+    assert!(world.history().requests[poll].heard && world.leader(0) != Some(A));
+    passes(world);
+}
+
+#[test]
+fn at_a_planned_stop_an_address_waits_for_the_requests_of_its_own_controller_alone() {
+    for send in [World::write_floating, World::poll_floating] {
+        let mut world = patient_cell(Settings { floating_addresses: true, ..Settings::default() });
+        assert!(is_served(&mut world));
+        world.inject(Fault::StallController(1), ms(800));
+        send(&mut world, 1).unwrap();
+        world.run_for(ms(50));
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(30));
+        assert!(is_served(&mut world));
+        world.run_for(ms(600));
+        assert_eq!(world.floating_holder(1), Some(A));
+        world.run_for(ms(200));
+        assert!(world.floating_holder(1).is_some_and(|it| it != A));
+        passes(world);
+    }
+}
+
+#[test]
+fn at_a_planned_stop_only_a_slow_write_keeps_an_address_from_its_other_stations() {
+    for is_write in [true, false] {
+        let mut world = patient_cell(Settings { floating_addresses: true, ..Settings::default() });
+        let other = world.poll_floating(0).unwrap();
+        world.run_for(ms(20));
+        world.part(other, Parting::Closes);
+        world.inject(Fault::StallController(0), ms(800));
+        if is_write { world.write_floating(0) } else { world.poll_floating(0) }.unwrap();
+        world.run_for(ms(50));
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(100));
+        assert_eq!(world.floating_holder(0) == Some(A), is_write);
+        passes(world);
+    }
 }

@@ -44,7 +44,8 @@ pub(in crate::gate) struct Floating {
     epoch: u64,
     /// The node that it is counted for in [`Host::addresses_held`].
     holder: Option<String>,
-    leaving_since: Option<Instant>,
+    /// When this node began to leave, and whether several stations were then using the address.
+    leaving: Option<(Instant, bool)>,
     /// On the leader, since when the holder has said that it can't hold the address.
     unfit_since: Option<Instant>,
     own: Member,
@@ -54,11 +55,12 @@ pub(in crate::gate) struct Floating {
     hosts: VecDeque<IpAddr>,
 }
 
-/// A node that is leaving first answers what it has taken in.
+/// A node that is leaving first answers what it has taken in for the address's controller.
 #[derive(Clone, Copy)]
 pub(super) enum Departure {
     Staying,
-    Answering,
+    Writing,
+    Polling,
     Done,
 }
 
@@ -82,7 +84,7 @@ impl Floating {
             serving: None,
             epoch: UNASSIGNED,
             holder: None,
-            leaving_since: None,
+            leaving: None,
             unfit_since: None,
             own: Member::default(),
             peers: Default::default(),
@@ -329,10 +331,16 @@ impl Floating {
         let (now, deadline) = (peers.host.instant(), peers.host.timing.deadline);
         let has_left = match departure {
             Departure::Staying => false,
-            Departure::Answering => {
-                // A move resets the connections that are left, and a retry would pass for a new command.
-                peers.host.has_come(*self.leaving_since.get_or_insert(now) + deadline)
-                    && self.own.stations.is_empty()
+            Departure::Writing | Departure::Polling => {
+                let is_shared = self.own.stations.len() > 1 || self.hosts.len() > 1;
+                let (since, is_shared) = *self.leaving.get_or_insert((now, is_shared));
+                // A move resets the connections that are left. A write's retry would then pass for
+                // a new command, but a poll isn't worth shutting other stations out for.
+                let may_reset = is_shared && matches!(departure, Departure::Polling);
+                // The end of a request is mere traffic, and wouldn't bring the cell back here.
+                let again_at = now + peers.host.timing.beat();
+                peers.host.advance_at(again_at);
+                now >= since + deadline && (may_reset || self.own.stations.is_empty())
             }
             Departure::Done => true,
         };

@@ -20,6 +20,7 @@ use super::egress::{Controllers, Egress};
 use super::ingress::Ingress;
 use crate::address::{AddressConfig, AddressStatus, Claim, IdleConnection, Standing, WriteSource};
 use crate::host::Host;
+use crate::placement::WIND_DOWN_AFTER;
 use crate::request::Event;
 use crate::wire::Message;
 
@@ -159,11 +160,7 @@ impl Addresses {
             controllers.attend_all(host);
         }
         if !self.floating.is_empty() {
-            let departure = match host.is_leaving || consensus.is_leaving() {
-                false => Departure::Staying,
-                true if ingress.is_idle(host) => Departure::Done,
-                true => Departure::Answering,
-            };
+            let is_leaving = host.is_leaving || consensus.is_leaving();
             let route = ingress.route();
             let now = host.instant();
             let failed_at = |it: &Floating| controllers[it.slot].reach.just_led_in_vain_at(now);
@@ -178,6 +175,12 @@ impl Addresses {
                         .is_some_and(|at| floating.has_been_held_since(at));
                 let is_outvoted = controllers.is_outvoted(floating.slot)
                     || controllers.is_address_outvoted(floating.address);
+                let departure = match is_leaving {
+                    false => Departure::Staying,
+                    true if ingress.has_open_write(peers.host, floating.slot) => Departure::Writing,
+                    true if ingress.has_open_poll(peers.host, floating.slot) => Departure::Polling,
+                    true => Departure::Done,
+                };
                 floating.advance(peers, route, departure, is_cut_off, is_outvoted);
             }
         }
@@ -231,14 +234,21 @@ impl Addresses {
     }
 
     /// Whether a successor would take the source address from under a slow controller's request.
+    /// A leader that is `leaving` answers its own stations too. Once it winds down, it waits for no
+    /// poll but those from before it began, since nothing makes a lull in the others.
     pub(crate) fn carries_slow_request(
         &self,
         now: Instant,
         leaving: Option<Instant>,
+        ingress: &Ingress,
         controllers: &Controllers,
     ) -> bool {
-        self.source.is_held()
-            && (controllers.have_slow_write(now, leaving) || controllers.have_slow_poll(now))
+        let has_poll = || match leaving {
+            Some(since) if now >= since + WIND_DOWN_AFTER => controllers.have_slow_poll(now, since),
+            Some(_) if ingress.owes_reply() => true,
+            _ => controllers.have_slow_poll(now, now),
+        };
+        self.source.is_held() && (controllers.have_slow_write(now, leaving) || has_poll())
     }
 
     /// Whether a floating address is on a node that isn't the first in succession.

@@ -44,8 +44,6 @@ pub(crate) struct Controllers {
     troubled: u64,
     /// The same, of those that had holds or waiting requests.
     occupied: u64,
-    /// The leader is leaving, and gives the slow ones no further write.
-    pub(crate) are_winding_down: bool,
 }
 
 pub(crate) struct Controller {
@@ -61,6 +59,12 @@ pub(crate) struct Controller {
     pub(super) permits_out: u32,
     /// How many writes in a row it has answered sooner than a successor would cut them off.
     pub(super) quick_answers: u8,
+    /// Its last write took longer, from its arrival, than a successor may wait.
+    pub(super) has_lagged: bool,
+    /// How long it took over the last write that it answered.
+    pub(super) write_time: Duration,
+    /// This node is leaving, and takes no new write for it.
+    pub(super) is_wound_down: bool,
     /// When it was last given a write while it had none, or ended one.
     pub(super) busy_since: Instant,
     /// The writes before this index may have come from another source port than the present one.
@@ -83,11 +87,20 @@ impl Controller {
             worked_until_held: Duration::ZERO,
             permits_out: 0,
             quick_answers: 0,
+            has_lagged: false,
+            write_time: Duration::ZERO,
+            is_wound_down: false,
             busy_since: Instant::default(),
             same_port_from: 0,
             place: None,
             is_wanted: false,
         }
+    }
+
+    /// Whether it has been at one write since `limit`, or for longer than a successor would wait.
+    fn is_overdue(&self, now: Instant, limit: Option<Instant>) -> bool {
+        let longest = now - self.config.timing().bearable_hold();
+        self.permits_out > 0 && self.busy_since <= limit.map_or(longest, |it| it.max(longest))
     }
 
     fn is_occupied(&self) -> bool {
@@ -108,7 +121,6 @@ impl Controllers {
             touched: 0,
             troubled: 0,
             occupied: 0,
-            are_winding_down: false,
         };
         controllers.configure(configs, 0);
         controllers
@@ -343,25 +355,26 @@ impl Controllers {
     /// Whether it has a write to finish that may take longer than a successor would wait. Any may
     /// that has been with its controller for long, or since this node began `leaving`.
     pub(crate) fn have_slow_write(&self, now: Instant, leaving: Option<Instant>) -> bool {
-        let is_overdue = |it: &Controller| {
-            let limit = now - it.config.timing().bearable_hold();
-            it.permits_out > 0 && it.busy_since <= leaving.map_or(limit, |since| since.max(limit))
-        };
         let listed = self.slots.iter().filter(|it| it.place.is_some() && !it.reach.is_down());
         let mut open = listed.filter(|it| it.queue.has_writes() || it.permits_out > 0);
-        open.any(|it| is_overdue(it) || self.is_slow(it))
+        open.any(|it| it.is_overdue(now, leaving) || self.is_slow(it))
+    }
+
+    /// Whether its present or last write shows that a handover would cut off the next.
+    pub(super) fn is_shown_slow(&self, now: Instant, controller: &Controller) -> bool {
+        controller.is_overdue(now, None) || controller.has_lagged && self.is_slow(controller)
     }
 
     /// Whether its deadline is longer than another's, or it hasn't shown itself to be quick.
-    pub(super) fn is_slow(&self, controller: &Controller) -> bool {
+    fn is_slow(&self, controller: &Controller) -> bool {
         const QUICK_ANSWERS_MIN: u8 = 16;
         let mut listed = self.slots.iter().filter(|it| it.place.is_some());
         controller.quick_answers < QUICK_ANSWERS_MIN
             || listed.any(|it| it.config.deadline < controller.config.deadline)
     }
 
-    pub(in crate::gate) fn have_slow_poll(&self, now: Instant) -> bool {
-        self.slots.iter().any(|it| it.queue.has_slow_poll(now) && !it.reach.is_down())
+    pub(in crate::gate) fn have_slow_poll(&self, now: Instant, sent_by: Instant) -> bool {
+        self.slots.iter().any(|it| it.queue.has_slow_poll(now, sent_by) && !it.reach.is_down())
     }
 
     pub(in crate::gate) fn attend_all(&self, host: &mut Host) {

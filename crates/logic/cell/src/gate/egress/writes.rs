@@ -66,7 +66,16 @@ impl Egress {
     ) {
         let Permit { controller, write, arrival, unit, requester, .. } = permit;
         let Controller {
-            config, queue, holds, permits_out, quick_answers, busy_since, work, ..
+            config,
+            queue,
+            holds,
+            permits_out,
+            quick_answers,
+            has_lagged,
+            write_time,
+            busy_since,
+            work,
+            ..
         } = &mut self.controllers[controller.slot];
         (*permits_out, *busy_since) = (*permits_out - 1, host.instant());
         queue.handle_write_ended(write);
@@ -87,12 +96,14 @@ impl Egress {
             }
             _ => 0,
         };
+        *has_lagged = host.instant().since(arrival) >= host.timing.bearable_hold();
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,
         };
         let outcome = match result {
             WriteResult::Answered { sent_at, pdu } => {
+                *write_time = host.instant().since(sent_at);
                 forwarded(sent_at, Answer::of(&permit.pdu, pdu))
             }
             WriteResult::NotSent(reason) => Outcome::Dropped(reason),
@@ -244,6 +255,27 @@ impl Egress {
         }
     }
 
+    /// Takes no new write for the slow controllers, for as long as this `is_due`.
+    pub(crate) fn wind_down(&mut self, now: Instant, is_due: bool) {
+        for slot in self.controllers.slots() {
+            let (all, it) = (&self.controllers, &self.controllers[slot]);
+            let is_wound_down = is_due && all.is_shown_slow(now, it);
+            if is_wound_down != it.is_wound_down {
+                self.controllers[slot].is_wound_down = is_wound_down;
+            }
+        }
+    }
+
+    /// Drops a slow controller's queue once its next write might not be answered by `end`.
+    pub(crate) fn finish_by(&mut self, host: &mut Host, consensus: &Consensus, end: Instant) {
+        for slot in self.controllers.slots() {
+            let Controller { queue, has_lagged, write_time, .. } = &self.controllers[slot];
+            if *has_lagged && queue.has_writes() && host.has_come(end - *write_time * 5 / 4) {
+                self.drop_queued_writes(host, consensus, slot, DropReason::LeaderLost);
+            }
+        }
+    }
+
     /// Ends what has run out of time in one controller's queue and holds.
     pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (now, log) = (host.instant(), consensus.log());
@@ -309,7 +341,7 @@ impl Egress {
         let slot = slot.ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
             let controller = &self.controllers[slot?];
-            if self.controllers.are_winding_down && self.controllers.is_slow(controller) {
+            if controller.is_wound_down {
                 return Err(DropReason::LeaderLost);
             }
             let latest = now + controller.config.timing().cutoff();

@@ -363,6 +363,17 @@ impl Ingress {
         !self.order.is_idle() || self.resends.has_waiting() || self.relay.owes_reply()
     }
 
+    /// Whether a station's write to this controller has yet to end.
+    pub(in crate::gate) fn has_open_write(&self, host: &Host, slot: usize) -> bool {
+        self.order.has_write_for(&host.records, slot)
+            || self.resends.has_waiting_for(slot)
+            || self.relay.owes_reply_from(host, slot)
+    }
+
+    pub(in crate::gate) fn has_open_poll(&self, host: &Host, slot: usize) -> bool {
+        self.order.has_poll_for(&host.polls, slot)
+    }
+
     /// Whether no station waits, and the chain has all that this node proposed.
     pub(in crate::gate) fn is_idle(&self, host: &Host) -> bool {
         !self.owes_reply() && self.relay.is_idle(host)

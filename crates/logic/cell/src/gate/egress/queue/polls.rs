@@ -81,9 +81,10 @@ impl Queue {
         self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
     }
 
-    /// Whether a poll has been in flight for so long that the answer to a second try could be kept back.
-    pub(in crate::gate) fn has_slow_poll(&self, now: Instant) -> bool {
-        self.in_flight.lasting_since().is_some_and(|at| at + DELAY_MAX / 2 <= now)
+    /// Whether a poll that was `sent_by` then has been in flight for so long that the answer to a
+    /// second try could be kept back.
+    pub(in crate::gate) fn has_slow_poll(&self, now: Instant, sent_by: Instant) -> bool {
+        self.in_flight.lasting_since().is_some_and(|at| at <= sent_by && at + DELAY_MAX / 2 <= now)
     }
 
     pub(in crate::gate) fn sent_at(&self, poll: &Poll) -> Option<Instant> {

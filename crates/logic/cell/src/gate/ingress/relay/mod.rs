@@ -201,6 +201,12 @@ impl Relay {
         self.pending.iter().any(|it| it.is_awaited)
     }
 
+    /// Whether it may owe a reply from this controller.
+    pub(super) fn owes_reply_from(&self, host: &Host, slot: usize) -> bool {
+        self.pending.iter().any(|it| it.is_awaited && host.records[it.handle].record.slot == slot)
+            || self.held.iter().any(|it| it.ending.entrance.is_none_or(|it| it.slot == slot))
+    }
+
     /// Whether the chain has all that this node proposed.
     pub(super) fn is_idle(&self, host: &Host) -> bool {
         self.pending.iter().all(|it| host.records[it.handle].awaits_outcome())

@@ -87,6 +87,11 @@ impl Resends {
         !self.waiting.is_empty()
     }
 
+    pub(in crate::gate) fn has_waiting_for(&self, slot: usize) -> bool {
+        let mut firsts = self.waiting.values().filter_map(VecDeque::front);
+        firsts.any(|it| it.request().controller.slot == slot)
+    }
+
     /// Exchanges the requests that wait for these.
     pub(in crate::gate) fn swap_waiting(&mut self, waiting: &mut BTreeMap<u64, VecDeque<Waiting>>) {
         std::mem::swap(&mut self.waiting, waiting);
