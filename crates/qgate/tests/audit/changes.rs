@@ -129,6 +129,15 @@ fn a_repeat_is_shown_if_its_answer_has_another_value() {
     assert_eq!(last(&[6, 0, 40, 0, 100]), None);
 }
 
+#[test]
+fn the_table_says_what_such_a_repeat_asked_and_was_told() {
+    let (mut bodies, answer) = (traffic(0), Answer::Pdu(&[6, 0, 40, 0, 80][..]));
+    set(&mut bodies, 1, 100, CONFIRMED);
+    set(&mut bodies, 1, 100, Outcome::Forwarded { waited_us: 5, answer });
+    let table = folders(&bodies).site.qgate("log a --cell paint --changes").out;
+    assert!(table.contains("holding 40 = 100 → 100 (answer 0600280050)"), "{table}");
+}
+
 /// The log doesn't say which ranges a read clears, and function 23 is logged wherever it reads.
 #[test]
 fn what_function_23_reads_has_no_certain_value() {

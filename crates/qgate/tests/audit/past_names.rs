@@ -27,7 +27,9 @@ fn a_station_is_found_by_the_name_that_it_had() {
 
     let unnamed = "1 write can't be told by a station's name";
     assert_eq!(indexes(log("batch --plant plant").expect(0, unnamed)), json!([batch, both]));
-    assert_eq!(indexes(log("contractor --plant plant").expect(0, unnamed)), json!([]));
+    // Its host sent them all, so any of their names may be its own former one.
+    let renamed = "4 writes can't be told by a station's name";
+    assert_eq!(indexes(log("contractor --plant plant").expect(0, renamed)), json!([]));
     assert_eq!(indexes(log("panel")), json!([both]));
     assert_eq!(indexes(log("retired --plant plant --from 2020-01-01")), json!([retired]));
     assert!(!log("10.0.0.7 --plant plant").out.contains("contractor"));

@@ -26,8 +26,9 @@ const HINTS: [(&str, &str); 16] = [
     ("logged", "logged_reads"),
 ];
 
-/// Words in the titles of columns whose numbers are no port and no time.
-const HARMLESS: [&str; 18] = [
+/// A title of these words alone names a column whose numbers are no port and no time.
+const HARMLESS: [&str; 23] = [
+    "address",
     "asset",
     "comment",
     "comments",
@@ -37,13 +38,17 @@ const HARMLESS: [&str; 18] = [
     "id",
     "line",
     "model",
+    "no",
     "note",
     "notes",
+    "nr",
+    "number",
     "rack",
     "serial",
     "slave",
     "slot",
     "unit",
+    "version",
     "vlan",
     "year",
 ];
@@ -131,7 +136,7 @@ fn likely_setting<'a>(words: &str, fields: impl Iterator<Item = &'a str>) -> Opt
     let has_modbus_port =
         fields.iter().any(|it| matches!(whole_number(it), Some(502 | 1502 | 5020)));
     let counts_rows = fields.iter().zip(1..).all(|(field, row)| whole_number(field) == Some(row));
-    let is_harmless = counts_rows || words.split('_').any(|word| HARMLESS.contains(&word));
+    let is_harmless = counts_rows || words.split('_').all(|word| HARMLESS.contains(&word));
     let hinted = HINTS.iter().find(|(start, _)| format!("_{words}").contains(&format!("_{start}")));
     match hinted {
         _ if fields.is_empty() => None,

@@ -69,11 +69,7 @@ impl Command<'_> {
         }
         let is_shown = |&address: &u16| {
             asked.is_none_or(|asked| asked.contains(address))
-                && (shows_repeats
-                    || self.old_values.is_none()
-                    || self
-                        .old_value(address)
-                        .is_none_or(|old| Some(old) != self.effect.left_at(address)))
+                && (shows_repeats || self.may_change(address))
         };
         let mut parts = Vec::new();
         let mut addresses = (span.start..=span.last).filter(is_shown).peekable();
@@ -93,6 +89,16 @@ impl Command<'_> {
         let is_whole =
             asked.is_none_or(|asked| asked.start <= span.start && span.last <= asked.last);
         parts.join(", ") + &if is_whole { String::new() } else { format!(" (part of {span})") }
+    }
+
+    /// Whether it asks only for the old values, at the addresses that were `asked` about or at all.
+    pub(super) fn is_repeat(self, asked: Option<Span>) -> bool {
+        let Span { start, last, .. } = self.effect.span;
+        !(start..=last).any(|at| asked.is_none_or(|it| it.contains(at)) && self.may_change(at))
+    }
+
+    fn may_change(self, address: u16) -> bool {
+        self.old_value(address).is_none_or(|old| Some(old) != self.effect.left_at(address))
     }
 
     fn untagged(self, span: Span) -> String {

@@ -203,8 +203,10 @@ fn station(text: &str, plant: Option<&Plant>) -> Result<Filter, Error> {
     let (text, stations) = (text.trim(), plant.map_or(&[][..], |plant| &plant.stations));
     let hosts = |hosts| Filter { hosts: Some(hosts), ..Filter::default() };
     let is_name = text.starts_with(char::is_alphabetic) && !text.contains([':', '/']);
-    if is_name || stations.iter().any(|station| station.name.eq_ignore_ascii_case(text)) {
-        return Ok(Filter { station: Some(text.to_owned()), ..Filter::default() });
+    let known = stations.iter().find(|station| station.name.eq_ignore_ascii_case(text));
+    if is_name || known.is_some() {
+        let hosts = known.map(|station| station.hosts.clone());
+        return Ok(Filter { station: Some(text.to_owned()), hosts, ..Filter::default() });
     }
     if let Ok(address) = text.parse::<SocketAddr>() {
         return Ok(Filter { port: Some(address.port()), ..hosts(vec![address.ip().into()]) });

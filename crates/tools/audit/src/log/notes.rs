@@ -22,8 +22,8 @@ const CONTESTED: &str = "a node has halted because its chain contradicts its pee
     says which is the cell's. These records may be of an abandoned chain, or lack the newest";
 const BROADCAST: &str = "went to unit 0, which may be a broadcast to this unit too. To see such \
     writes, search for unit 0";
-const UNNAMED: &str = "can't be told by a station's name, since the log has none for the host at \
-    that time, or had no room for all. To see such writes, search by address";
+const UNNAMED: &str = "can't be told by a station's name, since the host had another name or none \
+    at that time, or the log had no room for all. To see such writes, search by address";
 
 /// A reason why the printed lines may not be the whole answer.
 #[derive(Clone, Debug, Serialize)]

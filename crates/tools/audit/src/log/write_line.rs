@@ -158,7 +158,13 @@ impl<'a> WriteLine<'a> {
                     Some(read) => {
                         format!("{}, then reads {read}", command.words(&self.tags, None, true))
                     }
-                    None => command.words(&self.tags, asked, self.has_unsigned_old_values),
+                    None if self.has_unsigned_old_values => command.words(&self.tags, asked, true),
+                    // Only its answer can have kept it among the changes.
+                    None if command.is_repeat(asked) => {
+                        let answer = self.answer.as_deref().unwrap_or("unknown");
+                        format!("{} (answer {answer})", command.words(&self.tags, asked, true))
+                    }
+                    None => command.words(&self.tags, asked, false),
                 }
             }
             None => format!("function {}, PDU {}", self.function, self.pdu),

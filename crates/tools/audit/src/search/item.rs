@@ -92,7 +92,8 @@ pub enum Gap {
     Renamed,
     /// Writes passed the other filters, and went to unit 0, which may be a broadcast.
     Broadcast { count: u64 },
-    /// Writes passed the other filters, and their records name no station, or not all.
+    /// Writes passed the other filters, and their records name no station, not all, or perhaps
+    /// the one asked about by a former name.
     Unnamed { count: u64 },
     /// The copy is an export or an archive, whose records cover only this time.
     Excerpt { from: WallTime, until: WallTime },

@@ -87,7 +87,7 @@ pub struct Filter {
     pub unit: Option<u8>,
     /// The station had this name at the time.
     pub station: Option<String>,
-    /// The station's address lies in one of these.
+    /// The station's address lies in one of these. Beside a name, they are its hosts today.
     pub hosts: Option<Vec<Subnet>>,
     /// The station's port.
     pub port: Option<u16>,
@@ -237,16 +237,18 @@ impl Filter {
         (is_named || write.unit != 0).then_some(is_named)
     }
 
-    /// Whether the write came from the station asked about, unless its record may not name all.
+    /// Whether the write came from the station asked about, unless its record may not name all,
+    /// or may have that station's former name.
     pub(super) fn admits_station(&self, write: &Write<'_>) -> Option<bool> {
+        let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
         if let Some(name) = &self.station {
             let names = write.station_name;
             let is_among = names.split(',').any(|it| it.eq_ignore_ascii_case(name));
             // A list is cut where the next name has no room.
             let is_whole = !names.is_empty() && names.len() + NAME_LEN_MAX < u8::MAX.into();
-            return (is_among || is_whole).then_some(is_among);
+            let is_ruled_out = is_whole && !self.hosts.as_ref().is_some_and(has_host);
+            return (is_among || is_ruled_out).then_some(is_among);
         }
-        let has_host = |hosts: &Vec<Subnet>| hosts.iter().any(|h| h.contains(write.station.ip()));
         let has_port = self.port.is_none_or(|port| port == write.station.port());
         Some(has_port && self.hosts.as_ref().is_none_or(has_host))
     }

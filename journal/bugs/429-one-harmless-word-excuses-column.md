@@ -1,0 +1,22 @@
+# 429: one harmless word excused a column of times
+
+## Found by
+A model that had written none of the product, on real processes.
+
+## How it showed
+`import` left out a column `Slave response time (ms)`, and the controller got the default timeout.
+
+## Cause
+Any one common word in a title, such as `slave` or `serial`, excused a column of numbers.
+
+## Fix
+Every word must be such a one, as in a list of tags.
+
+## Test
+`a_column_that_may_be_a_setting_is_read_or_refused` has two more titles. It fails without the fix and passes with it.
+
+## Cost
+More lists need `--ignore`, which the error names.
+
+## Attempts
+None failed.
