@@ -10,13 +10,15 @@ For up to 3.5 s they got no record, exception or reset. None ran. This came with
 A closing cell ignores requests while its connections are still open.
 
 ## Fix
-None yet. They should be refused and logged.
+Such a write is screened as a possible resend, and is otherwise dropped and logged as `leader_lost`, like the writes that were queued. A flood of them is counted, on the budget of denied writes.
+A release no longer waits for the chain to have those records, since the cell goes on replicating.
 
 ## Test
-None yet.
+`a_write_that_arrives_while_a_release_waits_is_refused_and_logged` in `crates/qgate/tests/node/release_order.rs` was seen to fail without the fix. The finder's script passes.
+In 30 releases under seven busy stations, each took under 0.6 s as before, and every write that ran was answered.
 
 ## Cost
-None.
+For a minute after a release, `qgate status` counts more writes as dropped.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+Treating them as denied writes would have skipped the screening, and could have refused the resend of a write that ran.

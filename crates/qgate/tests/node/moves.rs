@@ -358,6 +358,26 @@ fn a_second_run_vouches_for_a_node_that_had_the_cell_before() {
 }
 
 #[test]
+fn a_node_that_joins_one_peer_alone_takes_up_its_release() {
+    let mut site = Site::start(1);
+    let (leader, follower) = append_step(&site, (0, 3), false);
+    let new = site.rig.plant.nodes[3].name.clone();
+    site.rig.await_snapshot(leader, |it| it.cells[0].status.lag.iter().any(|it| it.0 == new));
+    site.rig.cluster.nodes[follower].kill();
+    site.added[0] = None;
+    site.release(&[]);
+    site.rig.await_snapshot(leader, |it| it.cells[0].released);
+    site.added[0] = Some(site.run(3));
+    site.rig.await_snapshot(3, |it| !it.plant_digest.is_empty());
+
+    let mut moving = site.qgate("move");
+    moving.args(["--cell", &site.rig.plant.cells[0].name]).stderr(Stdio::null());
+    let _moving = Running(moving.spawn().unwrap());
+    site.rig.await_snapshot(3, |it| it.cells.iter().any(|it| it.status.phase == Phase::Active));
+    site.rig.await_snapshot(3, |it| it.cells[0].released);
+}
+
+#[test]
 fn no_node_retires_on_a_record_that_a_sound_node_lacks() {
     let mut site = Site::start(1);
     let (leader, follower) = append_step(&site, (0, 3), true);
@@ -657,6 +677,40 @@ fn a_former_node_adds_no_lost_records_to_the_archive() {
         assert!(refusal.contains(&format!("move history/{cell} out")), "{output:?}");
         site.await_cells(3, 1);
     }
+}
+
+#[test]
+fn an_old_copy_that_a_crash_left_in_the_log_goes_with_the_history() {
+    let mut site = Site::start(1);
+    let cell = site.rig.plant.cells[0].name.clone();
+    let (data, away) = (site.data(0), site.data(0).with_extension("away"));
+    let (leader, _) = site.rig.keep_two_nodes();
+    let mut station = site.rig.station(leader, 0);
+    (2..100).for_each(|value| station.set(value));
+    site.await_signed(&[0]);
+    site.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
+    std::fs::rename(&data, &away).unwrap();
+    std::fs::remove_dir_all(site.data(1)).unwrap();
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    site.accept_loss();
+    (0..3).for_each(|node| site.await_cells(node, 1));
+    assert_succeeds(site.move_cell());
+    site.rig.cluster.nodes[0].kill();
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&away, &data).unwrap();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.await_cells(0, 0);
+
+    site.plan_way_back();
+    let output = site.move_cell();
+    let refusal = String::from_utf8_lossy(&output.stderr);
+    assert!(refusal.contains(&format!("move history/{cell} out")), "{output:?}");
+    site.rig.cluster.nodes[0].stop().unwrap();
+    std::fs::rename(data.join("history").join(&cell), &away).unwrap();
+    site.rig.cluster.nodes[0].start().unwrap();
+    site.await_cells(0, 0);
+    assert_succeeds(site.move_cell());
+    site.await_signed(&[0, 1, 2]);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use qgate_admin::{Client, ReleaseOrder};
+use qgate_config::OnDrop;
 use serde_json::Value;
 
 use crate::rig::{DEADLINE, Device, QGATE, Rig, eventually, read, write};
@@ -81,6 +82,55 @@ fn a_release_waits_for_the_answers_to_the_writes_in_flight() {
         assert_eq!(station.receive(), (sent, write(1)));
         station.assert_closed();
     }
+}
+
+/// A cell whose controllers may take longer over a write than a release waits.
+fn patient_rig() -> Rig {
+    Rig::start_with(|plant| {
+        for controller in &mut plant.cells[0].controllers {
+            (controller.timeout, controller.on_drop) = (Duration::from_secs(10), OnDrop::Exception);
+        }
+    })
+}
+
+#[test]
+fn a_release_waits_for_a_write_at_its_device_even_without_a_quorum() {
+    let mut rig = patient_rig();
+    let (leader, follower) = rig.keep_two_nodes();
+    rig.devices[0].set_write_time(Duration::from_secs(2));
+    let mut station = rig.station(leader, 0);
+    let sent = station.send(&write(1));
+    eventually(|| (rig.devices[0].values() == [1]).then_some(()).ok_or("not sent".into()));
+    rig.cluster.nodes[follower].kill();
+    rig.await_snapshot(leader, |it| !it.cells[0].status.writable);
+    release(&rig, &[]);
+    assert_eq!(station.receive(), (sent, write(1)));
+}
+
+#[test]
+fn a_write_that_arrives_while_a_release_waits_is_refused_and_logged() {
+    let mut rig = patient_rig();
+    let (leader, _) = rig.keep_two_nodes();
+    let (mut slow, mut other) = (rig.station(leader, 0), rig.station(leader, 1));
+    other.set(0);
+    rig.devices[0].set_mute(true);
+    slow.send(&write(1));
+    eventually(|| (rig.devices[0].values() == [1]).then_some(()).ok_or("not sent".into()));
+    std::thread::scope(|scope| {
+        scope.spawn(|| release(&rig, &[]));
+        // The first may have been on its way as the order came.
+        let mut refused = (1..).filter(|&value| other.ask(&write(value)) != write(value));
+        let value = refused.nth(1).unwrap();
+        eventually(|| {
+            let mut log = Command::new(QGATE);
+            log.args(["log", "--format", "jsonl"]).arg(&rig.cluster.nodes[leader].data);
+            let text = String::from_utf8(log.output().unwrap().stdout).unwrap();
+            let mut lines = text.lines().map(|line| line.parse::<Value>().unwrap());
+            let is_logged = lines.any(|it| it["values"][0] == value && it["outcome"] == "dropped");
+            is_logged.then_some(()).ok_or(text)
+        });
+        assert!(!rig.devices[1].values().contains(&value));
+    });
 }
 
 #[test]

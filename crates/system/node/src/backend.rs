@@ -170,13 +170,9 @@ impl Backend for AdminBackend {
     fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
         // This waits for the disk and the network, which the supervisor must not.
         let Surroundings { setup, store, .. } = &self.surroundings;
-        let mut old_copy = None;
         match order.step {
             MoveStep::Prove { ref peers } => {
                 fitness::prove(&setup.current(), store.dir(), peers).map_err(refused)?;
-            }
-            MoveStep::Prepare => {
-                old_copy = fitness::end_of_copy(store, &order.cell).map_err(refused)?
             }
             MoveStep::Compare { len, tag } => {
                 fitness::compare_copy(store, &order.cell, len, tag).map_err(refused)?;
@@ -184,6 +180,10 @@ impl Backend for AdminBackend {
             _ => {}
         }
         let answer = self.order(|answer| Order::Move(order.clone(), answer))?;
+        let old_copy = match order.step {
+            MoveStep::Prepare => fitness::end_of_copy(store, &order.cell).map_err(refused)?,
+            _ => None,
+        };
         Ok(MoveAnswer { old_copy, ..answer })
     }
 

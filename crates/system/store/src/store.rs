@@ -199,6 +199,18 @@ impl Store {
         self.0.shared.cells.lock().get(&cell).inspect(|stored| stored.release());
     }
 
+    /// Has what a crash left in the log of a cell that isn't in the engine go into its history, by the
+    /// next clean stop at the latest. Only the records of a cell that has been opened are sealed.
+    pub fn gather(&self, name: &str) -> Result<(), Error> {
+        let cell = CellId::of(name);
+        let was_opened = self.0.shared.cells.lock().contains_key(&cell);
+        if !was_opened && self.tail(cell).iter().any(|run| run.size() > 0) {
+            self.restore(name)?;
+            self.release(cell);
+        }
+        Ok(())
+    }
+
     /// Whether an archive was copied into a cell's empty history after that was opened.
     pub fn has_unread_archive(&self, cell: CellId) -> Result<bool, Error> {
         let stored = self.0.shared.cells.lock().get(&cell).cloned();

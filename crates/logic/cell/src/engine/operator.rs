@@ -28,7 +28,7 @@ impl<J: Journal> Engine<J> {
         self.cells.find(cell)?.consensus.log().last_committed()
     }
 
-    /// Ignores a cell's further requests until [`Self::set_released`]. Says whether releasing it
+    /// Refuses a cell's further writes until [`Self::set_released`]. Says whether releasing it
     /// now would cost no answer.
     pub fn close_cell(&mut self, now: Now, cell: CellId) -> bool {
         self.control(now, cell, |replica, host| replica.close(host)).unwrap_or(true)

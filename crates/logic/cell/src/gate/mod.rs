@@ -385,6 +385,15 @@ impl Gate {
         self.ingress.is_idle(host) && self.egress.is_drained()
     }
 
+    /// Whether waiting can bring a station a reply. Without a quorum no write can leave, but one
+    /// that has left is still answered.
+    pub(crate) fn can_still_answer(&self, has_quorum: bool) -> bool {
+        let controllers = self.controllers();
+        self.ingress.relay.awaits_answer()
+            || controllers.slots().any(|slot| controllers[slot].is_sending())
+            || has_quorum && (self.ingress.owes_reply() || !self.egress.is_drained())
+    }
+
     fn settle_doubts(&mut self, host: &mut Host, consensus: &Consensus) {
         let has_moved = |slot, epoch| self.addresses.has_ended(consensus, slot, epoch);
         self.ingress.relay.settle_doubts(host, consensus, has_moved);

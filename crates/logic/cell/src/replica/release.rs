@@ -5,6 +5,7 @@ use qgate_consensus::{CellId, Health, Instant, KeptKey, PEERS, Phase};
 
 use super::Replica;
 use crate::host::Host;
+use crate::request::Access;
 
 /// Keeps a release that has only been heard of, since the next process may not recover. The key
 /// holds when it began.
@@ -46,11 +47,11 @@ impl Replica {
         if let Release::Heard(since) = self.release { Some((self.key.id, since)) } else { None }
     }
 
-    /// Takes no more requests until [`Self::set_released`], and says whether it has none in hand.
+    /// Forwards no more requests until [`Self::set_released`], and says whether it has none in hand.
+    /// The cell goes on replicating, so what is only to be logged needs no wait.
     pub(crate) fn close(&mut self, host: &Host) -> bool {
         if matches!(self.release, Release::None | Release::Closing) {
-            // Without a quorum nothing that it holds can end, and no write can leave.
-            let is_busy = self.status(host).writable && !self.gate.is_drained(host);
+            let is_busy = self.gate.can_still_answer(self.status(host).writable);
             self.release = if is_busy { Release::Closing } else { Release::Closed };
         }
         self.release != Release::Closing
@@ -60,9 +61,15 @@ impl Replica {
         self.release == Release::Closed
     }
 
-    /// A node that is leaving or closing the cell would otherwise never be rid of its requests.
-    pub(crate) fn takes_requests(&self) -> bool {
-        !self.consensus.is_leaving() && !matches!(self.release, Release::Closing | Release::Closed)
+    /// How a request is taken, if at all. A node that is leaving or closing the cell must get rid of
+    /// those that it has.
+    pub(crate) fn admits(&self, access: Access) -> Option<Access> {
+        match (self.release, access) {
+            _ if self.consensus.is_leaving() => None,
+            (Release::Closing | Release::Closed, Access::Poll) => None,
+            (Release::Closing | Release::Closed, Access::Write) => Some(Access::Unwanted),
+            _ => Some(access),
+        }
     }
 
     /// Takes this node's own word on when it released the cell, if it has.
@@ -96,8 +103,10 @@ impl Replica {
         {
             self.release = Release::Applied(since);
         }
-        // A peer that has yet to be heard may know that the release has ended.
-        if let Some(since) = self.reported_release(host).filter(|_| self.has_heard_peers()) {
+        // A peer that has yet to be heard may know that the release has ended. But a node that joins
+        // without that peer has no later chance.
+        let is_informed = || self.has_heard_peers() || self.consensus.sole_witness().is_some();
+        if let Some(since) = self.reported_release(host).filter(|_| is_informed()) {
             self.release = Release::Heard(since);
             host.keep(self.key.id, key(since), Some(&[]));
         }

@@ -60,6 +60,8 @@ pub(crate) enum Access {
     Forbidden(DropReason),
     /// A write that the node has no time for. It's only counted, unless it's a resend.
     Refused,
+    /// A write for a cell that is being released. It's logged as dropped, unless it's a resend.
+    Unwanted,
 }
 
 /// A [`Request`] that is kept.

@@ -100,7 +100,8 @@ impl Consensus {
         (is_first && is_joining && self.phase() == Phase::Active).then_some(vacancy)
     }
 
-    pub(super) fn sole_witness(&self) -> Option<PeerIndex> {
+    /// The peer that this node recovers from without the other, if it does.
+    pub fn sole_witness(&self) -> Option<PeerIndex> {
         self.inheritance?.sole_witness
     }
 

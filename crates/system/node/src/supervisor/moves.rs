@@ -45,7 +45,12 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
         MoveStep::Stay | MoveStep::Prove { .. } | MoveStep::Compare { .. } => {
             _ = setup.left.remove(&cell)
         }
-        MoveStep::Prepare => node.check_ports(&setup, &cell).map_err(failed)?,
+        MoveStep::Prepare => {
+            node.check_ports(&setup, &cell).map_err(failed)?;
+            if !node.cells.contains(&id) {
+                node.store().gather(&cell).map_err(|error| failed(error.into()))?;
+            }
+        }
         MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;

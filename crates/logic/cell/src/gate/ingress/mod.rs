@@ -207,6 +207,10 @@ impl Ingress {
                 Some(Release::GivenUp(ticket)) => self.answer_poll(host, ticket, None),
                 Some(Release::Write(WaitingWrite { handle, access, since, .. })) => match access {
                     Access::Forbidden(reason) => self.relay.push_forbidden(host, handle, reason),
+                    // The writes that were queued as the release came have this reason too.
+                    Access::Unwanted => {
+                        self.relay.push_forbidden(host, handle, DropReason::LeaderLost)
+                    }
                     _ => self.relay.push_write(host, handle, since),
                 },
                 None => {

@@ -207,6 +207,13 @@ impl Relay {
             || self.held.iter().any(|it| it.ending.entrance.is_none_or(|it| it.slot == slot))
     }
 
+    /// Whether a station waits for the answer to a committed write, which may have run.
+    pub(in crate::gate) fn awaits_answer(&self) -> bool {
+        let is_awaited =
+            |sequence| self.place_of(sequence).is_some_and(|it| self.pending[it].is_awaited);
+        !self.held.is_empty() || self.committed.iter().any(|&(_, sequence)| is_awaited(sequence))
+    }
+
     /// Whether the chain has all that this node proposed.
     pub(super) fn is_idle(&self, host: &Host) -> bool {
         self.pending.iter().all(|it| host.records[it.handle].awaits_outcome())

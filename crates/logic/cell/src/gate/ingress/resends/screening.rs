@@ -245,7 +245,7 @@ impl Resends {
             request.earlier == tries.next
                 || tries.expects(request.ticket, request.pdu, request.earlier)
         };
-        matches!(access, Access::Write | Access::Refused)
+        matches!(access, Access::Write | Access::Refused | Access::Unwanted)
             && (request.earlier == 0
                 || self.resending.get(&request.ticket.connection).is_some_and(is_expected))
     }
