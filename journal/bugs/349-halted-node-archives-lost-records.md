@@ -19,6 +19,7 @@ a run just before the disk was lost, and leaves the same archive. The records ar
 
 ## Test
 `a_lost_disk_that_comes_back_adds_nothing_to_an_archive` in `crates/qgate/tests/node/backup.rs` was seen to fail without either half of the fix.
+`a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run` shows what is left, and is expected to fail.
 
 ## Cost
 A halted node releases no old segments of that cell, and its `qgate archive` exits with 1.

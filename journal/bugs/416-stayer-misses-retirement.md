@@ -10,13 +10,16 @@ One node that stays was down, and the other failed just as the old node was reti
 A node without the record begins recovery, on the assumption that the new node can't have joined without it. The fix of bug 119 ended that.
 
 ## Fix
-None yet. It could accept the old node's last word.
+None. Nothing is lost, and the cell goes on when the third node is back or has been declared lost.
 
 ## Test
-None yet.
+The simulator's `node_that_missed_the_record_makes_a_quorum_with_the_new_one` shows it, and is expected to fail.
 
 ## Cost
 None.
 
 ## Attempts
-None has been made. The cause is from the finder's reading of the code.
+Letting a full member stay one without the record ends the outage in that test, and passes the simulator's other moves. It was not kept, because the record is also what shows that the machine is the cell's present one.
+A machine that was replaced under its name before the move, and wakes later, lacks the record too. A new node that joined one peer alone has never met the true machine, so it would believe the old one, and those two would be a second quorum. This is from reading, and was not staged.
+
+A safe fix has the new node take the absent one's recovery id from its witness. That races with a replacement of the absent node during the two rounds, and the model check covers neither. We left the outage rather than risk a committed record.

@@ -78,31 +78,52 @@ fn a_release_outlasts_a_restore_on_two_nodes() {
     (0..2).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].released));
 }
 
-#[test]
-fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
-    let mut rig = Rig::start();
+/// Restores the cell from an archive of one write, and then gives node 0, which stays down, its lost
+/// disk with two. Returns that archive, and one that goes past the loss.
+fn bring_back_lost_disk(rig: &mut Rig) -> [tempfile::TempDir; 2] {
     let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
-    let [early, late, empty] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [early, late] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let data = rig.cluster.nodes[0].data.clone();
-    let archive_to = |place: &Path| run(qgate("archive", &plant).arg(&data).arg("--to").arg(place));
     rig.station(0, 0).set(1);
-    await_archived(&rig, 0, early.path(), 1);
+    await_archived(rig, 0, early.path(), 1);
     rig.station(0, 0).set(2);
-    await_archived(&rig, 0, tempfile::tempdir().unwrap().path(), 2);
+    await_archived(rig, 0, tempfile::tempdir().unwrap().path(), 2);
     rig.cluster.nodes[0].kill();
     let away = data.with_extension("away");
     run(Command::new("cp").arg("-a").args([&data, &away])).unwrap();
 
-    lose_disks(&mut rig);
+    lose_disks(rig);
     rig.cluster.nodes.iter().for_each(|node| copy_in(early.path(), &cell, &node.data));
     rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
     rig.cluster.wait_until_ready().unwrap();
     rig.station(1, 0).set(3);
-    await_archived(&rig, 1, late.path(), 2);
+    await_archived(rig, 1, late.path(), 2);
     rig.cluster.nodes[0].kill();
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&away, &data).unwrap();
+    [early, late]
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "the archive has an abandoned write")]
+fn a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run() {
+    let mut rig = Rig::start();
+    let [early, _] = bring_back_lost_disk(&mut rig);
+    let mut archive = qgate("archive", &rig.plant_file());
+    _ = run(archive.arg(&rig.cluster.nodes[0].data).arg("--to").arg(early.path()));
+    let count = writes(early.path(), &rig.plant.cells[0].name).unwrap().len();
+    assert_eq!(count, 1, "the archive has an abandoned write");
+}
+
+#[test]
+fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
+    let mut rig = Rig::start();
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    let ([early, late], empty) = (bring_back_lost_disk(&mut rig), tempfile::tempdir().unwrap());
+    let data = rig.cluster.nodes[0].data.clone();
+    let archive_to = |place: &Path| run(qgate("archive", &plant).arg(&data).arg("--to").arg(place));
 
     // Its peers then have the place where the chains part only on their disks, as they soon would.
     for node in &mut rig.cluster.nodes[1..] {

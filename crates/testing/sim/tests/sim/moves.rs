@@ -257,6 +257,26 @@ fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
     }
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "two sound nodes take no write")]
+fn node_that_missed_the_record_makes_a_quorum_with_the_new_one() {
+    for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
+        let mut world = plant(Settings::default(), seed);
+        world.begin_move(C);
+        world.run_for(us(delay_us));
+        world.inject(Fault::Isolate(B), ms(30));
+        world.run_for(ms(20));
+        world.inject(Fault::Kill(B, Moment::Now), ms(4_000));
+        world.run_for(ms(3_000));
+        if forwards(&mut world, C) {
+            world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+            world.run_for(ms(4_000));
+            assert!(forwards(&mut world, B), "two sound nodes take no write");
+        }
+    }
+}
+
 #[test]
 fn no_lost_disk_undoes_what_a_new_node_committed_with_its_one_peer() {
     for (lost, cut_off) in [(Fault::RollBack(B), C), (Fault::Wipe(C), B)] {
