@@ -97,5 +97,21 @@ Three more alternating runs compared 49e09ef with 628560c, both with thin LTO. E
 | Polls lost, with | 0, 0, 0 | 42, 218, 606 |
 | Polls lost, without | 0, 0, 0 | 0, 5, 244 |
 
-The lost polls were not traced. Most were in cells that the failed node only followed, where a fault should cost nothing.
+Most of the lost polls were in cells that the failed node only followed, where a fault should cost nothing.
 Builds without LTO of an hour earlier were slower: a 99th percentile of 5.4 to 7.3 ms and a 99.9th of up to 13.4 ms, against 2.6 to 3.0 and 9.3 for 49e09ef.
+
+## Why those polls were lost
+
+We first blamed the fixes between 2c64596 and 628560c, since the earlier commit had lost none with a source address. On another machine it lost 14, 520 and 919.
+The losses lay on one node at a time, across dozens of connections, and spared the writes. That is how [polls give way](../docs/limits.md#queues-and-overload) when a loop falls behind.
+
+Builds without LTO then printed a line for each poll that was refused for that reason, in three alternating runs with a source address on a busier host.
+
+| | 49e09ef | 74c3cae |
+| --- | --- | --- |
+| Polls that the other nodes' stations lost | 269, 536, 0 | 3,709, 4,681, 8,151 |
+| Polls that those nodes refused as overload | 269, 536, 0 | 3,709, 4,681, 8,137 |
+| The nodes' CPU seconds outside the kernel | 37, 36, 35 | 48, 46, 47 |
+
+So no rule loses them by mistake. The two nodes that are left do the work of three, and the fixes have used up the margin for that at the top of a flood.
+The printing adds to the load, so these counts are worse than those of the program as it is. In the last run, those stations also lost 31 writes in cells that a killed node only followed.

@@ -25,6 +25,7 @@ An isolation that a later cut has ended is no loss. `Progress` allows the wait o
 
 ## Test
 `change_of_leader_makes_a_repeat_a_resend_only_if_the_write_then_got_silence` shows that the checker still fails if the write was answered, or the change came later. The seeds passed with the fix.
+A second model read the change. The checker is wider than it was, by those cases alone, and the rule that one run confirms one command is untouched.
 
 ## Cost
 None. The product is unchanged.
