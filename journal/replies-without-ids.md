@@ -25,6 +25,8 @@ Two things rest on less than proof.
 - **A unit that can prove nothing.** If all its replies look alike, a lost request and an endless run of stalls give the same bytes at the same times.
   Three silences in a row end the debt. While a probe might still help, it takes six, and one more for each request that is owed.
   After a takeover, no probe helps a unit that has twice lost one and has only confirmed writes, each in time. [Bug 397](bugs/397-slow-unit-taken-for-deaf.md) says why that doesn't extend to polls.
+  Those have another sign. A unit that is one behind answers when its stall ends, and one that is in step answers when it is asked. So once a unit has lost a probe in two rounds, three replies in a row
+  that each come within a sixteenth of `timeout_ms` end its debt. The second silence is a quarter longer, so that no steady pace fits all three.
 
 ## Options
 - **One silence as proof.** That was the first rule. A second stall looks just like it.

@@ -17,7 +17,7 @@ So it never applies to polls, or without a change of leader.
 `a_unit_that_is_slow_for_many_requests_is_not_taken_for_deaf`, in `device-io/tests/line/model/slow_units.rs`, fails without the fix and passes with it. The finder's script passes.
 
 ## Cost
-A polled unit that ignores the probes is back to the long outage of bug 354, and [bug 399](399-dead-unit-puts-others-in-doubt.md) is worse too. We hold a wrong answer to be the worse fault.
+A polled unit that ignores the probes was back to the long outage of bug 354, and [bug 399](399-dead-unit-puts-others-in-doubt.md) was worse too. We hold a wrong answer to be the worse fault. Both have since been eased in other ways.
 
 ## Attempts
 We ran each rule on random runs of slow and missed requests in the line's model, and counted the runs with a wrong answer.

@@ -4,7 +4,7 @@ use qgate_modbus::{Exception, Frame};
 
 use super::DeviceConnection;
 use crate::codec::Codec;
-use crate::device::{Fit, Lead, Withheld};
+use crate::device::{Fit, Lead, PROMPT_PART, Withheld};
 use crate::flight::{Flight, Job};
 use crate::health::Trouble;
 use crate::source::RequestSource;
@@ -108,6 +108,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             lead: Lead::of(job.pdu(), reply.pdu),
             was_probe: job.is_probe(),
             is_odd: flight.odd_reply.as_deref() == Some(reply.pdu),
+            is_prompt: debtor == job.unit() && now <= flight.sent_at + timeout / PROMPT_PART,
             is_signed: reply.unit == job.unit(),
             rtu_unit: (self.codec == Codec::Rtu).then_some(reply.unit),
         };

@@ -24,6 +24,8 @@ const REQUESTS_MAX: usize = 64;
 const SILENCES_MIN: usize = 3;
 /// A unit that only confirms writes after so many lost probes is taken to ignore all reads.
 const DEAF_ROUNDS: u8 = 2;
+/// A reply is prompt within this part of a timeout. A late one comes just then only by chance.
+pub(crate) const PROMPT_PART: u32 = 16;
 /// More probes in a row than this make no progress, or little.
 const HURRIED_MAX: u8 = 6;
 /// A slow unit's backlog may prolong a pause to so many times its length.
@@ -69,6 +71,8 @@ struct Owed {
     /// Only a takeover has put it in doubt, and it has since confirmed each write in time and sent
     /// nothing else. With any other unit, a probe that seems lost may be late.
     may_be_deaf: bool,
+    /// How many silences in a row have followed a prompt reply.
+    prompt_rounds: usize,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -108,6 +112,8 @@ pub(crate) struct Withheld {
     pub(crate) is_signed: bool,
     /// Whether it had the wrong size, as from a unit whose replies all look alike.
     pub(crate) is_odd: bool,
+    /// Whether it followed its request at once.
+    pub(crate) is_prompt: bool,
     /// The id that it bore, if it was an RTU frame.
     pub(crate) rtu_unit: Option<u8>,
 }
@@ -180,7 +186,9 @@ impl Debts {
     ) {
         self.probe_due = match self.is_owing(unit) {
             false => Some(unit),
-            true => last_heard.filter(|&other| is_unsigned && !self.is_owing(other)),
+            // One that ignored the probe would be in debt too, so a unit that has answered one goes first.
+            true => (self.proofs.keys().copied().chain(last_heard))
+                .find(|&other| is_unsigned && !self.is_owing(other)),
         };
         self.enter(unit, pdu);
         let owed = self.by_unit.entry(unit).or_default();
@@ -195,7 +203,7 @@ impl Debts {
 
     /// Notes a late reply of `unit`, or a station's request that has had none in time.
     pub(super) fn note_lateness(&mut self, unit: u8) {
-        self.by_unit.entry(unit).and_modify(|owed| owed.may_be_deaf = false);
+        self.by_unit.entry(unit).and_modify(|it| (it.may_be_deaf, it.prompt_rounds) = (false, 0));
     }
 
     pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
@@ -332,7 +340,12 @@ impl Debts {
 
     /// Sends nothing until none of the debtor's replies has come for a `timeout`.
     pub(crate) fn await_silence(&mut self, withheld: Withheld, now: Instant, timeout: Duration) {
+        let mut length = timeout;
         if let Some(owed) = self.by_unit.get_mut(&withheld.debtor) {
+            // Rounds of one length could fall in with the pace of a unit that is one behind.
+            if owed.prompt_rounds == 1 && (owed.has_lost_probe || owed.deaf_rounds > 0) {
+                length += 4 * timeout / PROMPT_PART;
+            }
             owed.lead = match (withheld.lead, owed.lead) {
                 (Lead::Read(_), Lead::Exception) if withheld.was_probe => Lead::None,
                 (Lead::Read(_), earlier) if withheld.was_probe => earlier,
@@ -341,7 +354,7 @@ impl Debts {
         }
         self.unheard.remove(&withheld.debtor);
         let silence = Silence { withheld, ends_at: now, ends_by: now, was_broken: false };
-        self.silence.insert(silence).restart(now, timeout);
+        self.silence.insert(silence).restart(now, length);
     }
 
     /// Notes bytes that went to no request, after which another reply may take a `timeout`.
@@ -410,7 +423,8 @@ impl Debts {
         });
         let is_over = self.silence_ends_at().is_some_and(|at| now >= at);
         let Some(silence) = self.silence.take_if(|_| is_over) else { return };
-        let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, .. } = silence.withheld;
+        let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, is_prompt, .. } =
+            silence.withheld;
         // A dead unit never proves anything, and mustn't keep the others in doubt.
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
         let Some(owed) = self.by_unit.get_mut(&unit) else { return };
@@ -419,6 +433,9 @@ impl Debts {
         owed.may_be_deaf &= !was_probe && lead == Lead::None && !self.proofs.contains_key(&unit);
         owed.deaf_rounds = owed.deaf_rounds.saturating_add(was_lost.into());
         let is_deaf = owed.deaf_rounds >= DEAF_ROUNDS && owed.may_be_deaf;
+        let counts = is_prompt && !silence.was_broken && !self.proofs.contains_key(&unit);
+        owed.prompt_rounds = if counts { owed.prompt_rounds + 1 } else { 0 };
+        let keeps_time = owed.deaf_rounds >= DEAF_ROUNDS && owed.prompt_rounds >= SILENCES_MIN;
         if owed.unknown == Unknown::Likely {
             (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
         } else {
@@ -435,7 +452,7 @@ impl Debts {
                 true => owed.silences_needed,
                 false => SILENCES_MIN,
             };
-            if owed.silences >= needed {
+            if owed.silences >= needed || keeps_time {
                 return self.clear(unit);
             }
             // A refused probe is followed by one of another function, and then stations get a turn.

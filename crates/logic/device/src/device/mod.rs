@@ -16,7 +16,7 @@ use qgate_config::Controller;
 use qgate_modbus::{Frame, rtu};
 
 pub(crate) use self::adapter::Adapter;
-pub(crate) use self::debts::{Debts, Withheld};
+pub(crate) use self::debts::{Debts, PROMPT_PART, Withheld};
 use self::probe::probe_unlike;
 pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;

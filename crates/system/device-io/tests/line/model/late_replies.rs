@@ -476,6 +476,18 @@ fn nor_does_a_poll_of_a_dead_unit_beside_it() {
     assert!(sensor < ordinary + 2 * TIMEOUT, "the sensor shut the line for {sensor:?}");
 }
 
+#[test]
+fn it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes() {
+    let mut rig = beside_a_sensor(false);
+    rig.queue.has_predecessor = false;
+    assert_eq!(rig.read(1), Fate::Answered);
+    for _ in 0..4 {
+        assert_eq!(rig.read(9), Fate::Silence);
+        rig.run_for(10 * TIMEOUT);
+        assert!(wait_for_the_sensor(&mut rig) < TIMEOUT / 2);
+    }
+}
+
 /// The longest time between two confirmations of unit 1, after a board of four coils has missed a poll.
 fn outage_beside_a_board(ignores_other_reads: bool) -> Duration {
     let misses = Rc::new(Cell::new(false));
@@ -512,6 +524,12 @@ const OUTAGE_MAX: Duration = TIMEOUT.saturating_mul(4);
 #[test]
 fn a_board_that_refuses_other_reads_shuts_the_line_for_no_longer_than_the_manual_says() {
     assert!(outage_beside_a_board(false) < OUTAGE_MAX);
+}
+
+#[test]
+fn three_prompt_replies_end_the_debt_of_a_board_that_ignores_them() {
+    let outage = outage_beside_a_board(true);
+    assert!(outage < 8 * TIMEOUT, "the line was shut for {outage:?}");
 }
 
 /// This is a known issue, and what is left of bug 354.

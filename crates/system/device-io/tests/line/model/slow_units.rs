@@ -9,7 +9,7 @@ use qgate_config::Protocol::{RtuOverTcp, Tcp};
 
 use super::TIMEOUT;
 use super::bus::Bus;
-use crate::requests::answer_to;
+use crate::requests::{PROBE, answer_to};
 use crate::rig::{Fate, MS};
 
 #[track_caller]
@@ -67,5 +67,32 @@ fn a_slow_unit_s_backlog_does_not_pass_for_the_answers_to_a_new_leader_s_probes(
             };
             thread::scope(|scope| (0..10).for_each(|it| _ = scope.spawn(move || run(it))));
         }
+    }
+}
+
+#[test]
+fn a_slow_sensor_does_not_pass_for_prompt_at_any_steady_pace() {
+    for protocol in [RtuOverTcp, Tcp] {
+        let run = move |pace: Duration| {
+            let left = Rc::new(Cell::new(0_u32));
+            let slow = left.clone();
+            let bus = Bus::new(protocol, true, move |it| {
+                let is_heard = it.pdu[4] == 1 && it.pdu != PROBE;
+                let takes = match is_heard.then(|| slow.replace(slow.get().saturating_sub(1))) {
+                    None | Some(0) => MS,
+                    Some(1) => TIMEOUT * 3 / 2,
+                    Some(_) => pace,
+                };
+                (takes, is_heard.then(|| answer_to(&it.pdu)))
+            });
+            let mut rig = bus.leader(|_| {});
+            rig.queue.has_predecessor = false;
+            assert!((0..20).any(|_| rig.read(1) == Fate::Answered));
+            left.set(4);
+            let fates = Vec::from_iter((0..30).map(|_| rig.read(1)));
+            assert_own_answers(&fates, &format!("{protocol:?}, {pace:?}"));
+        };
+        let paces = (0..80).map(|it| TIMEOUT * 3 / 2 + TIMEOUT / 40 * it + MS);
+        thread::scope(|scope| paces.for_each(|it| _ = scope.spawn(move || run(it))));
     }
 }
