@@ -16,6 +16,8 @@ So is a request's time from the start of a silence of all peers that lasts 200 m
 
 A line is in working order while it has a station's request in flight on a path that isn't stalled. It also is while it is up, and not getting over a lost reply, an unanswered write or a takeover.
 
+The leader applies the same sum before it sends a write, and drops one whose answer would be kept back. See [bug 412](bugs/412-probes-cost-write-its-answer.md).
+
 ## Options
 - **Naming each place where a request can wait.** That was the first rule. It took four fixes, bugs 304, 309, 318 and 320, and each missed a place or hit a sound device.
   The new rule names what is excused, so a wait that nobody thought of counts against the answer.

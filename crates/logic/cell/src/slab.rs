@@ -159,6 +159,11 @@ impl Pending {
         &self.record.body[self.record.body.len() - usize::from(self.pdu_len)..]
     }
 
+    /// How long the gate may hold it up, and still give its answer.
+    pub(crate) fn delay_max(&self) -> Option<Duration> {
+        self.late_at.delay_max(self.record.deadline.arrival)
+    }
+
     /// What the station of a dropped write is told. It must not give again a command that has run.
     pub(crate) fn refusal(&self, now: Instant, reason: DropReason) -> Reply {
         if self.is_silent || reason == DropReason::Duplicate || self.late_at.has_come(now) {

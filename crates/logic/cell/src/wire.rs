@@ -1,6 +1,7 @@
 //! What the gates and replicas of two nodes say to each other, beside [consensus](qgate_consensus::wire).
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use qgate_chain::{Answer, DropReason, LONG_PDU_BYTES_MAX, Outcome, WriteRef};
 use qgate_consensus::wire::{self, Item, LogMessage, PacketError};
@@ -115,6 +116,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) deadline: Result<Instant, DropReason>,
     /// The best estimate of a write's arrival, on the receiver's clock.
     pub(crate) arrival: Instant,
+    /// Its answer will be kept back if the gate adds so much to its controller's time.
+    pub(crate) delay_max: Option<Duration>,
     /// If a write may be a resend, the sender has screened it against the log before this index.
     pub(crate) unseen_from: Option<u64>,
     /// If a write has been held up, so many records were committed before it came.

@@ -149,6 +149,7 @@ impl Gate {
                 Some(Local::Record {
                     term,
                     record: Outgoing { deadline, ref body, condition, unseen_from, slot, device },
+                    delay_max,
                 }) => {
                     let (arrival, deadline) = (deadline.arrival, deadline.at(host.instant()));
                     let proposal = Proposal {
@@ -156,6 +157,7 @@ impl Gate {
                         condition,
                         deadline,
                         arrival,
+                        delay_max,
                         unseen_from,
                         came_after: self.ingress.resends.came_after(host, arrival),
                         slot,

@@ -23,6 +23,7 @@ impl Gate {
             condition,
             deadline,
             arrival,
+            delay_max,
             unseen_from,
             came_after,
             slot,
@@ -100,7 +101,7 @@ impl Gate {
                     (write, body, slot),
                     requester,
                     deadline,
-                    arrival,
+                    (arrival, delay_max),
                 );
                 // A layout may have gone into the log ahead of it.
                 if unseen_from.is_some() && !has_twin {

@@ -41,6 +41,11 @@ impl LateAt {
         self.0 != Instant::NEVER
     }
 
+    /// How long the gate may hold up a request that came at `arrival`, if there is a limit.
+    pub(crate) fn delay_max(self, arrival: Instant) -> Option<Duration> {
+        self.is_set().then(|| self.0.since(arrival))
+    }
+
     /// Puts it off by a span which is the controller's.
     pub(crate) fn excuse(&mut self, now: Instant, worked_us: u32) {
         let later = self.0 + Duration::from_micros(worked_us.into());

@@ -68,7 +68,7 @@ fn write_that_waited_long_for_its_commit_is_not_confirmed() {
         (0..3).for_each(|node| world.inject(Fault::StallDisk(node), ms(stall)));
         let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
         world.run_for(ms(3_000));
-        assert_eq!(crate::deliveries(world.history(), write), 1);
+        assert_eq!(crate::deliveries(world.history(), write), usize::from(stall < 300));
         assert_eq!(is_answered(&world, write), stall < 300, "{stall} ms");
     }
 }
@@ -361,4 +361,21 @@ fn write_that_waited_behind_an_unanswered_poll_is_not_run_again() {
     world.resend(write);
     world.run_for(ms(3_000));
     assert_eq!(crate::deliveries(world.history(), write), 1);
+}
+
+#[test]
+fn write_whose_answer_is_sure_to_be_kept_back_is_not_sent() {
+    for (node, waits, is_sent) in [(A, 200, true), (A, 500, false), (B, 200, true), (B, 500, false)]
+    {
+        let controller_deadline = Some(ms(2_000));
+        let usual = Settings { window: 1, controller_deadline, ..Settings::default() };
+        let (mut world, first) = station_with_one_id(usual, 1, node);
+        world.inject(Fault::MuteController(0), ms(100));
+        world.poll(C, 0);
+        world.run_for(ms(3_000 - waits));
+        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+        world.run_for(ms(3_000));
+        let ran = crate::deliveries(world.history(), write) == 1;
+        assert_eq!([ran, is_answered(&world, write)], [is_sent; 2], "{waits} ms on {node}");
+    }
 }

@@ -29,6 +29,9 @@ impl Egress {
         accepts: Accepts,
     ) -> Option<Dispatch> {
         self.expire(host, consensus, slot);
+        while self.drop_unanswerable_write(host, consensus, slot) {
+            self.expire(host, consensus, slot);
+        }
         let (now, log) = (host.instant(), consensus.log());
         if let Some(order) = self.next_demand(now, consensus, slot) {
             return Some(order);
@@ -55,6 +58,31 @@ impl Egress {
             *permits_out += 1;
         }
         Some(dispatch)
+    }
+
+    /// Drops the next write if its answer is sure to be kept back, and says whether it did. Its
+    /// station would take it for lost, and give the command again.
+    fn drop_unanswerable_write(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+    ) -> bool {
+        /// For the answer's way back.
+        const MARGIN: Duration = Duration::from_millis(10);
+        let Controller { queue, work, held_at, worked_until_held, .. } =
+            &mut self.controllers[slot];
+        let is_unanswerable = |it: &QueuedWrite| {
+            it.delay_max.is_some_and(|delay_max| {
+                let worked = work.read(host).saturating_sub(it.worked.max(*worked_until_held));
+                it.write.index < consensus.log().commit_len()
+                    && it.arrival + worked + delay_max <= host.instant() + MARGIN
+            })
+        };
+        let Some(queued) = queue.pop_write_if(is_unanswerable) else { return false };
+        let reason = if *held_at > queued.arrival { DropReason::Held } else { DropReason::Late };
+        self.settle(host, consensus, queued.write, queued.requester, Outcome::Dropped(reason));
+        true
     }
 
     pub(crate) fn handle_write_result(
@@ -335,7 +363,7 @@ impl Egress {
         (record, body, slot): (Write<'_>, &[u8], Option<usize>),
         requester: Requester,
         deadline: Result<Instant, DropReason>,
-        arrival: Instant,
+        (arrival, delay_max): (Instant, Option<Duration>),
     ) {
         let now = host.instant();
         let slot = slot.ok_or(DropReason::ControllerDown);
@@ -370,6 +398,8 @@ impl Egress {
                     deadline,
                     arrival: arrival.min(now),
                     worked: self.controllers[slot].work.read(host),
+                    // Unit 0 may be a broadcast, which misses no answer.
+                    delay_max: delay_max.filter(|_| unit != 0),
                     came_late,
                     unit,
                     pdu,

@@ -54,7 +54,7 @@ pub(crate) struct Ingress {
 /// A request whose route ends on this very node.
 pub(in crate::gate) enum Local {
     Poll { slot: usize, unit: u8, pdu: Pdu, asker: Asker },
-    Record { term: u64, record: Outgoing },
+    Record { term: u64, record: Outgoing, delay_max: Option<Duration> },
 }
 
 impl Ingress {
@@ -215,8 +215,9 @@ impl Ingress {
                 },
                 None => {
                     let Route::Leader { peer: None, term } = route else { return None };
-                    let record = host.records[self.relay.next_outgoing()?].record.clone();
-                    return Some(Local::Record { term, record });
+                    let pending = &host.records[self.relay.next_outgoing()?];
+                    let (record, delay_max) = (pending.record.clone(), pending.delay_max());
+                    return Some(Local::Record { term, record, delay_max });
                 }
             }
         }
@@ -244,6 +245,7 @@ impl Ingress {
                 condition,
                 deadline,
                 arrival,
+                delay_max: host.records[handle].delay_max(),
                 unseen_from,
                 came_after,
                 slot,

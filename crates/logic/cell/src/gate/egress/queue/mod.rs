@@ -72,6 +72,8 @@ pub(super) struct QueuedWrite {
     pub(super) arrival: Instant,
     /// What its controller's work clock read when it was committed.
     pub(super) worked: Duration,
+    /// Its answer is kept back if so much of its age is not its controller's work.
+    pub(super) delay_max: Option<Duration>,
     /// Most of its time was gone before it was appended, so the controller is not to blame.
     pub(super) came_late: bool,
     pub(super) unit: u8,
@@ -244,7 +246,14 @@ impl Queue {
     }
 
     pub(super) fn pop_expired_write(&mut self, now: Instant) -> Option<QueuedWrite> {
-        let queued = self.writes.pop_front_if(|queued| queued.deadline <= now)?;
+        self.pop_write_if(|queued| queued.deadline <= now)
+    }
+
+    pub(super) fn pop_write_if(
+        &mut self,
+        is_due: impl Fn(&QueuedWrite) -> bool,
+    ) -> Option<QueuedWrite> {
+        let queued = self.writes.pop_front_if(|queued| is_due(queued))?;
         self.backlog_since.take_if(|_| self.writes.is_empty());
         self.wake();
         Some(queued)
