@@ -45,4 +45,13 @@ A probe made of the unit's own poll proves nothing, since its reply is just like
 
 The rule of prompt replies was judged on 40,000 seeds for each row, in the line's model. All but the last two have runs of up to 13 slow or missed requests, at a steady or a random pace. The table counts the seeds with a wrong answer.
 
-@TABLE@
+| the unit | before | after | before, with takeovers | after, with takeovers |
+| --- | --- | --- | --- | --- |
+| is ordinary | 0 | 0 | 67 | 45 |
+| answers reads of one size | 11 | 8 | 12 | 8 |
+| does so, and ignores the usual probe | 7 | 7 | 9 | 7 |
+| only takes writes | 2 | 0 | 3 | 3 |
+| is that of the suite's seeds, with calm spells | | | 0 | 0 |
+| is that of the suite's seeds, with stalls in a row | | | 3 | 4 |
+
+The rule never applied in the one added seed of the last row, 16807, whose requests only came at other times. The counts of "after" include the fix of bug 399.
