@@ -59,6 +59,23 @@ fn a_release_without_an_end_is_noted_until_its_reminder_is_due() {
 }
 
 #[test]
+fn an_export_of_a_time_without_records_tells_of_a_release_or_a_loss() {
+    let mut bodies = begun();
+    forward(&mut bodies, 0, 10);
+    bodies.extend([note(Topic::Released, 10, 10), note(Topic::Resumed, 20, 10)]);
+    forward(&mut bodies, 30, 20);
+    bodies.push(note(Topic::LossAccepted, 40, 0));
+    let site = Site::honest(&["a"], &bodies);
+    let told = [5, 15, 25, 35].map(|second| {
+        let [from, to] = [second, second + 1].map(|second| Utc(after(second * SECOND)));
+        let export = site.qgate(&format!("export plant a --cell paint --from {from} --to {to}"));
+        let said = export.expect(2, "holds no records").err;
+        ["was released", "a loss"].map(|note| said.contains(note))
+    });
+    assert_eq!(told, [[false, false], [true, false], [false, false], [false, true]]);
+}
+
+#[test]
 fn an_export_tells_of_a_release_whose_notes_lie_outside_it() {
     let mut bodies = begun();
     forward(&mut bodies, 5, 100);

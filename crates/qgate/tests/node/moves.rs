@@ -713,6 +713,29 @@ fn an_old_copy_that_a_crash_left_in_the_log_goes_with_the_history() {
     site.await_signed(&[0, 1, 2]);
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "use the key folder from before the move")]
+fn an_export_of_lost_records_stays_intact_after_a_move() {
+    let mut site = Site::start(2);
+    let (leader, _) = site.rig.keep_two_nodes();
+    let mut station = site.rig.station(leader, 0);
+    (2..200).for_each(|value| station.set(value));
+    site.await_signed(&[0]);
+    let (cell, file) = (&site.rig.plant.cells[0].name, site.data(0).with_extension("export"));
+    let export = site.qgate("export").arg(site.data(0)).args(["--cell", cell]).output().unwrap();
+    std::fs::write(&file, assert_succeeds(export)).unwrap();
+    for node in &mut site.rig.cluster.nodes[..2] {
+        node.kill();
+        std::fs::remove_dir_all(&node.data).unwrap();
+    }
+    site.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    site.accept_loss();
+    (0..3).for_each(|node| site.await_cells(node, 1));
+    assert_succeeds(site.move_cell());
+    assert_succeeds(site.qgate("verify").arg(file).output().unwrap());
+}
+
 #[test]
 fn damage_on_a_node_that_stays_contradicts_no_old_copy() {
     let mut site = Site::start(1);

@@ -133,7 +133,14 @@ fn is_zero(count: &u64) -> bool {
 fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     window.check()?;
     let extent = search::extent(chain, window.indexes(), window.times())?;
-    extent.ok_or_else(|| Error::Refused("the range holds no records".into()))
+    extent.ok_or_else(|| {
+        // A time in a release or a loss is mostly empty, though writes were made in it.
+        let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));
+        let found = HOLES.into_iter().filter(|hole| holes.iter().flatten().any(|it| it == hole));
+        let notes = found.map(|hole| Note::new(chain.cell(), hole));
+        let empty = String::from("the range holds no records");
+        Error::Refused(notes.fold(empty, |text, note| format!("{text}; note: {note}")))
+    })
 }
 
 /// Where `records` end, if they go on to the last that tells what became of their writes.

@@ -36,7 +36,7 @@ pub use remote::Remote;
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request};
 pub(crate) use room::{Budget, Room, no_room};
 pub use running::RunningTallies;
-pub(crate) use scan::{extent, holes_in};
+pub(crate) use scan::{extent, holes_in, holes_noted};
 pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};

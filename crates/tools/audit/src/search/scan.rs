@@ -235,14 +235,16 @@ pub(crate) fn holes_in(
     let own = periods.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
     let times = times.or(own.map(|(from, until)| from..WallTime(until.0.saturating_add(1))));
     let Some(times) = times else { return Ok(Vec::new()) };
-    let holes = |times, notes: &Range<u64>| {
-        let request = Arc::new(Request { times: Some(times), ..Request::default() });
-        let mut pages = Pages::new(chain.clone(), request, None, 1);
-        // Damage is an error only for an export that covers it.
-        _ = pages.plan(&chain.range());
-        pages.holes_around(notes)
-    };
-    let mut at_start = holes(times.start..WallTime(times.start.0 + 1), &chain.range());
+    let mut at_start = holes_noted(chain, times.start..WallTime(times.start.0 + 1), &chain.range());
     at_start.retain(|&hole| hole == Gap::Released);
-    Ok([at_start, holes(times, &(records.end..chain.range().end))].concat())
+    Ok([at_start, holes_noted(chain, times, &(records.end..chain.range().end))].concat())
+}
+
+/// The holes in `times` that the records in `notes` tell of from outside those times.
+pub(crate) fn holes_noted(chain: &Chain, times: Range<WallTime>, notes: &Range<u64>) -> Vec<Gap> {
+    let request = Arc::new(Request { times: Some(times), ..Request::default() });
+    let mut pages = Pages::new(chain.clone(), request, None, 1);
+    // Damage is an error only for an export that covers it.
+    _ = pages.plan(&chain.range());
+    pages.holes_around(notes)
 }

@@ -8,7 +8,7 @@ use super::finding::{Finding, Problem, Verdict};
 use super::stretch::Stretch;
 use super::{Cell, Copy, kept_heads};
 use crate::error::Error;
-use crate::signers::{SIGNERS_MIN, are_recent, claimed_heads, reach};
+use crate::signers::{SIGNERS_MIN, Signers, are_recent, claimed_heads, reach};
 
 pub(super) fn verdicts(cell: &Cell<'_>, wholes: &[Stretch]) -> Result<Vec<Verdict>, Error> {
     let judge = Judge { cell, wholes };
@@ -160,9 +160,13 @@ impl Judge<'_> {
 
     /// A finding, unless the records from `first` on are few enough to be just the newest.
     fn unsigned(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
+        let with_former = || Signers { former: BTreeMap::new(), ..self.cell.signers.clone() };
         Ok(match copy.source.export() {
             // Its last records only lead from one head to the other, and are never shown.
             Some(export) if export.is_signed_by(&self.cell.signers) => None,
+            Some(export) if export.is_signed_by(&with_former()) => {
+                Some(Problem::SignedAfterLeaving.at(first))
+            }
             None if are_recent(&copy.chain, first..u64::MAX)? => self.false_claim(copy, first)?,
             _ => Some(Problem::Unsigned.at(first)),
         })
