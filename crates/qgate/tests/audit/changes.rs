@@ -161,6 +161,19 @@ fn what_function_23_reads_has_no_certain_value() {
     assert_eq!(Site::honest(&["a"], &bodies).qgate(words).json().len(), 3);
 }
 
+/// This is a known issue. The read may be in `logged_reads`, and have cleared its register.
+#[test]
+#[should_panic(expected = "a read is left out")]
+fn a_read_by_function_23_is_among_the_changes_though_its_write_repeats() {
+    let mut bodies = traffic(0);
+    for count in [9, 4] {
+        let write = command("oven", 0, &[23, 0, 200, 0, 1, 0, 60, 0, 1, 2, 0, 5]);
+        let answer = Answer::Pdu(&[23, 2, 0, count][..]);
+        settle(&mut bodies, write, Outcome::Forwarded { waited_us: 5, answer });
+    }
+    assert!(last_change(&bodies).is_some(), "a read is left out");
+}
+
 #[test]
 fn a_search_by_register_finds_what_function_23_read() {
     let mut bodies = traffic(0);

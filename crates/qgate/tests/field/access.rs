@@ -26,18 +26,38 @@ fn open(config: Arc<ClientConfig>, to: SocketAddr) -> StreamOwned<ClientConnecti
     StreamOwned::new(session, TcpStream::connect(to).unwrap())
 }
 
-#[test]
-fn a_replaced_token_ends_the_answers_that_it_began() {
-    let (rig, _device) = running();
-    let _station = Station::plain(rig.gate(0, PORT), 0);
+/// The lines of the first node's answer to a search of its own copy, from the status line on.
+fn search_own_copy(rig: &Rig, fields: &str) -> impl Iterator<Item = String> + use<> {
     let plant = Plant::load(rig.folder().join(PLANT_FILE)).unwrap();
     let mut config = Tls::anonymous_client_config(&PublicKeys::load(&plant).unwrap(), "a");
     config.alpn_protocols = vec![b"qgate-command/1".to_vec()];
     let mut stream = open(config.into(), rig.gate(0, plant.nodes[0].admin_port));
     let token = Role::Read.load_token(&plant).unwrap();
     let head = format!("Host: gate\r\nAuthorization: Bearer {token}\r\n\r\n");
-    write!(stream, "GET /audit/log?cell={CELL}&follow=true HTTP/1.1\r\n{head}").unwrap();
-    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+    write!(stream, "GET /audit/log?cell={CELL}&{fields} HTTP/1.1\r\n{head}").unwrap();
+    BufReader::new(stream).lines().map_while(Result::ok)
+}
+
+#[test]
+fn the_read_token_searches_a_nodes_own_copy_by_tag() {
+    let device = Recorder::new();
+    let mut rig = Rig::on_loopback(device.address);
+    let list =
+        format!("name,controller,address\nspeed,{},0\n", rig.plant.cells[0].controllers[0].name);
+    let path = rig.folder().join("tags.csv");
+    fs::write(rig.plant.tags.insert(path), list).unwrap();
+    rig.start_all();
+    let _station = Station::plain(rig.gate(0, PORT), 0);
+    let mut lines = search_own_copy(&rig, "tag=speed&follow=true");
+    assert_eq!(lines.next().unwrap(), "HTTP/1.1 200 OK");
+    assert!(lines.find(|line| line.contains("forwarded")).unwrap().contains("speed"));
+}
+
+#[test]
+fn a_replaced_token_ends_the_answers_that_it_began() {
+    let (rig, _device) = running();
+    let _station = Station::plain(rig.gate(0, PORT), 0);
+    let mut lines = search_own_copy(&rig, "follow=true");
     assert!(lines.any(|line| line.contains("forwarded")));
     let reader = thread::spawn(|| lines.for_each(drop));
 

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::{RawQuery, State};
 use axum::response::{IntoResponse, Response};
 use qgate_audit::log::{Labels, Query};
@@ -21,14 +20,36 @@ use crate::{BackendError, ClientError, Reports, replicas};
 /// A list of tags can have a mistake in every row.
 const WARNING_BYTES_MAX: usize = 500;
 
-/// Answers as `qgate log --plant` does. The header `qgate-warning` says if the tags are unreadable.
+/// Answers as `qgate log --plant` does.
 pub(super) async fn log(
     State(shared): Node,
     RawQuery(query): RawQuery,
     body: String,
 ) -> Result<Response, Refusal> {
     let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
-    let (peers, plant) = (Peers::new(&shared, None), shared.identity().plant.clone());
+    answer(&shared, query, |all| all).await
+}
+
+/// Answers from this node's own copy of one cell. The other nodes only say how long that should be.
+pub(super) async fn own_log(
+    State(shared): Node,
+    RawQuery(query): RawQuery,
+    body: String,
+) -> Result<Response, Refusal> {
+    let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
+    query.cell.as_ref().ok_or_else(|| BackendError::Refused("name a cell".into()))?;
+    let identity = shared.identity();
+    answer(&shared, query, move |all| all.only_on(&identity.node.name)).await
+}
+
+/// Searches the copies that `narrow` leaves. The header `qgate-warning` says if the tags are
+/// unreadable.
+async fn answer(
+    shared: &Arc<Shared>,
+    query: Query,
+    narrow: impl FnOnce(Remote) -> Remote + Send + 'static,
+) -> Result<Response, Refusal> {
+    let (peers, plant) = (Peers::new(shared, None), shared.identity().plant.clone());
     let (warn, warning) = std::sync::mpsc::channel();
     let tags = shared.tags.clone();
     let body = audit::stream(&shared.rooms.searches, move |out| {
@@ -43,27 +64,10 @@ pub(super) async fn log(
             None
         });
         let labels = Labels { plant: Some(&plant), tags: tags.unwrap_or_default() };
-        Ok(qgate_audit::answer(&mut Remote::new(&plant, peers)?, &query, &labels, out)?)
+        Ok(qgate_audit::answer(&mut narrow(Remote::new(&plant, peers)?), &query, &labels, out)?)
     });
     let body = body.await?;
     Ok((warning.try_recv().ok().map(|text| [("qgate-warning", text)]), body).into_response())
-}
-
-/// Answers from this node's own copy of one cell. The other nodes only say how long that should be.
-pub(super) async fn own_log(
-    State(shared): Node,
-    RawQuery(query): RawQuery,
-    body: String,
-) -> Result<Body, Refusal> {
-    let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
-    query.cell.as_ref().ok_or_else(|| BackendError::Refused("name a cell".into()))?;
-    let (peers, identity) = (Peers::new(&shared, None), shared.identity());
-    let answer = audit::stream(&shared.rooms.searches, move |out| {
-        let mut remote = Remote::new(&identity.plant, peers)?.only_on(&identity.node.name);
-        let labels = Labels { plant: Some(&identity.plant), ..Labels::default() };
-        Ok(qgate_audit::answer(&mut remote, &query, &labels, out)?)
-    });
-    answer.await
 }
 
 /// A searcher for the console's counts, for use on a thread that may block.
