@@ -198,3 +198,38 @@ fn a_line_finishes_its_work_before_it_leaves_or_moves() {
     assert_eq!((rig.fate(&first), rig.fate(&second)), (Fate::Answered, Fate::Answered));
     assert_eq!((slow.log.all().len(), other.log.all().len()), (1, 1));
 }
+
+/// A gateway with ids, behind which only unit 1 lives.
+fn gateway_with_one_live_unit() -> Device {
+    Device::on_request(async |peer, request| {
+        if request.unit == 1 {
+            peer.answer(&request);
+        }
+    })
+}
+
+#[test]
+fn a_new_leader_that_knows_only_of_a_dead_unit_also_probes_unit_1() {
+    let mut rig = Rig::new(gateway_with_one_live_unit().address, |_| {});
+    rig.queue.waiting.push_back(Dispatch::Probe { unit: 2 });
+    rig.run_for(TIMEOUT * 21 / 2);
+    assert!(rig.report().answered_ago.is_some(), "{:?}", rig.report());
+    let write = rig.queue_write(1, TIMEOUT / 4);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+/// This is a known issue, and what is left of bug 437.
+#[test]
+#[should_panic(expected = "the dead unit kept the line")]
+fn polls_of_a_dead_unit_leave_room_for_writes_though_no_live_one_is_polled() {
+    let mut rig = Rig::new(gateway_with_one_live_unit().address, |it| it.max_in_flight = 1);
+    assert_eq!(rig.write(1), Fate::Answered);
+    let fates = Vec::from_iter((0..8).map(|_| {
+        let poll = rig.queue_poll(2, 1);
+        rig.run_for(TIMEOUT / 4);
+        let write = rig.queue_write(1, TIMEOUT / 4);
+        rig.fate(&poll);
+        rig.fate(&write)
+    }));
+    assert!(fates.contains(&Fate::Answered), "the dead unit kept the line: {fates:?}");
+}
