@@ -53,6 +53,9 @@ fn a_quiet_cell_is_archived_as_it_grows() {
     site.flip(middle, 20_000);
     site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
     site.qgate("archive plant a --to shelf").expect(1, "shelf/paint is not intact");
+    fs::File::options().write(true).open(site.path(middle)).unwrap().set_len(20_000).unwrap();
+    site.qgate("verify plant a shelf").expect(1, "shelf: NOT INTACT").expect(1, "a: intact");
+    site.qgate("archive plant a --to shelf").expect(1, "shelf/paint is not intact");
     fs::remove_file(site.path(middle)).unwrap();
     site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
     site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 15904;");

@@ -355,7 +355,7 @@ impl Chain {
 
     /// The stored heads that end in the segment that starts at `first`, shortest first.
     pub(crate) fn heads(&self, first: u64) -> Result<Vec<SignedHead>, Error> {
-        let mut heads = self.snapshot.heads(first)?;
+        let mut heads = self.snapshot.heads(first).map_err(|error| self.locate(error))?;
         heads.extend(self.heads.iter().filter(|head| head.segment() == first).cloned());
         heads.sort_by_key(|head| head.len);
         Ok(heads)

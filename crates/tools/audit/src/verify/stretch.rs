@@ -64,9 +64,15 @@ pub(super) fn check(
 ) -> Result<Vec<Stretch>, Error> {
     let end = first + SEGMENT_RECORDS;
     let witnessed = cell.witnessed.iter().filter(|head| head.segment() == first);
-    let mut claims = Vec::new();
-    for copy in &cell.copies {
-        let mut heads = copy.chain.heads(first)?;
+    let (mut claims, mut unreadable) = (Vec::new(), Vec::new());
+    for (number, copy) in cell.copies.iter().enumerate() {
+        let mut heads = match copy.chain.heads(first) {
+            Err(Error::Damaged { damage, .. }) => {
+                unreadable.push((number, Finding::from(damage)));
+                Vec::new()
+            }
+            other => other?,
+        };
         heads.extend(witnessed.clone().cloned());
         heads.retain(|head| cell.signers.may_sign(head));
         heads.sort_by_key(|head| head.len);
@@ -82,6 +88,9 @@ pub(super) fn check(
         if whole[copy].stretch.finding.is_none() {
             whole[copy].heads.extend(part.heads);
         }
+    }
+    for (copy, finding) in unreadable {
+        finding.keep_in(&mut whole[copy].stretch.finding);
     }
     Ok(whole.into_iter().map(|checked| checked.weigh_heads(cell)).collect())
 }
