@@ -9,8 +9,9 @@ One had `match_replies = "order"`. The other had ids, and kept its half of a con
 The first also stays shut after any change of leader.
 
 ## Cause
-A new leader must know that the device is done with its predecessor's requests, and learns that from an answered read. Without ids, each ignored probe ends the connection, and the next one is probed again.
-With ids, the device's close would also do, but the second device never closes. Both causes come from reading the code.
+A new leader must know that the device is done with its predecessor's requests, and learns that from an answered read. Without ids, it withholds the confirmation of its first write, which may be its predecessor's.
+That write then counts as unanswered, and only a read ends the hold after such a write.
+With ids, the device's close would also do after the upgrade, but the second device never closes. That cause comes from reading the code.
 
 ## Fix
 None. The changelog's checklist names both kinds of device.
@@ -22,5 +23,8 @@ The case `write_only_device_stays_shut` shows the first kind, and is marked as e
 None.
 
 ## Attempts
-None was made. A node can't tell such a device from a stalled one that still holds an old write, so [the probe never lapses](../probe-never-lapses.md).
+A node can't tell such a device from a stalled one that still holds an old write, so [the probe never lapses](../probe-never-lapses.md).
 Giving up on it after some tries would trade this outage for a wrong confirmation or a wrong order.
+
+We tried letting a close stand for the read after a write whose confirmation was withheld. The case then got its write within 12 s, but both devices of the finder's script were still shut when it counted them.
+We didn't keep it. If that confirmation was the predecessor's, the write may still lie unread, and a stack that closes by itself would let a newer write pass it. That is an argument, and we didn't stage it.
