@@ -14,7 +14,7 @@ from ..modbus import usual_answer, write
 from ..network import lose
 
 BUG = 379
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -13,7 +13,7 @@ from ..network import lose
 from ..plant import PORT
 
 BUG = 396
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

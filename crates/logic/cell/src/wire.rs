@@ -193,6 +193,8 @@ pub(crate) enum Handing {
     Possible,
     /// The node has reported some reply, which it does only once that has left.
     Reported,
+    /// The node has since reset the connection with the answer in it, which may not have arrived.
+    Discarded,
     /// The node itself says that the answer never left, or that its station does not reuse ids.
     Owed,
 }

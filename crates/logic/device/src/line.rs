@@ -271,7 +271,9 @@ impl<Q: RequestSource> Connections<Q> {
         }
         let (now, wait) = (step.instant(), step.handshake_wait());
         match self.ping.advance(now, step.sockets, Goal::Ping, wait) {
-            Ok(Some(_)) => self.open_mut().for_each(|it| it.handle_ping_answered(now)),
+            Ok(Some(_)) => {
+                self.open_mut().for_each(|it| it.handle_ping_answered(now, step.sockets))
+            }
             Ok(None) => {
                 let seen_at = step.sockets.now();
                 self.open_mut().for_each(|it| it.handle_ping_unanswered(now, seen_at));

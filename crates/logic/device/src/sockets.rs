@@ -57,6 +57,11 @@ pub trait Sockets {
     /// Sends the acknowledgement that the kernel is delaying.
     fn acknowledge(&mut self, socket: SocketId) -> io::Result<()>;
 
+    /// Has the controller's TCP say again what it has received, and says whether it could be asked.
+    fn ask_for_acknowledgement(&mut self, _: SocketId) -> bool {
+        false
+    }
+
     /// How many of the bytes taken for sending the controller has not acknowledged.
     fn unacknowledged_bytes(&self, socket: SocketId) -> u64;
 

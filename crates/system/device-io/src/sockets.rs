@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use qgate_address::{Way, Ways};
+use qgate_address::{Position, Way, Ways};
 use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
@@ -259,6 +259,12 @@ impl Sockets for TcpSockets {
 
     fn acknowledge(&mut self, id: SocketId) -> io::Result<()> {
         SockRef::from(&self.get(id).stream).set_tcp_quickack(true)
+    }
+
+    fn ask_for_acknowledgement(&mut self, id: SocketId) -> bool {
+        let stream = &self.get(id).stream;
+        let position = Position::of(stream, &sys::tcp_info(stream), self.unacknowledged_bytes(id));
+        position.and_then(|it| it.probe()).is_ok()
     }
 
     fn unacknowledged_bytes(&self, id: SocketId) -> u64 {

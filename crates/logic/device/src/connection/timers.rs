@@ -3,7 +3,8 @@
 //! A missing acknowledgement has three causes: the device delays it, the request was lost, or it
 //! lies in a stalled link. A reset would lose the answer in the first case, and the knowledge that
 //! the write came late in the third. So the line keeps the connection, and pings the device. While
-//! no ping is answered, the path is stalled. Once one is, a request that is still missing was lost.
+//! no ping is answered, the path is stalled. Once one is, the device is asked again what it
+//! has received, and a request that is still missing was lost.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use crate::codec::Codec;
 use crate::device::Device;
 use crate::flight::{Flight, Job};
 use crate::health::Trouble;
-use crate::sockets::Guard;
+use crate::sockets::{Guard, Sockets};
 use crate::source::RequestSource;
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, SILENCES_MAX};
@@ -41,6 +42,8 @@ pub(super) struct Overdue {
     patient_until: Instant,
     /// Since when pings have been answered.
     clear_since: Option<Instant>,
+    /// By when the device will have said again what it has received, if it has been asked.
+    told_by: Instant,
 }
 
 impl<Q: RequestSource> DeviceConnection<Q> {
@@ -87,8 +90,17 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.overdue().is_some_and(|overdue| !overdue.is_answered)
     }
 
-    pub(crate) fn handle_ping_answered(&mut self, now: Instant) {
+    pub(crate) fn handle_ping_answered(&mut self, now: Instant, sockets: &mut dyn Sockets) {
+        let was_stalled =
+            self.unacknowledged().any(|it| it.job.is_write() && it.stalled_at.is_some());
         if let Some(overdue) = &mut self.overdue {
+            // It may be the acknowledgement that was lost, and the fence stops TCP from finding out.
+            if was_stalled
+                && overdue.clear_since.is_none()
+                && sockets.ask_for_acknowledgement(self.stream.socket)
+            {
+                overdue.told_by = sockets.now() + PING_GRACE.max(2 * self.round_trip);
+            }
             overdue.is_answered = true;
             overdue.clear_since.get_or_insert(now);
         }
@@ -200,6 +212,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             unanswered_since: None,
             patient_until: flight.sent_at + patience(flight, device),
             clear_since: None,
+            told_by: Instant::default(),
         });
         self.overdue =
             self.overdue().or(oldest.filter(|it| is_any_watched || now >= it.patient_until));
@@ -248,6 +261,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                 false => acknowledged_by,
             }
         });
+        let lost_at = lost_at.zip(self.overdue()).map(|(at, overdue)| at.max(overdue.told_by));
         flight.timeout_at.min(unguarded_until).min(lost_at.unwrap_or(Instant::NEVER))
     }
 

@@ -102,7 +102,9 @@ pub(super) struct Connection {
     unsent: Vec<u8>,
     /// The request whose reply was last added to that.
     replied: Option<Ticket>,
-    /// Whether that is to leave now. Answers to polls may be gathering in it instead.
+    /// Where that request is in the chain, if it's a write and the reply is its controller's.
+    pub(super) confirmed: Option<u64>,
+    /// Whether `unsent` is to leave now. Answers to polls may be gathering in it instead.
     must_send: bool,
 }
 
@@ -212,6 +214,7 @@ impl Connection {
             tries: Tries::default(),
             unsent: Vec::new(),
             replied: None,
+            confirmed: None,
             must_send: false,
         })
     }
@@ -377,7 +380,7 @@ impl Connection {
             Framing::Rtu => later == 0,
         };
         if self.tries.admit(later, told, is_awaited) {
-            self.replied = Some(ticket);
+            (self.replied, self.confirmed) = (Some(ticket), None);
             self.repeats.handle_reply(ticket.transaction, later);
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
@@ -385,6 +388,13 @@ impl Connection {
             self.must_send |= framing == Framing::Rtu;
         }
         self.unsent.len() - before
+    }
+
+    /// Notes where an answered write is in the chain.
+    pub(super) fn note_answer(&mut self, ticket: Ticket, index: u64) {
+        if self.replied == Some(ticket) {
+            self.confirmed = Some(index);
+        }
     }
 
     /// Whether its station has had the answer to some try of this request.

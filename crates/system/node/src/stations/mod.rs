@@ -63,6 +63,8 @@ pub(crate) struct Stations {
     to_write: Vec<u64>,
     /// The requests whose replies haven't been sent, until the engine has been told.
     kept_back: Vec<Ticket>,
+    /// Likewise, the indexes of the writes whose answers a reset has thrown away.
+    discarded: Vec<(ControllerId, u64)>,
     /// The connections whose answers to polls are gathering, and when those leave.
     gathering: Vec<u64>,
     gathers_until: Option<Instant>,
@@ -103,6 +105,7 @@ impl Stations {
             busy: 0,
             to_write: Vec::new(),
             kept_back: Vec::new(),
+            discarded: Vec::new(),
             gathering: Vec::new(),
             pausing: BTreeSet::new(),
             gathers_until: None,
@@ -238,6 +241,20 @@ impl Stations {
     /// A request whose reply was not sent, because its station had left or stopped waiting.
     pub(crate) fn poll_kept_back(&mut self) -> Option<Ticket> {
         self.kept_back.pop()
+    }
+
+    /// Takes the indexes of the writes that have just been answered.
+    pub(crate) fn note_answers(&mut self, writes: impl Iterator<Item = (Ticket, u64)>) {
+        for (ticket, index) in writes {
+            if let Some(slot) = self.slot_of(ticket.connection) {
+                self.connections[slot].note_answer(ticket, index);
+            }
+        }
+    }
+
+    /// One of those whose station may never have got the answer.
+    pub(crate) fn poll_discarded(&mut self) -> Option<(ControllerId, u64)> {
+        self.discarded.pop()
     }
 
     /// Gives up on silent stations and on frames that never finish, and retries ports that failed

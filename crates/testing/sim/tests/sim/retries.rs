@@ -299,3 +299,73 @@ fn repeat_under_an_opening_id_runs_if_its_follower_died_just_after_answering() {
     world.run_for(ms(100));
     assert_eq!(deliveries(&passes(world), first), 2);
 }
+
+/// A plant whose controller takes 300 ms.
+fn slow_plant(usual: Settings) -> World {
+    let (service_time, controller_timeout) = (ms(300), ms(2_000));
+    let slow = Settings { service_time, controller_timeout, window: 4, ..usual };
+    let mut world = plant(Settings { controller_deadline: Some(ms(1_000)), ..slow }, 0);
+    world.run_for(ms(2_000));
+    world
+}
+
+/// A write that it has just received, behind so many polls.
+fn slow_write(world: &mut World, polls: usize, poll: fn(&mut World) -> Option<usize>) -> usize {
+    let mut last = 0;
+    for _ in 0..polls {
+        last = poll(world).unwrap();
+        world.run_for(ms(350));
+    }
+    let write = world.follow(last, &[6, 0, 1, 0, 1]).unwrap();
+    assert!(world.run_until(ms(500), |it| deliveries(it.history(), write) == 1));
+    write
+}
+
+#[test]
+fn resend_is_not_run_after_a_leader_that_lost_its_controller_left_the_write_in_doubt() {
+    let mut world = slow_plant(Settings::default());
+    let write = slow_write(&mut world, 3, |it| it.poll(B, 0));
+    world.inject(Fault::StallPath(A), ms(9_000));
+    world.run_for(ms(5_000));
+    assert_ne!(world.leader(0), Some(A));
+    let resend = world.resend_through(B, write).unwrap();
+    world.run_for(ms(3_500));
+    assert_eq!(deliveries(world.history(), write), 1);
+    assert!(!world.history().requests[resend].heard);
+}
+
+#[test]
+fn resend_gets_the_answer_that_a_fault_kept_until_its_connection_had_closed() {
+    for polls in [3, 300] {
+        let mut world = slow_plant(Settings::default());
+        let write = slow_write(&mut world, polls, |it| it.poll(B, 0));
+        world.run_for(ms(60));
+        world.inject(Fault::StallPath(A), ms(900));
+        // Its missing acknowledgement moves the lead.
+        world.poll(C, 0);
+        world.run_for(ms(700));
+        assert_ne!(world.leader(0), Some(A));
+        world.part(write, Parting::Closes);
+        world.run_for(ms(3_000));
+        let resend = world.resend_through(B, write).unwrap();
+        world.run_for(ms(2_000));
+        assert_eq!(deliveries(world.history(), write), 1, "after {polls} polls");
+        assert!(world.history().requests[resend].heard);
+    }
+}
+
+#[test]
+fn resend_is_not_run_after_a_floating_address_has_left_a_running_node() {
+    for polls in [3, 300] {
+        let mut world = slow_plant(Settings { floating_addresses: true, ..Settings::default() });
+        let write = slow_write(&mut world, polls, |it| it.poll_floating(0));
+        world.run_for(ms(60));
+        world.inject(Fault::StallPath(A), ms(700));
+        world.poll(C, 0);
+        assert!(world.run_until(ms(1_000), |it| it.floating_holder(0) != Some(A)));
+        world.run_for(ms(2));
+        world.resend(write).unwrap();
+        world.run_for(ms(4_000));
+        assert_eq!(deliveries(world.history(), write), 1, "after {polls} polls");
+    }
+}

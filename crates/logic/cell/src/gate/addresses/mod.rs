@@ -181,7 +181,11 @@ impl Addresses {
                     true if ingress.has_open_poll(peers.host, floating.slot) => Departure::Polling,
                     true => Departure::Done,
                 };
+                let was_claimed = floating.is_claimed();
                 floating.advance(peers, route, departure, is_cut_off, is_outvoted);
+                if was_claimed && !floating.is_claimed() {
+                    ingress.relay.handle_address_lost(peers.host, floating.slot);
+                }
             }
         }
     }

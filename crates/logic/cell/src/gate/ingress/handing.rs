@@ -55,6 +55,12 @@ impl Ingress {
         }
     }
 
+    /// Looks out for retries of the write at `index`, whose answer a reset may have destroyed.
+    pub(crate) fn handle_discarded(&mut self, host: &mut Host, log: &Log, index: u64) {
+        self.resends.list_own(host.instant(), log, index, Handing::Discarded);
+        self.tell_changes(host);
+    }
+
     pub(in crate::gate) fn handle_unreported(
         &mut self,
         host: &mut Host,

@@ -158,7 +158,7 @@ impl Ingress {
                 if let Some(connection) = self.relay.excuse(host, sequence, worked_us) {
                     self.order.excuse_waiting(host, connection, worked_us);
                 }
-                self.relay.end_write(host, sequence, write.map_or(0, |it| it.index), outcome);
+                self.relay.end_write(host, sequence, write.map(|it| it.index), outcome);
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
             Message::PollReply { term, connection, turn, answer, worked_us } => {

@@ -49,6 +49,23 @@ fn a_lost_write_s_connection_is_proved_dead_whether_or_not_another_is_wanted() {
     }
 }
 
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_write_whose_acknowledgement_was_lost_keeps_its_answer() {
+    on_a_switch(|rig, device, switch, paths| {
+        switch.cut(&paths[1..], 100).unwrap();
+        let write = rig.queue_write(SLOW_UNIT, 500 * MS);
+        rig.run_until(|rig| rig.queue.reached == Some(false));
+        // The fence then stops TCP's own repeats.
+        rig.run_for(600 * MS);
+        switch.heal().unwrap();
+        rig.run_until(|rig| rig.queue.reached == Some(true));
+        rig.run_for(100 * MS);
+        device.release(&write);
+        assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, 1));
+    });
+}
+
 /// Runs `test` on a node with a healthy device, and gives it the paths there and back.
 fn on_a_switch(test: impl Fn(&mut Rig, &Device, &Switch, &[Paths; 2]) + Sync) {
     let mut switch = Switch::new("10.0.0.250/24").unwrap();

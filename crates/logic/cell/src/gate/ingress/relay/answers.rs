@@ -128,8 +128,7 @@ impl Relay {
         let is_over = ending.ticket.unit == 0 && ending.waited.is_some();
         // Its station misses nothing then, and one that reuses its ids means each repeat as new.
         if self.was_disturbed(host, ending.arrival) && !(is_over && ending.ids == Ids::Opening) {
-            let place = self.committed.binary_search_by_key(&ending.sequence, |&(_, it)| it);
-            match ending.index.or(place.ok().map(|it| self.committed[it].0)).filter(|_| !is_over) {
+            match ending.index.or_else(|| self.index_of(ending.sequence)).filter(|_| !is_over) {
                 Some(index) => self.owe_answer(host.instant(), ending.sequence, index),
                 None => self.owe(host.instant(), ending.sequence),
             }
@@ -304,7 +303,7 @@ impl Relay {
             ids == Ids::Opening && !matches!(self.route, Route::Leader { peer: None, .. });
         let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
         let subject = Offered::Write { sequence, index };
-        let event = if ids != Ids::Counting && may_have_left {
+        let event = if may_have_left {
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject }))
         } else {
             host.leaving.push(Leaving { ticket, cell, subject, arrival });

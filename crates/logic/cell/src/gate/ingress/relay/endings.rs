@@ -63,7 +63,7 @@ impl Relay {
             && let Ok(place) = self.committed.binary_search_by_key(&index, |&(index, _)| index)
         {
             let (_, sequence) = self.committed.remove(place).expect("it was just found");
-            self.end_write(host, sequence, index, outcome);
+            self.end_write(host, sequence, Some(index), outcome);
         }
     }
 
@@ -79,12 +79,13 @@ impl Relay {
         Some(host.records[handle].ticket?.connection)
     }
 
-    /// Ends a write whose record is committed at `index`. Does nothing if it has ended already.
+    /// Ends a write whose record is committed. Does nothing if it has ended already. A leader that
+    /// leaves it in doubt gives no `index`.
     pub(in crate::gate) fn end_write(
         &mut self,
         host: &mut Host,
         sequence: u64,
-        index: u64,
+        index: Option<u64>,
         outcome: Outcome<&[u8]>,
     ) {
         let awaits_it = |&place: &usize| host.records[self.pending[place].handle].awaits_outcome();
@@ -99,12 +100,13 @@ impl Relay {
             }
             Outcome::InDoubt => (None, None),
         };
+        let index = index.or_else(|| self.index_of(sequence));
         let Some(mut ending) = Ending::of(sequence, &write, waited) else {
-            return self.list_if_owed(host, sequence, index);
+            return index.into_iter().for_each(|it| self.list_if_owed(host, sequence, it));
         };
-        ending.index = Some(index);
-        match answer {
-            Some(answer) => self.answer(host, (ending, index), answer.into()),
+        ending.index = index;
+        match answer.zip(index) {
+            Some((answer, index)) => self.answer(host, (ending, index), answer.into()),
             None => self.give_silence(host, ending),
         }
     }
@@ -178,6 +180,12 @@ impl Relay {
                 self.push_record(host, |origin| refusals.record(origin));
             }
         }
+    }
+
+    /// Where a pending or abandoned write is in the chain, if this node has seen its commit.
+    pub(super) fn index_of(&self, sequence: u64) -> Option<u64> {
+        let place = self.committed.binary_search_by_key(&sequence, |&(_, it)| it);
+        place.ok().map(|it| self.committed[it].0)
     }
 
     fn end_abandoned(&mut self, sequence: u64, outcome: Outcome<&[u8]>) {

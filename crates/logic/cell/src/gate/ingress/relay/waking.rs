@@ -9,6 +9,7 @@ use qgate_consensus::{Consensus, Instant, PEERS};
 use super::Relay;
 use super::answers::Ending;
 use crate::host::Host;
+use crate::request::{Event, Reply};
 use crate::slab::Ids;
 use crate::wire::Message;
 
@@ -54,6 +55,26 @@ impl Relay {
     /// Has the question asked again, since it may be lost, or the log that it was about cut short.
     pub(in crate::gate) fn restart_inquiry(&mut self) {
         self.inquiry = None;
+    }
+
+    /// Ends the writes under way that came by a floating address which this node has just lost. Their
+    /// stations are being reset, and a resend can come before the answer.
+    pub(in crate::gate) fn handle_address_lost(&mut self, host: &mut Host, slot: usize) {
+        let came_by_it = |it: &Ending| it.entrance.is_some_and(|it| it.slot == slot);
+        for it in Vec::from_iter(self.held.extract_if(.., |it| came_by_it(&it.ending))) {
+            self.keep_back(host, it.ending);
+        }
+        for (index, sequence) in Vec::from_iter(self.committed.iter().copied()) {
+            let Some(place) = self.place_of(sequence) else { continue };
+            let write = &mut host.records[self.pending[place].handle];
+            if let Some(ending) = Ending::of(sequence, write, None).filter(came_by_it) {
+                (write.ticket, self.pending[place].is_awaited) = (None, false);
+                self.owe_answer(host.instant(), sequence, index);
+                let (ticket, reply) = (ending.ticket, Reply::Silence);
+                self.emit(host, sequence, Event::Reply { ticket, reply, waited: None });
+            }
+        }
+        host.advance_soon();
     }
 
     /// Moves the doubted answers on. `has_moved` tells by the committed chain, from a slot and an epoch.

@@ -67,7 +67,7 @@ impl Resends {
                 && !lost.is_replaced
                 && lost.handing != Handing::Reported
                 && is_suspect(at, lost)
-                && (lost.handing == Handing::Owed || own(lost.origin) != Some(Handing::Reported))
+                && (lost.handing > Handing::Reported || own(lost.origin) != Some(Handing::Reported))
                 && !self.is_over(now, log, at, arrival)
         });
         drop(alike);
