@@ -491,3 +491,37 @@ fn at_a_planned_stop_only_a_slow_write_keeps_an_address_from_its_other_stations(
         passes(world);
     }
 }
+
+/// Controller 1 has been away for a while, and the followers are the first to reach it again.
+fn cell_as_a_controller_returns(settings: Settings) -> World {
+    let mut world = patient_cell(settings);
+    for (node, span) in [(A, 3_000), (B, 1_000), (C, 1_000)] {
+        world.inject(Fault::CutController(node, 1), ms(span));
+    }
+    world.poll(A, 1);
+    world.run_for(ms(900));
+    assert_eq!(world.leader(0), Some(A));
+    world
+}
+
+#[test]
+fn a_controllers_return_moves_no_address_of_another() {
+    let mut world =
+        cell_as_a_controller_returns(Settings { floating_addresses: true, ..Settings::default() });
+    world.run_for(ms(2_000));
+    assert_eq!(world.floating_holder(0), Some(A));
+    assert!(is_served(&mut world));
+    passes(world);
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "its answer was lost")]
+fn a_controllers_return_cuts_off_no_slow_write_of_another() {
+    let mut world =
+        cell_as_a_controller_returns(Settings { source_addresses: true, ..Settings::default() });
+    world.inject(Fault::StallController(0), ms(2_000));
+    let write = world.write(B, 0).unwrap();
+    world.run_for(ms(3_000));
+    assert!(world.history().requests[write].heard, "its answer was lost");
+}

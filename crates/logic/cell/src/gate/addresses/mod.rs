@@ -164,8 +164,12 @@ impl Addresses {
             let route = ingress.route();
             let now = host.instant();
             let failed_at = |it: &Floating| controllers[it.slot].reach.just_led_in_vain_at(now);
-            // It hands over at the first failure, before it can know of the others.
-            let any_failed_at = self.floating.iter().filter_map(failed_at).max();
+            // It hands over at the first failure, before it can know of the others. One that led on
+            // for a deadline would have found them.
+            let gave_way_at = |it: &Floating| {
+                controllers[it.slot].reach.just_gave_way_at(now, host.timing.deadline)
+            };
+            let any_failed_at = self.floating.iter().filter_map(gave_way_at).max();
             let lost_lead_at = any_failed_at.filter(|_| !consensus.is_leader());
             let peers = &mut CellPeers { host, consensus, cell: self.cell };
             for floating in &mut self.floating {

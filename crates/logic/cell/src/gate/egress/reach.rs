@@ -5,14 +5,20 @@
 //! A trial comes from the node's own address, so it can pass where the source address will fail.
 //! It therefore counts for less each time that the node has led in vain.
 
+use std::time::Duration;
+
 use qgate_consensus::{CONNECT_TIME, FAILED_LEAD_PAUSE, Instant, MEMORY, RETRY_GAP};
 
 #[derive(Default)]
 pub(in crate::gate) struct Reach {
     /// What the connection last reported, for as long as it's wanted.
     is_connected: Option<bool>,
+    /// When that last changed.
+    changed_at: Instant,
     /// When this node last led without reaching the controller.
     failed_at: Option<Instant>,
+    /// For how long it had then been without it.
+    failed_for: Duration,
     /// How often it has led without reaching the controller, since it last led and did.
     failed_leads: u32,
     /// The node's own check of the path has failed.
@@ -45,7 +51,9 @@ impl Reach {
         is_connected: bool,
         is_for_writes: bool,
     ) {
-        self.is_connected = Some(is_connected);
+        if self.is_connected.replace(is_connected) != Some(is_connected) {
+            self.changed_at = now;
+        }
         self.is_check_refuted |= is_connected && self.is_path_cut;
         if is_connected && is_for_writes {
             self.failed_leads = 0;
@@ -80,7 +88,11 @@ impl Reach {
     /// Notes that this node leads and has a peer. One that is cut off from everything learns
     /// nothing about its path to a controller.
     pub(super) fn lead(&mut self, now: Instant) {
-        if self.is_down() && self.failed_at.replace(now).is_none() {
+        if !self.is_down() {
+            return;
+        }
+        self.failed_for = now.since(self.changed_at);
+        if self.failed_at.replace(now).is_none() {
             self.failed_leads = self.failed_leads.saturating_add(1);
         }
     }
@@ -97,6 +109,15 @@ impl Reach {
 
     pub(in crate::gate) fn just_led_in_vain_at(&self, now: Instant) -> Option<Instant> {
         self.failed_at.filter(|&at| now.since(at) <= FAILED_LEAD_PAUSE)
+    }
+
+    /// The same, if it gave up the lead `within` so short a time of the failure.
+    pub(in crate::gate) fn just_gave_way_at(
+        &self,
+        now: Instant,
+        within: Duration,
+    ) -> Option<Instant> {
+        self.just_led_in_vain_at(now).filter(|_| self.failed_for < within)
     }
 
     pub(super) fn has_passed_trial(&self) -> bool {
