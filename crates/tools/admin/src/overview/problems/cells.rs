@@ -136,8 +136,9 @@ impl Found {
             self.add(Warning, "A disk has stopped flushing", advice).node(node).cell(cell);
         }
         for damage in &view.damage {
-            let advice = "The node keeps the evidence and repairs itself from a peer. Check its \
-                          disk, and run `qgate verify PLANT DIR...` on the cell's folders.";
+            let advice = "The node keeps the evidence and repairs itself if a peer has a sound \
+                          copy. Check its disk, and run `qgate verify PLANT DIR...` on the cell's \
+                          folders. While no node has one, a new node can't catch up.";
             self.add(Critical, &format!("History at fault: {damage}"), advice)
                 .node(node)
                 .cell(cell);
