@@ -17,7 +17,7 @@ A broadcast with a reused id that is known to have been forwarded makes no repea
 The case `stall_silences_broadcasts` failed without the fix, and passes with it. The finder's script passes.
 
 ## Cost
-If a device answers for unit 0, and that answer is lost during such a stall, a retry with a reused id runs again, as it did in 0.3.0.
+None, since [bug 441](441-unit-0-taken-for-broadcast.md) confined this to controllers with `broadcast_unit_0`.
 
 ## Attempts
 The first one worked.

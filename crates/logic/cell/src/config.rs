@@ -47,6 +47,8 @@ pub struct ControllerConfig {
     pub max_in_flight: usize,
     /// Whether a node without a leader may poll it over a connection of its own.
     pub polls_without_leader: bool,
+    /// Whether a write to unit 0 is a broadcast, which gets no answer.
+    pub broadcast_unit_0: bool,
 }
 
 /// A device, and which of the cell's entries for it is meant if it has several.
@@ -95,6 +97,7 @@ impl ControllerConfig {
             timeout: Duration::from_secs(1),
             max_in_flight: 1,
             polls_without_leader: true,
+            broadcast_unit_0: false,
         }
     }
 }

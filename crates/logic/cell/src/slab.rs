@@ -58,6 +58,7 @@ pub(crate) struct Pending {
     pub(crate) earlier: u32,
     /// Whether its id differed from that of the last of them.
     pub(crate) is_counted: bool,
+    pub(crate) is_broadcast: bool,
     /// The id that it has from an earlier process, which refused it.
     pub(crate) inherited: Option<Box<Origin>>,
     /// It may resend a write that was carried out, so its station isn't told that it was dropped.
@@ -150,6 +151,7 @@ impl Pending {
             ids: Ids::Opening,
             earlier: 0,
             is_counted: false,
+            is_broadcast: false,
             inherited: None,
             is_silent: false,
         }

@@ -101,6 +101,8 @@ pub struct Load {
     pub partings: &'static [Parting],
     /// How many bytes pad a write with a vendor's function.
     pub padding: usize,
+    /// The unit id of every request.
+    pub unit: u8,
     /// How long a station waits for an answer.
     pub patience: Duration,
 }
@@ -122,6 +124,7 @@ impl Default for Settings {
                 ids: &[Ids::Continuing],
                 partings: &[Parting::Stays],
                 padding: 0,
+                unit: 1,
                 patience: ms(500),
             },
             links: LinkQuality::clear(us(200)),
@@ -173,6 +176,7 @@ impl Settings {
                 ids: pick(rng, &[&ALL_IDS[..1], &ALL_IDS]),
                 partings: pick(rng, &[&ALL_PARTINGS[..1], &ALL_PARTINGS]),
                 padding: pick(rng, &[0, 0, 248]),
+                unit: 1,
                 patience: between(rng, ms(30), ms(150)),
             },
             links: LinkQuality::clear(pick(rng, &[us(100), us(500), ms(2)])),
@@ -244,6 +248,7 @@ impl Settings {
                 timeout: self.controller_timeout,
                 max_in_flight: self.window,
                 polls_without_leader: !self.one_connection && !self.lacks_ids,
+                broadcast_unit_0: false,
             })
             .collect()
     }

@@ -300,11 +300,12 @@ impl World {
             Ids::ByMessage => 1 + u16::from(pdu[0] != READ_REGISTERS),
             Ids::Wrapping => (state.transaction + 1) % WRAP,
         };
+        let unit = self.env.settings.load.unit;
         let ticket = |connection: usize, transaction| Ticket {
             connection: connection as u64,
             number: 0,
             transaction,
-            unit: 1,
+            unit,
             function: pdu[0],
         };
         let usable =

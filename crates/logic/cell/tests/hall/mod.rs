@@ -138,6 +138,7 @@ fn config(cell: usize) -> CellConfig {
         timeout: Duration::from_secs(1),
         max_in_flight: 1,
         polls_without_leader: true,
+        broadcast_unit_0: false,
     };
     CellConfig {
         name: format!("c{cell}"),

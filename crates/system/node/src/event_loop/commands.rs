@@ -234,6 +234,7 @@ fn engine_controller(
         timeout: controller.timeout,
         max_in_flight: controller.max_in_flight,
         polls_without_leader: takes_two_nodes(controller),
+        broadcast_unit_0: controller.broadcast_unit_0,
     }
 }
 

@@ -1,7 +1,7 @@
 //! Repeats that can't be told from new commands, and resends around pauses and long absences.
 
 use qgate_cell::Reply;
-use qgate_sim::{Fault, Ids, Moment, Parting, Settings, World, ms, us};
+use qgate_sim::{Fault, Ids, Load, Moment, Parting, Settings, World, ms, us};
 
 use crate::resends::{plant_with, write_in_flight};
 use crate::{A, B, C, FOR_GOOD, deliveries, on_one_cell, outcomes, passes, plant};
@@ -368,4 +368,19 @@ fn resend_is_not_run_after_a_floating_address_has_left_a_running_node() {
         world.run_for(ms(4_000));
         assert_eq!(deliveries(world.history(), write), 1, "after {polls} polls");
     }
+}
+
+#[test]
+fn write_to_unit_0_is_no_broadcast_unless_the_plant_file_says_so() {
+    let usual = Settings::default();
+    let load = Load { ids: &[Ids::Constant], unit: 0, ..usual.load };
+    let mut world = slow_plant(Settings { load, source_addresses: true, ..usual });
+    let write = slow_write(&mut world, 1, |it| it.poll(B, 0));
+    world.run_for(ms(60));
+    world.inject(Fault::Pause(A, Moment::Now), ms(600));
+    world.run_for(ms(4_000));
+    assert!(!world.history().requests[write].heard);
+    world.resend(write);
+    world.run_for(ms(2_000));
+    assert_eq!(deliveries(world.history(), write), 1);
 }

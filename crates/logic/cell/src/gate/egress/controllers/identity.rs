@@ -210,6 +210,7 @@ mod tests {
             timeout: Duration::ZERO,
             max_in_flight: 1,
             polls_without_leader: false,
+            broadcast_unit_0: false,
         };
         entries.iter().map(config).collect()
     }

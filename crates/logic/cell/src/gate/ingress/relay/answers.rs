@@ -28,6 +28,7 @@ pub(super) struct Ending {
     pub(super) sequence: u64,
     pub(super) ticket: Ticket,
     pub(super) ids: Ids,
+    is_broadcast: bool,
     pub(super) arrival: Instant,
     pub(super) reply_by: Instant,
     waited: Option<Duration>,
@@ -45,6 +46,7 @@ impl Ending {
             sequence,
             ticket: write.ticket?,
             ids: *ids,
+            is_broadcast: write.is_broadcast,
             arrival,
             reply_by: *reply_by,
             waited,
@@ -125,7 +127,7 @@ impl Relay {
     /// Ends a write that may have been carried out.
     pub(super) fn give_silence(&mut self, host: &mut Host, ending: Ending) {
         // A broadcast never gets an answer, so it is over once it has been forwarded.
-        let is_over = ending.ticket.unit == 0 && ending.waited.is_some();
+        let is_over = ending.is_broadcast && ending.waited.is_some();
         // Its station misses nothing then, and one that reuses its ids means each repeat as new.
         if self.was_disturbed(host, ending.arrival) && !(is_over && ending.ids == Ids::Opening) {
             match ending.index.or_else(|| self.index_of(ending.sequence)).filter(|_| !is_over) {

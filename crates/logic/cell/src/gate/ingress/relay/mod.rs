@@ -518,6 +518,7 @@ pub(super) fn keep_write(
             _ => Ids::Counting,
         },
         earlier: request.earlier,
+        is_broadcast: unit == 0 && controller.broadcast_unit_0,
         is_counted: request.counted > 0,
         is_silent,
         inherited: None,
