@@ -57,5 +57,5 @@ pub use qgate_consensus::{
     Timing, Urgency, drift, last_loss,
 };
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Event, Offer, Pdu, Reply, Request, TIMEOUT_MIN, Ticket};
+pub use request::{Event, Leaving, Offer, Pdu, Reply, Request, TIMEOUT_MIN, Ticket};
 pub use wire::PROTOCOL_VERSION;

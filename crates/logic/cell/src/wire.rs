@@ -78,8 +78,8 @@ pub(crate) enum Message<'a> {
     Answering { sequence: u64, index: u64 },
     /// The leader's reply. It refuses if a resend has had that answer.
     Cleared { sequence: u64, may_go: bool },
-    /// A repeat of this write of the sender's is [owed](Handing::Owed) the answer.
-    Owed { sequence: u64 },
+    /// A repeat of this write of the sender's is [owed](Handing::Owed) the answer, or [may be](Handing::Discarded).
+    Owed { sequence: u64, handing: Handing },
     /// The sender's devices. It comes before the first status, and again after each reload.
     Listing(Listing),
     /// The sender has been paused, and asks how long the receiver's log is.

@@ -6,7 +6,7 @@ use qgate_consensus::{CellId, Instant, Journal, Now};
 use super::Engine;
 use crate::config::ControllerId;
 use crate::replica::Replica;
-use crate::request::{Access, Event, Leaving, Offer, Offered, Reply, Request, Ticket};
+use crate::request::{Access, Event, Leaving, Offer, Reply, Request, Ticket};
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.
@@ -73,18 +73,15 @@ impl<J: Journal> Engine<J> {
         }
     }
 
-    /// The writes that have been answered since [`Self::handle_replies_sent`], with their indexes.
-    pub fn answered_writes(&self) -> impl Iterator<Item = (Ticket, u64)> {
-        self.host.leaving.iter().filter_map(|it| match it.subject {
-            Offered::Write { index, .. } => Some((it.ticket, index)),
-            Offered::Resend { .. } => None,
-        })
+    /// The answers that writes have been given since [`Self::handle_replies_sent`].
+    pub fn leaving(&self) -> &[Leaving] {
+        &self.host.leaving
     }
 
     /// Reports that a connection was reset before its station had acknowledged such an answer.
-    pub fn handle_discarded(&mut self, now: Now, controller: ControllerId, index: u64) {
-        self.traffic(now, controller.cell.number, |it, host| {
-            it.gate.ingress.handle_discarded(host, it.consensus.log(), index)
+    pub fn handle_discarded(&mut self, now: Now, answer: Leaving) {
+        self.traffic_by_id(now, answer.cell.id, |it, host| {
+            it.gate.ingress.handle_discarded(host, answer)
         });
     }
 

@@ -114,15 +114,16 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Offered {
     /// One of this process's writes, which is at `index`.
-    Write { sequence: u64, index: u64 },
+    Write { sequence: u64, index: u64, is_counting: bool },
     /// The resend at `index`, of the write at `of`.
     Resend { index: u64, of: u64 },
 }
 
 /// A write's answer that the node has been given, and may yet keep back.
 #[derive(Clone, Copy)]
-pub(crate) struct Leaving {
-    pub(crate) ticket: Ticket,
+pub struct Leaving {
+    /// The write's ticket.
+    pub ticket: Ticket,
     pub(crate) cell: CellKey,
     pub(crate) subject: Offered,
     /// When its request came, or the start of time if a fault is known to have touched that.

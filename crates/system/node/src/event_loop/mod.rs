@@ -196,9 +196,9 @@ impl EventLoop {
         while let Some(ticket) = self.stations.poll_kept_back() {
             self.engine.handle_kept_back(clock::now(), ticket);
         }
-        self.stations.note_answers(self.engine.answered_writes());
-        while let Some((controller, index)) = self.stations.poll_discarded() {
-            self.engine.handle_discarded(clock::now(), controller, index);
+        self.stations.note_answers(self.engine.leaving());
+        while let Some(answer) = self.stations.poll_discarded() {
+            self.engine.handle_discarded(clock::now(), answer);
         }
         self.engine.handle_replies_sent();
 

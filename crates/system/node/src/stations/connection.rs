@@ -1,5 +1,6 @@
 //! One station's connection: requests in, replies out.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_address::Parked;
 use qgate_backlog::{PathWatch, Round, STATION_SILENCE_MAX};
-use qgate_cell::{IdleConnection, Instant, Now, Ticket, Timing};
+use qgate_cell::{IdleConnection, Instant, Leaving, Now, Ticket, Timing};
 use qgate_config::{Controller, Protocol};
 use qgate_device_io::{tcp_info, unacknowledged_bytes};
 use qgate_load::Admission;
@@ -28,6 +29,8 @@ use crate::clock;
 /// A connection isn't read while this many of its requests are open, and its writes then age.
 /// So where several share a controller that is full, its queue must refuse polls first.
 const OUTSTANDING_MAX: usize = 768;
+/// Few stations have more writes under way on one connection.
+const ANSWERS_MAX: usize = 16;
 /// What one connection may hand in before the next has its turn.
 const READ_BYTES_MAX: usize = 2048;
 /// Enough for a socket's usual buffer, and an end if the station goes on sending.
@@ -102,10 +105,13 @@ pub(super) struct Connection {
     unsent: Vec<u8>,
     /// The request whose reply was last added to that.
     replied: Option<Ticket>,
-    /// Where that request is in the chain, if it's a write and the reply is its controller's.
-    pub(super) confirmed: Option<u64>,
     /// Whether `unsent` is to leave now. Answers to polls may be gathering in it instead.
     must_send: bool,
+    /// How many bytes the socket has taken.
+    sent: u64,
+    /// The newest answers to writes, each with a count of those bytes that includes it.
+    answers: VecDeque<(u64, Leaving)>,
+    pub(super) is_reset: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,8 +220,10 @@ impl Connection {
             tries: Tries::default(),
             unsent: Vec::new(),
             replied: None,
-            confirmed: None,
             must_send: false,
+            sent: 0,
+            answers: VecDeque::new(),
+            is_reset: false,
         })
     }
 
@@ -360,7 +368,8 @@ impl Connection {
     }
 
     /// Has the connection end with a reset, which empties the station's side too.
-    pub(super) fn reset_on_close(&self) {
+    pub(super) fn reset_on_close(&mut self) {
+        self.is_reset = true;
         reset_on_close(&self.stream);
     }
 
@@ -380,7 +389,7 @@ impl Connection {
             Framing::Rtu => later == 0,
         };
         if self.tries.admit(later, told, is_awaited) {
-            (self.replied, self.confirmed) = (Some(ticket), None);
+            self.replied = Some(ticket);
             self.repeats.handle_reply(ticket.transaction, later);
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
@@ -390,11 +399,18 @@ impl Connection {
         self.unsent.len() - before
     }
 
-    /// Notes where an answered write is in the chain.
-    pub(super) fn note_answer(&mut self, ticket: Ticket, index: u64) {
-        if self.replied == Some(ticket) {
-            self.confirmed = Some(index);
+    /// Notes that its replies so far include this answer.
+    pub(super) fn note_answer(&mut self, answer: Leaving) {
+        if self.answers.len() == ANSWERS_MAX {
+            self.answers.pop_front();
         }
+        self.answers.push_back((self.sent + self.unsent.len() as u64, answer));
+    }
+
+    /// Those of them that its station's TCP has not acknowledged.
+    pub(super) fn unacknowledged_answers(&self) -> impl Iterator<Item = Leaving> {
+        let acknowledged = self.sent.saturating_sub(unacknowledged_bytes(&self.stream));
+        self.answers.iter().filter(move |it| it.0 > acknowledged).map(|it| it.1)
     }
 
     /// Whether its station has had the answer to some try of this request.
@@ -426,6 +442,7 @@ impl Connection {
             result => result?,
         };
         self.unsent.drain(..sent);
+        self.sent += sent as u64;
         self.unsent.shrink_to(4096);
         self.must_send = !self.unsent.is_empty();
         Ok(None)

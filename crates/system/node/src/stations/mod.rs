@@ -26,7 +26,7 @@ use foldhash::HashMap;
 use mio::Registry;
 use mio::event::Event;
 use qgate_backlog::NetworkContact;
-use qgate_cell::{ControllerId, Instant, Now, Reply, Ticket, Timing};
+use qgate_cell::{ControllerId, Instant, Leaving, Now, Reply, Ticket, Timing};
 use qgate_chain::DropReason;
 use qgate_config::OnDrop;
 use qgate_load::Intake;
@@ -63,8 +63,8 @@ pub(crate) struct Stations {
     to_write: Vec<u64>,
     /// The requests whose replies haven't been sent, until the engine has been told.
     kept_back: Vec<Ticket>,
-    /// Likewise, the indexes of the writes whose answers a reset has thrown away.
-    discarded: Vec<(ControllerId, u64)>,
+    /// Likewise, the answers that a reset has thrown away.
+    discarded: Vec<Leaving>,
     /// The connections whose answers to polls are gathering, and when those leave.
     gathering: Vec<u64>,
     gathers_until: Option<Instant>,
@@ -243,17 +243,17 @@ impl Stations {
         self.kept_back.pop()
     }
 
-    /// Takes the indexes of the writes that have just been answered.
-    pub(crate) fn note_answers(&mut self, writes: impl Iterator<Item = (Ticket, u64)>) {
-        for (ticket, index) in writes {
-            if let Some(slot) = self.slot_of(ticket.connection) {
-                self.connections[slot].note_answer(ticket, index);
+    /// Takes the answers to writes that have just been sent.
+    pub(crate) fn note_answers(&mut self, answers: &[Leaving]) {
+        for &answer in answers {
+            if let Some(slot) = self.slot_of(answer.ticket.connection) {
+                self.connections[slot].note_answer(answer);
             }
         }
     }
 
-    /// One of those whose station may never have got the answer.
-    pub(crate) fn poll_discarded(&mut self) -> Option<(ControllerId, u64)> {
+    /// One of those that its station may never have got.
+    pub(crate) fn poll_discarded(&mut self) -> Option<Leaving> {
         self.discarded.pop()
     }
 
@@ -310,6 +310,12 @@ impl Stations {
     fn close(&mut self, slot: usize) {
         self.count_unread(slot);
         let mut connection = self.connections.remove(slot);
+        // After this node's own cut, a station's farewell may come before the reset is due.
+        if connection.is_reset
+            || !connection.is_local && self.reach.is_suspect(connection.opened_at)
+        {
+            self.discarded.extend(connection.unacknowledged_answers());
+        }
         self.paths.remove(&mut connection);
         self.room.give_back();
         self.ports[connection.port].connections -= 1;

@@ -250,8 +250,6 @@ impl Stations {
         if connection.lacks_ids()
             && connection.freshness.has_stranded_reply(self.paths.watch(path), connection.socket())
         {
-            let controller = self.ports[connection.port].plan.controller;
-            self.discarded.extend(connection.confirmed.map(|index| (controller, index)));
             return self.reset(now, slot_in(id));
         }
         let look_at = connection.prove(now, self.paths.watch(path));

@@ -38,7 +38,7 @@ impl Ingress {
     /// Keeps an answer for the next resend, on whichever node that arrives.
     pub(crate) fn handle_withheld(&mut self, now: Instant, subject: Offered) {
         match subject {
-            Offered::Write { sequence, index } => self.relay.owe_answer(now, sequence, index),
+            Offered::Write { sequence, index, .. } => self.relay.owe_answer(now, sequence, index),
             Offered::Resend { index, of } => {
                 self.resends.handle_unheard(index, of);
                 self.untold.rewind(of);
@@ -55,10 +55,14 @@ impl Ingress {
         }
     }
 
-    /// Looks out for retries of the write at `index`, whose answer a reset may have destroyed.
-    pub(crate) fn handle_discarded(&mut self, host: &mut Host, log: &Log, index: u64) {
-        self.resends.list_own(host.instant(), log, index, Handing::Discarded);
-        self.tell_changes(host);
+    /// Takes back the report of an answer that a reset may have destroyed.
+    pub(crate) fn handle_discarded(&mut self, host: &mut Host, answer: Leaving) {
+        if let Offered::Write { sequence, index, is_counting } = answer.subject {
+            // It may have arrived all the same, and another client's repeat is then a new command.
+            let handing = if is_counting { Handing::Owed } else { Handing::Discarded };
+            self.relay.take_back(host.instant(), (sequence, index), handing);
+            host.advance_soon();
+        }
     }
 
     pub(in crate::gate) fn handle_unreported(
@@ -116,8 +120,8 @@ impl Ingress {
             Message::Cleared { sequence, may_go } => {
                 self.relay.handle_cleared(host, sequence, may_go);
             }
-            Message::Owed { sequence } => {
-                self.resends.handle_owed(Origin { incarnation, sequence })
+            Message::Owed { sequence, handing } => {
+                self.resends.handle_owed(Origin { incarnation, sequence }, handing)
             }
             _ => unreachable!("it's about no answer"),
         }
@@ -142,14 +146,14 @@ impl Ingress {
                 self.relay.handle_cleared(host, sequence, may_go);
             }
         }
-        while let Some(index) = self.relay.next_unlisted() {
-            self.resends.list_own(host.instant(), consensus.log(), index, Handing::Owed);
+        while let Some((index, handing)) = self.relay.next_unlisted() {
+            self.resends.list_own(host.instant(), consensus.log(), index, handing);
         }
-        while let Some(sequence) = self.relay.next_owed() {
+        while let Some((sequence, handing)) = self.relay.next_owed() {
             for link in links {
-                host.link_mut(link).post(self.cell, &Message::Owed { sequence });
+                host.link_mut(link).post(self.cell, &Message::Owed { sequence, handing });
             }
-            self.resends.handle_owed(host.origin(sequence));
+            self.resends.handle_owed(host.origin(sequence), handing);
         }
         while let Some((ticket, pdu, earlier)) = self.relay.next_duplicate() {
             self.resends.handle_duplicate(host.instant(), ticket, &pdu, earlier);
@@ -197,8 +201,8 @@ impl Ingress {
         peer: PeerIndex,
     ) {
         self.relay.replied().for_each(|replied| host.report(link, self.cell.number, replied));
-        for sequence in self.relay.owed() {
-            host.link_mut(link).post(self.cell, &Message::Owed { sequence });
+        for (sequence, handing) in self.relay.owed() {
+            host.link_mut(link).post(self.cell, &Message::Owed { sequence, handing });
         }
         self.resends.set_told(peer, 0..u64::MAX, false);
         self.untold.restart([peer]);

@@ -149,7 +149,7 @@ impl Relay {
         for it in Vec::from_iter(self.held.extract_if(.., |it| it.ending.reply_by <= now)) {
             self.give_silence(host, it.ending);
         }
-        self.owed.retain(|&(_, until)| now < until);
+        self.owed.retain(|&(.., until)| now < until);
     }
 
     /// The index of a further write whose leader was lost under it, and whose station may therefore
@@ -203,29 +203,43 @@ impl Relay {
 
     /// Has the peers told that a repeat of one of this node's writes is owed its answer.
     pub(in crate::gate) fn owe(&mut self, now: Instant, sequence: u64) {
+        self.tell_handing(now, sequence, Handing::Owed);
+    }
+
+    fn tell_handing(&mut self, now: Instant, sequence: u64, handing: Handing) {
         if self.owed.len() < OWED_MAX {
-            self.owed.push((sequence, now + RESEND_WINDOW));
-            self.untold_owed.push(sequence);
+            self.owed.push((sequence, handing, now + RESEND_WINDOW));
+            self.untold_owed.push((sequence, handing));
         }
     }
 
     /// The same for the write at `index`, whose station has been left without the answer. No peer
     /// need have taken this node for lost, so the node lists the write itself.
     pub(in crate::gate) fn owe_answer(&mut self, now: Instant, sequence: u64, index: u64) {
-        self.unlisted.push(index);
-        self.owe(now, sequence);
+        self.take_back(now, (sequence, index), Handing::Owed);
+    }
+
+    /// Lists a write, and has this `handing` overrule the report of its reply.
+    pub(in crate::gate) fn take_back(
+        &mut self,
+        now: Instant,
+        (sequence, index): (u64, u64),
+        handing: Handing,
+    ) {
+        self.unlisted.push((index, handing));
+        self.tell_handing(now, sequence, handing);
     }
 
     /// Takes the index of a write that has had its reply. A node that wakes may give up on one
     /// before it has heard of the commit.
     pub(super) fn list_if_owed(&mut self, host: &mut Host, sequence: u64, index: u64) {
-        if self.owed().any(|it| it == sequence) {
-            self.unlisted.push(index);
+        if let Some(handing) = self.told_handing(sequence) {
+            self.unlisted.push((index, handing));
             host.advance_soon();
         }
     }
 
-    pub(in crate::gate) fn next_unlisted(&mut self) -> Option<u64> {
+    pub(in crate::gate) fn next_unlisted(&mut self) -> Option<(u64, Handing)> {
         self.unlisted.pop()
     }
 
@@ -234,12 +248,16 @@ impl Relay {
         std::mem::take(&mut self.is_report_urgent)
     }
 
-    pub(in crate::gate) fn next_owed(&mut self) -> Option<u64> {
+    pub(in crate::gate) fn next_owed(&mut self) -> Option<(u64, Handing)> {
         self.untold_owed.pop()
     }
 
-    pub(in crate::gate) fn owed(&self) -> impl Iterator<Item = u64> {
-        self.owed.iter().map(|&(sequence, _)| sequence)
+    pub(in crate::gate) fn owed(&self) -> impl Iterator<Item = (u64, Handing)> {
+        self.owed.iter().map(|&(sequence, handing, _)| (sequence, handing))
+    }
+
+    fn told_handing(&self, sequence: u64) -> Option<Handing> {
+        self.owed().filter(|it| it.0 == sequence).map(|it| it.1).max()
     }
 
     /// What has become of a write's answer, if the write is this process's.
@@ -248,8 +266,8 @@ impl Relay {
     }
 
     fn handing(&self, sequence: u64) -> Handing {
-        if self.owed().any(|it| it == sequence) {
-            Handing::Owed
+        if let Some(handing) = self.told_handing(sequence) {
+            handing
         } else if self.replied.contains(sequence) {
             Handing::Reported
         } else if self.unsent.contains(&sequence) {
@@ -304,7 +322,7 @@ impl Relay {
         self.is_report_urgent |=
             ids == Ids::Opening && !matches!(self.route, Route::Leader { peer: None, .. });
         let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
-        let subject = Offered::Write { sequence, index };
+        let subject = Offered::Write { sequence, index, is_counting: ids == Ids::Counting };
         let event = if may_have_left {
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject }))
         } else {

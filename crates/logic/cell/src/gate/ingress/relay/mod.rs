@@ -29,7 +29,7 @@ use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, LateAt, Pdu, Request, Ticket};
 use crate::slab::{Awaits, Body, Deadline, Doubt, Handle, Ids, Outgoing, Pending, Slab};
-use crate::wire::Condition;
+use crate::wire::{Condition, Handing};
 
 /// Writes of one cell that a node keeps at a time.
 const PENDING_MAX: usize = 1 << 14;
@@ -67,10 +67,10 @@ pub(in crate::gate) struct Relay {
     held: Vec<HeldAnswer>,
     inquiry: Option<Inquiry>,
     /// The writes whose repeats are owed their answers, and until when.
-    owed: Vec<(u64, Instant)>,
-    untold_owed: Vec<u64>,
+    owed: Vec<(u64, Handing, Instant)>,
+    untold_owed: Vec<(u64, Handing)>,
     /// The indexes of those that got silence, until they have been listed.
-    unlisted: Vec<u64>,
+    unlisted: Vec<(u64, Handing)>,
     is_report_urgent: bool,
     /// The frames that the leader has dropped as duplicates, each with its connection's count of earlier ones.
     duplicates: VecDeque<(Ticket, Pdu, u32)>,

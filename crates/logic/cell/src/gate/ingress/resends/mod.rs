@@ -138,9 +138,9 @@ impl Resends {
         self.learn_of(write, Handing::Possible);
     }
 
-    /// Takes a node's word that a repeat of one of its writes is owed the answer.
-    pub(in crate::gate) fn handle_owed(&mut self, write: Origin) {
-        self.learn_of(write, Handing::Owed);
+    /// Takes a node's word that a repeat of one of its writes is owed the answer, or may be.
+    pub(in crate::gate) fn handle_owed(&mut self, write: Origin, handing: Handing) {
+        self.learn_of(write, handing);
     }
 
     /// Finds the unreported writes of a peer's process that has been lost.
