@@ -107,17 +107,48 @@ fn a_device_that_serves_fewer_connections_than_it_was_said_to_is_diagnosed() {
     rig.assert_advice("max_connections = 2");
 }
 
-#[test]
-fn a_device_that_evicts_for_a_further_connection_is_diagnosed_and_left_in_peace() {
+/// Closes its oldest connection for one beyond its `slots`.
+fn evicting(slots: usize) -> Device {
     let served = RefCell::new(VecDeque::new());
-    let device = Device::on_connection(async move |peer| {
+    Device::on_connection(async move |peer| {
         served.borrow_mut().retain(Stream::is_open);
-        if served.borrow().len() == 2 {
+        if served.borrow().len() == slots {
             served.borrow_mut().pop_front().unwrap().hang_up();
         }
         served.borrow_mut().push_back(peer.stream.clone());
         serve_slowly(peer).await;
-    });
+    })
+}
+
+/// What becomes of a busy leader's write, if a cut-off follower polls a device of four slots.
+fn write_beside_a_lone_follower(max_connections: usize) -> Fate {
+    let device = evicting(4);
+    let node = || Rig::new(device.address, |it| it.max_connections = Some(max_connections));
+    let (mut leader, mut follower) = (node(), node());
+    follower.queue.is_follower = true;
+    let polls = [(); 20].map(|()| leader.queue_poll(1, 1));
+    assert!(polls.iter().all(|poll| leader.fate(poll) == Fate::Answered));
+    let write = leader.queue_write(1, AMPLE);
+    leader.run_for(10 * MS);
+    assert_eq!(follower.read(1), Fate::Answered);
+    leader.fate(&write)
+}
+
+#[test]
+fn a_spare_slot_keeps_a_lone_follower_from_evicting_its_leader() {
+    assert_eq!(write_beside_a_lone_follower(3), Fate::Answered);
+}
+
+/// This is a known issue, bug 443.
+#[test]
+#[should_panic(expected = "the leader was evicted")]
+fn a_lone_follower_does_not_evict_a_leader_that_may_use_every_slot() {
+    assert_eq!(write_beside_a_lone_follower(4), Fate::Answered, "the leader was evicted");
+}
+
+#[test]
+fn a_device_that_evicts_for_a_further_connection_is_diagnosed_and_left_in_peace() {
+    let device = evicting(2);
     let mut rig =
         Rig::new(device.address, |it| (it.max_connections, it.timeout) = (Some(8), AMPLE));
     let end = now() + AMPLE;
