@@ -12,7 +12,7 @@ Over Modbus TCP, a lost request's reply may bear any unit's id, so the unit that
 A sensor ignores that, and so has a debt of its own, which only many silences end.
 
 ## Fix
-That probe goes to a unit that has answered one of another size, if there is any. The rule of prompt replies from [bug 354](354-write-only-unit-shuts-line.md) shortens what is left.
+That probe goes to the unit that was last heard if it has answered one of another size, and otherwise to the last that has. The rule of prompt replies from [bug 354](354-write-only-unit-shuts-line.md) shortens what is left.
 
 **What is open** is a gateway on which no unit has yet answered such a probe under this leader. A sensor that was the last to be heard then still gets it.
 
@@ -26,3 +26,5 @@ None.
 
 ## Attempts
 We didn't trust a gateway whose replies have always borne the right unit's id to go on so. One that copies that id from its newest request looks the same until a reply is late, and would then give it to the wrong unit.
+
+The first fix went through every unit that had answered such a probe. If many had died together, it shut the line for two timeouts for each. `units_that_die_together_are_not_all_probed_before_a_live_one_is_served` fails with that version.

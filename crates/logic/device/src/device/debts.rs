@@ -36,6 +36,8 @@ pub(crate) struct Debts {
     by_unit: BTreeMap<u8, Owed>,
     /// What has led each unit to answer a probe of another size.
     proofs: BTreeMap<u8, Lead>,
+    /// The last unit that has done so.
+    prover: Option<u8>,
     takeover: Option<Takeover>,
     /// The units that were asked or heard in the last takeover or have been polled since, if there was one.
     met: Option<BTreeSet<u8>>,
@@ -187,8 +189,12 @@ impl Debts {
         self.probe_due = match self.is_owing(unit) {
             false => Some(unit),
             // One that ignored the probe would be in debt too, so a unit that has answered one goes first.
-            true => (self.proofs.keys().copied().chain(last_heard))
-                .find(|&other| is_unsigned && !self.is_owing(other)),
+            true => {
+                [last_heard.filter(|it| self.proofs.contains_key(it)).or(self.prover), last_heard]
+                    .into_iter()
+                    .flatten()
+                    .find(|&other| is_unsigned && !self.is_owing(other))
+            }
         };
         self.enter(unit, pdu);
         let owed = self.by_unit.entry(unit).or_default();
@@ -318,6 +324,9 @@ impl Debts {
             _ if probe[..3] == usual[..3] => _ = self.proofs.insert(unit, Lead::None),
             lead @ Lead::Read(_) => _ = self.proofs.insert(unit, lead),
             Lead::None | Lead::Exception => {}
+        }
+        if self.proofs.contains_key(&unit) {
+            self.prover = Some(unit);
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use qgate_cell::{Dispatch, Instant};
+use qgate_config::MatchReplies;
 use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
 use qgate_modbus::{Span, Table};
 
@@ -486,6 +487,27 @@ fn it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes() {
         rig.run_for(10 * TIMEOUT);
         assert!(wait_for_the_sensor(&mut rig) < TIMEOUT / 2);
     }
+}
+
+#[test]
+fn units_that_die_together_are_not_all_probed_before_a_live_one_is_served() {
+    let are_dead = Rc::new(Cell::new(false));
+    let dead = are_dead.clone();
+    let gateway = Device::on_request(async move |peer, request| {
+        if request.unit == 20 || !dead.get() {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(gateway.address, |it| it.match_replies = MatchReplies::Order);
+    rig.queue.has_predecessor = true;
+    let mut rig = rig.in_step();
+    (1..=20).for_each(|unit| assert_own_answers(&mut rig, unit));
+    assert_own_answers(&mut rig, 5);
+    are_dead.set(true);
+    let start = now();
+    assert_eq!(rig.read(1), Fate::Silence);
+    assert_own_answers(&mut rig, 20);
+    assert!(now() < start + 9 * TIMEOUT, "{:?}", now().since(start));
 }
 
 /// The longest time between two confirmations of unit 1, after a board of four coils has missed a poll.
