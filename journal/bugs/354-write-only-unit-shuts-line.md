@@ -47,11 +47,11 @@ The rule of prompt replies was judged on 40,000 seeds for each row, in the line'
 
 | the unit | before | after | before, with takeovers | after, with takeovers |
 | --- | --- | --- | --- | --- |
-| is ordinary | 0 | 0 | 67 | 45 |
+| is ordinary | 0 | 0 | 67 | 58 |
 | answers reads of one size | 11 | 8 | 12 | 8 |
 | does so, and ignores the usual probe | 7 | 7 | 9 | 7 |
 | only takes writes | 2 | 0 | 3 | 3 |
 | is that of the suite's seeds, with calm spells | | | 0 | 0 |
-| is that of the suite's seeds, with stalls in a row | | | 3 | 4 |
+| is that of the suite's seeds, with stalls in a row | | | 3 | 3 |
 
-The rule never applied in the one added seed of the last row, 16807, whose requests only came at other times. The counts of "after" include the fix of bug 399.
+The counts of "after" include the fix of bug 399. They fall by chance, as the requests come at other times, so they show only that the rule adds few or none.

@@ -18,7 +18,7 @@ That probe goes to the unit that was last heard if it has answered one of anothe
 
 ## Test
 `it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes`, in `device-io/tests/line/model/late_replies.rs`, fails without the fix and passes with it.
-The finder's script passes. In two runs, writes got answers in 83 and 79 of its 90 seconds and polls in 88 and 82, where they had in 46 and 8.
+The finder's script passes. Writes got answers in 78 of its 90 seconds and polls in 82, where they had in 46 and 8.
 `nor_does_a_poll_of_a_dead_unit_beside_it` shows what is open, and is marked as expected to fail.
 
 ## Cost
