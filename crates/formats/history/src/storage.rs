@@ -146,7 +146,7 @@ impl Folder {
     }
 
     /// Creates or replaces a file, atomically and durably.
-    pub(crate) fn put(&self, name: FileName, bytes: &[u8]) -> Result<(), Error> {
+    pub fn put(&self, name: FileName, bytes: &[u8]) -> Result<(), Error> {
         self.replace(&name.to_string(), bytes)
     }
 

@@ -51,6 +51,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 | Failure::Superseded { .. }
                 | Failure::MissedLoss { .. }
                 | Failure::Halted { .. }
+                | Failure::Mended { .. }
                 | Failure::SetAside { .. }),
             ) => {
                 eprintln!("error: {error}");

@@ -199,6 +199,26 @@ fn nothing_damaged_is_copied_and_nothing_goes_without_a_sound_copy() {
 }
 
 #[test]
+fn a_damaged_segment_that_the_archive_has_is_mended_and_then_released() {
+    let site = sealed();
+    make_archive(&site, "shelf");
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
+    let sound = fs::read(site.path(LOCAL)).unwrap();
+    let release = || site.qgate("archive plant a --to shelf --keep-days 0");
+    for file in [LOCAL, ARCHIVED] {
+        site.flip(file, sound.len() - 16_000);
+    }
+    let damaged = fs::read(site.path(LOCAL)).unwrap();
+    release().expect(1, "is not intact");
+    fs::write(site.path(ARCHIVED), &sound).unwrap();
+    release().expect(1, "now has the archive's copy");
+    site.qgate("verify plant a").expect(0, "Intact");
+    release().expect(0, "released: 1");
+    let mut evidence = fs::read_dir(site.path("a/history/paint/damaged")).unwrap();
+    assert!(evidence.any(|file| fs::read(file.unwrap().path()).unwrap() == damaged));
+}
+
+#[test]
 fn a_run_copies_what_was_signed_when_it_began() {
     let (bodies, site) = (traffic(300), Site::new());
     make_archive(&site, "shelf");

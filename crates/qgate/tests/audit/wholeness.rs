@@ -127,6 +127,10 @@ fn a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left() {
     let is_of_paint = |line: &&Value| line["cell"] == "paint";
     let lines = ask(&mut FolderNodes::of(&site).remote(), "partial=true").unwrap();
     assert_eq!(lines.iter().filter(is_of_paint).count(), 100);
+    let older = FolderNodes::of(&site);
+    NODES.iter().for_each(|node| older.say(node, Account::Guards([].into())));
+    let lines = ask(&mut older.remote(), "partial=true").unwrap();
+    assert_eq!(lines.iter().filter(is_of_paint).count(), 100, "on nodes that await the upgrade");
     let folders = Arc::new(Folders { nodes: FolderNodes::of(&site), site });
     assert_eq!(run_once(&folders).1.iter().filter(is_of_paint).count(), 102);
 

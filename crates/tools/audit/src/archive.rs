@@ -17,8 +17,8 @@ use qgate_chain::{Hash, Record, WallTime};
 use qgate_config::keys::Roster;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
-    Block, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead, Snapshot,
-    Storage, block_of, segment_of,
+    Block, Damage, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead,
+    Snapshot, Storage, block_of, segment_of,
 };
 
 use crate::chain::Chain;
@@ -110,6 +110,10 @@ pub enum Failure {
         "{place} had other records from {first} on than the cell's chain; they may be of a chain that was given up, and are now in its folder `damaged`; run this again"
     )]
     SetAside { place: String, first: u64 },
+    #[error(
+        "{place} was damaged at {damage}, and now has the archive's copy of that segment; the damaged one is in its folder `damaged`; check the disk, and run this again"
+    )]
+    Mended { place: String, damage: Damage },
     #[error(
         "{cell} has left this node, whose copy of it differs from {place}; after an accepted loss this may be the only copy of some records, so move history/{cell} out of the data folder to a safe place"
     )]
@@ -205,7 +209,10 @@ impl<'a> Archiver<'a> {
         cell: &str,
         release_before: Option<Timestamp>,
     ) -> Result<Archived, Failure> {
-        let archived = self.copy_and_release(cell, release_before);
+        let archived = self.copy_and_release(cell, release_before).map_err(|failure| {
+            let Failure::Other(Error::Damaged { damage, .. }) = &failure else { return failure };
+            self.mend(cell, damage.segment()).ok().flatten().unwrap_or(failure)
+        });
         if let Some((mark, place)) = self.used_mark.as_ref().zip(self.archive.path())
             && place.join(cell).exists()
         {
@@ -213,6 +220,26 @@ impl<'a> Archiver<'a> {
             let _ = File::create_new(mark).and_then(|mark| mark.sync_all());
         }
         archived
+    }
+
+    /// Replaces the node's segment if it's damaged and the archive's leads to the node's next record.
+    /// The node asks only its peers, which may have released theirs.
+    fn mend(&self, cell: &str, first: u64) -> Result<Option<Failure>, Error> {
+        let (chain, storage) = (self.source.chain(cell)?, self.archive.storage(cell));
+        let (name, end) = (FileName::Segment(first), first + SEGMENT_RECORDS);
+        if !chain.range().contains(&first) || !chain.range().contains(&end) {
+            return Ok(None);
+        }
+        let Err(qgate_history::Error::Damaged(damage)) = chain.snapshot().check(first, || ())
+        else {
+            return Ok(None);
+        };
+        checked_copy(cell, &storage, first, Some(chain.run(end)?.prev()))?;
+        let Some(file) = storage.read(name)? else { return Ok(None) };
+        let folder = Folder(source::histories(self.data).join(cell));
+        folder.keep_as_evidence(name)?;
+        folder.put(name, &file)?;
+        Ok(Some(Failure::Mended { place: folder.to_string(), damage }))
     }
 
     fn copy_and_release(
