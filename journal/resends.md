@@ -55,13 +55,16 @@ In seed 700005951, damage set a log back, and its note of the node's replies wit
 A second model read both allowances. Neither allows an answer. The first holds only for a write that got silence, and the second is the recorded cost of that bug's fix.
 
 ## Fresh seeds that failed
-Each was traced. None lost or reordered a record. A seed repeats only on the commit that it ran on, so the bugs have scripted tests.
+None lost or reordered a record of the chain. A seed repeats only on the commit that it ran on, so the bugs have scripted tests.
 
 | seeds | cause |
 | --- | --- |
 | 25803, 700209024, 700264418 | A retry behind new requests got its answer, where the manual says silence. That was [bug 423](bugs/423-repeat-behind-new-requests-gets-old-answer.md). |
-| 700078231 with `--scans` | The retry of a refused write was dropped as `duplicate`. That is [bug 424](bugs/424-retry-of-refused-write-is-called-duplicate.md), which is open. |
-| 810111873 with `--scans` | The same after a race. That is [bug 426](bugs/426-race-drops-retry-of-refused-write.md), which is open. |
+| 810389157 | The same, behind a command that passed for a resend of itself. That was [bug 450](bugs/450-new-command-passes-for-its-own-resend.md). |
+| 810368110 | A refused write was neither logged nor counted. That was [bug 448](bugs/448-stop-loses-refusals-of-a-draft-cell.md). |
+| 810501078 | A refused write was logged twice. That is [bug 452](bugs/452-restored-disk-logs-refusal-twice.md), which is open. |
+| 700078231, 810232426 and 810410665, with `--scans` | The retry of a refused write was dropped as `duplicate`. That is [bug 424](bugs/424-retry-of-refused-write-is-called-duplicate.md), which is open. |
+| 810205716, and 810111873 with `--scans` | The same after a race. That is [bug 426](bugs/426-race-drops-retry-of-refused-write.md), which is open. |
 | 700054412 with `--no-ids` | An earlier leader's write lay in the network for over `transit_max_ms`, and later writes got each other's answers. That is [bug 31](bugs/031-order-without-a-source-address.md), which is open. The checker excuses it only for polls. |
 | 810082946 | A node restarted in 83 µs, and took its leader for lost for 3 ms. A stray packet of its last process seems to be why. The retry of a write that was under way then was dropped, as the manual allows after a loss. The checker expects no loss there, and we left it so. |
 | Eight others | The checkers were wrong about the manual. That is [bug 425](bugs/425-checkers-lacked-cases-of-silence.md). |

@@ -10,6 +10,7 @@ Neither ran, and without a quorum neither could have. The retry should have been
 ## Cause
 A node lists a write as one that may be resent when its leader is lost and its deadline has passed. The leader's word that it had dropped the write came just afterwards.
 That lets the node refuse the write, but only an outcome in the log takes a write off the list, and that needs a quorum.
+Seeds 810232426 and 810410665 showed the same end. In the first, a restarted node seems to have listed the refused write from the note on its disk. The second was not traced that far.
 
 ## Fix
 None. It is open.

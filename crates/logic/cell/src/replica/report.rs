@@ -49,9 +49,9 @@ impl Replica {
 
     /// Whether stopping now would cost no write, outcome or answer.
     pub(crate) fn is_drained(&self, host: &Host) -> bool {
-        // A cell that was removed before it began has only notes, which no quorum will ever take.
+        // No quorum will ever take the notes of a cell that was removed before it began.
         if self.consensus.log().len() == 0 && !self.gate.controllers().has_listed() {
-            return !self.gate.ingress.owes_reply();
+            return self.gate.ingress.has_only_notes(host);
         }
         let mut peers = self.consensus.present(host).map(|(_, status)| status.health.fitness);
         // Without both peers the cell stops with this node, so there is no one to hand over to.

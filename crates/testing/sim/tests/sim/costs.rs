@@ -99,3 +99,30 @@ fn last_node_answers_its_polls_from_the_moment_that_the_quorum_goes() {
         assert!(sent > 3_000 && lost * 1_000 < sent, "{lost} of {sent}");
     }
 }
+
+/// This is a known issue, bug 449.
+#[test]
+#[should_panic(expected = "its return cost")]
+fn return_of_a_node_that_has_refused_many_writes_costs_nothing() {
+    let mut world = hall(0, 2_000.0, 0.0, 1);
+    world.set_loaded(false);
+    for peer in [B, C] {
+        world.inject(Fault::CutLink(A, peer), FOR_GOOD);
+    }
+    world.run_for(ms(1_200));
+    for _ in 0..1_000 {
+        (0..HALL_CELLS).for_each(|cell| _ = world.write(A, 4 * cell));
+        world.run_for(ms(1));
+    }
+    world.run_for(ms(200));
+    world.set_loaded(true);
+    world.run_for(ms(100));
+    world.heal();
+    let healed_at = world.now();
+    world.run_for(ms(500));
+    world.set_loaded(false);
+    world.run_for(ms(500));
+    let lost = lost_writes(world.history(), A);
+    assert!(lost.iter().all(|&it| world.history().requests[it].sent + ms(50) > healed_at));
+    assert!(lost.is_empty(), "its return cost {} writes", lost.len());
+}

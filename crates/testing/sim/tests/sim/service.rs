@@ -1,6 +1,6 @@
 //! One slow disk, controller or station must not stop another.
 
-use qgate_sim::{Fault, Ids, LinkQuality, Load, Settings, World, ms};
+use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms};
 
 use crate::{A, B, C, lost_writes, passes, plant};
 
@@ -117,4 +117,40 @@ fn a_station_with_one_id_gets_no_answer_that_an_unanswered_probe_has_held_up() {
     });
     world.run_for(ms(100));
     assert_eq!(polls.map(|it| world.history().requests[it].answer().is_some()), [false, true]);
+}
+
+#[test]
+fn a_stop_loses_no_refusal_of_a_cell_that_has_not_begun_and_has_lost_its_controllers() {
+    for seed in 0..8 {
+        let mut world =
+            World::new(Settings { controllers_per_cell: 1, ..Settings::default() }, seed);
+        world.inject(Fault::Isolate(C), ms(200));
+        world.run_for(ms(2));
+        let refused = world.write(C, 0).unwrap();
+        world.run_for(ms(5));
+        world.inject(Fault::Unlist(C, 0), ms(100));
+        world.inject(Fault::Shutdown(C), ms(300));
+        world.run_for(ms(100));
+        assert!(crate::logged(&passes(world), refused).is_some());
+    }
+}
+
+/// This is a known issue, bug 452.
+#[test]
+#[should_panic(expected = "LoggedOnce")]
+fn refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once() {
+    let mut world = plant(Settings::default(), 0);
+    world.inject(Fault::Isolate(C), ms(600));
+    world.run_for(ms(100));
+    world.write(C, 0).unwrap();
+    world.run_for(ms(400));
+    world.back_up(C);
+    world.run_for(ms(500));
+    for _ in 0..70 {
+        world.inject(Fault::Kill(C, Moment::Now), ms(10));
+        world.run_for(ms(100));
+    }
+    world.inject(Fault::RollBack(C), ms(10));
+    world.run_for(ms(500));
+    passes(world);
 }

@@ -380,6 +380,11 @@ impl Ingress {
         self.order.has_poll_for(&host.polls, slot)
     }
 
+    /// Whether no station waits, and the chain lacks none of their writes.
+    pub(crate) fn has_only_notes(&self, host: &Host) -> bool {
+        !self.owes_reply() && !self.relay.has_write(host)
+    }
+
     /// Whether no station waits, and the chain has all that this node proposed.
     pub(in crate::gate) fn is_idle(&self, host: &Host) -> bool {
         !self.owes_reply() && self.relay.is_idle(host)

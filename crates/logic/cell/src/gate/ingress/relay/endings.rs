@@ -188,6 +188,11 @@ impl Relay {
         place.ok().map(|it| self.committed[it].0)
     }
 
+    /// Whether it keeps a write of this process's stations for the chain.
+    pub(in crate::gate) fn has_write(&self, host: &Host) -> bool {
+        self.pending.iter().any(|it| host.records[it.handle].pdu_len > 0)
+    }
+
     fn end_abandoned(&mut self, sequence: u64, outcome: Outcome<&[u8]>) {
         if let Some(place) = self.place_of_abandoned(sequence) {
             self.abandoned.remove(place);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{Outcome, WriteRef};
+use qgate_chain::{Outcome, WallTime, WriteRef};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 
 use super::{Key, Resends, digest};
@@ -34,8 +34,8 @@ struct Try {
     unit: u8,
     /// That of its PDU. An outage in a flood leaves thousands of tries.
     digest: u64,
-    /// Its time ran out before it could be screened.
-    is_unjudged: bool,
+    /// When it came, if its time ran out before it could be screened.
+    unjudged_at: Option<WallTime>,
     /// It is the original, so only a frame that follows this many requests can be its retry.
     only_after: Option<u32>,
 }
@@ -121,7 +121,8 @@ impl Resends {
         if !is_informed && now < *since + cutoff || is_waking && now >= arrival + cutoff {
             return Screening::Wait;
         }
-        let may_be_new = self.follows_a_new_command(request, frame);
+        let may_be_new =
+            self.follows_a_new_command(host.identity.incarnation, request.ticket, frame);
         if is_informed && may_be_new {
             self.resending.entry(request.ticket.connection).and_modify(|it| it.next = 0);
             return Screening::New(Doubt::NONE);
@@ -251,13 +252,15 @@ impl Resends {
     }
 
     /// Whether a frame that came before it, and couldn't be screened then, repeats no lost write.
-    fn follows_a_new_command(&self, request: &Request<'_>, frame: Key<'_>) -> bool {
-        let tries = self.resending.get(&request.ticket.connection);
+    fn follows_a_new_command(&self, process: u64, ticket: Ticket, frame: Key<'_>) -> bool {
+        let tries = self.resending.get(&ticket.connection);
         let tries = tries.into_iter().flat_map(|it| &it.unanswered);
-        let earlier = tries.take_while(|it| !it.is(request.ticket, request.pdu));
-        earlier.filter(|it| it.is_unjudged).any(|tried| {
+        let earlier = tries.take_while(|it| !it.is(ticket, frame.pdu));
+        earlier.filter_map(|it| Some((it, it.unjudged_at?))).any(|(tried, came_at)| {
             let sender = (tried.transaction, tried.unit, frame.host);
-            self.unreported.alike(sender, digest(frame.controller), tried.digest).next().is_none()
+            let mut alike = self.unreported.alike(sender, digest(frame.controller), tried.digest);
+            // The peers list that frame itself if they lose this node, and it is no resend of itself.
+            alike.all(|(_, it)| it.origin.incarnation == process && it.record().time >= came_at)
         })
     }
 
@@ -275,7 +278,8 @@ impl Resends {
     /// The same, and in any later try of this one.
     fn expect_again(&mut self, now: Instant, request: &Request<'_>, is_unjudged: bool) {
         let tries = self.expect_more(now, request);
-        tries.add(Try { is_unjudged, ..Try::of(request.ticket, request.pdu) });
+        let unjudged_at = is_unjudged.then_some(request.arrival.wall);
+        tries.add(Try { unjudged_at, ..Try::of(request.ticket, request.pdu) });
         if is_unjudged && tries.unanswered.len() == TRIES_MAX {
             tries.next = 0;
         }
@@ -315,7 +319,7 @@ impl Tries {
         self.unanswered.retain(|it| {
             let is_it = it.is(request.ticket, request.pdu);
             is_behind |= is_it;
-            !(is_it || is_behind && it.is_unjudged)
+            !(is_it || is_behind && it.unjudged_at.is_some())
         });
     }
 
@@ -333,7 +337,7 @@ impl Tries {
 
 impl Try {
     fn of(Ticket { transaction, unit, .. }: Ticket, pdu: &[u8]) -> Self {
-        Self { transaction, unit, digest: digest(pdu), is_unjudged: false, only_after: None }
+        Self { transaction, unit, digest: digest(pdu), unjudged_at: None, only_after: None }
     }
 
     fn is(&self, ticket: Ticket, pdu: &[u8]) -> bool {
@@ -361,7 +365,29 @@ fn time_to_notice_loss(host: &Host) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use qgate_chain::Record;
+
+    use super::super::Unreported;
     use super::*;
+
+    #[test]
+    fn a_frame_that_could_not_be_screened_is_no_resend_of_its_own_record() {
+        let record = super::super::tests::write(0, 7);
+        let Record::Write(listed) = record else { unreachable!() };
+        let ticket =
+            |transaction| Ticket { connection: 1, number: 0, transaction, unit: 1, function: 6 };
+        // The listed write is of process 1, at time 0.
+        for (process, came_at, is_new) in [(1, 0, true), (1, 1, false), (2, 0, false)] {
+            let mut resends = Resends::default();
+            let tried =
+                Try { unjudged_at: Some(WallTime(came_at)), ..Try::of(ticket(7), listed.pdu) };
+            resends.tries(Instant(0), ticket(7)).add(tried);
+            let lost = Unreported::new(&record.to_body(), &listed, true, Instant::NEVER);
+            resends.remember(WriteRef { index: 0, tag: 0 }, lost);
+            let next = Key { transaction: 8, ..Key::of(&listed) };
+            assert_eq!(resends.follows_a_new_command(process, ticket(8), next), is_new);
+        }
+    }
 
     #[test]
     fn a_later_try_is_the_same_frame_though_it_is_another_request() {
