@@ -175,6 +175,26 @@ fn a_read_by_function_23_is_among_the_changes_though_its_write_repeats() {
 }
 
 #[test]
+fn a_search_for_what_function_23_read_gives_no_false_old_value_far_from_that() {
+    let exchange = |bodies: &mut Bodies, value| {
+        let pdu = [23, 0, 100, 0, 1, 16, 104, 0, 1, 2, 0, value];
+        let answer = Answer::Pdu(&[23, 2, 0, 0][..]);
+        settle(bodies, command("oven", 0, &pdu), Outcome::Forwarded { waited_us: 5, answer });
+    };
+    let mut bodies = traffic(0);
+    exchange(&mut bodies, 10);
+    settle(&mut bodies, command("oven", 0, &[6, 16, 104, 0, 99]), CONFIRMED);
+    exchange(&mut bodies, 20);
+    let site = Site::honest(&["a"], &bodies);
+    let old_value = |more: &str| {
+        let lines =
+            site.qgate(&format!("log a --cell paint --changes --format jsonl{more}")).json();
+        lines.last().unwrap()["old_values"][0].clone()
+    };
+    assert_eq!([old_value(""), old_value(" --register 100")], [json!(99), Value::Null]);
+}
+
+#[test]
 fn a_search_by_register_finds_what_function_23_read() {
     let mut bodies = traffic(0);
     for _ in 0..2 {

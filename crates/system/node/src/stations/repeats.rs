@@ -3,6 +3,7 @@
 //! Modbus TCP allows an id only once among a connection's open requests. So a station that repeats
 //! one has stopped waiting, and would take the old answer for the new one. A pipeline that goes by
 //! order alone would take the new answer for the old one. If a pause hides which it is, neither is sent.
+//! A request for which a reply has made room in such a pipeline gives up nothing.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -29,6 +30,8 @@ struct Id {
     place: u64,
     came: RangeInclusive<Instant>,
     is_replied: bool,
+    /// How many replies have left a pipeline under it, and no request has taken their places.
+    room: u16,
     /// Its requests before this place have been given up.
     awaited_from: u64,
     /// One that can have come before this may be in a pipeline that has lost a reply.
@@ -42,7 +45,7 @@ impl Id {
     }
 
     fn is_given_up_at(&self, at: Instant) -> bool {
-        at.since(*self.came.start()) >= TIMEOUT_MIN
+        self.room == 0 && at.since(*self.came.start()) >= TIMEOUT_MIN
     }
 }
 
@@ -56,8 +59,15 @@ impl Repeats {
         is_behind: bool,
     ) -> bool {
         let (place, (awaited_from, pipelined_until)) = (self.requests, Default::default());
-        let mut new =
-            Id { transaction, place, came, is_replied: false, awaited_from, pipelined_until };
+        let mut new = Id {
+            transaction,
+            place,
+            came,
+            is_replied: false,
+            room: 0,
+            awaited_from,
+            pipelined_until,
+        };
         let known = self.place_of(transaction).and_then(|at| self.ids.remove(at));
         let is_reused = known.is_some();
         if let Some(mut old) = known {
@@ -69,7 +79,7 @@ impl Repeats {
             }
             let is_pipelined = *new.came.start() < old.pipelined_until;
             new.awaited_from = if is_pipelined { place + 1 } else { old.awaited_from };
-            new.pipelined_until = old.pipelined_until;
+            (new.pipelined_until, new.room) = (old.pipelined_until, old.room.saturating_sub(1));
         } else if self.ids.len() == IDS_MAX {
             self.ids.pop_front();
         }
@@ -92,7 +102,9 @@ impl Repeats {
     /// Notes the reply to a request with this id, which so many `later` ones have followed.
     pub(super) fn handle_reply(&mut self, transaction: u16, later: u16) {
         if let Some(at) = self.place_of(transaction) {
-            self.ids[at].is_replied |= self.ids[at].place + u64::from(later) + 1 == self.requests;
+            let id = &mut self.ids[at];
+            id.is_replied |= id.place + u64::from(later) + 1 == self.requests;
+            id.room = if id.is_replied { 0 } else { id.room.saturating_add(1) };
         }
     }
 
@@ -141,6 +153,30 @@ mod tests {
         assert_eq!(given_up(&[(0, 0), (0, 1), (0, 2)]), [false; 3]);
         assert_eq!(given_up(&[(1, 0), (2, 500), (2, 1000)]), [false, true, false]);
         assert_eq!(given_up(&[(2, 0), (1, 500), (2, 1000)]), [false, false, true]);
+    }
+
+    #[test]
+    fn a_request_that_takes_the_place_of_an_answered_one_gives_up_nothing() {
+        let (mut repeats, mut at) = (Repeats::default(), Instant::default());
+        (0..3).for_each(|_| _ = repeats.handle_request(0, at..=at, true));
+        [2, 1].into_iter().for_each(|later| repeats.handle_reply(0, later));
+        let is_given_up = [1, 2, 3].map(|later| {
+            at = at + 2 * TIMEOUT_MIN;
+            repeats.handle_request(0, at..=at, true);
+            repeats.was_given_up(0, later)
+        });
+        assert_eq!(is_given_up, [false, false, true]);
+    }
+
+    #[test]
+    fn a_pipeline_that_has_had_all_its_replies_has_no_places_left() {
+        let (mut repeats, start) = (Repeats::default(), Instant::default());
+        (0..3).for_each(|_| _ = repeats.handle_request(0, start..=start, true));
+        [2, 1, 0].into_iter().for_each(|later| repeats.handle_reply(0, later));
+        for at in [start, start + 2 * TIMEOUT_MIN] {
+            repeats.handle_request(0, at..=at, false);
+        }
+        assert!(repeats.was_given_up(0, 1));
     }
 
     #[test]

@@ -80,7 +80,7 @@ impl Changes {
             return Err(no_room());
         }
         self.lacking = Vec::with_capacity(addresses);
-        let mut entries = (0..).zip(entries).peekable();
+        let (mut entries, followed) = ((0..).zip(entries).peekable(), request.filter.followed());
         for linked in resolved.run.iter() {
             let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
             let record = linked.record();
@@ -93,7 +93,9 @@ impl Changes {
                 let is_unsure = resolved.is_out_of_order(linked.index);
                 let old_value = |address| {
                     let found = self.since.get(&write, span.table, address);
-                    let found = if is_unsure { Some(None) } else { found };
+                    // Function 23 can match by its read, and write anywhere.
+                    let is_far = followed.is_some_and(|it| !it.contains(address));
+                    let found = if is_unsure || is_far { Some(None) } else { found };
                     let is_earlier = found.is_none() && !self.has_met_end;
                     self.lacking.extend(is_earlier.then_some((place, address)));
                     found.flatten()

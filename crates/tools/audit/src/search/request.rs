@@ -216,19 +216,24 @@ impl Filter {
         self.controller.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(write.controller))
     }
 
-    /// Whether a search for changes must remember what a write left.
-    pub(super) fn needs_values_of(&self, write: &Write<'_>) -> bool {
+    /// The addresses whose values a search for changes follows, unless that is all.
+    pub(super) fn followed(&self) -> Option<Span> {
         /// A match also shows the old values of its other addresses. No write has more.
         const REACH: u16 = 8 * u8::MAX as u16;
-        let is_near = |Span { table, start, last }| {
-            let (start, last) = (start.saturating_sub(REACH), last.saturating_add(REACH));
-            let overlaps = |span: Span| span.overlaps(&Span { table, start, last });
+        let Span { table, start, last } = self.span()?;
+        Some(Span { table, start: start.saturating_sub(REACH), last: last.saturating_add(REACH) })
+    }
+
+    /// Whether a search for changes must remember what a write left.
+    pub(super) fn needs_values_of(&self, write: &Write<'_>) -> bool {
+        let is_near = |followed: Span| {
+            let overlaps = |span: Span| span.overlaps(&followed);
             Span::changed_by(write.pdu).is_none_or(overlaps)
                 || Span::read_after_write(write.pdu).is_some_and(overlaps)
         };
         self.admits_controller(write)
             && self.unit.is_none_or(|unit| may_be_one_unit(unit, write.unit))
-            && self.span().is_none_or(is_near)
+            && self.followed().is_none_or(is_near)
     }
 
     /// Whether the write went to the unit asked about, unless it may have been a broadcast.
