@@ -1,16 +1,18 @@
 //! The folders, export and plant file of a released version open whole, and its cell goes on.
 
-use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
+use qgate_cell::Phase;
 use qgate_config::Plant;
 use qgate_history::synthetic::Traffic;
 use qgate_history::{BLOCK_RECORDS, History, Snapshot};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::rig::{Device, QGATE, Running, Station, eventually};
+use crate::rig::{Device, QGATE, Running, Station, await_snapshot, eventually};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 
@@ -62,6 +64,27 @@ fn commit_49e09ef_opens_whole_and_takes_more_writes() {
             assert_eq!(Vec::from_iter(writes.map(|it| &it["values"][0])), [0, 1, 2, 7]);
         },
     });
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "it has taken up a release that had ended")]
+fn a_node_that_missed_the_end_of_a_release_before_the_upgrade_does_not_pass_it_on() {
+    let copy = copy_of("49e09ef");
+    let (dir, file) = (copy.path(), copy.path().join("plant.toml"));
+    // Another test runs on the plant's own addresses.
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.84.", "127.85.")).unwrap();
+    fs::write(dir.join("c/released"), "1799341005701567 paint\n").unwrap();
+    let run = |node| format!("run plant.toml --node {node} --data {node}");
+    let _running = NODES.map(|node| Running(qgate(dir, &run(node)).spawn().unwrap()));
+    let plant = Plant::load(&file).unwrap();
+    await_snapshot(&plant, 0, |it| it.cells.iter().any(|it| it.status.phase == Phase::Active));
+    // A node acts on what it has heard within a second.
+    for _ in 0..200 {
+        thread::sleep(Duration::from_millis(50));
+        let released = fs::read_to_string(dir.join("a/released")).unwrap();
+        assert_eq!(released, "", "it has taken up a release that had ended");
+    }
 }
 
 #[test]
