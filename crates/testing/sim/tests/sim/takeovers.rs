@@ -28,3 +28,25 @@ fn only_a_further_change_of_leader_excuses_a_slow_recovery_of_a_line_without_ids
     history.served_at = Some(history.healed_at + ms(2_501));
     assert!(Promise::Progress.check(&history).is_err());
 }
+
+fn is_first_poll_answered_long_after_a_takeover(service_ms: u64) -> bool {
+    let usual = Settings { lacks_ids: true, service_time: ms(service_ms), ..Settings::default() };
+    let mut world = plant(Settings { controller_timeout: ms(1_000), ..usual }, 0);
+    world.run_for(ms(2_000));
+    world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+    world.run_for(ms(10_000));
+    let poll = world.poll(B, 0).unwrap();
+    world.run_for(ms(3_000));
+    world.history().requests[poll].answer().is_some()
+}
+
+/// This is a known issue, bug 454.
+#[test]
+#[should_panic(expected = "the poll expired behind its probes")]
+fn a_slow_unit_s_first_poll_is_answered_long_after_a_takeover() {
+    assert!(is_first_poll_answered_long_after_a_takeover(20));
+    assert!(
+        is_first_poll_answered_long_after_a_takeover(250),
+        "the poll expired behind its probes"
+    );
+}
