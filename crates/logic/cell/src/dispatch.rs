@@ -141,8 +141,8 @@ pub(crate) struct Asker {
     pub(crate) requester: Requester,
     pub(crate) host: IpAddr,
     pub(crate) connection: u64,
-    /// The term in which it was relayed, or 0 if this node serves it for lack of a leader.
-    pub(crate) term: u64,
+    /// How often its node's route had changed when it was sent.
+    pub(crate) route: u32,
     /// What its controller's work clock read when it was queued.
     pub(crate) worked: Duration,
     /// Its node takes the answer even if another leads by then.

@@ -40,7 +40,7 @@ pub(crate) enum Message<'a> {
     Poll(#[serde(borrow)] RelayedPoll<'a>),
     /// The end of a poll.
     PollReply {
-        term: u64,
+        route: u32,
         connection: u64,
         turn: u64,
         #[serde(borrow, with = "serde_bytes")]
@@ -148,7 +148,8 @@ pub(crate) enum Condition {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RelayedPoll<'a> {
-    pub(crate) term: u64,
+    /// How often the sender's route had changed. The reply repeats it.
+    pub(crate) route: u32,
     pub(crate) turn: u64,
     pub(crate) host: IpAddr,
     pub(crate) connection: u64,

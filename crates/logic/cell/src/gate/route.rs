@@ -36,15 +36,6 @@ impl Route {
         matches!(self, Self::Leader { .. })
     }
 
-    /// The term in which polls are served, which is 0 without a leader.
-    pub(super) fn term(self) -> Option<u64> {
-        match self {
-            Self::Leader { term, .. } => Some(term),
-            Self::Waiting { .. } => None,
-            Self::Direct => Some(0),
-        }
-    }
-
     /// The term in which requests go to `peer`, if they do.
     pub(crate) fn term_at(self, peer: PeerIndex) -> Option<u64> {
         match self {

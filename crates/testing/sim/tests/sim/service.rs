@@ -1,5 +1,6 @@
 //! One slow disk, controller or station must not stop another.
 
+use qgate_cell::Reply;
 use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms};
 
 use crate::{A, B, C, lost_writes, passes, plant};
@@ -153,4 +154,24 @@ fn refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once() {
     world.inject(Fault::RollBack(C), ms(10));
     world.run_for(ms(500));
     passes(world);
+}
+
+/// A station with one id has only their order to go by.
+#[test]
+fn a_blip_of_a_follower_leaves_a_connections_polls_in_order() {
+    for (seed, blip) in (0..).zip((20..80).step_by(5)) {
+        let settings =
+            Settings { service_time: ms(15), controller_timeout: ms(1_000), ..Settings::default() };
+        let mut world = plant(settings, seed);
+        let first = world.poll(B, 0).unwrap();
+        let polls =
+            Vec::from_iter((1..20).map(|at| world.follow(first, &[3, 0, at, 0, 1]).unwrap()));
+        world.run_for(ms(10));
+        world.inject(Fault::ResetLink(A, B), ms(blip));
+        world.run_for(ms(2_000));
+        let history = passes(world);
+        let replies = polls.iter().map(|&poll| &history.requests[poll].replies[0]);
+        assert!(replies.clone().all(|(_, it)| matches!(it, Reply::Answer(_))), "{blip} ms");
+        assert!(replies.is_sorted_by_key(|(at, _)| *at), "{blip} ms");
+    }
 }

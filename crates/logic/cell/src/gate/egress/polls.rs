@@ -48,7 +48,7 @@ impl Egress {
         poll: RelayedPoll<'_>,
         outlasts_route: bool,
     ) {
-        let RelayedPoll { term, turn, connection, device, unit, pdu, .. } = poll;
+        let RelayedPoll { route, turn, connection, device, unit, pdu, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
@@ -56,12 +56,12 @@ impl Egress {
             requester,
             host: poll.host,
             connection,
-            term,
+            route,
             worked: Duration::ZERO,
             outlasts_route,
         };
         match self.controllers.find(device, poll.slot) {
-            _ if !consensus.is_open_in(term) => {}
+            _ if !consensus.is_open_in(consensus.term()) => {}
             None => self.reply_to_poll(host, asker, None),
             Some(slot) => self.queue_poll(host, slot, unit, Pdu::from_slice(pdu), asker),
         }
@@ -75,12 +75,12 @@ impl Egress {
         answer: Option<(&[u8], Duration)>,
     ) {
         let (answer, worked_us) = answer.map_or((None, 0), |(pdu, it)| (Some(pdu), micros(it)));
-        let Asker { requester, connection, term, .. } = asker;
+        let Asker { requester, connection, route, .. } = asker;
         let turn = requester.origin.sequence;
         host.reply(
             self.cell,
             requester,
-            &Message::PollReply { term, connection, turn, answer, worked_us },
+            &Message::PollReply { route, connection, turn, answer, worked_us },
         );
     }
 

@@ -39,6 +39,8 @@ const NOTE_BYTES_MAX: usize = 1024;
 pub(crate) struct Ingress {
     cell: CellKey,
     order: ConnectionOrder,
+    /// How often the route has changed.
+    routes: u32,
     polls: u64,
     polls_unanswered: u64,
     /// Nothing can have been committed without it since it last had a leader.
@@ -62,6 +64,7 @@ impl Ingress {
         Self {
             cell,
             order: ConnectionOrder::new(),
+            routes: 0,
             polls: 0,
             polls_unanswered: 0,
             is_up_to_date: false,
@@ -161,8 +164,9 @@ impl Ingress {
                 self.relay.end_write(host, sequence, write.map(|it| it.index), outcome);
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
-            Message::PollReply { term, connection, turn, answer, worked_us } => {
-                let counts = self.route().term() == Some(term)
+            Message::PollReply { route, connection, turn, answer, worked_us } => {
+                // Even the same leader's reply to an earlier copy could pass the polls ahead of it.
+                let counts = route == self.routes
                     || answer.is_some()
                         && (self.order.poll(&host.polls, (connection, turn)))
                             .is_some_and(OpenPoll::takes_any_answer);
@@ -309,6 +313,7 @@ impl Ingress {
 
     /// Has all that is under way sent again, since the old route may have lost it.
     pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
+        self.routes = self.routes.wrapping_add(1);
         self.order.reroute();
         self.relay.reroute(now, route);
     }
@@ -452,10 +457,10 @@ impl Ingress {
     ) -> Option<Local> {
         let OpenPoll { ticket, slot, host: station, ref pdu, .. } = host.polls[handle];
         let (Ticket { connection, unit, .. }, config) = (ticket, &controllers[slot].config);
-        let term = match self.route() {
-            Route::Leader { peer: Some(leader), term } => {
+        match self.route() {
+            Route::Leader { peer: Some(leader), .. } => {
                 let poll = RelayedPoll {
-                    term,
+                    route: self.routes,
                     turn,
                     host: station,
                     connection,
@@ -471,16 +476,16 @@ impl Ingress {
                 host.base.link_mut(consensus.peer_id(leader)).post(self.cell, &message);
                 return None;
             }
-            Route::Leader { peer: None, term } if consensus.is_open_in(term) => term,
-            Route::Direct if config.polls_without_leader => 0,
+            Route::Leader { peer: None, term } if consensus.is_open_in(term) => {}
+            Route::Direct if config.polls_without_leader => {}
             _ => return None,
-        };
+        }
         let requester = Requester { peer: None, origin: host.origin(turn) };
         let asker = Asker {
             requester,
             host: station,
             connection,
-            term,
+            route: self.routes,
             worked: Duration::ZERO,
             outlasts_route: false,
         };

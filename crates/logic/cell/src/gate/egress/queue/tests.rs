@@ -32,7 +32,7 @@ impl Rig {
             requester,
             host,
             connection: station.into(),
-            term: 1,
+            route: 1,
             worked: Duration::ZERO,
             outlasts_route: false,
         };
