@@ -14,7 +14,7 @@ A proposal says how long the gate may hold its write up. The leader drops a writ
 
 ## Test
 The simulator's `write_whose_answer_is_sure_to_be_kept_back_is_not_sent` fails without the fix and passes with it. The finder's script passes. With retries, each of its writes ran once and was confirmed.
-`write_that_waited_long_for_its_commit_is_not_confirmed` asserted that such a write runs, and now asserts that it doesn't.
+`write_that_waited_long_for_its_commit_is_not_confirmed` asserted that such a write runs, and now asserts that it doesn't. A second model read that, and found it as strict.
 
 ## Cost
 For a station without ids, a long deadline no longer lets a write outlast 300 ms of the gate's own delay. A proposal has one more field, in protocol 4.
