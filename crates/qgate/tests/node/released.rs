@@ -73,7 +73,7 @@ fn a_node_that_missed_the_end_of_a_release_before_the_upgrade_does_not_pass_it_o
     let copy = copy_of("49e09ef");
     let (dir, file) = (copy.path(), copy.path().join("plant.toml"));
     // Another test runs on the plant's own addresses.
-    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.84.", "127.85.")).unwrap();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.84.", "127.37.")).unwrap();
     fs::write(dir.join("c/released"), "1799341005701567 paint\n").unwrap();
     let run = |node| format!("run plant.toml --node {node} --data {node}");
     let _running = NODES.map(|node| Running(qgate(dir, &run(node)).spawn().unwrap()));
