@@ -25,6 +25,8 @@ pub(crate) struct Situation {
     pub(crate) leaving_for: Option<Duration>,
     /// A successor would have to take the source address from under a slow controller's request.
     pub(crate) has_slow_request: bool,
+    /// A successor would hold a controller for so long that stations without ids lost answers.
+    pub(crate) has_long_write: bool,
     /// A controller takes only one node, and may serve nobody for a while after a change.
     pub(crate) is_move_costly: bool,
     /// How long ago this node last handed the lead over.
@@ -128,8 +130,11 @@ impl Situation {
     }
 
     fn puts_off(&self, reason: Reason) -> bool {
-        self.has_slow_request
-            && self.leaving_for.map_or(reason <= Reason::HasABetterDisk, |it| it < LEAVING_WAIT_MAX)
+        self.has_long_write && reason <= Reason::HasTheStations
+            || self.has_slow_request
+                && self
+                    .leaving_for
+                    .map_or(reason <= Reason::HasABetterDisk, |it| it < LEAVING_WAIT_MAX)
     }
 }
 
@@ -183,6 +188,7 @@ mod tests {
             leader: healthy(leader),
             leaving_for: None,
             has_slow_request: false,
+            has_long_write: false,
             is_move_costly: false,
             since_handover: Duration::MAX,
             addresses_are_away: false,

@@ -498,6 +498,7 @@ impl Replica {
                 &self.gate.ingress,
                 self.gate.controllers(),
             ),
+            has_long_write: self.gate.controllers().have_long_write(now),
             is_move_costly: self.gate.has_exclusive_controller(),
             since_handover: match self.handovers {
                 0 => std::time::Duration::MAX,

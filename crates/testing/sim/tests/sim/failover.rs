@@ -155,6 +155,27 @@ fn lead_follows_the_stations_without_losing_a_write() {
 }
 
 #[test]
+fn lead_follows_the_stations_only_once_a_slow_controller_has_no_write() {
+    let settings = Settings {
+        service_time: ms(400),
+        controller_deadline: Some(ms(3_000)),
+        controller_timeout: ms(2_000),
+        ..Settings::default()
+    };
+    let mut world = plant(settings, 0);
+    world.write(B, 0);
+    for step in 0..1_000 {
+        if step < 500 && step % 30 == 0 {
+            world.write(B, 0);
+        }
+        world.poll(C, 1);
+        world.run_for(ms(10));
+        assert!(step > 500 || world.leader(0) == Some(A), "step {step}");
+    }
+    assert_eq!(world.leader(0), Some(C));
+}
+
+#[test]
 fn lead_returns_soon_to_a_node_that_failed_once_but_not_to_one_that_keeps_failing() {
     on_one_cell(|mut world| {
         world.run_for(ms(1_000));

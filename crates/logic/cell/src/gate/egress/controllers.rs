@@ -22,7 +22,7 @@ use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::Backlog;
 use crate::gate::route::Route;
 use crate::host::Host;
-use crate::request::Event;
+use crate::request::{DELAY_MAX, Event};
 use crate::wire::{Transit, UnansweredWrite};
 
 /// Indexed by *slot*. Slots are never reused, so that a number given out stays good.
@@ -61,6 +61,8 @@ pub(crate) struct Controller {
     pub(super) quick_answers: u8,
     /// Its last write took longer, from its arrival, than a successor may wait.
     pub(super) has_lagged: bool,
+    /// It took so long that a station without ids might lose an answer by waiting for the like.
+    pub(super) was_long: bool,
     /// How long it took over the last write that it answered.
     pub(super) write_time: Duration,
     /// This node is leaving, and takes no new write for it.
@@ -88,6 +90,7 @@ impl Controller {
             permits_out: 0,
             quick_answers: 0,
             has_lagged: false,
+            was_long: false,
             write_time: Duration::ZERO,
             is_wound_down: false,
             busy_since: Instant::default(),
@@ -358,6 +361,14 @@ impl Controllers {
         let listed = self.slots.iter().filter(|it| it.place.is_some() && !it.reach.is_down());
         let mut open = listed.filter(|it| it.queue.has_writes() || it.permits_out > 0);
         open.any(|it| it.is_overdue(now, leaving) || self.is_slow(it))
+    }
+
+    /// Whether a successor might hold a controller for so long that answers would be kept back.
+    pub(crate) fn have_long_write(&self, now: Instant) -> bool {
+        self.slots.iter().filter(|it| !it.reach.is_down()).any(|it| match it.permits_out {
+            0 => it.was_long && it.queue.has_writes(),
+            _ => it.was_long || now.since(it.busy_since) >= DELAY_MAX / 2,
+        })
     }
 
     /// Whether its present or last write shows that a handover would cut off the next.

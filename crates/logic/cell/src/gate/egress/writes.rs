@@ -16,7 +16,7 @@ use super::{DeferredReply, Egress};
 use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
-use crate::request::Pdu;
+use crate::request::{DELAY_MAX, Pdu};
 use crate::wire::Message;
 
 impl Egress {
@@ -100,6 +100,7 @@ impl Egress {
             permits_out,
             quick_answers,
             has_lagged,
+            was_long,
             write_time,
             busy_since,
             work,
@@ -124,7 +125,8 @@ impl Egress {
             }
             _ => 0,
         };
-        *has_lagged = host.instant().since(arrival) >= host.timing.bearable_hold();
+        let lag = host.instant().since(arrival);
+        (*has_lagged, *was_long) = (lag >= host.timing.bearable_hold(), lag >= DELAY_MAX / 2);
         let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
             waited_us: micros(sent_at.since(arrival)),
             answer,
