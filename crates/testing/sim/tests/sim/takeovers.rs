@@ -29,24 +29,31 @@ fn only_a_further_change_of_leader_excuses_a_slow_recovery_of_a_line_without_ids
     assert!(Promise::Progress.check(&history).is_err());
 }
 
-fn is_first_poll_answered_long_after_a_takeover(service_ms: u64) -> bool {
+fn is_first_poll_answered_long_after_a_takeover(service_ms: u64, seed: u64) -> bool {
     let usual = Settings { lacks_ids: true, service_time: ms(service_ms), ..Settings::default() };
-    let mut world = plant(Settings { controller_timeout: ms(1_000), ..usual }, 0);
-    world.run_for(ms(2_000));
+    let mut world = plant(Settings { controller_timeout: ms(1_000), ..usual }, seed);
+    // A connection's first request gets no answer that the gate has delayed.
+    let first = world.poll(B, 0).unwrap();
+    world.run_for(ms(5_000));
     world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
     world.run_for(ms(10_000));
-    let poll = world.poll(B, 0).unwrap();
+    let poll = world.follow(first, &[3, 0, 40, 0, 20]).unwrap();
     world.run_for(ms(3_000));
     world.history().requests[poll].answer().is_some()
 }
 
-/// This is a known issue, bug 454.
+#[test]
+fn a_slow_unit_s_first_poll_is_answered_long_after_a_takeover() {
+    // The time of an answer varies, so that some seeds are too quick to show anything.
+    for seed in 0..8 {
+        assert!(is_first_poll_answered_long_after_a_takeover(200, seed), "seed {seed}");
+    }
+}
+
+/// This is a known issue, and what is left of bug 454.
 #[test]
 #[should_panic(expected = "the poll expired behind its probes")]
-fn a_slow_unit_s_first_poll_is_answered_long_after_a_takeover() {
-    assert!(is_first_poll_answered_long_after_a_takeover(20));
-    assert!(
-        is_first_poll_answered_long_after_a_takeover(250),
-        "the poll expired behind its probes"
-    );
+fn so_is_that_of_a_very_slow_one() {
+    let is_answered = is_first_poll_answered_long_after_a_takeover(660, 0);
+    assert!(is_answered, "the poll expired behind its probes");
 }
