@@ -10,13 +10,14 @@ A feed of 0.4.0 read nodes of 0.3.0, and said that they lacked a removed cell's 
 Older nodes don't list their removed cells, and the reader took that for empty disks.
 
 ## Fix
-Such a node's list no longer shows that it lacks a cell, so the reader searches its disk.
+Such a node's list no longer shows that it lacks a cell, so the reader searches its disk, and notes that no quorum could confirm the answer. A feed waits, and sends no gap.
 
 ## Test
 `a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left` in `crates/qgate/tests/audit/wholeness.rs` now has such nodes, and was seen to fail without the fix. The finder's script passes.
 
 ## Cost
-Until its nodes are upgraded, a removed cell that never ran makes a search of the whole plant and `feed --once` exit with 2, and name that cell.
+Until a removed cell's nodes are upgraded, the feed and the witness report no success, and name that cell. If it never ran, a search of the whole plant exits with 2.
 
 ## Attempts
 The first fix covered only cells that the roster knows to have run, and a roster of 0.3.0 knows of none.
+The second gave no note at all. Another model showed that it passed off the short copy of a node that had been down as whole. The test was seen to fail with that fix too, and that model's script now passes.

@@ -131,6 +131,7 @@ fn a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left() {
     NODES.iter().for_each(|node| older.say(node, Account::Guards([].into())));
     let lines = ask(&mut older.remote(), "partial=true").unwrap();
     assert_eq!(lines.iter().filter(is_of_paint).count(), 100, "on nodes that await the upgrade");
+    assert!(lack(&mut older.remote(), "cell=paint").contains("quorum"));
     let folders = Arc::new(Folders { nodes: FolderNodes::of(&site), site });
     assert_eq!(run_once(&folders).1.iter().filter(is_of_paint).count(), 102);
 

@@ -43,7 +43,7 @@ pub trait Nodes: Send + Sync {
 pub enum Account {
     /// Its replica of each cell. A cell that has moved away isn't among them.
     Keeps(BTreeMap<String, Replica>),
-    /// The same from a release before 0.4.0, which leaves out the removed cells on its disk.
+    /// The same from a release before 0.4.0, which says nothing of the removed cells on its disk.
     Guards(BTreeMap<String, Replica>),
     /// It kept the question waiting.
     Silent,
@@ -186,18 +186,14 @@ impl Homes {
         let is_vouched = in_quorum().any(|replica| replica.leads || replicas.len() > 1);
         let (home, is_removed) = (self.home(cell), self.removed.contains(cell));
         let has_left = replicas.is_empty() && home.len() < 2;
-        let is_older = |node: &String| matches!(accounts.get(node), Some(Account::Guards(_)));
-        let has_answered =
-            |node: &String| is_older(node) || matches!(accounts.get(node), Some(Account::Keeps(_)));
+        let has_answered = |node: &String| matches!(accounts.get(node), Some(Account::Keeps(_)));
         // Such a cell takes no more writes, and no node is left to wait for.
         let is_stranded =
             is_removed && !is_vouched && home.len() > 1 && home.iter().all(has_answered);
         let longest = replicas.iter().map(|replica| replica.len).max().unwrap_or(0);
         let counted = replicas.iter().filter(|it| it.has_quorum || is_stranded && !it.is_halted);
         let owed = counted.map(|replica| replica.committed).max().unwrap_or(0);
-        // Only a search of such a node's disk shows what it has.
-        let is_empty = longest == 0 && !home.iter().any(is_older);
-        let lacks_records = owed < longest || is_empty && self.roster.has_run(cell);
+        let lacks_records = owed < longest || longest == 0 && self.roster.has_run(cell);
         let doubt = if has_left || is_stranded {
             (has_left || lacks_records).then_some(Gap::Removed)
         } else {
@@ -227,7 +223,7 @@ impl Homes {
             ceiling: lens.get(1).copied(),
             doubt,
             is_removed,
-            is_gone: has_left || is_stranded && is_empty,
+            is_gone: has_left || is_stranded && longest == 0,
             has_left,
         }
     }
