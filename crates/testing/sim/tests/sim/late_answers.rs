@@ -379,3 +379,16 @@ fn write_whose_answer_is_sure_to_be_kept_back_is_not_sent() {
         assert_eq!([ran, is_answered(&world, write)], [is_sent; 2], "{waits} ms on {node}");
     }
 }
+
+#[test]
+fn write_that_waits_for_its_station_s_slow_poll_is_run_and_confirmed() {
+    for (register, deadline) in [(40, 1_000), (1, 4_000)] {
+        let usual = Settings { controller_deadline: Some(ms(deadline)), ..Settings::default() };
+        let (mut world, first) = station_with_one_id(usual, 700, B);
+        let poll = world.follow(first, &POLL).unwrap();
+        world.run_for(ms(20));
+        let write = world.follow(first, &[6, 0, register, 0, 1]).unwrap();
+        world.run_for(ms(6_000));
+        assert_eq!([poll, write].map(|it| is_answered(&world, it)), [true; 2], "{deadline} ms");
+    }
+}

@@ -7,7 +7,7 @@
 //!   If it passes one of those, the poll's answer might show its effect. So that poll waits, and is
 //!   given up unless the write is dropped. It then goes first, if no earlier write keeps it back.
 //!   No write passes a poll that came while the node had no quorum, or that slow commits may have
-//!   kept back.
+//!   kept back. Nor does one that would by then be too late for its own answer.
 //! - Writes never pass each other, and neither do polls.
 //!
 //! A request that is *released* can then go to any leader, which needs to know nothing of this.
@@ -27,6 +27,8 @@ use crate::host::Host;
 use crate::request::{Access, LateAt, Pdu, Request, Ticket};
 use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
+/// What a write that passes a poll needs for its commit and its answer's way back.
+const PASSING_MARGIN: Duration = Duration::from_millis(50);
 /// Past this many requests of one cell, a connection gets only its share of room for polls.
 const REQUESTS_MAX: usize = 1 << 13;
 /// Bounds the work for each answer. Only a station with ids has a deeper pipeline, and it needs no excuse.
@@ -217,9 +219,15 @@ impl ConnectionOrder {
                 + controller.deadline
                 + controller.timeout.max(controller.transit_max),
         };
-        let polite_until = arrival + controller.timing().wait_for_other_polls();
-        let patient_until = arrival + controller.timing().wait_for_polls();
-        let cutoff = arrival + controller.timing().cutoff();
+        let timing = controller.timing();
+        let (cutoff, late_at) = (arrival + timing.cutoff(), LateAt::of(request, &timing));
+        // Only a poll's reply shows that the wait was the device's. Without that it would be dropped.
+        let until = |wait| match late_at.has_come(arrival + wait + PASSING_MARGIN) {
+            true => cutoff,
+            false => arrival + wait,
+        };
+        let (polite_until, patient_until) =
+            (until(timing.wait_for_other_polls()), until(timing.wait_for_polls()));
         let write =
             WaitingWrite { handle, access, since, polite_until, patient_until, cutoff, effect };
         self.add_to(ticket.connection).waiting.push_back(write);
