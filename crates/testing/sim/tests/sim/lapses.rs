@@ -301,3 +301,22 @@ fn retry_of_a_refused_write_runs_though_the_frame_before_it_was_in_a_race() {
     world.run_for(ms(100));
     assert_eq!(deliveries(&passes(world), refused), 1, "it was taken for a duplicate");
 }
+
+#[test]
+fn resend_that_timed_out_is_not_taken_for_heard_though_its_node_dies_before_the_commit() {
+    on_one_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), ms(3_000));
+        world.run_for(ms(60));
+        world.inject(Fault::StallDisk(C), FOR_GOOD);
+        let timed_out = world.resend_through(C, first).unwrap();
+        world.run_for(ms(2_000));
+        assert!(matches!(world.history().requests[timed_out].replies[..], [(_, Reply::Silence)]));
+        world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
+        world.run_for(ms(2_000));
+        world.resend_through(A, first).unwrap();
+        world.run_for(ms(1_000));
+        assert_eq!(deliveries(world.history(), first), 1);
+        passes(world);
+    });
+}

@@ -141,6 +141,10 @@ impl Resends {
     /// Takes a node's word that a repeat of one of its writes is owed the answer, or may be.
     pub(in crate::gate) fn handle_owed(&mut self, write: Origin, handing: Handing) {
         self.learn_of(write, handing);
+        // A resend that has timed out may still be committed, when its node is no longer there to say so.
+        if let Some((index, of)) = self.unreported.resent_by(write) {
+            self.handle_unheard(index, of);
+        }
     }
 
     /// Finds the unreported writes of a peer's process that has been lost.
@@ -342,10 +346,8 @@ impl Resends {
                         if is_lost && it.unreported_resend < index {
                             (it.unreported_resend, is_news) = (index, true);
                         }
-                        if it.last_resend.is_none_or(|last| index > last.index) {
-                            it.last_resend = Some(Resent { index, origin, seen_at: now });
-                        }
                     }
+                    self.unreported.note_resend(of, Resent { index, origin, seen_at: now });
                     if is_news {
                         self.note_changed(of);
                     }

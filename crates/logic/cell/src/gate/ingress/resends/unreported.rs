@@ -30,6 +30,8 @@ pub(super) struct UnreportedWrites {
     by_frame: Groups,
     /// By sender, those that haven't been replaced.
     by_sender: Groups,
+    /// By the process and sequence of its last resend.
+    by_resend: BTreeSet<(u64, u64, WriteRef)>,
 }
 
 /// Writes by a digest of what they share, and then by that of their controller's name.
@@ -84,6 +86,12 @@ pub(super) struct Resent {
     pub(super) origin: Origin,
     /// When this node came upon it.
     pub(super) seen_at: Instant,
+}
+
+impl Resent {
+    fn place(self, write: WriteRef) -> (u64, u64, WriteRef) {
+        (self.origin.incarnation, self.origin.sequence, write)
+    }
 }
 
 impl UnreportedWrites {
@@ -157,6 +165,25 @@ impl UnreportedWrites {
         its.map(|&(_, _, write)| write).collect()
     }
 
+    /// Notes a `Resend` record for the write at index `of`.
+    pub(super) fn note_resend(&mut self, of: u64, new: Resent) {
+        for (&write, it) in self.by_index.range_mut(at_index(of)) {
+            if it.last_resend.is_none_or(|last| new.index > last.index) {
+                if let Some(last) = it.last_resend.replace(new) {
+                    self.by_resend.remove(&last.place(write));
+                }
+                self.by_resend.insert(new.place(write));
+            }
+        }
+    }
+
+    /// If a request is the last resend of a write, the indexes of the two.
+    pub(super) fn resent_by(&self, Origin { incarnation, sequence }: Origin) -> Option<(u64, u64)> {
+        let mut rest = self.by_resend.range((incarnation, sequence, *at_index(0).start())..);
+        let &(.., write) = rest.next().filter(|it| (it.0, it.1) == (incarnation, sequence))?;
+        Some((self.get(write)?.last_resend?.index, write.index))
+    }
+
     /// Lists a write unless there is no room, and says whether it did.
     pub(super) fn insert(&mut self, write: WriteRef, new: Unreported) -> bool {
         if !new.was_under_way && self.by_index.len() >= LATER_MAX {
@@ -176,6 +203,9 @@ impl UnreportedWrites {
     pub(super) fn remove(&mut self, write: WriteRef) {
         if let Some(gone) = self.by_index.remove(&write) {
             self.by_origin.remove(&(gone.origin.incarnation, gone.origin.sequence, write));
+            if let Some(last) = gone.last_resend {
+                self.by_resend.remove(&last.place(write));
+            }
             let [frame, sender] = gone.places(write);
             self.by_frame.0.remove(&frame);
             self.by_sender.0.remove(&sender);
@@ -201,7 +231,9 @@ impl UnreportedWrites {
         for (write, it) in &mut self.by_index {
             it.is_in_log &= write.index < len;
             it.is_told = [false; 2];
-            it.last_resend.take_if(|resend| resend.index >= len);
+            if let Some(last) = it.last_resend.take_if(|resend| resend.index >= len) {
+                self.by_resend.remove(&last.place(*write));
+            }
         }
     }
 
