@@ -10,7 +10,7 @@ For up to 3.5 s they got no record, exception or reset. None ran. This came with
 A closing cell ignores requests while its connections are still open.
 
 ## Fix
-Such a write is screened as a possible resend, and is otherwise dropped and logged as `leader_lost`, like the writes that were queued. A flood of them is counted, on the budget of denied writes.
+Such a write is screened as a possible resend, and is otherwise dropped and logged as `leader_lost`, like the writes that were queued.
 A release no longer waits for the chain to have those records, since the cell goes on replicating.
 
 ## Test
@@ -22,3 +22,4 @@ For a minute after a release, `qgate status` counts more writes as dropped.
 
 ## Attempts
 Treating them as denied writes would have skipped the screening, and could have refused the resend of a write that ran.
+The first fix still charged them to the budget of denied writes, so only about 115 were logged. Another model found that. The test now sends more, and was seen to fail with that fix.

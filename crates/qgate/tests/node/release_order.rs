@@ -120,7 +120,10 @@ fn a_write_that_arrives_while_a_release_waits_is_refused_and_logged() {
         scope.spawn(|| release(&rig, &[]));
         // The first may have been on its way as the order came.
         let mut refused = (1..).filter(|&value| other.ask(&write(value)) != write(value));
-        let value = refused.nth(1).unwrap();
+        // These are more than a flood of denied writes would have logged.
+        let first = refused.nth(1).unwrap();
+        let value = first + 150;
+        (first + 1..=value).for_each(|value| _ = other.send(&write(value)));
         eventually(|| {
             let mut log = Command::new(QGATE);
             log.args(["log", "--format", "jsonl"]).arg(&rig.cluster.nodes[leader].data);

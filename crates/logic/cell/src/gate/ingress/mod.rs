@@ -213,7 +213,7 @@ impl Ingress {
                     Access::Forbidden(reason) => self.relay.push_forbidden(host, handle, reason),
                     // The writes that were queued as the release came have this reason too.
                     Access::Unwanted => {
-                        self.relay.push_forbidden(host, handle, DropReason::LeaderLost)
+                        self.relay.push_dropped(host, handle, DropReason::LeaderLost)
                     }
                     _ => self.relay.push_write(host, handle, since),
                 },
@@ -300,7 +300,7 @@ impl Ingress {
                     }
                     Screening::Duplicate => {
                         let handle = relay::keep_write(host, &request, controller, Doubt::NONE);
-                        self.relay.push_duplicate(host, handle);
+                        self.relay.push_dropped(host, handle, DropReason::Duplicate);
                     }
                     Screening::Wait => return true,
                 }

@@ -262,15 +262,20 @@ impl Relay {
         self.list_dropped(host, handle, reason);
     }
 
-    /// Drops a write that may be a resend, and has no answer to give it.
-    pub(super) fn push_duplicate(&mut self, host: &mut Host, handle: Handle<Pending>) {
-        self.drop_at_once(host, handle, DropReason::Duplicate);
+    /// Drops a station's write for `reason`, and logs it if there is room.
+    pub(super) fn push_dropped(
+        &mut self,
+        host: &mut Host,
+        handle: Handle<Pending>,
+        reason: DropReason,
+    ) {
+        self.drop_at_once(host, handle, reason);
         if !self.has_room_for_write() {
             return self.count_refused(host.records.remove(handle).time, 1);
         }
         self.counters.writes += 1;
-        self.counters.dropped[DropReason::Duplicate as usize] += 1;
-        self.list_dropped(host, handle, DropReason::Duplicate);
+        self.counters.dropped[reason as usize] += 1;
+        self.list_dropped(host, handle, reason);
     }
 
     pub(super) fn share_disk_among(&mut self, cells: u32) {
