@@ -197,10 +197,8 @@ impl Device {
 
     /// The unit to probe. Each failure moves on to the next of those that might answer.
     pub(crate) fn probe_unit(&self, last_asked_for: Option<u8>) -> Option<u8> {
-        let (set, heard) = (self.settings.probe_unit, self.units.last_heard);
-        // The units that were asked for may all be dead.
-        let usual = (self.codec() != Codec::Rtu && set.or(heard).is_none()).then_some(1);
-        let known = [set, heard, self.probe.suspect, last_asked_for, usual];
+        let known =
+            [self.settings.probe_unit, self.units.last_heard, self.probe.suspect, last_asked_for];
         let is_new = |place: usize| !known[..place].contains(&known[place]);
         let choices = (0..known.len()).filter(|&place| is_new(place)).filter_map(|it| known[it]);
         let mut choices = choices.filter(|&unit| !self.is_broadcast(unit)).cycle();
