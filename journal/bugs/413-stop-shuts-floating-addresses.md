@@ -18,6 +18,8 @@ It waits for a poll to the end only if no other station is known to use the addr
 
 ## Cost
 A slow poll through an address that several stations use is reset. A slow write still shuts its own controller's address to other stations until it has ended.
+An address counts as shared once a second host has connected, even if that has long gone. Another model showed that this resets the only station's slow poll, as 0.3.0 did.
+We kept it, since that host may be one that connects for each write.
 
 ## Attempts
 The finder blamed the fix of bug 343, but 0.3.0 already had one departure for the cell.

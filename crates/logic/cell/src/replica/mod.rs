@@ -508,7 +508,7 @@ impl Replica {
             followers: PEERS.map(follower),
             load: self.load,
         };
-        self.gate.egress.wind_down(now, situation.must_wind_down());
+        self.gate.controllers_mut().are_winding_down = situation.must_wind_down();
         if let Some(successor) = placement::preferred_leader(&situation) {
             // The successor would otherwise hold the controllers for writes that are over.
             self.gate.egress.drop_unreachable_writes(host, &self.consensus);

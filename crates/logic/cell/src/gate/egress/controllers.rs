@@ -44,6 +44,8 @@ pub(crate) struct Controllers {
     troubled: u64,
     /// The same, of those that had holds or waiting requests.
     occupied: u64,
+    /// The leader is leaving, and takes no new write for those that may be slow.
+    pub(crate) are_winding_down: bool,
 }
 
 pub(crate) struct Controller {
@@ -65,8 +67,6 @@ pub(crate) struct Controller {
     pub(super) was_long: bool,
     /// How long it took over the last write that it answered.
     pub(super) write_time: Duration,
-    /// This node is leaving, and takes no new write for it.
-    pub(super) is_wound_down: bool,
     /// When it was last given a write while it had none, or ended one.
     pub(super) busy_since: Instant,
     /// The writes before this index may have come from another source port than the present one.
@@ -92,7 +92,6 @@ impl Controller {
             has_lagged: false,
             was_long: false,
             write_time: Duration::ZERO,
-            is_wound_down: false,
             busy_since: Instant::default(),
             same_port_from: 0,
             place: None,
@@ -124,6 +123,7 @@ impl Controllers {
             touched: 0,
             troubled: 0,
             occupied: 0,
+            are_winding_down: false,
         };
         controllers.configure(configs, 0);
         controllers
@@ -371,13 +371,8 @@ impl Controllers {
         })
     }
 
-    /// Whether its present or last write shows that a handover would cut off the next.
-    pub(super) fn is_shown_slow(&self, now: Instant, controller: &Controller) -> bool {
-        controller.is_overdue(now, None) || controller.has_lagged && self.is_slow(controller)
-    }
-
     /// Whether its deadline is longer than another's, or it hasn't shown itself to be quick.
-    fn is_slow(&self, controller: &Controller) -> bool {
+    pub(super) fn is_slow(&self, controller: &Controller) -> bool {
         const QUICK_ANSWERS_MIN: u8 = 16;
         let mut listed = self.slots.iter().filter(|it| it.place.is_some());
         controller.quick_answers < QUICK_ANSWERS_MIN

@@ -285,17 +285,6 @@ impl Egress {
         }
     }
 
-    /// Takes no new write for the slow controllers, for as long as this `is_due`.
-    pub(crate) fn wind_down(&mut self, now: Instant, is_due: bool) {
-        for slot in self.controllers.slots() {
-            let (all, it) = (&self.controllers, &self.controllers[slot]);
-            let is_wound_down = is_due && all.is_shown_slow(now, it);
-            if is_wound_down != it.is_wound_down {
-                self.controllers[slot].is_wound_down = is_wound_down;
-            }
-        }
-    }
-
     /// Drops a slow controller's queue once its next write might not be answered by `end`.
     pub(crate) fn finish_by(&mut self, host: &mut Host, consensus: &Consensus, end: Instant) {
         for slot in self.controllers.slots() {
@@ -371,7 +360,7 @@ impl Egress {
         let slot = slot.ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
             let controller = &self.controllers[slot?];
-            if controller.is_wound_down {
+            if self.controllers.are_winding_down && self.controllers.is_slow(controller) {
                 return Err(DropReason::LeaderLost);
             }
             let latest = now + controller.config.timing().cutoff();
