@@ -36,6 +36,8 @@ The first of those passed until bug 397 was fixed. A second model read the chang
 Such a unit still loses four answers after a takeover, and keeps its line waiting for seven timeouts. It has the weaker guard of a unit whose replies all look alike.
 
 A polled unit that ignores the probes can now be misjudged after four stalls in a row, if three of them each end just as a request comes. It took about nine, with no such timing.
+Nor does promptness expose a unit that sends each reply only when the next request has come, which is the case that [bug 19](019-late-reply-shifts-answers.md) shows no rule can tell.
+Another model staged one. Its polls got wrong answers from 4.4 s on. Without this rule they got the first at 9.9 s, and nearly all were wrong from about 45 s on, so we kept the rule.
 
 ## Attempts
 The first version also applied to a unit that had answered or refused probes. The line's model then gave a wrong answer in 5 of 40,000 seeds whose stalls come in a row, where it gives 2 without the rule.

@@ -16,7 +16,10 @@ Up to two bytes that come within 100 ms after the reply are set aside too. They 
 `stray_bytes_that_follow_the_reply_do_not_spoil_the_next_request` fails without the fix and passes with it. The finder's script lost 14 of 96 writes before, and none after.
 
 ## Cost
-None. Such a byte still closes the connection if the next request comes in pieces, or is read together with it.
+None. **What is open** is that such a byte still spoils a next request that comes in pieces, or is read together with it. `nor_do_they_if_that_comes_in_pieces` is marked as expected to fail.
 
 ## Attempts
+The first version also joined a request's first byte to a stray one that had come before the reply, and so closed the connection. Another model found that.
+`a_request_may_come_in_pieces_behind_a_stray_byte_that_came_before_the_reply` covers it.
+
 We didn't apply the looser rule for bytes that come before the reply. A station that sends byte by byte, and at once after each reply, would have every request read at a false offset too, where it could pass its checksum by chance.

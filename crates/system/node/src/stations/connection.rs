@@ -579,7 +579,7 @@ impl Connection {
         if self.framing == Some(Framing::Rtu)
             && self.padding.admits(rest.len(), receipt.time.instant)
         {
-            self.padding.keep(now.instant, std::mem::take(&mut rest));
+            self.padding.keep(now.instant, receipt.time.instant, std::mem::take(&mut rest));
         }
         // Until the framing is known, a whole Modbus TCP frame may be the start of an RTU one.
         if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {

@@ -18,9 +18,9 @@ pub(super) struct Padding {
     until: Instant,
     /// Until this they may come.
     expected_until: Instant,
-    /// Once the reply has left, they are as likely to be the start of a request that comes in pieces.
-    has_replied: bool,
-    /// Some of them were read after it.
+    /// After this they are as likely to be the start of a request that comes in pieces.
+    replied_at: Option<Instant>,
+    /// They came after it.
     are_late: bool,
 }
 
@@ -28,24 +28,30 @@ impl Padding {
     pub(super) fn handle_request(&mut self, came_at: Instant) {
         self.clear();
         // The station awaits its reply for that long, and so has no reason to begin another request.
-        (self.expected_until, self.has_replied) = (came_at + TIMEOUT_MIN, false);
+        (self.expected_until, self.replied_at) = (came_at + TIMEOUT_MIN, None);
     }
 
     /// Nagle's rule holds them back until the request is acknowledged, which the reply may do.
     pub(super) fn handle_reply(&mut self, now: Instant) {
-        (self.expected_until, self.has_replied) = (now + TIMEOUT_MIN, true);
+        (self.expected_until, self.replied_at) = (now + TIMEOUT_MIN, Some(now));
     }
 
     /// Whether `len` further bytes may be padding, if the last of them came `at` that time.
     pub(super) fn admits(&self, len: usize, at: Instant) -> bool {
-        self.bytes.len() + len <= PADDING_MAX && at <= self.expected_until
+        // If some came before the reply, those that follow it begin the next request.
+        let is_request = self.is_late(at) && !self.bytes.is_empty();
+        self.bytes.len() + len <= PADDING_MAX && at <= self.expected_until && !is_request
     }
 
-    pub(super) fn keep(&mut self, now: Instant, bytes: &[u8]) {
+    fn is_late(&self, at: Instant) -> bool {
+        self.replied_at.is_some_and(|it| at > it)
+    }
+
+    pub(super) fn keep(&mut self, now: Instant, came_at: Instant, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
         self.until = now + PARTIAL_FRAME_TIME_MAX;
         if !bytes.is_empty() {
-            self.are_late = self.has_replied;
+            self.are_late = self.is_late(came_at);
         }
     }
 
@@ -103,7 +109,7 @@ mod tests {
         padding.handle_request(at(0));
         padding.handle_reply(at(200));
         assert!(padding.admits(first.len(), at(210)));
-        padding.keep(at(210), first);
+        padding.keep(at(210), at(210), first);
         let stream = [padding.bytes(at(250)), rest].concat();
         padding.strip(Dialect::Standard, &stream).to_vec()
     }
@@ -115,6 +121,28 @@ mod tests {
                 let next = request(unit, &[6, 0, 117, 0, 1]);
                 assert_eq!(after_a_reply(strays, &next), next, "{strays:?}");
             }
+        }
+    }
+
+    /// This is a known issue, and what is left of bug 415.
+    #[test]
+    #[should_panic(expected = "the stray byte began the request")]
+    fn nor_do_they_if_that_comes_in_pieces() {
+        let half = &request(1, &[6, 0, 117, 0, 1])[..4];
+        assert_eq!(after_a_reply(&[0], half), half, "the stray byte began the request");
+    }
+
+    #[test]
+    fn a_request_may_come_in_pieces_behind_a_stray_byte_that_came_before_the_reply() {
+        let at = |ms| Instant::default() + Duration::from_millis(ms);
+        let (mut padding, next) = (Padding::default(), request(1, &[6, 0, 117, 0, 1]));
+        padding.handle_request(at(0));
+        padding.handle_reply(at(20));
+        padding.keep(at(21), at(1), &[0]);
+        for end in 1..=next.len() {
+            let stream = [padding.bytes(at(30)), &next[..end]].concat();
+            assert_eq!(padding.strip(Dialect::Standard, &stream), &next[..end]);
+            assert!(end > 1 || !padding.admits(1, at(30)));
         }
     }
 
