@@ -100,6 +100,8 @@ pub(super) struct Connection {
     first_transaction: u16,
     /// The newest id, and the run of ids that it ends: see [`qgate_cell::Request::counted`].
     count: Option<(u16, u32)>,
+    /// The id and the unit of the newest frame.
+    newest: (u16, u8),
     repeats: Repeats,
     tries: Tries,
     unsent: Vec<u8>,
@@ -216,6 +218,7 @@ impl Connection {
             frames: 0,
             first_transaction: 0,
             count: None,
+            newest: (0, 0),
             repeats: Repeats::default(),
             tries: Tries::default(),
             unsent: Vec::new(),
@@ -397,6 +400,20 @@ impl Connection {
             self.must_send |= framing == Framing::Rtu;
         }
         self.unsent.len() - before
+    }
+
+    /// Notes that a request gets no reply. A pipeline that goes by order would take the next for it.
+    pub(super) fn handle_silence(&mut self, ticket: Ticket) {
+        let (Ticket { transaction, unit, .. }, later) = (ticket, self.later_than(ticket));
+        // A broadcast's sender expects none, and one that asks several units may go by those.
+        if self.framing == Some(Framing::Mbap)
+            && later > 0
+            && unit != 0
+            && self.newest == (transaction, unit)
+            && !self.repeats.was_given_up(transaction, later)
+        {
+            self.repeats.handle_kept_back(transaction);
+        }
     }
 
     /// Notes that its replies so far include this answer.
@@ -721,6 +738,7 @@ impl Connection {
                 None => 0,
             };
             self.count = Some((frame.transaction, counted));
+            self.newest = (frame.transaction, frame.unit);
             let has_own_id = framing == Framing::Mbap && (earlier == 0 || counted > 0);
             let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);
             let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout);
@@ -954,6 +972,27 @@ mod tests {
         sleep(Duration::from_millis(150));
         feed(pair, &command(7, 3));
         assert!(is_sent(&mut pair.1, 2, Told::Answer));
+    }
+
+    #[test]
+    fn a_request_that_gets_silence_takes_the_rest_of_its_pipeline_with_it() {
+        for (transaction, unit, is_answered) in [(7, 1, false), (6, 1, true), (7, 2, true)] {
+            let (pair, mut first) = (&mut pair(), command(transaction, 1));
+            first[6] = unit;
+            feed(pair, &[first, command(7, 2)].concat());
+            // This thread may have been held up, so the two are dated afresh.
+            let now = clock::instant();
+            pair.1.repeats = Repeats::default();
+            _ = [transaction, 7].map(|id| pair.1.repeats.handle_request(id, now..=now, true));
+            pair.1.handle_silence(Ticket {
+                connection: 0,
+                number: 0,
+                transaction,
+                unit,
+                function: 6,
+            });
+            assert_eq!(is_sent(&mut pair.1, 1, Told::Answer), is_answered);
+        }
     }
 
     #[test]

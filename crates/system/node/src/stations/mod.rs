@@ -205,6 +205,8 @@ impl Stations {
             if added == 0 && !connection.has_answered(ticket) {
                 self.kept_back.push(ticket);
             }
+        } else {
+            connection.handle_silence(ticket);
         }
         if !may_gather {
             connection.send_soon();

@@ -58,9 +58,10 @@ impl Ingress {
     /// Takes back the report of an answer that a reset may have destroyed.
     pub(crate) fn handle_discarded(&mut self, host: &mut Host, answer: Leaving) {
         if let Offered::Write { sequence, index, is_counting } = answer.subject {
-            // It may have arrived all the same, and another client's repeat is then a new command.
-            let handing = if is_counting { Handing::Owed } else { Handing::Discarded };
-            self.relay.take_back(host.instant(), (sequence, index), handing);
+            match is_counting {
+                true => self.relay.owe_answer(host.instant(), sequence, index),
+                false => self.relay.doubt_answer(host.instant(), (sequence, index), answer.arrival),
+            }
             host.advance_soon();
         }
     }

@@ -216,18 +216,23 @@ impl Relay {
     /// The same for the write at `index`, whose station has been left without the answer. No peer
     /// need have taken this node for lost, so the node lists the write itself.
     pub(in crate::gate) fn owe_answer(&mut self, now: Instant, sequence: u64, index: u64) {
-        self.take_back(now, (sequence, index), Handing::Owed);
+        self.unlisted.push((index, Handing::Owed));
+        self.owe(now, sequence);
     }
 
-    /// Lists a write, and has this `handing` overrule the report of its reply.
-    pub(in crate::gate) fn take_back(
+    /// Overrules the report of an answer that may not have arrived, to a write of this `arrival`.
+    pub(in crate::gate) fn doubt_answer(
         &mut self,
         now: Instant,
         (sequence, index): (u64, u64),
-        handing: Handing,
+        arrival: Instant,
     ) {
-        self.unlisted.push((index, handing));
-        self.tell_handing(now, sequence, handing);
+        // Peers that lost this node have listed it if they had to, and have seen what its station
+        // has sent them since. A listing that reached them only now would stop a new command.
+        if self.peer_lost_at < arrival {
+            self.unlisted.push((index, Handing::Discarded));
+        }
+        self.tell_handing(now, sequence, Handing::Discarded);
     }
 
     /// Takes the index of a write that has had its reply. A node that wakes may give up on one

@@ -69,6 +69,7 @@ impl Resends {
                 && is_suspect(at, lost)
                 && (lost.handing > Handing::Reported || own(lost.origin) != Some(Handing::Reported))
                 && !self.is_over(now, log, at, arrival)
+                && !(lost.handing == Handing::Discarded && has_successor(log, at, &lost.record()))
         });
         drop(alike);
         if !is_retry {
@@ -82,4 +83,15 @@ impl Resends {
         }
         is_retry && is_awaited
     }
+}
+
+/// Whether the station of a write that was listed late had by then sent other bytes under its id,
+/// through another node.
+fn has_successor(log: &Log, at: WriteRef, write: &Write<'_>) -> bool {
+    let mut later = ((at.index + 1).max(log.base())..log.len()).filter_map(|it| log.write_at(it));
+    later.any(|(_, it)| {
+        it.origin.incarnation != write.origin.incarnation
+            && it.pdu != write.pdu
+            && Key { pdu: write.pdu, ..Key::of(&it) } == Key::of(write)
+    })
 }

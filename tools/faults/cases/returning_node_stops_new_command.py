@@ -1,0 +1,48 @@
+"""A station always sends transaction id 0. Its node's cable is cut just after it has had "set 100"
+confirmed, and before it has acknowledged that. It sends "set 200" through another node. When the
+first node is back, it sends "set 100" again.
+
+The right result is that this new command runs.
+"""
+
+import time
+
+from ...blackbox.wire import Frame
+from ..abandoning import NEW, OLD, SCREEN, SCREENS_CABLE, Abandoning
+from ..case import Expect, require, verdict, within
+from ..modbus import Station, usual_answer, write
+from ..network import lose
+from ..plant import NODES, PORT
+
+BUG = 459
+EXPECT = Expect.SOUND
+
+
+def run(trigger: bool) -> None:
+    site = Abandoning()
+    leader = site.plant.leader()
+    node = max(set(NODES) - {leader})
+    screen = site.screen_without_ids(node)
+
+    def answer(request: Frame) -> bytes | None:
+        if trigger and request.pdu == write(OLD):
+            site.device.answer = usual_answer
+            lose(SCREENS_CABLE[0])
+        return usual_answer(request)
+
+    def gives(value: int) -> bool:
+        runs = site.device.values().count(value)
+        Station((site.plant.address(leader), PORT), SCREEN).ask(write(value), 1, transaction=0)
+        return site.device.values().count(value) > runs
+
+    site.device.answer = answer
+    screen.ask(write(OLD), transaction=0, wait=2)
+    # The node has time to tell its peers of the reply.
+    time.sleep(0.05)
+    lose(f'iifname "{node}-eth0"', f'oifname "{node}-eth0"')
+    require(within(30, lambda: gives(NEW)), "the other nodes take no write")
+    time.sleep(1)
+    lose()
+    time.sleep(1)
+    has_run = within(5, lambda: gives(OLD))
+    verdict(not has_run, f"the controller received {site.device.values()[-3:]}")
