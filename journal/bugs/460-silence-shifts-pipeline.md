@@ -13,7 +13,7 @@ The older poll had been held up for 300 ms and got silence, and the younger was 
 A request that ends without a reply has the open ones behind it kept back, if they have its id and its unit.
 
 ## Test
-`a_request_that_gets_silence_takes_the_rest_of_its_pipeline_with_it` covers the rule. The finder's script fails without the fix and passes with it.
+`a_request_that_gets_silence_takes_the_rest_of_its_pipeline_with_it` fails without the fix and passes with it. So does the finder's script.
 
 ## Cost
 Such a station times out once, even at a planned stop, which release 0.3.0 rode out. A pipeline that mixes units, or asks unit 0, is not covered.

@@ -22,7 +22,8 @@ def run(trigger: bool) -> None:
     site = Abandoning()
     leader = site.plant.leader()
     node = max(set(NODES) - {leader})
-    screen = site.screen_without_ids(node)
+    screen = Station((site.plant.address(node), PORT), SCREEN)
+    require(screen.ask(write(1), transaction=0), "the first write got no answer")
 
     def answer(request: Frame) -> bytes | None:
         if trigger and request.pdu == write(OLD):

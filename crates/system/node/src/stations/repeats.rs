@@ -71,6 +71,8 @@ impl Repeats {
         let known = self.place_of(transaction).and_then(|at| self.ids.remove(at));
         let is_reused = known.is_some();
         if let Some(mut old) = known {
+            // A pipeline that has been answered in full is over.
+            old.room = if old.is_replied { 0 } else { old.room };
             if old.is_given_up_at(*new.came.end()) {
                 old.awaited_from = place;
                 if is_behind && !old.is_replied {
@@ -104,7 +106,7 @@ impl Repeats {
         if let Some(at) = self.place_of(transaction) {
             let id = &mut self.ids[at];
             id.is_replied |= id.place + u64::from(later) + 1 == self.requests;
-            id.room = if id.is_replied { 0 } else { id.room.saturating_add(1) };
+            id.room = id.room.saturating_add((!id.is_replied).into());
         }
     }
 
@@ -201,6 +203,17 @@ mod tests {
         repeats.handle_reply(1, 1);
         repeats.handle_request(1, start..=start + 2 * TIMEOUT_MIN, true);
         assert!(!repeats.was_given_up(1, 0));
+    }
+
+    #[test]
+    fn the_last_reply_of_a_pipeline_is_not_given_up_by_the_request_that_follows_the_first() {
+        let (mut repeats, start) = (Repeats::default(), Instant::default());
+        (0..2).for_each(|_| _ = repeats.handle_request(0, start..=start, true));
+        [1, 0].into_iter().for_each(|later| repeats.handle_reply(0, later));
+        let at = start + 2 * TIMEOUT_MIN;
+        assert!(!repeats.would_give_up(0, at));
+        repeats.handle_request(0, at..=at, false);
+        assert!(repeats.would_give_up(0, at + TIMEOUT_MIN));
     }
 
     #[test]
