@@ -10,7 +10,7 @@ A cell was restored from an archive that was older than an export, and then move
 A node that has left may sign only the records before it left. That is counted in the present chain, which was shorter than the lost one.
 
 ## Fix
-None. `qgate verify` now names the cause for an export, and the manual says to keep the public files from before such a move, with which it is intact.
+None. `qgate verify` now names the cause for an export, and the manual says when the public files from before the move may be used.
 
 ## Test
 `an_export_of_lost_records_stays_intact_after_a_move` in `crates/qgate/tests/node/moves.rs` shows it, and is expected to fail.
@@ -20,3 +20,5 @@ None.
 
 ## Attempts
 The limit keeps a retired machine's key from signing new records. Lifting it for a chain that was given up would let that key invent any records of the lost time, since nothing that survives a loss says how long that chain was. The true export and such a forgery differ only in when they were signed, which neither the file nor the key folder shows.
+
+The message first advised those earlier files. Another model showed that they also pass an export that two departed nodes had forged, so that advice was taken out.

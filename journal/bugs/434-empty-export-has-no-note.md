@@ -19,4 +19,4 @@ The refusal now carries the notes that a search of that time gives.
 None.
 
 ## Attempts
-None failed.
+The first fix left out a range that is archived, as another model found. `a_folder_takes_over_old_segments` now asks for one, and was seen to fail without that part.

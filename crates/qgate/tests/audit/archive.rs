@@ -501,6 +501,7 @@ fn takes_over(site: &Site, archive: &str) {
     assert!(!site.path(LOCAL).exists());
     run("archive plant a --to ARCHIVE --keep-days 0").expect(0, "because only full segments");
 
+    run("export plant a --cell paint --before 100").expect(2, "are archived");
     run("verify plant a").expect(2, "add --archive");
     run("verify plant a --skip-archived").expect(0, "intact, records 1048576 to");
     run("verify plant a --archive ARCHIVE").expect(0, "intact, records 0 to");

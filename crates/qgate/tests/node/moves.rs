@@ -715,7 +715,7 @@ fn an_old_copy_that_a_crash_left_in_the_log_goes_with_the_history() {
 
 /// This is a known issue.
 #[test]
-#[should_panic(expected = "use the key folder from before the move")]
+#[should_panic(expected = "a node that had left the cell")]
 fn an_export_of_lost_records_stays_intact_after_a_move() {
     let mut site = Site::start(2);
     let (leader, _) = site.rig.keep_two_nodes();

@@ -133,6 +133,12 @@ fn is_zero(count: &u64) -> bool {
 fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     window.check()?;
     let extent = search::extent(chain, window.indexes(), window.times())?;
+    if extent.is_none()
+        && search::reaches_archive(chain, window.indexes().start, window.times().as_ref())?
+    {
+        let note = Note::new(chain.cell(), Gap::Archived { archived_before: chain.range().start });
+        return Err(Error::Refused(format!("{note}; add --archive")));
+    }
     extent.ok_or_else(|| {
         // A time in a release or a loss is mostly empty, though writes were made in it.
         let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));

@@ -106,10 +106,7 @@ pub enum Problem {
     Unvouched,
     #[error("{0} has left the cell, and only its head makes the records from here on look signed")]
     Departed(String),
-    #[error(
-        "from here on, the records rest on the signature of a node that had left the cell; if they \
-         were exported before an accepted loss, use the key folder from before the move"
-    )]
+    #[error("one of its two signatures is that of a node that had left the cell")]
     SignedAfterLeaving,
 }
 
