@@ -4,7 +4,7 @@
 A model that was asked to break the latest fixes, on real nodes.
 
 ## How it showed
-A station kept two polls of a slow device open under id 0. After a stop, a kill or a blip, every later poll had the next one's value, in 20 of 24 rounds.
+A station kept two polls of a slow device open under id 0. After a stop, a kill or a blip, every later poll had the next one's value, in 20 of 24 rounds. A pause of its node did the same to a batch of three.
 
 ## Cause
 The older poll had been held up for 300 ms and got silence, and the younger was answered.

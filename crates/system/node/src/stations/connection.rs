@@ -102,6 +102,8 @@ pub(super) struct Connection {
     count: Option<(u16, u32)>,
     /// The id and the unit of the newest frame.
     newest: (u16, u8),
+    /// It has had requests to several units open at once.
+    mixes_units: bool,
     repeats: Repeats,
     tries: Tries,
     unsent: Vec<u8>,
@@ -219,6 +221,7 @@ impl Connection {
             first_transaction: 0,
             count: None,
             newest: (0, 0),
+            mixes_units: false,
             repeats: Repeats::default(),
             tries: Tries::default(),
             unsent: Vec::new(),
@@ -394,6 +397,7 @@ impl Connection {
         if self.tries.admit(later, told, is_awaited) {
             self.replied = Some(ticket);
             self.repeats.handle_reply(ticket.transaction, later);
+            self.repeats.mind_gap(ticket.transaction, clock::instant);
             let Ticket { transaction, unit, .. } = ticket;
             framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
             // Nothing more is read until it has left, so only the socket can hold a newer request.
@@ -407,12 +411,16 @@ impl Connection {
         let (Ticket { transaction, unit, .. }, later) = (ticket, self.later_than(ticket));
         // A broadcast's sender expects none, and one that asks several units may go by those.
         if self.framing == Some(Framing::Mbap)
-            && later > 0
             && unit != 0
             && self.newest == (transaction, unit)
             && !self.repeats.was_given_up(transaction, later)
         {
-            self.repeats.handle_kept_back(transaction);
+            if later > 0 {
+                self.repeats.handle_kept_back(transaction);
+            } else if !self.mixes_units {
+                self.repeats.handle_lost(transaction);
+                self.repeats.mind_gap(transaction, clock::instant);
+            }
         }
     }
 
@@ -738,6 +746,7 @@ impl Connection {
                 None => 0,
             };
             self.count = Some((frame.transaction, counted));
+            self.mixes_units |= self.outstanding > 0 && self.newest.1 != frame.unit;
             self.newest = (frame.transaction, frame.unit);
             let has_own_id = framing == Framing::Mbap && (earlier == 0 || counted > 0);
             let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);

@@ -32,6 +32,8 @@ struct Id {
     is_replied: bool,
     /// How many replies have left a pipeline under it, and no request has taken their places.
     room: u16,
+    /// Its newest request gets no reply, though its station waits for one.
+    is_lost: bool,
     /// Its requests before this place have been given up.
     awaited_from: u64,
     /// One that can have come before this may be in a pipeline that has lost a reply.
@@ -65,6 +67,7 @@ impl Repeats {
             came,
             is_replied: false,
             room: 0,
+            is_lost: false,
             awaited_from,
             pipelined_until,
         };
@@ -114,6 +117,22 @@ impl Repeats {
     pub(super) fn handle_kept_back(&mut self, transaction: u16) {
         if let Some(at) = self.place_of(transaction) {
             self.ids[at].keep_back();
+        }
+    }
+
+    /// Notes that the newest request with this id gets no reply.
+    pub(super) fn handle_lost(&mut self, transaction: u16) {
+        if let Some(at) = self.place_of(transaction) {
+            self.ids[at].is_lost = true;
+        }
+    }
+
+    /// Keeps back the replies to the requests that promptly fill the room in a pipeline which has
+    /// lost one. Its station would take the first for the lost one.
+    pub(super) fn mind_gap(&mut self, transaction: u16, now: impl FnOnce() -> Instant) {
+        let id = self.place_of(transaction).map(|at| &mut self.ids[at]);
+        if let Some(id) = id.filter(|it| it.is_lost && it.room > 0) {
+            id.pipelined_until = now() + TIMEOUT_MIN;
         }
     }
 
@@ -214,6 +233,21 @@ mod tests {
         assert!(!repeats.would_give_up(0, at));
         repeats.handle_request(0, at..=at, false);
         assert!(repeats.would_give_up(0, at + TIMEOUT_MIN));
+    }
+
+    #[test]
+    fn a_request_that_promptly_fills_a_pipeline_with_a_gap_gets_no_reply() {
+        for (open, ms, is_given_up) in [(2, 1, true), (2, 500, false), (1, 1, false)] {
+            let (mut repeats, start) = (Repeats::default(), Instant::default());
+            (0..open).for_each(|_| _ = repeats.handle_request(0, start..=start, true));
+            repeats.handle_lost(0);
+            (1..open).for_each(|later| repeats.handle_reply(0, later));
+            let replied_at = start + 2 * TIMEOUT_MIN;
+            repeats.mind_gap(0, || replied_at);
+            let at = replied_at + Duration::from_millis(ms);
+            repeats.handle_request(0, at..=at, false);
+            assert_eq!(repeats.was_given_up(0, 0), is_given_up);
+        }
     }
 
     #[test]
