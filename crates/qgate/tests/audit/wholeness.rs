@@ -144,6 +144,24 @@ fn a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left() {
 }
 
 #[test]
+fn a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell() {
+    let mut site = Site::honest(&NODES, &traffic(100));
+    site.add_nodes(&["d", "e", "f"]);
+    let mut witness = Witness::open(&site.path("witness")).unwrap();
+    witness.round(&plant(&site), &FolderNodes::of(&site).remote()).unwrap();
+    let text = fs::read_to_string(site.path("plant")).unwrap();
+    let text = text.replace("'paint'\nnodes=['a','b','c']", "'wash'\nnodes=['d','e','f']");
+    fs::write(site.path("plant"), text).unwrap();
+    let alarms = NODES.map(|emptied| {
+        site.fill(emptied, &[], &[]);
+        let older = FolderNodes::of(&site);
+        NODES.iter().for_each(|node| older.say(node, Account::Guards([].into())));
+        witness.round(&plant(&site), &older.remote()).unwrap().alarms.len()
+    });
+    assert_eq!(alarms, [0, 0, 1]);
+}
+
+#[test]
 fn a_witness_sees_a_cell_only_through_a_quorum_and_where_the_roster_has_it() {
     let bodies = traffic(100);
     let mut site = Site::honest(&NODES, &bodies);

@@ -89,6 +89,8 @@ pub(crate) struct Standing {
     pub(crate) is_gone: bool,
     /// That is because its nodes have left the plant file too.
     pub(crate) has_left: bool,
+    /// It has left the plant file, and its nodes are of a release that doesn't list such a cell.
+    pub(crate) is_unlisted: bool,
 }
 
 /// A node that may have a cell's chain.
@@ -186,6 +188,7 @@ impl Homes {
         let is_vouched = in_quorum().any(|replica| replica.leads || replicas.len() > 1);
         let (home, is_removed) = (self.home(cell), self.removed.contains(cell));
         let has_left = replicas.is_empty() && home.len() < 2;
+        let is_older = |node: &String| matches!(accounts.get(node), Some(Account::Guards(_)));
         let has_answered = |node: &String| matches!(accounts.get(node), Some(Account::Keeps(_)));
         // Such a cell takes no more writes, and no node is left to wait for.
         let is_stranded =
@@ -225,6 +228,7 @@ impl Homes {
             is_removed,
             is_gone: has_left || is_stranded && longest == 0,
             has_left,
+            is_unlisted: is_removed && home.len() > 1 && home.iter().all(is_older),
         }
     }
 }
