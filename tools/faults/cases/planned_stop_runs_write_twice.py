@@ -26,7 +26,8 @@ def run(trigger: bool) -> None:
     settings = f'floating_address = "{FLOATING[0]}"\ntimeout_ms = 5000'
     cells = cell(controllers=controller(address=NETWORK_DEVICE, settings=settings))
     plant = Plant(cells, "deadline_ms = 400", on_network=True).start_all()
-    holder = plant.status()["cells"][0]["addresses"][0]["holder"]
+    holder = within(PATIENCE, lambda: plant.status()["cells"][0]["addresses"][0]["holder"])
+    require(holder, "no node took the address")
 
     def answer(request: Frame) -> bytes | None:
         if request.pdu == DOSE and device.values().count(777) == 1:

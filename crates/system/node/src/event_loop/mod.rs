@@ -286,7 +286,11 @@ impl EventLoop {
                     self.stations.reply(ticket, &reply, waited)
                 }
                 Event::Offer(offer) => {
-                    let is_open = self.stations.is_open(offer.ticket.connection);
+                    let connection = offer.ticket.connection;
+                    // A holder that leaves by plan reads no more, but keeps the address for its answers.
+                    let is_open = self.stations.is_open(connection)
+                        || (self.stations.waits_at_floating_address(connection))
+                            .is_some_and(|controller| self.engine.is_handing_over(controller));
                     let reply = self.engine.settle_offer(clock::now(), &offer, is_open);
                     self.stations.reply(offer.ticket, &reply, offer.waited);
                 }

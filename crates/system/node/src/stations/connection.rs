@@ -492,6 +492,11 @@ impl Connection {
         self.input != Input::Ended && tcp_info(&self.stream).tcpi_state == TCP_ESTABLISHED
     }
 
+    /// Whether its station has neither begun to close it, nor sent anything that is unread.
+    pub(super) fn is_station_waiting(&self) -> bool {
+        self.stream.peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+    }
+
     /// Whether nothing is left to read, to wait for or to send.
     pub(super) fn is_finished(&self) -> bool {
         self.input == Input::Ended

@@ -37,6 +37,13 @@ impl Stations {
         its.filter_map(|(_, it)| it.park()).collect()
     }
 
+    /// The controller at whose floating address a connection's station still waits.
+    pub(crate) fn waits_at_floating_address(&self, connection: u64) -> Option<ControllerId> {
+        let connection = &self.connections[self.slot_of(connection)?];
+        let plan = &self.ports[connection.port].plan;
+        (plan.listener.is_floating && connection.is_station_waiting()).then_some(plan.controller)
+    }
+
     /// Acts on [`Event::Adopt`](qgate_cell::Event::Adopt).
     pub(crate) fn adopt(
         &mut self,

@@ -567,3 +567,22 @@ fn a_controllers_return_cuts_off_no_slow_write_of_another() {
     world.run_for(ms(3_000));
     assert!(world.history().requests[write].heard, "its answer was lost");
 }
+
+#[test]
+fn a_planned_stop_waits_for_long_writes_though_each_is_well_within_the_deadline() {
+    let mut world = patient_cell(Settings {
+        source_addresses: true,
+        controller_deadline: Some(ms(3_000)),
+        service_time: ms(300),
+        ..Settings::default()
+    });
+    for _ in 0..20 {
+        world.write(B, 0);
+        world.run_for(ms(600));
+    }
+    let requests = Vec::from_iter((0..5).map(|_| world.write(B, 0).unwrap()));
+    world.run_for(ms(100));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    assert!(world.run_until(ms(3_000), |world| world.leader(0).is_some_and(|it| it != A)));
+    assert!(requests.iter().all(|&it| world.history().requests[it].heard));
+}

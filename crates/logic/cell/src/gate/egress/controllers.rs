@@ -376,6 +376,7 @@ impl Controllers {
         const QUICK_ANSWERS_MIN: u8 = 16;
         let mut listed = self.slots.iter().filter(|it| it.place.is_some());
         controller.quick_answers < QUICK_ANSWERS_MIN
+            || controller.was_long
             || listed.any(|it| it.config.deadline < controller.config.deadline)
     }
 
