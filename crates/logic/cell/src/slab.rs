@@ -122,9 +122,9 @@ pub(crate) struct Deadline {
 }
 
 impl OpenPoll {
-    /// Whether it takes an answer from a route that it has left. The new route's could come too
-    /// late, and that one can't be older than an earlier poll's.
-    pub(crate) fn takes_any_answer(&self) -> bool {
+    /// Whether a route that it has left should still answer it. The new route's answer could come
+    /// too late, and that one can't be older than an earlier poll's.
+    pub(crate) fn is_lasting(&self) -> bool {
         self.late_at.is_set() && self.came_alone
     }
 }

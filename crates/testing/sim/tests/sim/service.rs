@@ -175,3 +175,17 @@ fn a_blip_of_a_follower_leaves_a_connections_polls_in_order() {
         assert!(replies.is_sorted_by_key(|(at, _)| *at), "{blip} ms");
     }
 }
+
+#[test]
+fn a_blip_of_a_follower_has_no_slow_poll_wait_for_its_second_copy() {
+    let (service_time, controller_timeout) = (ms(300), ms(2_000));
+    let mut world = plant(Settings { service_time, controller_timeout, ..Settings::default() }, 0);
+    let first = world.poll(B, 0).unwrap();
+    let second = world.follow(first, &[3, 0, 1, 0, 1]).unwrap();
+    world.run_for(ms(10));
+    world.inject(Fault::ResetLink(A, B), ms(30));
+    world.run_for(ms(700));
+    for poll in [first, second] {
+        assert!(matches!(world.history().requests[poll].replies[..], [(_, Reply::Answer(_))]));
+    }
+}

@@ -41,6 +41,8 @@ pub(crate) struct Ingress {
     order: ConnectionOrder,
     /// How often the route has changed.
     routes: u32,
+    /// The last route that served polls, and that count when it began. A wait doesn't end it.
+    server: (Route, u32),
     polls: u64,
     polls_unanswered: u64,
     /// Nothing can have been committed without it since it last had a leader.
@@ -65,6 +67,7 @@ impl Ingress {
             cell,
             order: ConnectionOrder::new(),
             routes: 0,
+            server: (Route::Direct, 0),
             polls: 0,
             polls_unanswered: 0,
             is_up_to_date: false,
@@ -165,11 +168,12 @@ impl Ingress {
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
             Message::PollReply { route, connection, turn, answer, worked_us } => {
-                // Even the same leader's reply to an earlier copy could pass the polls ahead of it.
+                // The same server's answer to an earlier copy must not pass the polls ahead of it.
+                let is_in_turn =
+                    || route >= self.server.1 && self.order.is_oldest_poll((connection, turn));
+                let poll = || self.order.poll(&host.polls, (connection, turn));
                 let counts = route == self.routes
-                    || answer.is_some()
-                        && (self.order.poll(&host.polls, (connection, turn)))
-                            .is_some_and(OpenPoll::takes_any_answer);
+                    || answer.is_some() && (is_in_turn() || poll().is_some_and(|it| it.came_alone));
                 let answered_at = answer.map(|_| host.instant());
                 if counts
                     && let Some(mut poll) =
@@ -314,6 +318,9 @@ impl Ingress {
     /// Has all that is under way sent again, since the old route may have lost it.
     pub(in crate::gate) fn reroute(&mut self, now: Instant, route: Route) {
         self.routes = self.routes.wrapping_add(1);
+        if route != self.server.0 && !matches!(route, Route::Waiting { .. }) {
+            self.server = (route, self.routes);
+        }
         self.order.reroute();
         self.relay.reroute(now, route);
     }
@@ -469,7 +476,7 @@ impl Ingress {
                     unit,
                     pdu,
                 };
-                let message = match host.polls[handle].takes_any_answer() {
+                let message = match host.polls[handle].is_lasting() {
                     true => Message::LastingPoll(poll),
                     false => Message::Poll(poll),
                 };

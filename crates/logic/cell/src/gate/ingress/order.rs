@@ -262,6 +262,11 @@ impl ConnectionOrder {
         Some(&polls[open[open.binary_search_by_key(&turn, |&(turn, _)| turn).ok()?].1])
     }
 
+    pub(super) fn is_oldest_poll(&self, (id, turn): (u64, Turn)) -> bool {
+        let oldest = self.place_of(id).and_then(|at| self.connections[at].polls.first());
+        oldest.is_some_and(|it| it.0 == turn)
+    }
+
     /// Notes that the requests which wait on a connection have waited so long for its controller.
     pub(super) fn excuse_waiting(&self, host: &mut Host, id: u64, worked_us: u32) {
         let Some(at) = self.place_of(id) else { return };
