@@ -10,7 +10,7 @@ A model that had written none of the product, on real processes.
 Any one common word in a title, such as `slave` or `serial`, excused a column of numbers.
 
 ## Fix
-Every word must be such a one, as in a list of tags.
+Every word must be such a one, neutral words such as `number` aside.
 
 ## Test
 `a_column_that_may_be_a_setting_is_read_or_refused` has two more titles. It fails without the fix and passes with it.
@@ -19,4 +19,4 @@ Every word must be such a one, as in a list of tags.
 More lists need `--ignore`, which the error names.
 
 ## Attempts
-None failed.
+The first fix counted `Nr` as harmless by itself, and refused `Asset tag`. Another model saw both.

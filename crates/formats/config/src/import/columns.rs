@@ -26,9 +26,11 @@ const HINTS: [(&str, &str); 16] = [
     ("logged", "logged_reads"),
 ];
 
-/// A title of these words alone names a column whose numbers are no port and no time.
-const HARMLESS: [&str; 23] = [
-    "address",
+/// Words that say nothing about a column by themselves.
+const NEUTRAL: [&str; 7] = ["address", "device", "no", "nr", "number", "tag", "version"];
+
+/// A title of these and neutral words alone names a column whose numbers are no port and no time.
+const HARMLESS: [&str; 18] = [
     "asset",
     "comment",
     "comments",
@@ -38,17 +40,13 @@ const HARMLESS: [&str; 23] = [
     "id",
     "line",
     "model",
-    "no",
     "note",
     "notes",
-    "nr",
-    "number",
     "rack",
     "serial",
     "slave",
     "slot",
     "unit",
-    "version",
     "vlan",
     "year",
 ];
@@ -136,7 +134,9 @@ fn likely_setting<'a>(words: &str, fields: impl Iterator<Item = &'a str>) -> Opt
     let has_modbus_port =
         fields.iter().any(|it| matches!(whole_number(it), Some(502 | 1502 | 5020)));
     let counts_rows = fields.iter().zip(1..).all(|(field, row)| whole_number(field) == Some(row));
-    let is_harmless = counts_rows || words.split('_').all(|word| HARMLESS.contains(&word));
+    let telling = Vec::from_iter(words.split('_').filter(|word| !NEUTRAL.contains(word)));
+    let is_harmless =
+        counts_rows || !telling.is_empty() && telling.iter().all(|word| HARMLESS.contains(word));
     let hinted = HINTS.iter().find(|(start, _)| format!("_{words}").contains(&format!("_{start}")));
     match hinted {
         _ if fields.is_empty() => None,
