@@ -18,7 +18,7 @@ In the finder's script, the second run releases both segments. The script still 
 
 ## Cost
 Each run mends one segment of a cell. `status` shows the damage until the node next reads that history.
-Damage that the archiver doesn't read, as in most of a segment's blocks, stops nothing and stays until the segment is released. A mend takes room for two segments, and on a fuller disk the command only repeats its report of the damage.
+Damage that the archiver doesn't read, as in most of a segment's blocks, stops nothing and stays until the segment is released. `damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended` shows that, and is expected to fail. A mend takes room for two segments, and on a fuller disk the command only repeats its report of the damage.
 
 ## Attempts
 Releasing the segment on the archive's copy alone would have changed five reads on the path that deletes files.

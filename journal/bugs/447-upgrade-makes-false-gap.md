@@ -16,7 +16,7 @@ Such a node's list no longer shows that it lacks a cell, so the reader searches 
 `a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left` in `crates/qgate/tests/audit/wholeness.rs` now has such nodes, and was seen to fail without the fix. The finder's script passes.
 
 ## Cost
-Until a removed cell's nodes are upgraded, the feed and the witness report no success, and name that cell. If it never ran, a search of the whole plant exits with 2.
+Until a removed cell's nodes are upgraded, the feed and the witness report no success, and name that cell. If it never ran, a search of the whole plant exits with 2, until `qgate init --forget` is run. `a_removed_cell_that_never_ran_fails_no_search_on_nodes_of_an_earlier_release` shows that, and is expected to fail. We kept the fix, since a search that silently leaves out a cell is worse.
 
 ## Attempts
 The first fix covered only cells that the roster knows to have run, and a roster of 0.3.0 knows of none.

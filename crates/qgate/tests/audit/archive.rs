@@ -218,6 +218,18 @@ fn a_damaged_segment_that_the_archive_has_is_mended_and_then_released() {
     assert!(evidence.any(|file| fs::read(file.unwrap().path()).unwrap() == damaged));
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "NOT INTACT")]
+fn damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended() {
+    let site = sealed();
+    make_archive(&site, "shelf");
+    site.qgate("archive plant a --to shelf").expect(0, "copied: 1");
+    site.flip(LOCAL, 5_000_000);
+    _ = site.qgate("archive plant a --to shelf");
+    site.qgate("verify plant a").expect(0, "Intact");
+}
+
 #[test]
 fn a_run_copies_what_was_signed_when_it_began() {
     let (bodies, site) = (traffic(300), Site::new());

@@ -143,6 +143,25 @@ fn a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left() {
     assert_eq!([0, 1].map(|_| run_once(&folders).0.lines), [1, 0]);
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "left: [false, true]")]
+fn a_removed_cell_that_never_ran_fails_no_search_on_nodes_of_an_earlier_release() {
+    let mut site = Site::new();
+    site.add_nodes(&["d", "e", "f"]);
+    NODES.iter().for_each(|node| site.open(node).close().unwrap());
+    let text = fs::read_to_string(site.path("plant")).unwrap();
+    let text = text.replace("'paint'\nnodes=['a','b','c']", "'wash'\nnodes=['d','e','f']");
+    fs::write(site.path("plant"), text).unwrap();
+    let nodes = FolderNodes::of(&site);
+    let is_missed = [Account::Keeps, Account::Guards].map(|account| {
+        NODES.iter().for_each(|node| nodes.say(node, account([].into())));
+        let lines = ask(&mut nodes.remote(), "partial=true").unwrap();
+        lines.iter().any(|it| it["gap"] == "unanswered" && it["cells"][0] == "paint")
+    });
+    assert_eq!(is_missed, [false, false]);
+}
+
 #[test]
 fn a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell() {
     let mut site = Site::honest(&NODES, &traffic(100));
