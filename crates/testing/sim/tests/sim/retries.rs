@@ -384,3 +384,22 @@ fn write_to_unit_0_is_no_broadcast_unless_the_plant_file_says_so() {
     world.run_for(ms(2_000));
     assert_eq!(deliveries(world.history(), write), 1);
 }
+
+#[test]
+fn resend_that_waits_out_a_new_leader_s_hold_is_not_run() {
+    for wait in (300..1_000).step_by(100) {
+        let (service_time, controller_timeout) = (ms(100), ms(1_000));
+        let usual = Settings { service_time, controller_timeout, window: 4, ..Settings::default() };
+        let mut world = plant(Settings { controller_deadline: Some(ms(2_000)), ..usual }, 0);
+        world.run_for(ms(2_000));
+        let write = slow_write(&mut world, 3, |it| it.poll(B, 0));
+        world.run_for(ms(60));
+        world.inject(Fault::CutController(A, 0), FOR_GOOD);
+        world.poll(C, 0);
+        world.run_for(ms(wait));
+        assert_ne!(world.leader(0), Some(A));
+        world.resend_through(B, write).unwrap();
+        world.run_for(ms(4_000));
+        assert_eq!(deliveries(world.history(), write), 1, "after {wait} ms");
+    }
+}
