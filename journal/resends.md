@@ -55,19 +55,32 @@ In seed 700005951, damage set a log back, and its note of the node's replies wit
 A second model read both allowances. Neither allows an answer. The first holds only for a write that got silence, and the second is the recorded cost of that bug's fix.
 
 ## Fresh seeds that failed
+After 754,000 fresh seeds on earlier commits, 1,130,000 more ran on ten commits as the last fixes landed. A quarter had `--scans` and a quarter `--no-ids`, and 26 failed. The last 55,000 ran on 973f660a, and one of those failed.
 None lost or reordered a record of the chain. A seed repeats only on the commit that it ran on, so the bugs have scripted tests.
 
 | seeds | cause |
 | --- | --- |
 | 25803, 700209024, 700264418 | A retry behind new requests got its answer, where the manual says silence. That was [bug 423](bugs/423-repeat-behind-new-requests-gets-old-answer.md). |
-| 810389157 | The same, behind a command that passed for a resend of itself. That was [bug 450](bugs/450-new-command-passes-for-its-own-resend.md). |
+| 810389157, and probably 810579097 with `--no-ids` | The same, behind a command that passed for a resend of itself. That was [bug 450](bugs/450-new-command-passes-for-its-own-resend.md). |
 | 810368110 | A refused write was neither logged nor counted. That was [bug 448](bugs/448-stop-loses-refusals-of-a-draft-cell.md). |
-| 810501078 | A refused write was logged twice. That is [bug 452](bugs/452-restored-disk-logs-refusal-twice.md), which is open. |
+| 810643722 | A retry ran twice. That was [bug 457](bugs/457-timed-out-resend-counts-as-heard.md). |
+| 810501078, 810565916 | A refused write was logged twice. That is [bug 452](bugs/452-restored-disk-logs-refusal-twice.md), which is open. |
 | 700078231, 810232426 and 810410665, with `--scans` | The retry of a refused write was dropped as `duplicate`. That is [bug 424](bugs/424-retry-of-refused-write-is-called-duplicate.md), which is open. |
 | 810205716, and 810111873 with `--scans` | The same after a race. That is [bug 426](bugs/426-race-drops-retry-of-refused-write.md), which is open. |
 | 700054412 with `--no-ids` | An earlier leader's write lay in the network for over `transit_max_ms`, and later writes got each other's answers. That is [bug 31](bugs/031-order-without-a-source-address.md), which is open. The checker excuses it only for polls. |
 | 810082946 | A node restarted in 83 µs, and took its leader for lost for 3 ms. A stray packet of its last process seems to be why. The retry of a write that was under way then was dropped, as the manual allows after a loss. The checker expects no loss there, and we left it so. |
 | Eight others | The checkers were wrong about the manual. That is [bug 425](bugs/425-checkers-lacked-cases-of-silence.md). |
+
+These were not traced to a cause, and have no scripted test:
+
+| seeds | what was seen |
+| --- | --- |
+| 811083695 | **A retry ran twice.** Its node was wiped just after the write ran, and 80 ms later a peer's disk was set back. The third try, on the wiped node, ran. It fails on ddc9398a too. |
+| 810936565 with `--no-ids` | **The resend of a write that ran got exception 10.** Its node had been killed, and its station had sent that frame many times since. |
+| 810967002 | With no fault, the lead moved three times in 150 ms, about half a second after a wiped node had returned. |
+| 810520628 and 810869664; 810694315, 810832786 and 811033831 with `--scans`; 810515766 and 810759350 with `--no-ids` | The retry of a refused write was dropped as `duplicate`, which looks like bugs 424 and 426. |
+| 810687793, and 810858644 with `--no-ids` | The retry of a write that had run was dropped as `duplicate`, where the checker expects it to run. The first came just after a race. |
+| 810727587 | A write that lay in a stall was marked `maybe_late`, where the checker demands `late`. The manual allows either. |
 
 Two seeds failed only on earlier commits, and no fix is known to be theirs: 700087011 with `--no-ids` failed `Progress`, and 700096899 with `--scans` failed `LateWritesMarked`.
 
