@@ -42,3 +42,13 @@ def lose(*matches: str, on_loopback: bool = False) -> None:
     rules = "".join(f"{match} drop; " for match in matches)
     chain = f"chain lose {{ type filter hook {hook} priority 0; {rules} }};"
     shell(f"nft 'flush ruleset; table {family} faults {{ {chain} }}'")
+
+
+def cut_at_confirmation(sender: tuple[str, int], register: int, milliseconds: int) -> None:
+    """Has a host's cable cut for so long, once, as `sender` confirms a write to `register`."""
+    shell(f"""nft 'table bridge blip {{
+set cut {{ type ifname; flags dynamic,timeout; timeout {milliseconds}ms; }};
+set done {{ type ifname; flags dynamic; }};
+chain blip {{ type filter hook forward priority 0; iifname @cut drop; oifname @cut drop;
+ip saddr {sender[0]} tcp sport {sender[1]} tcp doff 8 @th,312,24 0x06{register:04x} \
+iifname != @done add @cut {{ iifname }} add @done {{ iifname }} drop; }}; }}'""")

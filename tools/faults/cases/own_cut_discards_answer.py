@@ -5,21 +5,14 @@ The right result is that the write runs once, and that the station gets the conf
 """
 
 from ..abandoning import OLD, SCREEN, Abandoning
-from ..case import Expect, require, shell, verdict, within
+from ..case import Expect, require, verdict, within
 from ..modbus import Station, read, write
+from ..network import cut_at_confirmation
 from ..plant import NODES, PORT
 
 BUG = 451
 EXPECT = Expect.SOUND
-
 REGISTER = 41
-# The first packet that confirms a write to that register sets off the cut.
-CUT = f"""table bridge blip {{
-set cut {{ type ifname; flags dynamic,timeout; timeout 1s; }};
-set done {{ type ifname; flags dynamic; }};
-chain blip {{ type filter hook forward priority 0; iifname @cut drop; oifname @cut drop;
-tcp sport {PORT} tcp doff 8 @th,312,24 0x06{REGISTER:04x} iifname != @done \
-add @cut {{ iifname }} add @done {{ iifname }} drop; }}; }}"""
 
 
 def run(trigger: bool) -> None:
@@ -29,7 +22,7 @@ def run(trigger: bool) -> None:
     for _ in range(300):
         screen.ask(read())
     if trigger:
-        shell(f"nft '{CUT}'")
+        cut_at_confirmation((address, PORT), REGISTER, 1000)
     answers = []
 
     def has_run() -> bool:

@@ -78,10 +78,11 @@ impl<J: Journal> Engine<J> {
         &self.host.leaving
     }
 
-    /// Reports that a connection was reset before its station had acknowledged such an answer.
-    pub fn handle_discarded(&mut self, now: Now, answer: Leaving) {
+    /// Reports that a connection ended before its station had acknowledged such an answer, and whether
+    /// the node knows that it `was_cut`.
+    pub fn handle_discarded(&mut self, now: Now, answer: Leaving, was_cut: bool) {
         self.traffic_by_id(now, answer.cell.id, |it, host| {
-            it.gate.ingress.handle_discarded(host, answer)
+            it.gate.ingress.handle_discarded(host, answer, was_cut)
         });
     }
 

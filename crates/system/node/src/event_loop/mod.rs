@@ -197,8 +197,8 @@ impl EventLoop {
             self.engine.handle_kept_back(clock::now(), ticket);
         }
         self.stations.note_answers(self.engine.leaving());
-        while let Some(answer) = self.stations.poll_discarded() {
-            self.engine.handle_discarded(clock::now(), answer);
+        while let Some((answer, was_cut)) = self.stations.poll_discarded() {
+            self.engine.handle_discarded(clock::now(), answer, was_cut);
         }
         self.engine.handle_replies_sent();
 

@@ -63,8 +63,8 @@ pub(crate) struct Stations {
     to_write: Vec<u64>,
     /// The requests whose replies haven't been sent, until the engine has been told.
     kept_back: Vec<Ticket>,
-    /// Likewise, the answers that a reset has thrown away.
-    discarded: Vec<Leaving>,
+    /// Likewise, the answers that a close has thrown away, and whether a cut is known to be why.
+    discarded: Vec<(Leaving, bool)>,
     /// The connections whose answers to polls are gathering, and when those leave.
     gathering: Vec<u64>,
     gathers_until: Option<Instant>,
@@ -255,7 +255,7 @@ impl Stations {
     }
 
     /// One of those that its station may never have got.
-    pub(crate) fn poll_discarded(&mut self) -> Option<Leaving> {
+    pub(crate) fn poll_discarded(&mut self) -> Option<(Leaving, bool)> {
         self.discarded.pop()
     }
 
@@ -313,11 +313,9 @@ impl Stations {
         self.count_unread(slot);
         let mut connection = self.connections.remove(slot);
         // After this node's own cut, a station's farewell may come before the reset is due.
-        if connection.is_reset
-            || !connection.is_local && self.reach.is_suspect(connection.opened_at)
-        {
-            self.discarded.extend(connection.unacknowledged_answers());
-        }
+        let was_cut = connection.is_reset
+            || !connection.is_local && self.reach.is_suspect(connection.opened_at);
+        self.discarded.extend(connection.unacknowledged_answers().map(|it| (it, was_cut)));
         self.paths.remove(&mut connection);
         self.room.give_back();
         self.ports[connection.port].connections -= 1;

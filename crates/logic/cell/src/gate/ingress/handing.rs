@@ -55,9 +55,11 @@ impl Ingress {
         }
     }
 
-    /// Takes back the report of an answer that a reset may have destroyed.
-    pub(crate) fn handle_discarded(&mut self, host: &mut Host, answer: Leaving) {
-        if let Offered::Write { sequence, index, is_counting } = answer.subject {
+    /// Takes back the report of an answer that may not have arrived, unless no fault was seen.
+    pub(crate) fn handle_discarded(&mut self, host: &mut Host, answer: Leaving, was_cut: bool) {
+        if let Offered::Write { sequence, index, is_counting } = answer.subject
+            && (was_cut || self.relay.has_lost_peer_since(answer.arrival))
+        {
             match is_counting {
                 true => self.relay.owe_answer(host.instant(), sequence, index),
                 false => self.relay.doubt_answer(host.instant(), (sequence, index), answer.arrival),

@@ -228,10 +228,14 @@ impl Relay {
     ) {
         // Peers that lost this node have listed it if they had to, and have seen what its station
         // has sent them since. A listing that reached them only now would stop a new command.
-        if self.peer_lost_at < arrival {
+        if !self.has_lost_peer_since(arrival) {
             self.unlisted.push((index, Handing::Discarded));
         }
         self.tell_handing(now, sequence, Handing::Discarded);
+    }
+
+    pub(in crate::gate) fn has_lost_peer_since(&self, time: Instant) -> bool {
+        time <= self.peer_lost_at
     }
 
     /// Takes the index of a write that has had its reply. A node that wakes may give up on one
