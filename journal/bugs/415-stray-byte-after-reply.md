@@ -20,6 +20,7 @@ None. **What is open** is that such a byte still spoils a next request that come
 
 ## Attempts
 The first version also joined a request's first byte to a stray one that had come before the reply, and so closed the connection. Another model found that.
-`a_request_may_come_in_pieces_behind_a_stray_byte_that_came_before_the_reply` covers it.
+Refusing any byte after the reply in that case lost the second of two stray ones. Both are now kept, under the rule for those that come before it.
+`a_request_may_come_in_pieces_behind_a_stray_byte_that_came_before_the_reply` covers both.
 
 We didn't apply the looser rule for bytes that come before the reply. A station that sends byte by byte, and at once after each reply, would have every request read at a false offset too, where it could pass its checksum by chance.

@@ -20,7 +20,7 @@ pub(super) struct Padding {
     expected_until: Instant,
     /// After this they are as likely to be the start of a request that comes in pieces.
     replied_at: Option<Instant>,
-    /// They came after it.
+    /// They all came after it.
     are_late: bool,
 }
 
@@ -38,21 +38,15 @@ impl Padding {
 
     /// Whether `len` further bytes may be padding, if the last of them came `at` that time.
     pub(super) fn admits(&self, len: usize, at: Instant) -> bool {
-        // If some came before the reply, those that follow it begin the next request.
-        let is_request = self.is_late(at) && !self.bytes.is_empty();
-        self.bytes.len() + len <= PADDING_MAX && at <= self.expected_until && !is_request
-    }
-
-    fn is_late(&self, at: Instant) -> bool {
-        self.replied_at.is_some_and(|it| at > it)
+        self.bytes.len() + len <= PADDING_MAX && at <= self.expected_until
     }
 
     pub(super) fn keep(&mut self, now: Instant, came_at: Instant, bytes: &[u8]) {
+        if self.bytes.is_empty() {
+            self.are_late = self.replied_at.is_some_and(|it| came_at > it);
+        }
         self.bytes.extend_from_slice(bytes);
         self.until = now + PARTIAL_FRAME_TIME_MAX;
-        if !bytes.is_empty() {
-            self.are_late = self.is_late(came_at);
-        }
     }
 
     pub(super) fn clear(&mut self) {
@@ -135,14 +129,19 @@ mod tests {
     #[test]
     fn a_request_may_come_in_pieces_behind_a_stray_byte_that_came_before_the_reply() {
         let at = |ms| Instant::default() + Duration::from_millis(ms);
-        let (mut padding, next) = (Padding::default(), request(1, &[6, 0, 117, 0, 1]));
-        padding.handle_request(at(0));
-        padding.handle_reply(at(20));
-        padding.keep(at(21), at(1), &[0]);
-        for end in 1..=next.len() {
-            let stream = [padding.bytes(at(30)), &next[..end]].concat();
-            assert_eq!(padding.strip(Dialect::Standard, &stream), &next[..end]);
-            assert!(end > 1 || !padding.admits(1, at(30)));
+        let next = request(1, &[6, 0, 117, 0, 1]);
+        // The byte that follows the reply is the request's first, or a second stray one.
+        for (second, rest) in [(next[0], &next[1..]), (b'\n', &next[..])] {
+            let mut padding = Padding::default();
+            padding.handle_request(at(0));
+            padding.handle_reply(at(20));
+            padding.keep(at(21), at(1), b"\r");
+            assert!(padding.admits(1, at(25)));
+            padding.keep(at(25), at(25), &[second]);
+            let half = [padding.bytes(at(30)), &rest[..3]].concat();
+            let partial = padding.strip(Dialect::Standard, &half);
+            let stream = [padding.bytes(at(35)), partial, &rest[3..]].concat();
+            assert_eq!(padding.strip(Dialect::Standard, &stream), next);
         }
     }
 
