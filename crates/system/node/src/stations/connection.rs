@@ -412,6 +412,7 @@ impl Connection {
         // A broadcast's sender expects none, and one that asks several units may go by those.
         if self.framing == Some(Framing::Mbap)
             && unit != 0
+            && !self.tries.is_retried(later)
             && self.newest == (transaction, unit)
             && !self.repeats.was_given_up(transaction, later)
         {
@@ -1007,6 +1008,16 @@ mod tests {
             });
             assert_eq!(is_sent(&mut pair.1, 1, Told::Answer), is_answered);
         }
+    }
+
+    #[test]
+    fn a_dropped_retry_leaves_no_gap_that_the_next_write_would_fill() {
+        let pair = &mut retried(None, true);
+        let retry = Ticket { connection: 0, number: 1, transaction: 7, unit: 1, function: 6 };
+        pair.1.handle_silence(retry);
+        assert!(is_sent(&mut pair.1, 0, Told::Answer));
+        feed(pair, &command(7, 2));
+        assert!(is_sent(&mut pair.1, 2, Told::Answer));
     }
 
     #[test]

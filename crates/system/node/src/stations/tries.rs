@@ -87,6 +87,11 @@ impl Tries {
         is_sent
     }
 
+    /// Whether such a request is one of several tries, of which another may yet be answered.
+    pub(super) fn is_retried(&mut self, later: u16) -> bool {
+        self.find(later).is_some_and(|(series, _)| series.places.end - series.places.start > 1)
+    }
+
     /// Whether some try of such a request has been answered.
     pub(super) fn has_answered(&mut self, later: u16) -> bool {
         self.find(later).is_some_and(|(series, _)| series.told == Some(Told::Answer))

@@ -392,3 +392,14 @@ fn write_that_waits_for_its_station_s_slow_poll_is_run_and_confirmed() {
         assert_eq!([poll, write].map(|it| is_answered(&world, it)), [true; 2], "{deadline} ms");
     }
 }
+
+#[test]
+fn write_passes_its_station_s_slow_poll_while_that_leaves_time_for_its_answer() {
+    let usual = Settings { window: 4, controller_deadline: Some(ms(500)), ..Settings::default() };
+    let (mut world, first) = station_with_one_id(usual, 700, B);
+    world.follow(first, &POLL);
+    world.run_for(ms(20));
+    let write = world.follow(first, &[6, 0, 40, 0, 1]).unwrap();
+    world.run_for(ms(4_000));
+    assert!(is_answered(&world, write));
+}

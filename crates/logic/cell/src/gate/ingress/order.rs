@@ -28,7 +28,7 @@ use crate::request::{Access, LateAt, Pdu, Request, Ticket};
 use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
 /// What a write that passes a poll needs for its commit and its answer's way back.
-const PASSING_MARGIN: Duration = Duration::from_millis(50);
+const PASSING_MARGIN: Duration = Duration::from_millis(15);
 /// Past this many requests of one cell, a connection gets only its share of room for polls.
 const REQUESTS_MAX: usize = 1 << 13;
 /// Bounds the work for each answer. Only a station with ids has a deeper pipeline, and it needs no excuse.
