@@ -10,7 +10,7 @@ A station with id 0 had ON confirmed, and its node was cut off before the statio
 The node took its answer back during the cut, and the leader heard of that only afterwards. Only a write that comes after such a listing counted as the station's next command.
 
 ## Fix
-A node that has lost a peer since the write came only overrules its report, which matters where the peers have listed the write themselves. Otherwise the leader looks in its log for a later command under that id.
+A node that has been without a quorum since the write came only overrules its report, which matters where the peers have listed the write themselves. Otherwise the leader looks in its log for a later command under that id.
 
 ## Test
 The case `returning_node_stops_new_command` shows the fault without the fix, and passes with it. So does the finder's script.

@@ -62,7 +62,12 @@ impl Ingress {
         {
             match is_counting {
                 true => self.relay.owe_answer(host.instant(), sequence, index),
-                false => self.relay.doubt_answer(host.instant(), (sequence, index), answer.arrival),
+                false => self.relay.doubt_answer(
+                    host.instant(),
+                    (sequence, index),
+                    answer.arrival,
+                    was_cut,
+                ),
             }
             host.advance_soon();
         }

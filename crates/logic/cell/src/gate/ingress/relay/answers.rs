@@ -225,10 +225,11 @@ impl Relay {
         now: Instant,
         (sequence, index): (u64, u64),
         arrival: Instant,
+        was_cut: bool,
     ) {
         // Peers that lost this node have listed it if they had to, and have seen what its station
         // has sent them since. A listing that reached them only now would stop a new command.
-        if !self.has_lost_peer_since(arrival) {
+        if was_cut && self.stranded_at < arrival {
             self.unlisted.push((index, Handing::Discarded));
         }
         self.tell_handing(now, sequence, Handing::Discarded);

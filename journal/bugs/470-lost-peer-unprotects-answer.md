@@ -1,0 +1,22 @@
+# 470: the loss of another node lets the retry of a discarded answer run
+
+## Found by
+A model that was asked to break the latest fixes, on real nodes. The fix of bug 459 had caused it.
+
+## How it showed
+A station's cut caught a write's answer, and another node was stopped meanwhile. The retry ran again, in 9 of 9 tries.
+
+## Cause
+That fix took the loss of any peer for a sign that the peers had lost this node, and listed nothing.
+
+## Fix
+Only a node that has been without a quorum leaves the listing to its peers.
+
+## Test
+The case `cut_and_lost_peer_run_retry` shows the fault without the fix, and passes with it. So does the finder's script.
+
+## Cost
+An answer that another fault had already held up is still not listed at such a reset.
+
+## Attempts
+The first one worked.
