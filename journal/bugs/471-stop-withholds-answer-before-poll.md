@@ -1,0 +1,22 @@
+# 471: a planned stop withholds a slow write's answer if its station polls meanwhile
+
+## Found by
+A model that was asked to break the latest fixes, on real nodes.
+
+## How it showed
+The leader held a floating address, and was stopped under a write of 0.5 s. The station, which counted its ids, then sent a poll. It got a reset instead of the write's answer, and its retry under a new id ran again.
+
+## Cause
+This is what is left of bug 464. A leaving holder reads no more, and takes any unread byte for a sign that the station has given the write up.
+
+## Fix
+None yet. An unread request under another id shouldn't count. The node must then also discard it before it closes, or its reset may overtake the answer.
+
+## Test
+The fault case `planned_stop_withholds_answer_before_poll` is expected to show it.
+
+## Cost
+None.
+
+## Attempts
+None has been made, as it was found too late for a change to be tested.
