@@ -162,6 +162,20 @@ fn a_removed_cell_that_never_ran_fails_no_search_on_nodes_of_an_earlier_release(
     assert_eq!(is_missed, [false, false]);
 }
 
+/// This is a known issue. Such a node answers without waiting for its disk.
+#[test]
+#[should_panic(expected = "no node that answered has its newest records")]
+fn a_witness_sees_a_busy_cell_on_nodes_of_an_earlier_release() {
+    let bodies = traffic(100);
+    let site = Site::honest(&NODES, &bodies);
+    let (nodes, replica) = (FolderNodes::of(&site), in_quorum(bodies.len() as u64 + 1));
+    let account = Account::Guards([("paint".to_owned(), replica)].into());
+    NODES.iter().for_each(|node| nodes.say(node, account.clone()));
+    let mut witness = Witness::open(&site.path("witness")).unwrap();
+    let round = witness.round(&plant(&site), &nodes.remote()).unwrap();
+    assert!(round.unseen.is_empty(), "{round:?}");
+}
+
 #[test]
 fn a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell() {
     let mut site = Site::honest(&NODES, &traffic(100));
