@@ -412,13 +412,14 @@ impl Connection {
         // A broadcast's sender expects none, and one that asks several units may go by those.
         if self.framing == Some(Framing::Mbap)
             && unit != 0
+            && !self.mixes_units
             && !self.tries.is_retried(later)
             && self.newest == (transaction, unit)
             && !self.repeats.was_given_up(transaction, later)
         {
             if later > 0 {
                 self.repeats.handle_kept_back(transaction);
-            } else if !self.mixes_units {
+            } else {
                 self.repeats.handle_lost(transaction);
                 self.repeats.mind_gap(transaction, clock::instant);
             }
@@ -1018,6 +1019,25 @@ mod tests {
         assert!(is_sent(&mut pair.1, 0, Told::Answer));
         feed(pair, &command(7, 2));
         assert!(is_sent(&mut pair.1, 2, Told::Answer));
+    }
+
+    #[test]
+    fn a_dead_unit_s_silence_spares_the_other_units_of_its_batch() {
+        let (pair, mut dead) = (&mut pair(), command(7, 1));
+        dead[6] = 9;
+        feed(pair, &[&dead[..], &command(7, 2), &dead].concat());
+        // This thread may have been held up, so they are dated afresh.
+        let now = clock::instant();
+        pair.1.repeats = Repeats::default();
+        (0..3).for_each(|_| _ = pair.1.repeats.handle_request(7, now..=now, true));
+        pair.1.handle_silence(Ticket {
+            connection: 0,
+            number: 0,
+            transaction: 7,
+            unit: 9,
+            function: 6,
+        });
+        assert!(is_sent(&mut pair.1, 1, Told::Answer));
     }
 
     #[test]
