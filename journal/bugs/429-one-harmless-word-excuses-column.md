@@ -19,4 +19,4 @@ Every word must be such a one, neutral words such as `number` aside.
 More lists need `--ignore`, which the error names.
 
 ## Attempts
-The first fix counted `Nr` as harmless by itself, and refused `Asset tag`. Another model saw both.
+The first fix counted `Nr` as harmless by itself, and refused `Asset tag`. Another model saw both. The second took `device` for neutral, and so left out a serial server's ports under `Serial device`.

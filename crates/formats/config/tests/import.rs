@@ -123,6 +123,7 @@ fn a_column_that_may_be_a_setting_is_read_or_refused() {
         ("Slave response time (ms)", "2500", "timeout_ms"),
         ("Serial speed", "1200", "title it"),
         ("Nr", "10502", "device_port"),
+        ("Serial device", "4001", "device_port"),
         ("", "5020", "device_port"),
         ("Timeout (s)", "3", "timeout_ms"),
         ("Max. TCP connections", "1", "title it"),
@@ -131,7 +132,7 @@ fn a_column_that_may_be_a_setting_is_read_or_refused() {
         let error = one(&format!("ip,{title}"), &format!("10.0.2.1,{field}")).unwrap_err();
         assert!(error.contains(meant) && error.contains("--ignore"), "{title}: {error}");
     }
-    assert!(one("ip,Serial no.,Device ID,Asset tag", "10.0.2.1,4711,7,3").is_ok());
+    assert!(one("ip,Serial no.,Slave ID,Asset tag", "10.0.2.1,4711,7,3").is_ok());
     assert!(one("ip,Support,Year,Port (old)", "10.0.2.1,Acme,2009,").is_ok());
 
     let options = Options { ignore: vec!["switch port".into()], ..pool(["a1", "b1", "c1"]) };

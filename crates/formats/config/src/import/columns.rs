@@ -27,7 +27,7 @@ const HINTS: [(&str, &str); 16] = [
 ];
 
 /// Words that say nothing about a column by themselves.
-const NEUTRAL: [&str; 7] = ["address", "device", "no", "nr", "number", "tag", "version"];
+const NEUTRAL: [&str; 6] = ["address", "no", "nr", "number", "tag", "version"];
 
 /// A title of these and neutral words alone names a column whose numbers are no port and no time.
 const HARMLESS: [&str; 18] = [

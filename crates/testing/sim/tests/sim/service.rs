@@ -189,3 +189,17 @@ fn a_blip_of_a_follower_has_no_slow_poll_wait_for_its_second_copy() {
         assert!(matches!(world.history().requests[poll].replies[..], [(_, Reply::Answer(_))]));
     }
 }
+
+/// This is a known issue, bug 473.
+#[test]
+#[should_panic(expected = "the write was dropped")]
+fn the_second_copy_of_a_poll_that_has_been_answered_costs_no_write() {
+    let (service_time, controller_timeout) = (ms(300), ms(2_000));
+    let settings = Settings { service_time, controller_timeout, window: 1, ..Settings::default() };
+    let mut world = plant(settings, 0);
+    let poll = world.poll(B, 0).unwrap();
+    world.run_for(ms(10));
+    world.inject(Fault::ResetLink(A, B), ms(30));
+    assert!(world.run_until(ms(700), |it| !it.history().requests[poll].replies.is_empty()));
+    assert!(crate::forwards(&mut world, B), "the write was dropped");
+}
