@@ -20,3 +20,4 @@ None.
 
 ## Attempts
 The first fix left out a range that is archived, as another model found. `a_folder_takes_over_old_segments` now asks for one, and was seen to fail without that part.
+That part then hid the note of a release, so both are now given. `a_release_is_noted_however_much_was_forwarded_before_or_after_its_note` was seen to fail before.

@@ -2,7 +2,7 @@
 
 use qgate_audit::log::Utc;
 use qgate_chain::{FORMAT_VERSION, Record, Topic};
-use qgate_history::SEGMENT_RECORDS;
+use qgate_history::{Folder, SEGMENT_RECORDS};
 
 use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, settle};
 use crate::site::{Bodies, Site, traffic};
@@ -47,6 +47,10 @@ fn a_release_is_noted_however_much_was_forwarded_before_or_after_its_note() {
         let noted = [5, 15, 50, 65].map(|second| is_noted(&site, place, second));
         assert_eq!(noted, [false, true, true, false], "{place}");
     }
+    Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
+    let [from, to] = [15, 16].map(|second| Utc(after(second * SECOND)));
+    let export = site.qgate(&format!("export plant a --cell paint --from {from} --to {to}"));
+    export.expect(2, "are archived").expect(2, "was released");
 }
 
 #[test]

@@ -133,17 +133,14 @@ fn is_zero(count: &u64) -> bool {
 fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     window.check()?;
     let extent = search::extent(chain, window.indexes(), window.times())?;
-    if extent.is_none()
-        && search::reaches_archive(chain, window.indexes().start, window.times().as_ref())?
-    {
-        let note = Note::new(chain.cell(), Gap::Archived { archived_before: chain.range().start });
-        return Err(Error::Refused(format!("{note}; add --archive")));
-    }
+    let is_archived = extent.is_none()
+        && search::reaches_archive(chain, window.indexes().start, window.times().as_ref())?;
+    let archived = is_archived.then(|| Gap::Archived { archived_before: chain.range().start });
     extent.ok_or_else(|| {
         // A time in a release or a loss is mostly empty, though writes were made in it.
         let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));
         let found = HOLES.into_iter().filter(|hole| holes.iter().flatten().any(|it| it == hole));
-        let notes = found.map(|hole| Note::new(chain.cell(), hole));
+        let notes = found.chain(archived).map(|hole| Note::new(chain.cell(), hole));
         let empty = String::from("the range holds no records");
         Error::Refused(notes.fold(empty, |text, note| format!("{text}; note: {note}")))
     })
