@@ -176,6 +176,28 @@ fn a_witness_sees_a_busy_cell_on_nodes_of_an_earlier_release() {
     assert!(round.unseen.is_empty(), "{round:?}");
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "Shrunk")]
+fn a_witness_with_an_old_roster_raises_no_alarm_for_a_removed_cell_on_older_nodes() {
+    let bodies = traffic(100);
+    let mut site = Site::honest(&NODES, &bodies);
+    site.add_nodes(&["d", "e", "f"]);
+    let mut witness = Witness::open(&site.path("witness")).unwrap();
+    witness.round(&plant(&site), &FolderNodes::of(&site).remote()).unwrap();
+    NODES.iter().for_each(|node| site.fill(node, &bodies[..bodies.len() - 2], &[]));
+    ["d", "e", "f"].iter().for_each(|node| site.fill(node, &bodies, &[]));
+    let text = fs::read_to_string(site.path("plant")).unwrap();
+    let text = text.replace("'paint'\nnodes=['a','b','c']", "'wash'\nnodes=['d','e','f']");
+    fs::write(site.path("plant"), text).unwrap();
+    let older = FolderNodes::of(&site);
+    for node in ["a", "b", "c", "d", "e", "f"] {
+        older.say(node, Account::Guards([].into()));
+    }
+    let alarms = witness.round(&plant(&site), &older.remote()).unwrap().alarms;
+    assert!(alarms.is_empty(), "{alarms:?}");
+}
+
 #[test]
 fn a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell() {
     let mut site = Site::honest(&NODES, &traffic(100));
