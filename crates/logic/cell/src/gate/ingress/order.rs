@@ -7,7 +7,7 @@
 //!   If it passes one of those, the poll's answer might show its effect. So that poll waits, and is
 //!   given up unless the write is dropped. It then goes first, if no earlier write keeps it back.
 //!   No write passes a poll that came while the node had no quorum, or that slow commits may have
-//!   kept back. Nor does one that would by then be too late for its own answer.
+//!   kept back. Nor does one pass a lone poll if it would by then be too late for its own answer.
 //! - Writes never pass each other, and neither do polls.
 //!
 //! A request that is *released* can then go to any leader, which needs to know nothing of this.
@@ -221,8 +221,10 @@ impl ConnectionOrder {
         };
         let timing = controller.timing();
         let (cutoff, late_at) = (arrival + timing.cutoff(), LateAt::of(request, &timing));
-        // Only a poll's reply shows that the wait was the device's. Without that it would be dropped.
-        let until = |wait| match late_at.has_come(arrival + wait + PASSING_MARGIN) {
+        // Only a poll's reply shows that the wait was the device's, so passing a lone one may be futile.
+        let polls =
+            self.place_of(ticket.connection).map_or(0, |at| self.connections[at].polls.len());
+        let until = |wait| match polls == 1 && late_at.has_come(arrival + wait + PASSING_MARGIN) {
             true => cutoff,
             false => arrival + wait,
         };

@@ -19,6 +19,7 @@ struct Rig {
     records: Slab<Pending>,
     now: Instant,
     has_leader: bool,
+    reuses_ids: bool,
     connection: u64,
     controller: ControllerConfig,
     turn: u16,
@@ -33,6 +34,7 @@ impl Rig {
             records: Slab::default(),
             now: Instant(0),
             has_leader: true,
+            reuses_ids: false,
             connection: 7,
             controller: ControllerConfig::example(),
             turn: 0,
@@ -66,7 +68,7 @@ impl Rig {
             earlier: 1,
             first_transaction: 0,
             counted: 0,
-            reuses_ids: false,
+            reuses_ids: self.reuses_ids,
             epoch: None,
             pdu,
         };
@@ -259,4 +261,16 @@ fn a_poll_that_lay_unread_behind_a_moving_pipeline_is_not_given_up() {
     rig.push(&BLOCK);
     rig.now = Instant(0) + 2100 * MS;
     assert_eq!(rig.released(), [2]);
+}
+
+#[test]
+fn a_write_without_an_id_waits_out_a_lone_poll_but_passes_a_scan() {
+    for (polls, wait) in [(1, 900), (2, 540)] {
+        let mut rig = Rig::with(&[]);
+        (rig.reuses_ids, rig.controller.deadline) = (true, 1_000 * MS);
+        (0..polls).for_each(|_| rig.push(&BLOCK));
+        rig.push(&WRITE);
+        assert_eq!(rig.released().len(), polls);
+        assert_eq!((rig.wait(), rig.released().len()), (wait * MS, 1));
+    }
 }
