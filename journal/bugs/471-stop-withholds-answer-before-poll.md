@@ -10,13 +10,13 @@ The leader held a floating address, and was stopped under a write of 0.5 s. The 
 This is what is left of bug 464. A leaving holder reads no more, and takes any unread byte for a sign that the station has given the write up.
 
 ## Fix
-None yet. An unread request under another id shouldn't count. The node must then also discard it before it closes, or its reset may overtake the answer.
+An unread request counts only for a station without ids, which would take the answer for that request's. A connection is emptied before it is closed, so no reset overtakes the answer.
 
 ## Test
-The fault case `planned_stop_withholds_answer_before_poll` is expected to show it.
+The fault case `planned_stop_withholds_answer_before_poll` fails without the fix and passes with it, as does the finder's script.
 
 ## Cost
-None.
+None. The poll itself gets no answer, as before.
 
 ## Attempts
-None has been made, as it was found too late for a change to be tested.
+The first one worked.

@@ -8,7 +8,7 @@ from ..case import Expect
 from .planned_stop_withholds_answer import stage
 
 BUG = 471
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

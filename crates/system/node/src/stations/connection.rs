@@ -490,13 +490,18 @@ impl Connection {
 
     /// Whether neither end has begun to close it. The kernel may know more than `epoll` has said.
     pub(super) fn is_open(&self) -> bool {
-        const TCP_ESTABLISHED: u8 = 1;
-        self.input != Input::Ended && tcp_info(&self.stream).tcpi_state == TCP_ESTABLISHED
+        self.input != Input::Ended && self.is_established()
     }
 
-    /// Whether its station has neither begun to close it, nor sent anything that is unread.
+    /// Whether its station hasn't begun to close it, and can tell an answer from any that it has
+    /// asked for since.
     pub(super) fn is_station_waiting(&self) -> bool {
-        self.stream.peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+        self.is_established() && !(self.lacks_ids() && self.has_newer_request())
+    }
+
+    fn is_established(&self) -> bool {
+        const TCP_ESTABLISHED: u8 = 1;
+        tcp_info(&self.stream).tcpi_state == TCP_ESTABLISHED
     }
 
     /// Whether nothing is left to read, to wait for or to send.
