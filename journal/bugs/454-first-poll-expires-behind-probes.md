@@ -10,17 +10,13 @@ Ten seconds after a planned stop, the first poll of each of five RTU units got n
 The two probes and their pauses take about six of the unit's answers' times, and a poll waits its turn for only `timeout_ms`.
 
 ## Fix
-When such a unit answers its first probe, its waiting polls get another `timeout_ms`. A dead unit's polls don't.
-
-**What is open** is a unit that takes over about 30% of `timeout_ms`, since a poll's own node gives it up after twice that and a deadline. Other units' polls can still expire meanwhile.
-The probes also count as the gate's delay. So a station without ids, or a connection's first request, still loses that answer if the unit takes 50 ms or more.
+It is open. The probes also count as the gate's delay, so a station without ids loses that answer if the unit takes 50 ms or more.
 
 ## Test
-The simulator's `a_slow_unit_s_first_poll_is_answered_long_after_a_takeover` fails without the fix and passes with it. `so_is_that_of_a_very_slow_one` is marked as expected to fail.
-The finder's script now gets four of its five first polls answered. The fifth is its connection's first request.
+The simulator's `a_slow_unit_s_first_poll_is_answered_long_after_a_takeover` shows it, and is marked as expected to fail.
 
 ## Cost
-An answer may come after a station's timeout, where it got silence.
+None.
 
 ## Attempts
 We left out the first pause, which also shortens the second. `one_long_stall_across_a_takeover_shifts_no_poll_s_answer` then failed.
@@ -28,3 +24,7 @@ We also ran 40,000 seeds of the line's model in which a stall ends just under th
 Those 1,951 were not traced. The manual lists a unit that falters in its backlog as a way to get another's reply.
 
 The first test sent its poll as a connection's first request, and so failed for that reason too. The one that replaced it opens the connection before the takeover.
+
+We gave a unit's waiting polls another `timeout_ms` once it had answered its first probe. The finder's script then got four of its five first polls answered.
+Another model showed two wrong answers from that, to stations with a fixed id. One got the answer after its timeout and stayed one behind. The other's pipeline lost only its middle answer, so the third passed for the second. We undid it.
+That model saw the first of those without the attempt too, for a unit of about 150 ms under a deadline of 2 s, which is the limit for a connection's first request.

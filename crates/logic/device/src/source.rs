@@ -41,8 +41,6 @@ pub trait RequestSource {
     fn handle_working(&mut self, _: Now, _: Self::Key, _: bool) {}
     /// Nor does any other need this.
     fn handle_vain_probe(&mut self, _: Now, _: Self::Key, _: Duration) {}
-    /// Only a queue whose polls expire needs this.
-    fn prolong_polls(&mut self, _: Self::Key, _unit: u8) {}
     /// Only a queue that shares polls needs this.
     fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
 }
@@ -118,10 +116,6 @@ impl<J: Journal> RequestSource for Engine<J> {
 
     fn handle_silence(&mut self, key: ControllerId, from: Instant) {
         self.handle_silence(key, from);
-    }
-
-    fn prolong_polls(&mut self, key: ControllerId, unit: u8) {
-        self.prolong_polls(key, unit);
     }
 
     fn handle_working(&mut self, now: Now, key: ControllerId, is_working: bool) {

@@ -171,13 +171,6 @@ impl<J: Journal> Engine<J> {
         }
     }
 
-    /// Lets the polls of `unit` wait for another timeout, since the line's own reads of it come first.
-    pub fn prolong_polls(&mut self, ControllerId { cell, slot }: ControllerId, unit: u8) {
-        if let Some(replica) = self.cells.get_mut(cell.number) {
-            replica.gate.egress.prolong_polls(slot, unit);
-        }
-    }
-
     /// Reports a change in whether a line is in working order. While it is, a request waits only for
     /// what it would wait for without a gate.
     pub fn handle_working(&mut self, now: Now, controller: ControllerId, is_working: bool) {

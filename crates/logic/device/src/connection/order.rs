@@ -59,9 +59,6 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let flight = self.flights.remove(place).expect("it has just been found");
         let now = step.now.instant;
         let pace = device.speed.answer_patience().max(now.since(flight.sent_at));
-        if device.debts.is_unheard(asked) {
-            step.queue.prolong_polls(step.key, asked);
-        }
         device.debts.note_reply(asked, now, pace, device.settings.timeout);
         let has_size = flight.job.is_probe() && Exception::of_reply(reply.pdu).is_none();
         let can_ask_again = has_size || !flight.job.is_probe() && device.settings.answers_reads;

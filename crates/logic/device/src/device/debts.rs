@@ -164,11 +164,6 @@ impl Debts {
         }
     }
 
-    /// Whether `unit` was first polled after the takeover's end, and has yet to reply.
-    pub(crate) fn is_unheard(&self, unit: u8) -> bool {
-        self.unheard.get(&unit) == Some(&None)
-    }
-
     /// Notes a reply that fits a request to `unit`, whose next would take up to `pace`.
     pub(crate) fn note_reply(&mut self, unit: u8, now: Instant, pace: Duration, timeout: Duration) {
         let Some(first_at) = self.unheard.get_mut(&unit) else { return };

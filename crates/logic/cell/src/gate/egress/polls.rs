@@ -84,11 +84,6 @@ impl Egress {
         );
     }
 
-    pub(crate) fn prolong_polls(&mut self, slot: usize, unit: u8) {
-        let controller = &mut self.controllers[slot];
-        controller.queue.prolong_polls(unit, controller.config.timeout);
-    }
-
     pub(in crate::gate) fn queue_poll(
         &mut self,
         host: &mut Host,

@@ -77,13 +77,6 @@ impl Queue {
         }
     }
 
-    pub(in crate::gate) fn prolong_polls(&mut self, unit: u8, by: Duration) {
-        self.polls
-            .iter_mut()
-            .filter(|it| it.unit() == unit)
-            .for_each(|it| it.expires = it.expires + by);
-    }
-
     pub(in crate::gate) fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
         self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.poll.asker)
     }
