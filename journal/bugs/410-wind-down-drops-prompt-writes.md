@@ -12,6 +12,7 @@ A slow poll also starts the wind-down, which stops no polls. And a controller co
 ## Fix
 It is fixed in part. The wind-down waits for no poll that was sent after the stop began, since it makes no lull in those.
 While it waits for a slow write, or for a very slow poll from before the stop, it still drops the writes of a prompt controller that has answered fewer than 16.
+Since the fix of bug 465 it does so too for one whose last write took 150 ms or more. Another model showed that on real nodes.
 
 ## Test
 `a_planned_stop_drops_no_write_for_slow_polls_that_leave_no_lull`, in the simulator's `addresses.rs`, fails without the fix. The finder's script passes.
