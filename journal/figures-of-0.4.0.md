@@ -115,3 +115,22 @@ Builds without LTO then printed a line for each poll that was refused for that r
 
 So no rule loses them by mistake. The two nodes that are left do the work of three, and the fixes have used up the margin for that at the top of a flood.
 The printing adds to the load, so these counts are worse than those of the program as it is. In the last run, those stations also lost 31 writes in cells that a killed node only followed.
+
+## After the last fix
+
+Three alternating runs compared 49e09ef with 2951c55, both with thin LTO. Every verdict was clean, and no flood lost a write or a poll. No cell that the failed node only followed lost a write of the other nodes' stations.
+
+| | 49e09ef | 2951c55 |
+| --- | --- | --- |
+| Flood: median, ms | 1.53, 1.58, 1.59 | 1.69, 1.79, 1.57 |
+| 99th percentile, ms | 2.59, 2.70, 2.72 | 3.94, 4.80, 3.90 |
+| 99.9th percentile, ms | 7.78, 6.85, 7.52 | 8.38, 10.49, 10.81 |
+| Cores | 5.37, 5.52, 5.55 | 5.69, 5.89, 5.55 |
+| Paused, with a source address | 2.1/2.4, 1.3/2.1, 1.9/3.2 | 1.8/3.1, 1.6/2.1, 2.1/2.4 |
+| Killed, with a source address | 1.9/2.1, 0.8/1.8, 1.8/2.4 | 1.6/1.8, 2.6/3.5, 1.9/2.1 |
+| Paused, without | 1.3/1.6, 1.8/2.4, 1.9/2.1 | 67/69, 54/67, 54/71 |
+| Killed, without | 1.3/2.0, 1.6/2.3, 0.8/1.2 | 186/267, 104/168, 149/231 |
+| Polls lost, with | 0, 0, 0 | 69, 5, 298 |
+| Polls lost, without | 0, 0, 69 | 2,579, 44, 84 |
+| The paused node's own outage in ms, with | 319, 312, 316 | 384, 395, 362 |
+| The killed node's | 751, 693, 676 | 1,019, 907, 893 |
