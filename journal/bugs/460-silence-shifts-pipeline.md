@@ -20,4 +20,4 @@ Such a station times out once, even at a planned stop, which release 0.3.0 rode 
 
 ## Attempts
 Covering all units would cost a station that tells replies apart by their unit every answer behind a dead one.
-The first version looked only at the newest request's unit, and another model found that this hit a batch which ends with the dead unit. `a_dead_unit_s_silence_spares_the_other_units_of_its_batch` failed until any mix of units was spared.
+The first version looked only at the newest request's unit, and another model found that this hit a batch which ends with the dead unit. `a_dead_unit_s_silence_spares_the_other_units_of_its_batch` shows that, and is marked as expected to fail. Sparing any mix of units mended it, but gave [wrong answers](475-mixed-units-shift-a-pipeline.md), and was undone.

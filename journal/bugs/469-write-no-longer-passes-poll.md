@@ -18,6 +18,7 @@ The simulator's `write_passes_its_station_s_slow_poll_while_that_leaves_time_for
 
 ## Cost
 Under that deadline, such a write is dropped if its commit takes over 20 ms. A write behind several polls is again dropped if the first alone takes over 300 ms and outlasts the write's wait.
+Another model showed that on real nodes, and the case `write_behind_two_polls_is_dropped` is expected to fail. We kept the fix, since a scan is commoner than one very slow poll among several.
 
 ## Attempts
 The smaller margin alone did not help behind a scan. A scripted scan in the simulator still had its write dropped with the whole fix, which was not traced. On real nodes it runs, through the leader and through a follower.

@@ -586,3 +586,19 @@ fn a_planned_stop_waits_for_long_writes_though_each_is_well_within_the_deadline(
     assert!(world.run_until(ms(3_000), |world| world.leader(0).is_some_and(|it| it != A)));
     assert!(requests.iter().all(|&it| world.history().requests[it].heard));
 }
+
+/// This is a known issue, bug 476.
+#[test]
+#[should_panic(expected = "the controller is held")]
+fn a_source_address_ends_a_hold_after_all_three_nodes_have_restarted() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        write_into(&mut world, Fault::StallCable(A), 20);
+        for node in [A, B, C] {
+            world.inject(Fault::PowerCut(node, Moment::Now), ms(100));
+        }
+        world.run_for(ms(110));
+        assert!(world.run_until(ms(5_000), World::is_writable));
+        world.run_for(ms(200));
+        assert!(forwards(&mut world, C), "the controller is held");
+    });
+}

@@ -1,0 +1,22 @@
+# 474: a station that closes with a reset can't repeat a confirmed command after a fault
+
+## Found by
+A model that was asked to break the last fixes, on real nodes. The fix of [bug 467](467-holders-blip-lets-retry-run.md) had caused it.
+
+## How it showed
+A station had its write confirmed, and closed with `SO_LINGER` 0. Any node had been lost or had stalled under that write. The same frame on a new connection, 2 s later, got silence and was logged as `duplicate`.
+
+## Cause
+A reset doesn't acknowledge the answer that its sender has read. After a lost peer, a node takes an unacknowledged answer at a close for one that never arrived.
+
+## Fix
+None. It is open. The station isn't told that its command ran, and can repeat it after 10 s, or after a minute if the frame looks like a sure resend.
+
+## Test
+The cases `reset_close_swallows_next_command` and `reset_close_swallows_next_run` are expected to fail.
+
+## Cost
+None.
+
+## Attempts
+We didn't undo the fix of bug 467, since a command that runs twice is worse than one that is refused for a while. A station that timed out and one that has read its answer can send the same reset.
