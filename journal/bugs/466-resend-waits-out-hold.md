@@ -10,13 +10,14 @@ The leader lost its cable to the controllers after a write's acknowledgement, an
 Without a source address, an unanswered write was listed early only if a peer had been lost. This one was listed at its timeout, when the resend had passed the leader's check and lay in the queue.
 
 ## Fix
-A write that is unanswered for over a deadline is listed after any change of leader, as it already was with a source address.
+None. It is open.
 
 ## Test
-The simulator's `resend_that_waits_out_a_new_leader_s_hold_is_not_run` fails without the fix and passes with it. So does the finder's script.
+The simulator's `resend_that_waits_out_a_new_leader_s_hold_is_not_run` is marked as expected to fail.
 
 ## Cost
-After a move of the lead, a repeat of a slow write is dropped until that write's answer has been reported.
+None.
 
 ## Attempts
-The first one worked.
+We listed such a write after any change of leader, as with a source address. The test and the finder's script then passed.
+But every planned stop under a slow write now set off [bug 477](477-confirmed-write-swallows-its-repeats.md), which stopped a station's command for a minute in plain use. So it was undone. It can return once that bug is fixed.

@@ -197,7 +197,8 @@ impl Relay {
 
     fn is_orphan(&self, host: &Host, write: &Pending) -> bool {
         let arrival = write.record.deadline.arrival;
-        arrival <= self.rerouted_at && host.instant() > arrival + host.timing.deadline
+        arrival <= self.rerouted_at.min(self.peer_lost_at)
+            && host.instant() > arrival + host.timing.deadline
     }
 
     /// Has the peers told that a repeat of one of this node's writes is owed its answer.

@@ -1,0 +1,23 @@
+# 477: a confirmed slow write can have its repeats dropped for a minute
+
+## Found by
+A model that was asked to break the last fixes, on real nodes.
+
+## How it showed
+A station with an id for each message had a write of 0.1 s confirmed, though the leader was paused for 45 ms under it. Each direct repeat of that command then got silence and was logged as `duplicate`, for 60 s. After the first, a poll in between no longer helped.
+With the fix of [bug 466](466-resend-waits-out-hold.md), a planned stop did the same.
+
+## Cause
+This is from reading. A node lists a write that its lost leader has left unanswered for a deadline, and looks out for a retry in the connection's next frame. It goes on doing so when the answer comes after all.
+
+## Fix
+The fix of bug 466 is undone, so a planned stop without a source address no longer causes it. It stays open for a leader that is lost and comes back.
+
+## Test
+The case `planned_stop_swallows_repeats` fails without the undoing and passes with it. `paused_leader_swallows_repeats` is expected to fail.
+
+## Cost
+Bug 466 is open again.
+
+## Attempts
+The node could stop looking for the retry when it hands over the answer. A retry that crosses that answer on the wire would then run twice, so the change needs a tester's time, and there was none left.
