@@ -34,3 +34,10 @@ A model made such faults again with `qgate plant faults --keep` on commit ffd979
 
 So that machine's own stalls can account for the gaps, but no single gap was traced to one. Neither a higher nor a real-time priority removed them.
 The last row needs a quiet machine, and the first two causes remain unknown. The gaps were first seen with the black-box check, which was not run again.
+
+The last check of every promise ran on commit 2951c55, before two fixes were undone. It had 30 runs, 1,536 faults and 2.2 million requests, on a machine whose load reached 76.
+No write was unlogged, forwarded twice, late or falsely confirmed, and no chain forked. It left these untraced:
+
+- 2,130 requests were lost with no fault near. The large bursts fell at the same moments in runs that shared only the machine.
+- Three retries on their original's connection ran again, two under overlapping faults and one at a stalled device.
+- One pair of polls was answered in the wrong order.

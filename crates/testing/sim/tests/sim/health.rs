@@ -177,3 +177,18 @@ fn polls_go_on_without_a_quorum() {
     assert!(!world.status(C, 0).unwrap().writable);
     passes(world);
 }
+
+/// This is a known issue, bug 478.
+#[test]
+#[should_panic(expected = "changes of leader")]
+fn lead_does_not_swing_around_a_bridge_that_misses_a_controller() {
+    let mut world = plant(Settings { controllers_per_cell: 2, ..Settings::default() }, 0);
+    world.set_loaded(true);
+    world.inject(Fault::CutController(C, 1), FOR_GOOD);
+    world.run_for(ms(500));
+    let before = terms(&world)[C];
+    world.inject(Fault::CutLink(A, B), FOR_GOOD);
+    world.run_for(ms(12_000));
+    let changes = terms(&world)[C] - before;
+    assert!(changes <= 24, "{changes} changes of leader");
+}
