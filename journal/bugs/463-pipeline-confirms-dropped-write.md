@@ -15,7 +15,7 @@ While a pipeline of one unit has lost its newest request and has room, the reque
 ## Test
 `a_request_that_promptly_fills_a_pipeline_with_a_gap_gets_no_reply` covers the rule, and the finder's script fails without the fix and passes with it.
 The bug stays open for a station that waits longer before it fills the room, and the case `pipeline_confirms_dropped_write` is expected to fail.
-It also stays open for unit 0, which the rule takes for a broadcast. That was found too late to fix, and `unit_0_confirms_dropped_write` is expected to fail.
+The first rule took unit 0 for a broadcast. It now does so only with `broadcast_unit_0`, and `unit_0_confirms_dropped_write` fails without that and passes with it.
 
 ## Cost
 The third write runs and is not confirmed, so a retry of it runs again.

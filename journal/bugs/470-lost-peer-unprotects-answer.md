@@ -15,8 +15,8 @@ Only a node that has been without a quorum leaves the listing to its peers.
 ## Test
 The case `cut_and_lost_peer_run_retry` shows the fault without the fix, and passes with it. So does the finder's script.
 
-It stays open for a write that takes over 100 ms across a change of leader. Such an answer is offered, and an offer doesn't carry its request's arrival, so the node takes itself for one that was cut off.
-Another model found that too late for a change to be tried, and the case `cut_under_stop_runs_slow_retry` is expected to fail.
+Another model showed that this missed a write that takes over 100 ms across a change of leader. Such an answer is offered, and an offer didn't carry its request's arrival, so the node took itself for one that was cut off.
+It carries that now. The case `cut_under_stop_runs_slow_retry` fails without that and passes with it.
 
 ## Cost
 An answer that another fault had already held up is still not listed at such a reset.

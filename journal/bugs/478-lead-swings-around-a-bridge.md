@@ -10,13 +10,13 @@ The link between two nodes was cut, and the third couldn't connect to one of two
 This is from reading `placement.rs`. The third node is given the lead as the bridge, whatever it reaches, and gives it straight back as one that reaches fewer controllers. Both reasons come before the pause between handovers.
 
 ## Fix
-None. It is open. Mending either fault ends it.
+A leader that alone links the other two hands over for a controller's sake only while its failure is fresh, which is also when it doesn't claim the lead as the bridge.
 
 ## Test
-The simulator's `lead_does_not_swing_around_a_bridge_that_misses_a_controller` counts 384 changes, and is marked as expected to fail.
+The simulator's `lead_does_not_swing_around_a_bridge_that_misses_a_controller` counts 384 changes without the fix, and passes with it. The finder's script went down to 6 changes.
 
 ## Cost
-None.
+While both faults last, the bridge still tries the lead every few seconds, and one node's stations are shut out in between. In the finder's script they had a quarter to a third of their writes confirmed.
 
 ## Attempts
-None was made, since no tester could have tried it any more. One of the two reasons must yield to the other, which gives up either one node's stations or one controller while both faults last.
+We weighed letting the bridge always keep the lead. A bridge that reaches no controller at all would then stop the whole cell.

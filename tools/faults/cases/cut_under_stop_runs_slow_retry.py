@@ -17,7 +17,7 @@ from ..network import lose
 from ..plant import NODES, PORT
 
 BUG = 470
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -29,6 +29,8 @@ pub(crate) struct Situation {
     pub(crate) has_long_write: bool,
     /// A controller takes only one node, and may serve nobody for a while after a change.
     pub(crate) is_move_costly: bool,
+    /// It has failed to reach a controller within the last moments.
+    pub(crate) has_just_failed: bool,
     /// How long ago this node last handed the lead over.
     pub(crate) since_handover: Duration,
     /// A floating address has left the first in succession, and so have its stations, whatever the load shows.
@@ -88,6 +90,10 @@ pub(crate) fn preferred_leader(cell: &Situation) -> Option<PeerIndex> {
 fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<Reason> {
     let (ours, theirs) = (&cell.leader, &follower.health);
     let is_steady = theirs.connectivity == Connectivity::Steady && follower.link_is_steady;
+    // A bridge would claim the lead straight back, unless its failure is fresh.
+    let would_return = follower.third_is_alive
+        && theirs.connectivity < Connectivity::Both
+        && !cell.has_just_failed;
     if theirs.fitness < Fitness::Sluggish {
         None
     } else if cell.leaving_for.is_some() {
@@ -100,6 +106,7 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         None
     } else if theirs.unreached.count() < ours.unreached.count()
         && theirs.reached.intersects(ours.unreached)
+        && !would_return
     {
         Some(Reason::ReachesMoreControllers)
     } else if theirs.fitness == Fitness::Sluggish {
@@ -190,6 +197,7 @@ mod tests {
             has_slow_request: false,
             has_long_write: false,
             is_move_costly: false,
+            has_just_failed: false,
             since_handover: Duration::MAX,
             addresses_are_away: false,
             followers,

@@ -1,7 +1,7 @@
 //! Requests from the stations.
 
 use qgate_chain::DropReason;
-use qgate_consensus::{CellId, Instant, Journal, Now};
+use qgate_consensus::{CellId, Journal, Now};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -54,8 +54,8 @@ impl<J: Journal> Engine<J> {
     /// The reply for an [`Event::Offer`], given whether its connection `is_open` at both ends.
     pub fn settle_offer(&mut self, now: Now, offer: &Offer, is_open: bool) -> Reply {
         if is_open {
-            let Offer { ticket, cell, subject, .. } = *offer;
-            self.host.leaving.push(Leaving { ticket, cell, subject, arrival: Instant::default() });
+            let Offer { ticket, cell, subject, arrival, .. } = *offer;
+            self.host.leaving.push(Leaving { ticket, cell, subject, arrival, was_offered: true });
             return Reply::Answer(offer.answer.clone());
         }
         self.control(now, offer.cell.id, |it, _| {

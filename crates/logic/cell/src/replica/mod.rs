@@ -492,6 +492,7 @@ impl Replica {
         let situation = Situation {
             leader: self.health_for(host, 0),
             leaving_for: self.leaving_since.map(|since| now.since(since)),
+            has_just_failed: self.gate.controllers().has_just_failed(now),
             has_slow_request: self.gate.addresses.carries_slow_request(
                 now,
                 self.leaving_since,

@@ -108,6 +108,8 @@ pub struct Offer {
     pub(crate) answer: Pdu,
     pub(crate) cell: CellKey,
     pub(crate) subject: Offered,
+    /// When its request came.
+    pub(crate) arrival: Instant,
 }
 
 /// Whose answer is on offer.
@@ -126,8 +128,10 @@ pub struct Leaving {
     pub ticket: Ticket,
     pub(crate) cell: CellKey,
     pub(crate) subject: Offered,
-    /// When its request came, or the start of time if a fault is known to have touched that.
+    /// When its request came.
     pub(crate) arrival: Instant,
+    /// A fault is known to have touched that.
+    pub(crate) was_offered: bool,
 }
 
 /// Something that the node must act on.

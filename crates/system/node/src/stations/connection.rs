@@ -409,9 +409,8 @@ impl Connection {
     /// Notes that a request gets no reply. A pipeline that goes by order would take the next for it.
     pub(super) fn handle_silence(&mut self, ticket: Ticket) {
         let (Ticket { transaction, unit, .. }, later) = (ticket, self.later_than(ticket));
-        // A broadcast's sender expects none, and one that asks several units may go by those.
+        // A station that asks several units may go by those.
         if self.framing == Some(Framing::Mbap)
-            && unit != 0
             && !self.tries.is_retried(later)
             && self.newest == (transaction, unit)
             && !self.repeats.was_given_up(transaction, later)

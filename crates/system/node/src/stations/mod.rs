@@ -205,7 +205,8 @@ impl Stations {
             if added == 0 && !connection.has_answered(ticket) {
                 self.kept_back.push(ticket);
             }
-        } else {
+        } else if ticket.unit != 0 || !self.ports[connection.port].plan.settings.broadcast_unit_0 {
+            // A broadcast's sender expects no reply.
             connection.handle_silence(ticket);
         }
         if !may_gather {

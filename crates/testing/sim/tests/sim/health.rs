@@ -178,9 +178,7 @@ fn polls_go_on_without_a_quorum() {
     passes(world);
 }
 
-/// This is a known issue, bug 478.
 #[test]
-#[should_panic(expected = "changes of leader")]
 fn lead_does_not_swing_around_a_bridge_that_misses_a_controller() {
     let mut world = plant(Settings { controllers_per_cell: 2, ..Settings::default() }, 0);
     world.set_loaded(true);

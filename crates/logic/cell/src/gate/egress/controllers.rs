@@ -273,6 +273,10 @@ impl Controllers {
         failed.filter_map(|it| it.place).all(|place| excused.contains(place))
     }
 
+    pub(crate) fn has_just_failed(&self, now: Instant) -> bool {
+        self.slots.iter().any(|it| it.reach.has_just_failed(now))
+    }
+
     pub(crate) fn unreached(&self, now: Instant) -> ControllerSet {
         self.slots.iter().filter(|it| it.reach.has_failed(now)).filter_map(|it| it.place).collect()
     }

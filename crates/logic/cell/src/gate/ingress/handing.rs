@@ -49,7 +49,7 @@ impl Ingress {
     /// Takes back an answer that its connection hasn't sent. On a healthy cell its station has only
     /// been quicker than its controller, and a repeat runs as it would without a gate.
     pub(crate) fn handle_kept_back(&mut self, host: &mut Host, answer: Leaving) {
-        if self.relay.was_disturbed(host, answer.arrival) {
+        if answer.was_offered || self.relay.was_disturbed(host, answer.arrival) {
             self.handle_withheld(host.instant(), answer.subject);
             host.advance_soon();
         }
@@ -58,7 +58,7 @@ impl Ingress {
     /// Takes back the report of an answer that may not have arrived, unless no fault was seen.
     pub(crate) fn handle_discarded(&mut self, host: &mut Host, answer: Leaving, was_cut: bool) {
         if let Offered::Write { sequence, index, is_counting } = answer.subject
-            && (was_cut || self.relay.has_lost_peer_since(answer.arrival))
+            && (was_cut || answer.was_offered || self.relay.has_lost_peer_since(answer.arrival))
         {
             match is_counting {
                 true => self.relay.owe_answer(host.instant(), sequence, index),

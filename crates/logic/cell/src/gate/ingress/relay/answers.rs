@@ -334,9 +334,9 @@ impl Relay {
         let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
         let subject = Offered::Write { sequence, index, is_counting: ids == Ids::Counting };
         let event = if may_have_left {
-            Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject }))
+            Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject, arrival }))
         } else {
-            host.leaving.push(Leaving { ticket, cell, subject, arrival });
+            host.leaving.push(Leaving { ticket, cell, subject, arrival, was_offered: false });
             Event::Reply { ticket, reply: Reply::Answer(answer), waited }
         };
         self.emit(host, sequence, event);

@@ -47,7 +47,8 @@ impl Relay {
             self.emit(host, sequence, Event::Reply { ticket, reply: Reply::Silence, waited: None });
             return Some(subject);
         }
-        let offer = Offer { ticket, answer, waited: None, cell: self.cell, subject };
+        let arrival = write.record.deadline.arrival;
+        let offer = Offer { ticket, answer, waited: None, cell: self.cell, subject, arrival };
         self.emit(host, sequence, Event::Offer(Box::new(offer)));
         None
     }
