@@ -19,6 +19,7 @@ The first rule took unit 0 for a broadcast. It now does so only with `broadcast_
 
 ## Cost
 The third write runs and is not confirmed, so a retry of it runs again.
+A fixed-id station that broadcasts without `broadcast_unit_0` can lose the answer to a poll that follows within 100 ms.
 
 ## Attempts
 Without the limit of 100 ms, a station that sends in batches would lose the first answer after its timeout, and take the second for it. On the wire, that request is the same as a late one that fills the room.

@@ -17,6 +17,7 @@ The simulator's `lead_does_not_swing_around_a_bridge_that_misses_a_controller` c
 
 ## Cost
 While both faults last, the bridge still tries the lead every few seconds, and one node's stations are shut out in between. In the finder's script they had a quarter to a third of their writes confirmed.
+With all stations on that node, another model had 3 to 4% confirmed, where the swing had given them 24 to 42% and thousands of terms.
 
 ## Attempts
 We weighed letting the bridge always keep the lead. A bridge that reaches no controller at all would then stop the whole cell.

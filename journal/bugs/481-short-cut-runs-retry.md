@@ -1,0 +1,22 @@
+# 481: a cut that is just long enough for a reset lets a retry run twice
+
+## Found by
+A model that was asked to break the last fixes, on real nodes. It is older than those, and was not tried on release 0.3.0.
+
+## How it showed
+A follower was cut off for about 0.2 s under a fixed-id station's write, and reset the connection. The retry ran again. Cuts of 20 ms less or more were mostly sound.
+
+## Cause
+This is from reading. A node that was cut off leaves the listing of a discarded answer to its peers, since the fix of [bug 470](470-lost-peer-unprotects-answer.md). They haven't yet taken it for lost.
+
+## Fix
+None. It is open.
+
+## Test
+The case `short_cut_runs_retry` is expected to fail.
+
+## Cost
+None.
+
+## Attempts
+None was made. It was found after the last change to the product.
