@@ -34,6 +34,8 @@ Its tails were then rewritten, which left 17.2 MB after 54. That is about 250 MB
 None.
 
 ## Attempts
+One run of CI failed because a simulated plant drew the block 127.84.124.0, which the released folders of 49e09ef use in another test. The plants' blocks now begin above those.
+
 `an_end_that_is_invented_behind_a_running_node_is_not_copied` failed once, when the copy held just the 100 true records. The node seems to have flushed over the invented end. The test was made to accept that. A second model found that it could then pass without ever seeing a refusal, so it now audits each copy's disk and demands a refusal within ten rounds.
 That model also read the test of the tickle, which now shuts a failed dial down to free its port, and found its assertions unchanged.
 

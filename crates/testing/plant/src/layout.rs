@@ -94,13 +94,13 @@ impl Hosts {
     /// Takes loopback addresses in turn from a random start, so that many plants can run on one
     /// machine.
     pub(crate) fn on_loopback(spec: &Spec) -> Self {
-        /// The blocks of 256 addresses from 127.40.0.0 to 127.249.255.0. Tests keep those below.
-        const BLOCKS: u32 = 210 * 256;
-        // Of 40 separate draws, two would be the same once in 77 runs.
+        /// The blocks of 256 addresses from 127.85.0.0 to 127.249.255.0. Tests keep those below.
+        const BLOCKS: u32 = 165 * 256;
+        // Of 40 separate draws, two would be the same once in 55 runs.
         static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| fastrand::u32(..BLOCKS).into());
         let groups = spec.shape.groups.unwrap_or(spec.shape.halls).min(10_000) as u32;
         let block = NEXT.fetch_add((4 * groups + 1).div_ceil(256), Relaxed) % BLOCKS;
-        let base = Ipv4Addr::new(127, 40, 0, 1).to_bits() + 256 * block;
+        let base = Ipv4Addr::new(127, 85, 0, 1).to_bits() + 256 * block;
         let mut addresses = (base..).map(|bits| Ipv4Addr::from_bits(bits).to_string());
         let nodes = addresses.by_ref().take(3 * groups as usize).collect();
         Self { nodes, load: addresses.take(groups as usize).collect() }
