@@ -26,7 +26,7 @@ mod watch;
 
 use std::time::Duration;
 
-use qgate_cell::Instant;
+use qgate_types::Instant;
 
 pub use self::proof::{Missing, Proof, ProofStep, Stream};
 pub use self::rounds::{Counts, Echoes, Round, Rounds, Sign};

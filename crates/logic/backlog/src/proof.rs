@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use qgate_cell::Instant;
+use qgate_types::Instant;
 
 use crate::watch::{PROBE_INTERVAL, UNSEEN_MAX};
 

@@ -1,6 +1,6 @@
 //! Reads from a connection's counts what has become of its probes.
 
-use qgate_cell::Instant;
+use qgate_types::Instant;
 
 /// So many rounds in a row without an answer are a lapse.
 pub(crate) const LAPSE_ROUNDS: u32 = 2;

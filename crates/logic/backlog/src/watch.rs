@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_cell::Instant;
+use qgate_types::Instant;
 
 use crate::rounds::{LAPSE_ROUNDS, Round, Sign};
 

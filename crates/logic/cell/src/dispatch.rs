@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, WriteRef};
 use qgate_consensus::{Instant, PeerId};
+use qgate_types::Pdu;
 
 use crate::config::ControllerId;
-use crate::request::Pdu;
 
 /// What a controller's connection can take at the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

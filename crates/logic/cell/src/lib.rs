@@ -30,7 +30,6 @@
 
 #![forbid(unsafe_code)]
 
-mod address;
 mod config;
 mod dispatch;
 mod engine;
@@ -43,10 +42,6 @@ mod request;
 mod slab;
 mod wire;
 
-pub use address::{
-    AddressConfig, AddressStatus, Claim, IdleConnection, Readiness, SOURCE_PORTS, Standing, Tenure,
-    WriteSource,
-};
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId};
 pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
 pub use engine::Engine;
@@ -56,6 +51,10 @@ pub use qgate_consensus::{
     MoveError, NoDisk, Now, Parting, Past, PeerId, Phase, Progress, RESEND_WINDOW, Restored,
     Timing, Urgency, drift, last_loss,
 };
+pub use qgate_types::{
+    AddressConfig, AddressStatus, Claim, IdleConnection, Pdu, Readiness, Reply, SOURCE_PORTS,
+    Standing, Tenure, Ticket, WriteSource,
+};
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Event, Leaving, Offer, Pdu, Reply, Request, TIMEOUT_MIN, Ticket};
+pub use request::{Event, Leaving, Offer, Request, TIMEOUT_MIN};
 pub use wire::PROTOCOL_VERSION;

@@ -11,10 +11,11 @@ use std::time::Duration;
 use qgate_chain::{DropReason, Origin, WallTime};
 use qgate_consensus::Instant;
 use qgate_modbus::Span;
+use qgate_types::{Pdu, Reply, Ticket};
 use smallvec::SmallVec;
 
 use crate::config::DeviceId;
-use crate::request::{LateAt, Pdu, Reply, Ticket};
+use crate::request::LateAt;
 use crate::wire::Condition;
 
 /// Less room than this isn't worth giving back.

@@ -7,9 +7,9 @@ use qgate_chain::{Answer, DropReason, LONG_PDU_BYTES_MAX, Outcome, WriteRef};
 use qgate_consensus::wire::{self, Item, LogMessage, PacketError};
 use qgate_consensus::{Instant, Lateness, Status};
 use qgate_modbus::{Access, Dialect};
+use qgate_types::{IdleConnection, Readiness};
 use serde::{Deserialize, Serialize};
 
-use crate::address::{IdleConnection, Readiness};
 use crate::config::DeviceId;
 
 /// The version of all that peers say to each other. Nodes that differ in it refuse each other.

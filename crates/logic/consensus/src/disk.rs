@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use crate::fifo::Fifo;
-use crate::names::CellNumber;
-use crate::time::Instant;
-use crate::timing::{LAZY_FLUSH_WAIT, MEMORY, RETRY_GAP, Timing};
+use qgate_types::{CellNumber, Fifo, Instant, LAZY_FLUSH_WAIT, MEMORY, RETRY_GAP, Timing};
 
 /// A node whose disk has fallen this far behind stops taking records until it has caught up.
 const BACKLOG_BYTES_MAX: usize = 8 << 20;

@@ -1,14 +1,12 @@
 //! What all the cells of one engine share.
 
 use qgate_chain::{Hash, Origin};
+use qgate_types::{Instant, Now, PeerId, Timing};
 
 use crate::disk::Disk;
 use crate::journal::Journal;
 use crate::link::Link;
-use crate::names::PeerId;
 use crate::status::Fitness;
-use crate::time::{Instant, Now};
-use crate::timing::Timing;
 
 /// Who this process is.
 #[derive(Clone, Debug)]

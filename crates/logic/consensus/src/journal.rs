@@ -1,11 +1,11 @@
 //! What the engine asks of a disk, and what it needs back after a restart.
 
 use qgate_chain::{Hash, Outcome, Summary, WriteRef};
+use qgate_types::{CellId, CellKey, PeerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Urgency;
 use crate::host::Host;
-use crate::names::{CellId, CellKey, PeerIndex};
 
 /// The write-ahead log and the boot memo, as the engine sees them. No method may wait.
 ///

@@ -13,30 +13,26 @@
 
 mod consensus;
 mod disk;
-mod fifo;
 mod host;
 mod journal;
 mod link;
-mod names;
 mod priority;
 mod report;
 mod status;
-mod time;
-mod timing;
 pub mod wire;
 
 pub use consensus::{Change, Consensus, Entry, Log, last_loss};
 pub use disk::{Disk, Urgency};
-pub use fifo::{Fifo, InlineFifo};
 pub use host::{Host, Identity};
 pub use journal::{Ballot, Journal, KeptKey, Lateness, NoDisk, Progress, Restored};
 pub use link::{Awaited, ClockBound, Link};
-pub use names::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
 pub use priority::Priority;
-pub use report::{DeclareError, MoveError, Parting, Past, Phase};
-pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};
-pub use time::{Instant, Now, drift, micros};
-pub use timing::{
+pub use qgate_types::{
     CONNECT_TIME, FAILED_LEAD_PAUSE, MEMORY, PATIENCE, RESEND_WINDOW, RETRY_GAP, RIVAL_PATIENCE,
     Timing,
 };
+pub use qgate_types::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
+pub use qgate_types::{Fifo, InlineFifo};
+pub use qgate_types::{Instant, Now, drift, micros};
+pub use report::{DeclareError, MoveError, Parting, Past, Phase};
+pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};

@@ -1,10 +1,8 @@
 //! The packets between peers: a [`Header`], then any number of [`Item`]s, all in postcard's encoding.
 
 use qgate_chain::{DecodeError, Hash};
+use qgate_types::{CellId, CellKey, CellNumber, Instant};
 use serde::{Deserialize, Serialize};
-
-use crate::names::{CellId, CellKey, CellNumber};
-use crate::time::Instant;
 
 /// No packet is longer.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;

@@ -12,8 +12,8 @@
 
 use std::time::Duration;
 
-use qgate_cell::{Fifo, Instant, Reply, Ticket, Timing};
 use qgate_chain::DropReason;
+use qgate_types::{Fifo, Instant, Reply, Ticket, Timing};
 
 use crate::intake::{Intake, Reading};
 

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use qgate_cell::{Instant, Timing};
+use qgate_types::{Instant, Timing};
 
 use crate::admission::Admission;
 use crate::fair_queue::{Queue, RoundRobin};

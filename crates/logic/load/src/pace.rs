@@ -13,7 +13,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_cell::{Instant, Timing};
+use qgate_types::{Instant, Timing};
 
 /// The gaps grow while other work takes from the first to the last of these shares of the cores.
 /// `journal/crowded-machines.md` has the loads on either side.
@@ -59,7 +59,7 @@ pub struct CoreUse {
 pub struct Gaps {
     /// The least time from one turn to the next.
     pub turn: Duration,
-    /// The [longest](qgate_cell::Timing::poll_gap) that a poll or its answer waits to share a packet.
+    /// The [longest](qgate_types::Timing::poll_gap) that a poll or its answer waits to share a packet.
     pub poll: Duration,
     /// The longest that a flush waits for more writes. A long turn has gathered them already.
     pub flush: Duration,

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
-use qgate_cell::{Instant, Reply, Ticket, Timing};
 use qgate_chain::DropReason;
 use qgate_load::{Admission, Intake, Reading};
+use qgate_types::{Instant, Reply, Ticket, Timing};
 
 const DEADLINE: Duration = Duration::from_millis(50);
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use qgate_cell::Claim;
+use qgate_types::Claim;
 
 /// The claims that stand, by address, and oldest first.
 #[derive(Default)]

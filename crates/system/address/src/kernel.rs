@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 
-use qgate_cell::{CellId, SOURCE_PORTS};
 use qgate_config::{FLOATING_PORT, Node};
 use qgate_netlink::address::{AddressAttribute, AddressMessage, AddressScope};
 use qgate_netlink::route::{
@@ -20,6 +19,7 @@ use qgate_netlink::{
     AddressFamily, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE,
     Netlink,
 };
+use qgate_types::{CellId, SOURCE_PORTS};
 
 use crate::trial::TRIAL_PORT;
 

@@ -6,7 +6,7 @@
 //! nothing in any kernel, and takes one announcement.
 //!
 //! Who should hold an address is decided elsewhere. A node gives [`Addresses`] its plant file, tells
-//! it each [`Claim`](qgate_cell::Claim), and reads back each [`State`].
+//! it each [`Claim`](qgate_types::Claim), and reads back each [`State`].
 
 mod arp;
 mod claims;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
-use qgate_cell::CellId;
 use qgate_config::{Address, Cell, Plant};
+use qgate_types::CellId;
 
 /// What an address is for.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use libc::{TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_REPAIR_WINDOW, TCP_TIMESTAMP};
-use qgate_cell::IdleConnection;
+use qgate_types::IdleConnection;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::tickle;

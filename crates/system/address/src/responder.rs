@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use qgate_cell::Claim;
 use qgate_netlink::Netlink;
+use qgate_types::Claim;
 
 use crate::Trouble;
 use crate::arp::Packet;

@@ -10,8 +10,8 @@ use std::{io, thread};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
-use qgate_cell::{CellId, Claim, Readiness};
 use qgate_config::{Cell, Plant};
+use qgate_types::{CellId, Claim, Readiness};
 
 use crate::knocks::Knocks;
 use crate::plan::{addresses_of, listed_addresses};

@@ -10,7 +10,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use qgate_cell::{Claim, Readiness, Standing, Tenure};
+use qgate_types::{Claim, Readiness, Standing, Tenure};
 
 use crate::Trouble;
 use crate::arp::{Arp, Frame, Mac, Mark, Operation, Outbox, Packet};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use qgate_cell::Claim;
+use qgate_types::Claim;
 
 use crate::arp::{Arp, Frame, Link, Operation};
 use crate::hearing::Hearing;

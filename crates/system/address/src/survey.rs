@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 
-use qgate_cell::CellId;
 use qgate_config::Plant;
 use qgate_netlink::address::{AddressAttribute, AddressMessage};
 use qgate_netlink::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
+use qgate_types::CellId;
 
 use crate::Trouble;
 use crate::arp::{Link, Mac};

@@ -10,7 +10,7 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 use std::{io, thread};
 
-use qgate_cell::SOURCE_PORTS;
+use qgate_types::SOURCE_PORTS;
 use socket2::{Domain, Socket, Type};
 
 use crate::repair::bind_beside_listeners;

@@ -8,9 +8,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use qgate_address::{Addresses, State, Trouble, Watch, check, tickle};
-use qgate_cell::{Claim, Readiness, Tenure};
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_netlab::{Host, Switch};
+use qgate_types::{Claim, Readiness, Tenure};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));

@@ -3,9 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_consensus::{CellId, Journal, Now};
+use qgate_types::{AddressConfig, AddressStatus, IdleConnection, Standing, WriteSource};
 
 use super::Engine;
-use crate::address::{AddressConfig, AddressStatus, IdleConnection, Standing, WriteSource};
 use crate::config::ControllerId;
 use crate::replica::Replica;
 

@@ -2,11 +2,12 @@
 
 use qgate_chain::DropReason;
 use qgate_consensus::{CellId, Journal, Now};
+use qgate_types::{Reply, Ticket};
 
 use super::Engine;
 use crate::config::ControllerId;
 use crate::replica::Replica;
-use crate::request::{Access, Event, Leaving, Offer, Reply, Request, Ticket};
+use crate::request::{Access, Event, Leaving, Offer, Request};
 
 impl<J: Journal> Engine<J> {
     /// Takes a request that must be logged.

@@ -67,7 +67,7 @@ impl Request<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::request::Ticket;
+    use qgate_types::Ticket;
 
     #[test]
     fn a_retry_is_spared_like_its_first_try() {

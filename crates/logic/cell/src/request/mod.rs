@@ -7,15 +7,12 @@ use std::time::Duration;
 
 use qgate_chain::DropReason;
 use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
+use qgate_types::{Claim, IdleConnection, Pdu, Reply, Ticket};
 use smallvec::SmallVec;
 
 pub use self::late::TIMEOUT_MIN;
 pub(crate) use self::late::{DELAY_MAX, LateAt};
-use crate::address::{Claim, IdleConnection};
 use crate::config::{ControllerConfig, ControllerId};
-
-/// A PDU, which needs no allocation unless it has more than about twenty registers.
-pub type Pdu = SmallVec<[u8; 48]>;
 
 /// A station's well-formed request.
 #[derive(Clone, Copy, Debug)]
@@ -69,33 +66,6 @@ pub(crate) struct OwnedRequest {
     request: Request<'static>,
     station_name: SmallVec<[u8; 16]>,
     pdu: Pdu,
-}
-
-/// All that is needed to frame the reply to a request, and to find who gets it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Ticket {
-    /// The station's connection, never used for another in this process. The requests of one
-    /// connection take effect in the order in which they were handed in.
-    pub connection: u64,
-    /// How many requests came before it on that connection, modulo 65,536.
-    pub number: u16,
-    /// The station's transaction id.
-    pub transaction: u16,
-    /// The unit id.
-    pub unit: u8,
-    /// The function code.
-    pub function: u8,
-}
-
-/// The end of a request. Each request gets exactly one, unless its cell is removed first.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Reply {
-    /// The controller's own answer.
-    Answer(Pdu),
-    /// A command that certainly never reached the controller, in this frame or in one that it resends.
-    Dropped(DropReason),
-    /// No answer came in time. A write may or may not have been carried out.
-    Silence,
 }
 
 /// An answer that is only for a connection which is still open. Otherwise a resend can have it.

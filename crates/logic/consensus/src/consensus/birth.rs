@@ -4,8 +4,9 @@
 //! outside the log. A chain begins only if some node knows the cell to be new and none knows
 //! better, and only once its first leader has put on record that the cell is new no longer.
 
+use qgate_types::PEERS;
+
 use super::Consensus;
-use crate::names::PEERS;
 use crate::report::{Past, Phase};
 
 impl Consensus {

@@ -9,14 +9,13 @@
 use std::cmp::Reverse;
 
 use qgate_chain::{FORMAT_VERSION, Record};
+use qgate_types::{Instant, PEERS, PeerIndex};
 
 use super::{Change, Consensus, Lead, State};
 use crate::host::Host;
 use crate::journal::Vote;
-use crate::names::{PEERS, PeerIndex};
 use crate::report::Phase;
 use crate::status::{Connectivity, Fitness, Health, LogEnd, Role, Status};
-use crate::time::Instant;
 
 /// Each election that runs out of time doubles the time for the next, this many times at most.
 const DOUBLINGS_MAX: u32 = 6;

@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 
 use qgate_chain::{Hash, Record};
 use qgate_prefetch::{prefetch, prefetch_end};
-
-use crate::time::Instant;
+use qgate_types::Instant;
 
 /// A full chunk holds this many records.
 pub(crate) const CHUNK_LEN: usize = 64;

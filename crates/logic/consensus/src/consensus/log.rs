@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use qgate_chain::{Hash, Outcome, Record, Summary, Write, WriteRef};
 use qgate_prefetch::{prefetch_all, prefetch_end};
+use qgate_types::Instant;
 
 use super::entries::{CHUNK_LEN, Entries, Entry};
 use crate::priority::Priority;
 use crate::status::LogEnd;
-use crate::time::Instant;
 
 /// The records that aren't sealed yet.
 ///

@@ -9,12 +9,12 @@
 //! chain then loses every election, and a node that was away can tell that it has missed a loss.
 
 use qgate_chain::Topic;
+use qgate_types::{PEERS, PeerIndex, third};
 
 use super::recovery::Recovery;
 use super::{Change, Consensus, State};
 use crate::host::Host;
 use crate::journal::PeerRecoveryId;
-use crate::names::{PEERS, PeerIndex, third};
 use crate::report::{DeclareError, Phase};
 use crate::status::{LossNote, Status};
 
@@ -213,9 +213,9 @@ mod tests {
     use super::*;
     use crate::host::Identity;
     use crate::journal::{Ballot, NoDisk, Restored};
-    use crate::names::{CellId, CellKey, CellNumber};
-    use crate::time::Now;
-    use crate::timing::Timing;
+    use qgate_types::Now;
+    use qgate_types::Timing;
+    use qgate_types::{CellId, CellKey, CellNumber};
 
     /// The term after 7, in a chain of this format.
     fn next_term_in(version: u16) -> u64 {

@@ -13,11 +13,11 @@
 //! hasn't heard of a move is no more dangerous than a replaced machine that wakes.
 
 use qgate_chain::{Members, Origin, Record, Summary};
+use qgate_types::{PEERS, PeerId, PeerIndex, third};
 
 use super::{Change, Consensus};
 use crate::host::Host;
 use crate::journal::PeerRecoveryId;
-use crate::names::{PEERS, PeerId, PeerIndex, third};
 use crate::report::{MoveError, Phase};
 use crate::status::Fitness;
 

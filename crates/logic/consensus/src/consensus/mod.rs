@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use qgate_chain::{Members, Origin, Summary, Topic};
 use qgate_prefetch::{prefetch, prefetch_all, prefetch_end};
+use qgate_types::{CellKey, Instant, PEERS, PeerId, PeerIndex, third};
 
 pub use self::entries::Entry;
 pub use self::log::Log;
@@ -34,10 +35,8 @@ use self::storage::Storage;
 use self::succession::{Emptied, Inheritance};
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Restored, Vote};
-use crate::names::{CellKey, PEERS, PeerId, PeerIndex, third};
 use crate::report::{Past, Phase};
 use crate::status::{ForRecovery, Health, LossNote, RecoveryReport, Role, Status};
-use crate::time::Instant;
 
 /// How many of the latest terms' leaders are remembered.
 const LEADERS_MAX: usize = 8;

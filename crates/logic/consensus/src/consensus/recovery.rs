@@ -21,11 +21,11 @@
 //! away, the node copies up to the same end from the other, if that one's log was a part of it.
 
 use qgate_chain::Topic;
+use qgate_types::{PEERS, PeerIndex, third};
 
 use super::{Change, Consensus, State};
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Vote};
-use crate::names::{PEERS, PeerIndex, third};
 use crate::report::Phase;
 use crate::status::{LogEnd, RecoveryReport, Role, Status};
 

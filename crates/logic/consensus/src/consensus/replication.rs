@@ -7,16 +7,14 @@
 use std::time::Duration;
 
 use qgate_chain::{Hash, Record, Summary, Topic, WriteRef};
+use qgate_types::{Instant, MEMORY, PEERS, PeerIndex, RETRY_GAP, Timing, drift, micros};
 
 use super::entries::Entry;
 use super::{Change, Consensus, State, last_loss};
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Vote};
-use crate::names::{PEERS, PeerIndex};
 use crate::priority::Priority;
 use crate::status::Role;
-use crate::time::{Instant, drift, micros};
-use crate::timing::{MEMORY, RETRY_GAP, Timing};
 use crate::wire::{self, Append, AppendedRecord, LogMessage, PacketError};
 
 /// The peer that this node copies from.
@@ -486,9 +484,9 @@ mod tests {
     use super::*;
     use crate::host::Identity;
     use crate::journal::{Ballot, NoDisk, Restored};
-    use crate::names::{CellId, CellKey, CellNumber};
-    use crate::time::Now;
     use crate::wire::StreamedRecord;
+    use qgate_types::Now;
+    use qgate_types::{CellId, CellKey, CellNumber};
 
     /// Streams the third record of term 2's leader to a follower whose second is of `own_term`.
     fn takes_streamed(own_term: u64, matched: u64) -> bool {

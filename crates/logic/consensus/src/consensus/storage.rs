@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use qgate_chain::{Layout, Record, Summary};
 use qgate_prefetch::prefetch_all;
+use qgate_types::{CellKey, Fifo, Instant};
 
 use super::entries::Entry;
 use super::log::Log;
 use crate::disk::Urgency;
-use crate::fifo::Fifo;
 use crate::host::Host;
 use crate::journal::{Ballot, Restored};
-use crate::names::CellKey;
-use crate::time::Instant;
 
 /// At most what the journal adds to a record's body: its cell, index, hash and length.
 const FRAMING_BYTES: usize = 56;

@@ -4,13 +4,13 @@
 //! rest. Anything unusual detaches it, and [`replication`](super::replication) then takes over.
 
 use qgate_chain::Record;
+use qgate_types::PeerIndex;
 
 use super::Consensus;
 use super::entries::Entry;
 use super::replication::upstream_for;
 use crate::host::Host;
 use crate::link::Awaited;
-use crate::names::PeerIndex;
 use crate::wire::{self, AppendedRecord, LogMessage, PacketError, StreamedRecord};
 
 impl Consensus {

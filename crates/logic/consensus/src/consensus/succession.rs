@@ -10,16 +10,14 @@
 //! vouches only to the first who asks.
 
 use qgate_chain::Members;
+use qgate_types::{Instant, PEERS, PeerIndex, RETRY_GAP};
 
 use super::recovery::Recovery;
 use super::{Consensus, State};
 use crate::host::Host;
 use crate::journal::PeerRecoveryId;
-use crate::names::{PEERS, PeerIndex};
 use crate::report::{Parting, Phase};
 use crate::status::Vacancy;
-use crate::time::Instant;
-use crate::timing::RETRY_GAP;
 
 /// What a new node has from the one that it replaces.
 #[derive(Clone, Copy)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::time::{Instant, drift};
+use qgate_types::{Instant, drift};
 
 /// The peer's clock read `theirs` no later than ours read `ours`.
 #[derive(Clone, Copy)]

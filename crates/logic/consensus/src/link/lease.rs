@@ -6,8 +6,7 @@
 
 use std::ops::Range;
 
-use crate::time::{Instant, drift};
-use crate::timing::Timing;
+use qgate_types::{Instant, Timing, drift};
 
 /// The leases that two nodes give each other over one link.
 #[derive(Clone, Copy, Default)]

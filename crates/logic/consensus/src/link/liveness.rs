@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use crate::time::Instant;
-use crate::timing::{FLAPPING_PROBATION, MEMORY, PATIENCE, RETRY_GAP, Timing};
+use qgate_types::{FLAPPING_PROBATION, Instant, MEMORY, PATIENCE, RETRY_GAP, Timing};
 
 #[derive(Default)]
 pub struct Liveness {

@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use self::clock::ClockBound;
+use qgate_types::{CellKey, CellNumber, Instant, Timing};
 use serde::Serialize;
 
 use self::lease::Lease;
@@ -27,10 +28,7 @@ use self::names::Names;
 use self::outbox::Outbox;
 pub use self::stream::Awaited;
 use self::stream::{IncomingStream, OutgoingStream};
-use crate::names::{CellKey, CellNumber};
 use crate::priority::Priority;
-use crate::time::Instant;
-use crate::timing::Timing;
 use crate::wire::{self, Header, Item, Nonce};
 
 /// The sessions with one peer. Within a session, messages arrive once and in order.

@@ -1,6 +1,7 @@
 //! What a peer's numbers for its cells mean here.
 
-use crate::names::{CellId, CellNumber};
+use qgate_types::{CellId, CellNumber};
+
 use crate::wire::PacketError;
 
 /// A process that has added more cells than this, over its whole life, is broken.

@@ -9,8 +9,8 @@
 
 use std::ops::Range;
 
-use crate::fifo::Fifo;
-use crate::names::CellNumber;
+use qgate_types::{CellNumber, Fifo};
+
 use crate::priority::Priority;
 
 /// A follower with this many records unacknowledged has stalled, and cells stop streaming to it.

@@ -1,6 +1,6 @@
 //! Nodes and other hosts on switches that deliver at once.
 
-use qgate_cell::Tenure;
+use qgate_types::Tenure;
 
 use super::*;
 use crate::Trouble;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use qgate_chain::{Exemption, Summary};
 use qgate_consensus::{Consensus, Instant};
+use qgate_types::WriteSource;
 
-use crate::address::WriteSource;
 use crate::gate::Controllers;
 use crate::host::Host;
 

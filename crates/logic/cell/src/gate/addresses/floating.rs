@@ -14,9 +14,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::Summary;
 use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerIndex, Phase, RETRY_GAP};
+use qgate_types::{AddressStatus, Claim, IdleConnection, Readiness, Standing, Tenure};
 
 use super::{Assignment, CellPeers, claim};
-use crate::address::{AddressStatus, Claim, IdleConnection, Readiness, Standing, Tenure};
 use crate::config::ControllerId;
 use crate::gate::egress::Controller;
 use crate::gate::{Controllers, Route};

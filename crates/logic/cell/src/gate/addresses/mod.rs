@@ -12,13 +12,13 @@ use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{DropReason, Record};
 use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerId, PeerIndex};
+use qgate_types::{AddressConfig, AddressStatus, Claim, IdleConnection, Standing, WriteSource};
 
 use self::floating::Departure;
 use self::floating::Floating;
 pub(super) use self::source::Source;
 use super::egress::{Controllers, Egress};
 use super::ingress::Ingress;
-use crate::address::{AddressConfig, AddressStatus, Claim, IdleConnection, Standing, WriteSource};
 use crate::host::Host;
 use crate::placement::WIND_DOWN_AFTER;
 use crate::request::Event;

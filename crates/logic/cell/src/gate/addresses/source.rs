@@ -9,13 +9,13 @@ use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Hash, Holder, Summary};
 use qgate_consensus::{CellId, Consensus, Instant, PATIENCE, PEERS, RIVAL_PATIENCE};
+use qgate_types::{
+    AddressConfig, AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
+};
 
 use super::change::{Change, Stage};
 use super::exemptions::{self, Exemptions};
 use super::{Assignment, claim};
-use crate::address::{
-    AddressConfig, AddressStatus, Claim, Readiness, SOURCE_PORTS, Standing, Tenure, WriteSource,
-};
 use crate::gate::Controllers;
 use crate::gate::route::{Route, has_lost_both_peers};
 use crate::host::Host;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use qgate_chain::Origin;
 use qgate_consensus::{Consensus, PeerId, micros};
+use qgate_types::Pdu;
 
 use super::{Controller, Egress};
 use crate::config::ControllerId;
 use crate::dispatch::{Asker, Poll, Requester};
 use crate::host::Host;
-use crate::request::Pdu;
 use crate::wire::{Message, RelayedPoll};
 
 impl Egress {

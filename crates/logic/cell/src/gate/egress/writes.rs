@@ -9,6 +9,7 @@ use std::time::Duration;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
 use qgate_consensus::wire;
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros};
+use qgate_types::Pdu;
 
 use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
@@ -16,7 +17,7 @@ use super::{DeferredReply, Egress};
 use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
 use crate::host::Host;
-use crate::request::{DELAY_MAX, Pdu};
+use crate::request::DELAY_MAX;
 use crate::wire::Message;
 
 impl Egress {

@@ -18,6 +18,7 @@ use qgate_chain::{DropReason, Record, Topic, WallTime};
 use qgate_consensus::wire::{self};
 use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, Phase};
 use qgate_prefetch::prefetch_all;
+use qgate_types::{Pdu, Reply, Ticket};
 
 use self::kept::OnDisk;
 use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
@@ -29,7 +30,7 @@ use super::untold::Untold;
 use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
 use crate::report::Counters;
-use crate::request::{Access, Event, Pdu, Reply, Request, Ticket};
+use crate::request::{Access, Event, Request};
 use crate::slab::{Doubt, Handle, OpenPoll, Outgoing};
 use crate::wire::{Message, Proposal, RelayedPoll};
 

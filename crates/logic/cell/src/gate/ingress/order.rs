@@ -20,11 +20,12 @@ use std::time::Duration;
 use qgate_consensus::{InlineFifo, Instant, Timing};
 use qgate_modbus::Span;
 use qgate_prefetch::{prefetch, prefetch_end};
+use qgate_types::{Pdu, Ticket};
 use smallvec::SmallVec;
 
 use crate::config::ControllerConfig;
 use crate::host::Host;
-use crate::request::{Access, LateAt, Pdu, Request, Ticket};
+use crate::request::{Access, LateAt, Request};
 use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
 /// What a write that passes a poll needs for its commit and its answer's way back.

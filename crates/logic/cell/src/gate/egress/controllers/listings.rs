@@ -7,9 +7,9 @@
 use std::net::IpAddr;
 
 use qgate_consensus::PeerIndex;
+use qgate_types::AddressConfig;
 
 use super::Controllers;
-use crate::address::AddressConfig;
 use crate::config::DeviceId;
 use crate::wire::Listing;
 

@@ -2,9 +2,9 @@
 
 use qgate_chain::WriteRef;
 use qgate_consensus::{Fifo, InlineFifo, Instant};
+use qgate_types::Pdu;
 
 use crate::dispatch::{Asker, Poll};
-use crate::request::Pdu;
 
 #[derive(Default)]
 pub(super) struct InFlight {

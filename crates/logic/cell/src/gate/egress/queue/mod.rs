@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, WriteRef};
 use qgate_consensus::{Fifo, Instant, PeerId, RETRY_GAP, Timing};
+use qgate_types::Pdu;
 
 use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
 use crate::host::Host;
-use crate::request::Pdu;
 
 /// Writes waiting for one controller: a whole deadline's worth at 180,000 a second.
 const WRITES_MAX: usize = 8192;

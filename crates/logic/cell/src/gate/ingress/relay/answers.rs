@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use qgate_chain::Origin;
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
+use qgate_types::{Pdu, Reply, Ticket};
 
 use super::Relay;
 use super::waking::Entrance;
 use crate::gate::route::Route;
 use crate::host::Host;
-use crate::request::{Event, LateAt, Leaving, Offer, Offered, Pdu, Reply, TIMEOUT_MIN, Ticket};
+use crate::request::{Event, LateAt, Leaving, Offer, Offered, TIMEOUT_MIN};
 use crate::slab::{Ids, Pending};
 use crate::wire::{Condition, Handing};
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Outcome, Summary};
 use qgate_consensus::MEMORY;
+use qgate_types::Reply;
 
 use super::answers::Ending;
 use super::{EXPIRED_MAX, Listed, Relay};
 use crate::host::Host;
-use crate::request::{Event, Offer, Offered, Reply};
+use crate::request::{Event, Offer, Offered};
 use crate::slab::{Awaits, Pending};
 
 /// A long backlog is swept less often, so that sweeping takes little of a core.

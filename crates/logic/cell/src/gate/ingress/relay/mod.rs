@@ -16,6 +16,7 @@ use std::time::Duration;
 use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
 use qgate_prefetch::{prefetch, prefetch_all};
+use qgate_types::{Pdu, Ticket};
 use smallvec::SmallVec;
 
 use self::answers::HeldAnswer;
@@ -27,7 +28,7 @@ use crate::config::ControllerConfig;
 use crate::gate::route::Route;
 use crate::host::Host;
 use crate::report::Counters;
-use crate::request::{Event, LateAt, Pdu, Request, Ticket};
+use crate::request::{Event, LateAt, Request};
 use crate::slab::{Awaits, Body, Deadline, Doubt, Handle, Ids, Outgoing, Pending, Slab};
 use crate::wire::{Condition, Handing};
 

@@ -5,11 +5,12 @@
 //! both peers' logs, so the answer waits until this node's chain is as long as either of those.
 
 use qgate_consensus::{Consensus, Instant, PEERS};
+use qgate_types::Reply;
 
 use super::Relay;
 use super::answers::Ending;
 use crate::host::Host;
-use crate::request::{Event, Reply};
+use crate::request::Event;
 use crate::slab::Ids;
 use crate::wire::Message;
 

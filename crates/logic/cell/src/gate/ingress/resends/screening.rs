@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use qgate_chain::{Outcome, WallTime, WriteRef};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
+use qgate_types::Ticket;
 
 use super::{Key, Resends, digest};
 use crate::config::ControllerConfig;
 use crate::host::Host;
-use crate::request::{Access, OwnedRequest, Request, Ticket};
+use crate::request::{Access, OwnedRequest, Request};
 use crate::slab::Doubt;
 
 /// How many of a connection's frames are remembered for their next tries.

@@ -100,7 +100,7 @@ pub struct IdleConnection {
     pub requests: u32,
     /// The transaction id of the first.
     pub first_transaction: u16,
-    /// That of the last, with its [run](crate::Request::counted).
+    /// That of the last, with the length of the run of counted ids that it ends.
     pub count: Option<(u16, u32)>,
     /// Whether it had used that id before.
     pub has_reused_id: bool,

@@ -25,7 +25,7 @@ pub struct CellKey {
     pub number: CellNumber,
 }
 
-/// Another node, as numbered by [`Host::peer`](crate::Host::peer).
+/// Another node, as one engine numbers its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub usize);
 

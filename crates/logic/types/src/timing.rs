@@ -24,9 +24,9 @@ pub const FAILED_LEAD_PAUSE: Duration = RETRY_GAP.saturating_mul(3);
 /// A rival that claims a leader's address for this long is no deposed leader of the same cell.
 pub const RIVAL_PATIENCE: Duration = RETRY_GAP.saturating_mul(4);
 /// The longest that a record which nothing waits for stays unflushed.
-pub(crate) const LAZY_FLUSH_WAIT: Duration = PATIENCE.checked_div(10).expect("not by zero");
+pub const LAZY_FLUSH_WAIT: Duration = PATIENCE.checked_div(10).expect("not by zero");
 /// How long a link that broke soon after coming up must last before it's trusted again.
-pub(crate) const FLAPPING_PROBATION: Duration = RETRY_GAP.saturating_mul(2);
+pub const FLAPPING_PROBATION: Duration = RETRY_GAP.saturating_mul(2);
 
 /// A deadline, and the times that follow from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +120,7 @@ impl Timing {
     }
 
     /// From this long after a beat, the next goes early if that puts it in step with a peer's.
-    pub(crate) fn early_beat(&self) -> Duration {
+    pub fn early_beat(&self) -> Duration {
         self.beat() * 2 / 3
     }
 
@@ -130,7 +130,7 @@ impl Timing {
     }
 
     /// How long sealed records stay in memory.
-    pub(crate) fn sealed_retention(&self) -> Duration {
+    pub fn sealed_retention(&self) -> Duration {
         self.deadline.max(PATIENCE) * 2
     }
 
@@ -141,13 +141,13 @@ impl Timing {
     }
 
     /// The most that false alarms add to that. A longer stall costs writes even without an election.
-    pub(crate) fn allowance_max(&self) -> Duration {
+    pub fn allowance_max(&self) -> Duration {
         self.beat() * 4
     }
 
     /// How long a bound on a peer's clock is kept. It must outlast a stall, after which all packets
     /// are old and give loose bounds.
-    pub(crate) fn clock_memory(&self) -> Duration {
+    pub fn clock_memory(&self) -> Duration {
         self.deadline
     }
 

@@ -1,0 +1,18 @@
+//! The times, names and queues that the gate's state machines share, so that none of them has to
+//! import another for its words.
+
+#![forbid(unsafe_code)]
+
+mod address;
+mod fifo;
+mod names;
+mod request;
+mod time;
+mod timing;
+
+pub use address::*;
+pub use fifo::*;
+pub use names::*;
+pub use request::*;
+pub use time::*;
+pub use timing::*;

@@ -1,0 +1,34 @@
+//! What names a station's request, and how it can end.
+
+use qgate_chain::DropReason;
+use smallvec::SmallVec;
+
+/// A PDU, which needs no allocation unless it has more than about twenty registers.
+pub type Pdu = SmallVec<[u8; 48]>;
+
+/// All that is needed to frame the reply to a request, and to find who gets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket {
+    /// The station's connection, never used for another in this process. The requests of one
+    /// connection take effect in the order in which they were handed in.
+    pub connection: u64,
+    /// How many requests came before it on that connection, modulo 65,536.
+    pub number: u16,
+    /// The station's transaction id.
+    pub transaction: u16,
+    /// The unit id.
+    pub unit: u8,
+    /// The function code.
+    pub function: u8,
+}
+
+/// The end of a request. Each request gets exactly one, unless its cell is removed first.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Reply {
+    /// The controller's own answer.
+    Answer(Pdu),
+    /// A command that certainly never reached the controller, in this frame or in one that it resends.
+    Dropped(DropReason),
+    /// No answer came in time. A write may or may not have been carried out.
+    Silence,
+}
