@@ -46,29 +46,33 @@ def run(case: ModuleType, options: argparse.Namespace) -> bool:
     return not wrong
 
 
+def is_chosen(name: str, case: ModuleType, options: argparse.Namespace) -> bool:
+    if options.names:
+        return bool({name, str(case.BUG)} & set(options.names))
+    return bool(options.races == (case.EXPECT == Expect.FAULT_AT_TIMES))
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tools.faults", description=__doc__)
     parser.add_argument("names", nargs="*", help="cases or bugs' numbers; by default, all")
     parser.add_argument("--qgate", type=Path, default=ROOT / "target/debug/qgate")
     parser.add_argument("--controls", action="store_true", help="leave each fault's trigger out")
+    parser.add_argument("--races", action="store_true", help="run the uncertain cases instead")
     parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4))
     options = parser.parse_args()
 
     names = [module.name for module in pkgutil.iter_modules(cases.__path__)]
-    chosen = []
-    for name in names:
-        case = importlib.import_module(f"{cases.__name__}.{name}")
-        if not options.names or {name, str(case.BUG)} & set(options.names):
-            chosen.append(case)
+    every = {name: importlib.import_module(f"{cases.__name__}.{name}") for name in names}
+    chosen = [case for name, case in every.items() if is_chosen(name, case, options)]
     if not chosen:
         parser.error("there is no such case")
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, options), chosen))
     if not options.names:
-        listed = known_issues((ROOT / "README.md").read_text())
-        shown = {case.BUG for case in chosen if case.EXPECT != Expect.SOUND}
+        listed = known_issues((ROOT / "docs/known-issues.md").read_text())
+        shown = {case.BUG for case in every.values() if case.EXPECT != Expect.SOUND}
         if listed != shown:
-            print(f"FAILED: the README's known issues and the cases differ in {listed ^ shown}")
+            print(f"FAILED: the known issues and the cases differ in {listed ^ shown}")
         results.append(listed == shown)
     print(f"{sum(results)} passed, {results.count(False)} failed")
     return 0 if all(results) else 1

@@ -1,4 +1,4 @@
-"""Decides whether a case's result is the expected one, and whether the README is up to date."""
+"""Decides whether a case's result is the expected one, and whether the known issues are up to date."""
 
 import re
 
@@ -15,8 +15,7 @@ def complaint(expected: Expect, status: int) -> str | None:
     return "it came to no verdict"
 
 
-def known_issues(readme: str) -> set[int]:
-    """The numbers of the bugs that the README lists, each at the end of its line."""
-    section = re.search(r"^## Known issues\n(.*?)(?=^## |\Z)", readme, re.MULTILINE | re.DOTALL)
-    lists = re.findall(r"\(([\d, ]+)\)\.?$", section[1] if section else "", re.MULTILINE)
+def known_issues(page: str) -> set[int]:
+    """The numbers of the bugs that the page lists, each at the end of its line."""
+    lists = re.findall(r"\(([\d, ]+)\)\.?$", page, re.MULTILINE)
     return {int(number) for numbers in lists for number in numbers.split(",")}

@@ -22,6 +22,6 @@ class JudgeTest(unittest.TestCase):
         }
         self.assertEqual(passing, wanted)
 
-    def test_only_the_known_issues_count(self) -> None:
-        readme = "- A (1)\n## Known issues\n- B (2).\n- C (3) and\n  D (4, 5)\n## Manual\n- E (6)\n"
-        self.assertEqual(known_issues(readme), {2, 4, 5})
+    def test_only_numbers_that_end_a_line_count(self) -> None:
+        page = "- B (2).\n- C (3) and\n  D (4, 5)\n- E. See bug 6.\n"
+        self.assertEqual(known_issues(page), {2, 4, 5})
