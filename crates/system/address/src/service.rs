@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use mio::{Poll, Token, Waker};
-use parking_lot::Mutex;
 use qgate_config::{Cell, Plant};
+use qgate_priority::Mutex;
+use qgate_priority::channel::{Sender, channel};
 use qgate_types::{CellId, Claim, Readiness};
 
 use crate::knocks::Knocks;
@@ -65,8 +65,7 @@ pub(crate) struct Board {
 impl Addresses {
     /// Starts with no addresses, which needs no privilege.
     pub fn start() -> io::Result<Self> {
-        let (poll, (orders, inbox), board) =
-            (Poll::new()?, mpsc::channel(), Arc::<Board>::default());
+        let (poll, (orders, inbox), board) = (Poll::new()?, channel(), Arc::<Board>::default());
         let waker = Waker::new(poll.registry(), Token(0))?;
         let responder = Responder::new(poll, inbox, board.clone())?;
         let (surveyor, claimants) = (Surveyor::new()?.into(), AtomicU64::new(0));
@@ -184,7 +183,7 @@ impl Watch {
 /// they do nothing until a node holds an address.
 pub fn check(plant: &Plant, node: &str) -> io::Result<Vec<(IpAddr, State)>> {
     let addresses = Addresses::start()?;
-    let (wake, woken) = mpsc::channel();
+    let (wake, woken) = channel();
     let watch = addresses.watch(move || _ = wake.send(()));
     addresses.set_plant(plant, node);
     let plan = addresses.shared.surveyor.lock().plan.clone();

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use qgate_priority::Mutex;
 
 /// How a socket may leave for an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,13 +6,14 @@
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use qgate_netlink::{LOOPBACK_INDEX, Netlink, stays_on_loopback};
+use qgate_priority::Mutex;
+use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender, channel};
 
 use crate::check::Stopped;
 use crate::{Error, Mark, check, filter, tunnel};
@@ -83,7 +84,7 @@ impl Fence {
             Policy::Auto if filter::load().is_ok() => Policy::On,
             policy => policy,
         };
-        let (wake_keeper, woken) = mpsc::channel();
+        let (wake_keeper, woken) = channel();
         let fence = Self { policy, routes: Arc::default(), wake_keeper };
         if policy == Policy::Off {
             return Ok(fence);
@@ -98,7 +99,7 @@ impl Fence {
             if route == Route::Unknown && !address.is_loopback() {
                 filter::load()?; // A missing privilege should stop the start, not a later write.
             }
-            lock(&fence.routes).insert(address, Cover::new(route));
+            fence.routes.lock().insert(address, Cover::new(route));
         }
         let thread = thread::Builder::new().name("fence".to_owned());
         thread.spawn(move || keeper.run(&woken)).map_err(Error::of("start the fence's thread"))?;
@@ -107,7 +108,7 @@ impl Fence {
 
     /// The cover of `address`, without blocking. A new address starts as [`Route::Unknown`].
     pub fn cover(&self, address: IpAddr) -> Cover {
-        let mut routes = lock(&self.routes);
+        let mut routes = self.routes.lock();
         let address = address.to_canonical();
         let cover = routes.entry(address).or_insert_with(|| {
             _ = self.wake_keeper.send(());
@@ -131,7 +132,7 @@ impl Fence {
 
     /// The state to show in `status`.
     pub fn mode(&self) -> Mode {
-        let routes: Vec<Route> = lock(&self.routes).values().map(Cover::route).collect();
+        let routes: Vec<Route> = self.routes.lock().values().map(Cover::route).collect();
         if self.policy == Policy::Off {
             Mode::Off
         } else if routes.iter().any(|route| matches!(route, Route::Broken(_))) {
@@ -147,7 +148,7 @@ impl Fence {
 impl Cover {
     /// The route as last surveyed.
     pub fn route(&self) -> Route {
-        lock(&self.0.1).clone()
+        self.0.1.lock().clone()
     }
 
     /// Whether that is `route`, whatever the reason for a broken one. It takes no lock.
@@ -161,7 +162,7 @@ impl Cover {
 
     fn set(&self, route: Route) {
         let code = route.code();
-        *lock(&self.0.1) = route;
+        *self.0.1.lock() = route;
         self.0.0.store(code, Ordering::Relaxed);
     }
 }
@@ -216,7 +217,7 @@ impl Keeper {
         while woken.recv_timeout(interval) != Err(RecvTimeoutError::Disconnected) {
             woken.try_iter().for_each(drop);
             interval = SURVEY_INTERVAL;
-            let routes = lock(&self.routes).clone();
+            let routes = self.routes.lock().clone();
             let mut seen = Seen::new();
             for (address, cover) in routes {
                 let old = cover.route();
@@ -293,10 +294,4 @@ impl Keeper {
         self.tests.insert(interface, (Instant::now(), stopped));
         Ok(())
     }
-}
-
-/// Every update under these locks is a single assignment, so a panic can't leave one half done.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    qgate_tally::Step::Lock.count();
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use qgate_config::{Address, Plant};
+use qgate_priority::{Bell, Mutex, MutexGuard};
 
 /// How soon a name that is in use is looked up again. A follower has no connection whose failure
 /// would tell it of a change, and must be right from the moment that it leads.
@@ -21,7 +21,7 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 const THREADS_MAX: usize = 256;
 
 static BOOK: LazyLock<Mutex<Book>> = LazyLock::new(Mutex::default);
-static ANSWERED: Condvar = Condvar::new();
+static ANSWERED: Bell = Bell::new();
 
 #[derive(Default)]
 struct Book {
@@ -53,7 +53,11 @@ pub fn within(address: &Address, limit: Duration) -> io::Result<SocketAddr> {
     }
     let mut book = BOOK.lock();
     book.ask_if_due(host);
-    ANSWERED.wait_while_for(&mut book, |book| book.entries[host].answer.is_none(), limit);
+    let began = Instant::now();
+    while book.entries[host].answer.is_none() && began.elapsed() < limit {
+        let listener = ANSWERED.listen();
+        MutexGuard::unlocked(&mut book, || listener.wait(limit.saturating_sub(began.elapsed())));
+    }
     match &book.entries[host].answer {
         Some(Ok(ip)) => Ok(SocketAddr::new(*ip, *port)),
         Some(Err(reason)) => Err(io::Error::other(reason.clone())),
@@ -123,7 +127,7 @@ fn look_up_queue() {
     while let Some(host) = book.queue.pop_front() {
         let found = MutexGuard::unlocked(&mut book, || (host.as_str(), 0).to_socket_addrs());
         book.note(&host, found.map(|all| all.map(|it| it.ip()).collect()));
-        ANSWERED.notify_all();
+        ANSWERED.ring();
     }
     book.threads -= 1;
 }

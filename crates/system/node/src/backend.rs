@@ -3,10 +3,8 @@
 use std::collections::HashSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use qgate_admin::{
     Backend, BackendError, Declaration, Disk, FenceMode, MoveAnswer, ReleaseOrder, Snapshot,
 };
@@ -14,6 +12,8 @@ use qgate_audit::Source;
 use qgate_cell::CellId;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
 use qgate_fence::Mode;
+use qgate_priority::Mutex;
+use qgate_priority::channel::{Receiver, Sender, channel};
 
 use crate::clock;
 use crate::command::{Command, LoopSnapshot};
@@ -83,7 +83,7 @@ impl AdminBackend {
         &self,
         order: impl FnOnce(Sender<Result<T, BackendError>>) -> Order,
     ) -> Result<T, BackendError> {
-        let (answer, answered) = mpsc::channel();
+        let (answer, answered) = channel();
         self.supervisor.send(order(answer)).or(Err(BackendError::Unavailable))?;
         answered.recv_timeout(ORDER_TIME_MAX).or(Err(BackendError::Unavailable))?
     }

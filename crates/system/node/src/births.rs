@@ -3,12 +3,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::mpsc::Sender;
 use std::thread::{self, Thread};
 use std::time::Duration;
 
 use qgate_cell::CellId;
 use qgate_config::Cell;
+use qgate_priority::channel::Sender;
 
 use crate::loops::Loops;
 use crate::order::Order;
@@ -36,7 +36,7 @@ impl BirthWatch {
         let look = move |setup: &Setup| {
             let begun = begun_cells(setup, &loops);
             if !begun.is_empty() {
-                let (done, is_done) = std::sync::mpsc::channel();
+                let (done, is_done) = qgate_priority::channel::channel();
                 _ = to_mark.send(Order::Mark(begun, done));
                 _ = is_done.recv();
             }

@@ -1,7 +1,6 @@
 //! What other threads ask of the event loop.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
 
 use mio::Waker;
 use qgate_admin::{CellSnapshot, Histogram, PeerSnapshot};
@@ -9,6 +8,7 @@ use qgate_cell::{Now, Restored};
 use qgate_chain::{Topic, WallTime};
 use qgate_config::Cell;
 use qgate_paths::Paths;
+use qgate_priority::channel::{Receiver, Sender, channel};
 
 use crate::Engine;
 use crate::placement::Lane;
@@ -84,7 +84,7 @@ pub(crate) struct LoopHandle {
 
 impl LoopHandle {
     pub(crate) fn new(waker: Waker) -> (Self, Receiver<Command>) {
-        let (commands, inbox) = mpsc::channel();
+        let (commands, inbox) = channel();
         (Self { commands, waker: Arc::new(waker) }, inbox)
     }
 
@@ -97,7 +97,7 @@ impl LoopHandle {
 
     /// Sends a command that has an answer. A loop that has stopped hangs up instead.
     pub(crate) fn ask<T>(&self, command: impl FnOnce(Sender<T>) -> Command) -> Receiver<T> {
-        let (answer, answered) = mpsc::channel();
+        let (answer, answered) = channel();
         self.send(command(answer));
         answered
     }

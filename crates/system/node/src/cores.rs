@@ -1,5 +1,6 @@
 //! Measures how the node's cores are used, which sets the loops' [pace](qgate_load::Pace).
 
+use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,7 +8,6 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use qgate_load::CoreUse;
-use qgate_priority::Class;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -32,15 +32,16 @@ struct Sample {
 impl CoreWatch {
     /// Measures until the last copy is dropped.
     pub(crate) fn start() -> io::Result<Self> {
-        let (latest, mut before) = (Arc::default(), Sample::take()?);
+        let mut stat = String::new();
+        let (latest, mut before) = (Arc::default(), Sample::take(&mut stat)?);
         let weak = Arc::downgrade(&latest);
         thread::Builder::new().name("qgate-cores".into()).spawn(move || {
             // It's this thread that tells real-time loops when they have filled the machine.
-            Class::Brief.enter();
+            qgate_priority::raise_for_moments();
             while let Some(watch) = weak.upgrade().map(Self) {
                 thread::sleep(SPAN);
                 // The node may be out of files for a moment.
-                let Ok(after) = Sample::take() else { continue };
+                let Ok(after) = Sample::take(&mut stat) else { continue };
                 watch.note(after.use_since(&before));
                 before = after;
             }
@@ -61,10 +62,13 @@ impl CoreWatch {
 }
 
 impl Sample {
-    fn take() -> io::Result<Self> {
-        let (stat, cores) = (fs::read_to_string("/proc/stat")?, sched_getaffinity(None)?);
+    /// It reads into `stat`, so as not to allocate.
+    fn take(stat: &mut String) -> io::Result<Self> {
+        stat.clear();
+        fs::File::open("/proc/stat")?.read_to_string(stat)?;
+        let cores = sched_getaffinity(None)?;
         let own = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-        let idle = Duration::from_secs(idle_ticks(&stat, &cores))
+        let idle = Duration::from_secs(idle_ticks(stat, &cores))
             / rustix::param::clock_ticks_per_second() as u32;
         Ok(Self { at: Instant::now(), cores: cores.count(), idle, own })
     }

@@ -2,12 +2,12 @@
 
 use std::io::{self, Write};
 use std::path::Path;
-use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
 use qgate_audit::Source;
 use qgate_durable as durable;
+use qgate_priority::channel::channel;
 use qgate_store::Store;
 
 use crate::setup::Setup;
@@ -56,7 +56,7 @@ pub(crate) fn compare_copy(store: &Store, cell: &str, len: u64, tag: u64) -> Res
 
 /// The log of a quiet cell shows nothing of a disk that has hung.
 fn flush_in_time(data: &Path) -> io::Result<()> {
-    let (path, (done, result)) = (data.join(TEST_FILE), mpsc::channel());
+    let (path, (done, result)) = (data.join(TEST_FILE), channel());
     let flush = move || {
         durable::replace(&path, durable::ORDINARY, |file| file.write_all(b"flushed\n"))?;
         durable::if_present(fs::remove_file(&path)).map(drop)

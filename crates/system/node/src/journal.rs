@@ -2,12 +2,12 @@
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
-use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use qgate_admin::Histogram;
 use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress, Urgency};
 use qgate_chain::{Hash, Outcome, WriteRef};
+use qgate_priority::channel::Sender;
 use qgate_store::{Demand, LogWriter, Notice};
 
 /// The store's [`LogWriter`], which also measures how long flushes take and forwarded writes wait.

@@ -1,8 +1,9 @@
 //! The node's event loops, as its other threads see them.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender};
 use std::thread::{self, JoinHandle};
+
+use qgate_priority::channel::{Receiver, Sender};
 
 use crate::Error;
 use crate::command::{Command, LoopHandle, LoopPlan};

@@ -1,9 +1,8 @@
 //! What signals, the admin port and other threads ask of the supervisor.
 
-use std::sync::mpsc::Sender;
-
 use qgate_admin::{BackendError, MoveAnswer, ReleaseOrder};
 use qgate_config::keys::{MoveOrder, Roster};
+use qgate_priority::channel::Sender;
 
 pub(crate) enum Order {
     Reload,

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use qgate_cell::Instant;
+use qgate_priority::Mutex;
 
 use crate::command::Command;
 use crate::history::HistoryServices;

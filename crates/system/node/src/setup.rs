@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use arc_swap::ArcSwap;
 use qgate_admin::NodeKeys;
 use qgate_cell::{CellId, Past, Timing};
 use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
@@ -43,7 +43,7 @@ pub(crate) struct Setup {
 
 /// The newest [`Setup`], for the threads beside the event loop.
 #[derive(Clone)]
-pub(crate) struct SharedSetup(Arc<RwLock<Arc<Setup>>>);
+pub(crate) struct SharedSetup(Arc<ArcSwap<Setup>>);
 
 impl Setup {
     pub(crate) fn load(options: &Options) -> Result<Self, Error> {
@@ -210,14 +210,14 @@ impl Setup {
 
 impl SharedSetup {
     pub(crate) fn new(setup: Arc<Setup>) -> Self {
-        Self(Arc::new(RwLock::new(setup)))
+        Self(Arc::new(ArcSwap::new(setup)))
     }
 
     pub(crate) fn current(&self) -> Arc<Setup> {
-        self.0.read().clone()
+        self.0.load_full()
     }
 
     pub(crate) fn replace(&self, setup: Arc<Setup>) {
-        *self.0.write() = setup;
+        self.0.store(setup);
     }
 }

@@ -1,9 +1,9 @@
 //! The main thread, which waits for nothing but signals and the node's end.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use qgate_priority::channel::{RecvTimeoutError, channel};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -25,8 +25,8 @@ enum Happening {
 /// Threads and sockets outlive the call, so the process should exit when it returns.
 pub fn run(options: Options) -> Result<(), Error> {
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-    let (happen, happenings) = mpsc::channel();
-    let (order, orders) = mpsc::channel();
+    let (happen, happenings) = channel();
+    let (order, orders) = channel();
 
     // A send fails only when the node has already ended.
     let (ended, from_admin) = (happen.clone(), order.clone());

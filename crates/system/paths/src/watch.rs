@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use qgate_config::{Controller, Plant};
+use qgate_priority::channel::{RecvTimeoutError, Sender, channel};
 
 use crate::{Path, PingResult, ping};
 
@@ -40,7 +40,7 @@ impl PathWatch {
         plant: impl Fn() -> Arc<Plant> + Send + 'static,
         report: impl Fn(Arc<Paths>) + Send + 'static,
     ) -> io::Result<Self> {
-        let (_alive, dropped) = mpsc::channel();
+        let (_alive, dropped) = channel();
         thread::Builder::new().name("qgate-paths".into()).spawn(move || {
             let (mut pinger, mut reported) = (Pinger::new(node, plant()), Arc::default());
             loop {

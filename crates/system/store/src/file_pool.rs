@@ -5,7 +5,8 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::sync::mpsc::{Receiver, Sender, channel};
+
+use qgate_priority::channel::{Receiver, Sender, channel};
 
 use crate::error::{Context, Error};
 use crate::folder::{self, DataFolder};

@@ -1,7 +1,9 @@
 //! Where the loops leave their batches for the flush thread, which sleeps until a flush is due.
 
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use qgate_priority::{Bell, Mutex, MutexGuard};
 
 use crate::notice::Inbox;
 use crate::schedule::{Demand, Schedule};
@@ -9,7 +11,7 @@ use crate::schedule::{Demand, Schedule};
 /// Its lock is never held across a system call.
 pub(crate) struct FlushQueue {
     state: Mutex<State>,
-    alarm: Condvar,
+    alarm: Bell,
 }
 
 /// The batches that share a flush.
@@ -42,11 +44,11 @@ impl FlushQueue {
     pub(crate) fn new() -> Self {
         let (next, schedule) = (Flush::default(), Schedule::new(Instant::now()));
         let state = State { next, schedule, wakes_at: None, last: None, is_closed: false };
-        Self { state: Mutex::new(state), alarm: Condvar::new() }
+        Self { state: Mutex::new(state), alarm: Bell::new() }
     }
 
     pub(crate) fn push(&self, payload: &[u8], demand: Demand, inbox: &Arc<Inbox>) {
-        let mut state = self.lock();
+        let mut state = self.state.lock();
         if state.is_closed {
             return;
         }
@@ -57,19 +59,19 @@ impl FlushQueue {
         let due_at = state.schedule.due_at(demand);
         if state.wakes_at.take_if(|wakes_at| *wakes_at > due_at).is_some() {
             drop(state);
-            self.alarm.notify_one();
+            self.alarm.ring();
         }
     }
 
     /// Takes no more batches, and has the others flushed at once.
     pub(crate) fn close(&self) {
-        self.lock().is_closed = true;
-        self.alarm.notify_one();
+        self.state.lock().is_closed = true;
+        self.alarm.ring();
     }
 
     /// Waits until a flush is due and swaps it for the empty `flush`, or until `idle_at`.
     pub(crate) fn wait(&self, flush: &mut Flush, idle_at: Instant) -> Wake {
-        let mut state = self.lock();
+        let mut state = self.state.lock();
         loop {
             let now = Instant::now();
             let due_at = state.next.demand.map(|demand| state.schedule.due_at(demand));
@@ -88,19 +90,15 @@ impl FlushQueue {
             let wakes_at =
                 likely.filter(|&at| at > now).into_iter().chain(due_at).fold(idle_at, Instant::min);
             state.wakes_at = Some(wakes_at);
-            state = self.alarm.wait_timeout(state, wakes_at - now).expect("no holder panics").0;
+            let listener = self.alarm.listen();
+            MutexGuard::unlocked(&mut state, || listener.wait(wakes_at - now));
         }
     }
 
     /// Tells the schedule about the flush that [`Self::wait`] gave out.
     pub(crate) fn handle_flushed(&self, began: Instant, took: Duration) {
-        let mut state = self.lock();
+        let mut state = self.state.lock();
         let writes = state.last.map_or(0, |last| last.writes);
         state.schedule.handle_flush(began, took, writes);
-    }
-
-    fn lock(&self) -> MutexGuard<'_, State> {
-        qgate_tally::Step::Lock.count();
-        self.state.lock().expect("no holder panics")
     }
 }

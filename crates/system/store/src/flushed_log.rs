@@ -3,7 +3,7 @@
 //! The flush thread passes on each payload that it has written, and whoever next needs the state
 //! applies them. So that thread does no other work, and waits for no lock.
 
-use std::sync::mpsc::Receiver;
+use qgate_priority::channel::Receiver;
 
 use crate::format::{Checkpoint, LogPosition};
 

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, Sender};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
+
+use qgate_priority::channel::{Receiver, Sender};
 
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;

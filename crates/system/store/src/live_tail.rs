@@ -1,10 +1,10 @@
 //! Gives a node's own searches the unsealed records from memory, so that none replays the log.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
 use std::thread;
 
 use qgate_cell::CellId;
+use qgate_priority::channel::{Sender, channel};
 
 use crate::format::RecordBuffer;
 use crate::shared::Shared;
@@ -21,7 +21,7 @@ impl TailCopier {
         let (sender, requests) = channel::<(Arc<Shared>, CellId, Sender<LiveTail>)>();
         let work = move || {
             qgate_priority::lower(crate::sealer::NICENESS);
-            for (shared, cell, answer) in requests {
+            for (shared, cell, answer) in requests.iter() {
                 let tail = copy(&shared, cell);
                 // Once its caller has the answer, this thread must not keep the folder locked.
                 drop(shared);

@@ -1,12 +1,12 @@
 //! What the store's threads tell the event loops.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::{Summary, Topic};
+use qgate_priority::Mutex;
+use qgate_priority::channel::{Receiver, Sender, channel};
 
 use crate::error::Error;
 

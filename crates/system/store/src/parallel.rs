@@ -1,10 +1,10 @@
 //! Shares work among a few threads.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::channel;
 use std::thread;
 
-use parking_lot::Mutex;
+use qgate_priority::background::Mutex;
+use qgate_priority::channel::channel;
 
 use crate::error::Error;
 
@@ -39,8 +39,7 @@ pub(crate) fn map_in_order<T: Send, U: Send, E>(
     thread::scope(|scope| {
         let start_worker = || {
             let ((tasks, inbox), (outbox, results)) = (channel(), channel());
-            scope
-                .spawn(move || inbox.into_iter().try_for_each(|item| outbox.send(work(item)).ok()));
+            scope.spawn(move || inbox.iter().try_for_each(|item| outbox.send(work(item)).ok()));
             (tasks, results)
         };
         let (mut workers, mut awaited) = (Vec::new(), VecDeque::new());

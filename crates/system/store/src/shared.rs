@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
+use qgate_priority::background::{Mutex, MutexGuard};
 
 use crate::error::Error;
 use crate::flush_queue::FlushQueue;

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
 
-use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
 use qgate_history::Folder;
+use qgate_priority::background::Mutex;
+use qgate_priority::channel::channel;
 
 use crate::error::{Context, Error};
 use crate::file_pool::FilePool;

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use qgate_cell::{CellId, Restored};
 use qgate_chain::{Hash, Summary, Topic};
 use qgate_history::{Folder, History, SignedHead, Snapshot, segment_of};
+use qgate_priority::background::Mutex;
 
 use crate::error::Error;
 use crate::folder;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 
 use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress};
 use qgate_chain::{Hash, WriteRef};
+use qgate_priority::channel::Receiver;
 
 use crate::flusher::KEPT_BYTES;
 use crate::format::LogEntry;

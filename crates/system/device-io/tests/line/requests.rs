@@ -1,10 +1,11 @@
 //! What reaches a scripted device, and what a healthy one answers.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use qgate_cell::Instant;
 use qgate_config::Protocol;
 use qgate_modbus::{Frame, rtu};
+use qgate_priority::Mutex;
 
 use crate::rig::Order;
 
@@ -41,12 +42,12 @@ impl Log {
         }?;
         let request = Received { connection, at, transaction, unit, pdu: pdu.to_vec() };
         unread.drain(..length);
-        self.0.lock().unwrap().push(request.clone());
+        self.0.lock().push(request.clone());
         Some(request)
     }
 
     pub(crate) fn all(&self) -> Vec<Received> {
-        self.0.lock().unwrap().clone()
+        self.0.lock().clone()
     }
 
     /// Every receipt of `order`.

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use mio::{Events, Poll, Waker};
@@ -17,7 +16,8 @@ use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_load::{Gaps, Pace};
 use qgate_paths::Paths;
-use qgate_priority::Class;
+use qgate_priority::Precedence;
+use qgate_priority::channel::Receiver;
 use qgate_store::{Notice, Store};
 use qgate_tally::Step;
 
@@ -60,7 +60,7 @@ pub(crate) struct EventLoop {
     events: Events,
     pace: Pace,
     cores: CoreWatch,
-    class: Class,
+    precedence: Precedence,
     /// `epoll` has reported everything that happened before this.
     quiet_at: Now,
     /// Requests may be dated from before a sleep, so each is short beside every controller's deadline.
@@ -118,7 +118,7 @@ impl EventLoop {
             events: Events::with_capacity(EVENTS_MAX),
             pace: Pace::new(timing.deadline),
             cores,
-            class: Class::Ordinary,
+            precedence: Precedence::default(),
             quiet_at: now,
             rests_until: now.instant,
             longest_queue: 0,
@@ -211,10 +211,7 @@ impl EventLoop {
     fn set_pace(&mut self, now: Instant) -> Gaps {
         self.pace.handle_busy(now, self.stations.busy());
         self.pace.handle_cores(self.cores.latest());
-        let class = if self.pace.is_real_time() { Class::RealTime } else { Class::Ordinary };
-        if std::mem::replace(&mut self.class, class) != class {
-            class.enter();
-        }
+        self.precedence.set(self.pace.is_real_time());
         let gaps = self.pace.gaps(now);
         self.engine.set_poll_gap(gaps.poll);
         self.stations.handle_time(now, self.engine.timing());

@@ -1,8 +1,9 @@
 //! A thread that connects to one peer whenever the event loop asks.
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
+
+use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender, channel};
 
 use crate::command::{Command, LoopHandle};
 use crate::placement::Lane;
@@ -30,7 +31,7 @@ impl PeerDialer {
         lanes: (Lane, Lane),
         handle: LoopHandle,
     ) -> io::Result<Self> {
-        let (requests, inbox) = mpsc::channel();
+        let (requests, inbox) = channel();
         std::thread::Builder::new().name("qgate-dial".into()).spawn(move || {
             while inbox.recv().is_ok() {
                 dial_until_connected(&setup, &peer, lanes, &handle, &inbox);

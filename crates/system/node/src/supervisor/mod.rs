@@ -12,7 +12,6 @@ mod releases;
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -20,6 +19,7 @@ use qgate_address::Addresses;
 use qgate_cell::CellId;
 use qgate_chain::Topic;
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
+use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender};
 use qgate_store::Store;
 
 use self::owed_notes::OwedNotes;

@@ -14,9 +14,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 pub(crate) use notes::MemoNotes;
-use parking_lot::Mutex;
 use qgate_cell::{CellId, Progress};
 use qgate_chain::{Hash, WriteRef};
+use qgate_priority::Mutex;
 
 use self::mapping::Mapping;
 use self::notes::{RING_WORDS, Ring};

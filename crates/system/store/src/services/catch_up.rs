@@ -7,9 +7,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 use qgate_chain::Summary;
+use qgate_priority::background::{Mutex, MutexGuard};
 
 use super::ServiceState;
 use super::fetcher::Fetcher;

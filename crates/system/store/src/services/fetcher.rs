@@ -1,14 +1,14 @@
 //! One peer's side of a catch-up: asks for segments, and finds a second node to vouch for them.
 
 use std::collections::HashMap;
-use std::sync::mpsc::channel;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
 use qgate_cell::CellId;
 use qgate_chain::Summary;
 use qgate_history::{BLOCK_RECORDS, Block, SEGMENT_RECORDS, SignedHead, segment_of};
+use qgate_priority::background::{Mutex, MutexGuard};
+use qgate_priority::channel::channel;
 
 use super::staging::Staging;
 use super::wire::{HistoryConnection, PeerError, SignRequest};

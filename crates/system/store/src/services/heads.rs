@@ -61,6 +61,7 @@ pub(super) fn run(context: &Arc<ServiceState>) -> Result<(), Error> {
         }
         for (peer, requests) in requests {
             let asker = askers.entry(peer).or_insert_with_key(|peer| {
+                #[expect(clippy::disallowed_methods, reason = "both ends have one priority")]
                 let (asker, rounds) = sync_channel(1);
                 let peer = peer.clone();
                 context.spawn("ask", move |context| keep_asking(context, &peer, &rounds));

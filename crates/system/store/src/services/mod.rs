@@ -12,14 +12,14 @@ mod wire;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
 use qgate_cell::CellId;
 use qgate_chain::Hash;
 use qgate_history::{Folder, SignedHead};
+use qgate_priority::background::{Condvar, Mutex};
+use qgate_priority::channel::{Sender, channel};
 
 use crate::shared::Shared;
 use crate::store::Store;
@@ -89,7 +89,7 @@ impl Services {
         // A channel, so that no event loop waits for a lock that one of these threads holds.
         let (orders, requests) = channel();
         context.spawn("orders", move |context| {
-            requests.into_iter().try_for_each(|(cell, order)| context.obey(cell, order))
+            requests.iter().try_for_each(|(cell, order)| context.obey(cell, order))
         });
         Self { context, orders }
     }

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::Hash;
 use qgate_history::{Block, Segment, Snapshot};
+use qgate_priority::background::Mutex;
 use qgate_store::{Demand, Notice, Store, history_of, read_tail};
 
 use crate::disk::{Crash, Platter, watch};

@@ -8,7 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use qgate_priority::background::Mutex;
 
 /// Stands in for each flush of a path. An error is what the flush returns.
 type Watcher = Arc<Mutex<dyn FnMut(&Path) -> Result<(), c_int> + Send>>;

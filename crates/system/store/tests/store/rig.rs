@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use qgate_cell::{CellId, Journal, Restored};
 use qgate_chain::Hash;
 use qgate_history::Snapshot;
 use qgate_history::synthetic::Traffic;
+use qgate_priority::channel::{Receiver, channel};
 use qgate_store::{Demand, LogWriter, Notice, Options, Store, read_tail};
 use tempfile::TempDir;
 

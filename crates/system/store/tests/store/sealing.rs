@@ -1,13 +1,13 @@
 //! The log under load: sealing, the reuse of files, several cells, and readers at the same time.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::mpsc::channel;
 use std::thread;
 use std::time::Duration;
 
 use qgate_cell::{Ballot, CellId, Journal, Progress};
 use qgate_chain::WriteRef;
 use qgate_history::Snapshot;
+use qgate_priority::channel::channel;
 use qgate_store::Notice;
 
 use crate::disk::watch;

@@ -1,9 +1,9 @@
 //! Signatures in a run that may be short, or end in a power cut.
 
-use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use qgate_history::Snapshot;
+use qgate_priority::channel::channel;
 
 use crate::disk::watch;
 use crate::rig::{chain, eventually};

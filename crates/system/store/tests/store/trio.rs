@@ -7,10 +7,10 @@ use std::sync::{Arc, Weak};
 use std::{io, thread};
 
 use ed25519_dalek::SigningKey;
-use parking_lot::Mutex;
 use qgate_cell::CellId;
 use qgate_chain::{Hash, Summary};
 use qgate_history::{FileName, Folder, History, SignedHead, Snapshot};
+use qgate_priority::background::Mutex;
 use qgate_store::{Error, Network, Notice, Services, Store, Stream};
 
 use crate::rig::{Chain, Machine, Node, PLANT, flip};

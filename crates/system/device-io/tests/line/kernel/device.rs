@@ -2,11 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Barrier, Mutex};
+use std::sync::{Arc, Barrier};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use qgate_config::Protocol;
+use qgate_priority::Mutex;
 use socket2::SockRef;
 
 use super::now;
@@ -36,8 +37,8 @@ impl Device {
     pub(super) fn refusing_a_second_client(at: &str) -> Self {
         let slot = Mutex::new(());
         Self::at(at, move |peer| match slot.try_lock() {
-            Ok(_taken) => peer.behave(),
-            Err(_) => {
+            Some(_taken) => peer.behave(),
+            None => {
                 sleep(3 * MS);
                 peer.reset();
             }
