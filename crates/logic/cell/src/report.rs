@@ -28,10 +28,13 @@ pub struct CellStatus {
     pub silent: Vec<String>,
     /// The peer that an operator declared lost, until it comes back.
     pub lost: Option<String>,
-    /// The nodes whose disks are empty or damaged, if they are two or more. The cell then waits
-    /// until an operator accepts that committed records may be lost.
+    /// The nodes whose disks are empty or damaged, if they are two or more, or else all, if none
+    /// has a whole original. The cell then waits until an operator accepts a loss.
     #[serde(default)]
     pub incomplete_disks: Vec<String>,
+    /// Some of those are only copies, which may have lost nothing.
+    #[serde(default)]
+    pub waits_on_copies: bool,
     /// The controllers that this node failed to reach in the last minute.
     pub unreached: Vec<String>,
     /// What has happened here since the process started.

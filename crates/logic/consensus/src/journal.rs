@@ -140,7 +140,18 @@ impl Ballot {
 
     /// That of a node which has just heard of an accepted loss, for tests of a store.
     pub fn after_loss() -> Self {
-        Self { flags: BallotFlags { is_whole: false, owes_loss_note: true }, ..Self::default() }
+        let flags = BallotFlags { owes_loss_note: true, ..BallotFlags::default() };
+        Self { flags, ..Self::default() }
+    }
+
+    /// Notes that the ballot was found in a copy of the node's files.
+    pub fn mark_copy(&mut self) {
+        self.flags.is_copy = true;
+    }
+
+    /// Whether it was, and the node hasn't recovered since.
+    pub fn is_copy(&self) -> bool {
+        self.flags.is_copy
     }
 
     /// Whether the node takes part at once if it starts under `boot`.
@@ -157,17 +168,21 @@ pub(crate) struct BallotFlags {
     pub(crate) is_whole: bool,
     /// An operator has accepted a loss, and the chain may not say so yet.
     pub(crate) owes_loss_note: bool,
+    /// The files have been copied since the last recovery, perhaps from a backup.
+    pub(crate) is_copy: bool,
 }
 
 impl From<u8> for BallotFlags {
     fn from(bits: u8) -> Self {
-        Self { is_whole: bits & 1 != 0, owes_loss_note: bits & 2 != 0 }
+        Self { is_whole: bits & 1 != 0, owes_loss_note: bits & 2 != 0, is_copy: bits & 4 != 0 }
     }
 }
 
 impl From<BallotFlags> for u8 {
     fn from(flags: BallotFlags) -> Self {
-        Self::from(flags.is_whole) | Self::from(flags.owes_loss_note) << 1
+        Self::from(flags.is_whole)
+            | Self::from(flags.owes_loss_note) << 1
+            | Self::from(flags.is_copy) << 2
     }
 }
 

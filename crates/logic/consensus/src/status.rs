@@ -25,8 +25,7 @@ pub struct Status {
     pub(crate) thirds_recovery_id: Option<u64>,
     /// The sender has flushed that the third node is lost.
     pub(crate) third_is_lost: bool,
-    /// See `BallotFlags::is_whole`.
-    pub(crate) is_whole: bool,
+    pub(crate) disk: DiskState,
     /// An operator has told the sender to go on without records that may be lost.
     pub accepts_loss: bool,
     /// What the sender has on record outside its log.
@@ -56,6 +55,17 @@ pub(crate) struct Vacancy {
     pub(crate) former_id: u64,
     /// The term in which the member's log ended.
     pub(crate) term: u64,
+}
+
+/// What is known of a node's disk, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum DiskState {
+    /// It has lost nothing, and holds the cell's chain, as far as anyone can tell.
+    Whole,
+    /// It seems whole, but its files are copies, which may be old.
+    Copy,
+    /// It is empty or damaged, or holds another chain.
+    Partial,
 }
 
 /// How far the note of an accepted loss has got.

@@ -13,11 +13,11 @@ use qgate_config::Plant;
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// Let a cell go on after two of its three disks were destroyed
+/// Let a cell go on after two of its three disks were destroyed, or all were restored
 ///
 /// Records that only those two disks held are then lost for good. If either old data folder still
-/// exists, start its node on that instead, and nothing is lost. The decision is recorded in the
-/// chain, and `qgate verify` reports it.
+/// exists, start its node on that instead, and nothing is lost. A cell whose folders are all copies
+/// goes on from the newest. The decision is recorded in the chain, and `qgate verify` reports it.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
@@ -67,7 +67,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         };
         match verdict {
             Ok(nodes) => {
-                println!("{}: goes on without the disks of {}", cell.name, nodes.join(", "))
+                println!(
+                    "{}: goes on without what the disks of {} have lost",
+                    cell.name,
+                    nodes.join(", ")
+                )
             }
             Err(objection) => {
                 eprintln!("{}: {objection}", cell.name);

@@ -1,10 +1,11 @@
-//! A cell that has lost all three disks comes back from its archive, by the steps in the manual.
+//! A cell that has lost all three disks comes back from its archive or from copies of its folders.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use qgate_cell::Phase;
+use qgate_plant::NodeProcess;
 
 use crate::rig::{QGATE, Rig, eventually};
 
@@ -76,6 +77,93 @@ fn a_release_outlasts_a_restore_on_two_nodes() {
         run(qgate("declare-lost", &plant).args(["--node", lost, "--accept-loss"])).map(drop)
     });
     (0..2).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].released));
+}
+
+#[test]
+fn three_restored_folders_wait_for_an_operator_and_go_on_from_the_newest() {
+    let mut rig = Rig::start();
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    for (value, node) in [(1, 0), (2, 2), (3, 1)] {
+        set_everywhere(&rig, value);
+        rig.cluster.nodes[node].stop().unwrap();
+        back_up(&rig.cluster.nodes[node]);
+        rig.cluster.nodes[node].start().unwrap();
+        rig.cluster.wait_until_ready().unwrap();
+    }
+    rig.station(0, 0).set(99);
+    rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    rig.cluster.nodes.iter().for_each(put_back);
+
+    // A further power cut doesn't make originals of them.
+    for _ in 0..2 {
+        rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+        rig.cluster.nodes.iter_mut().for_each(boot);
+        (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.waits_on_copies));
+    }
+    let status = run(&mut qgate("status", &plant)).unwrap_err();
+    assert!(status.contains("restored or copied") && status.contains("accept-loss"), "{status}");
+
+    eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
+    rig.cluster.wait_until_ready().unwrap();
+    set_everywhere(&rig, 4);
+    let folders = rig.cluster.nodes.iter().map(|node| &node.data);
+    let report = run(qgate("verify", &plant).args(folders)).unwrap();
+    assert!(report.contains("LOSS ACCEPTED") && report.contains("copied data"), "{report}");
+}
+
+#[test]
+fn two_restored_folders_beside_an_empty_one_wait_too() {
+    let mut rig = Rig::start();
+    set_everywhere(&rig, 1);
+    rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    rig.cluster.nodes[..2].iter().for_each(back_up);
+    rig.cluster.nodes[..2].iter().for_each(put_back);
+    fs::remove_dir_all(&rig.cluster.nodes[2].data).unwrap();
+    rig.cluster.nodes.iter_mut().for_each(boot);
+    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.waits_on_copies));
+}
+
+#[test]
+fn folders_that_move_to_new_machines_beside_an_original_need_no_operator() {
+    let mut rig = Rig::start();
+    for (value, moved) in [(1, 0..2), (2, 2..3)] {
+        set_everywhere(&rig, value);
+        rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+        rig.cluster.nodes[moved.clone()].iter().for_each(back_up);
+        rig.cluster.nodes[moved].iter().for_each(put_back);
+        rig.cluster.nodes.iter_mut().for_each(boot);
+        rig.cluster.wait_until_ready().unwrap();
+    }
+    set_everywhere(&rig, 3);
+    let report = run(qgate("verify", &rig.plant_file()).arg(&rig.cluster.nodes[0].data)).unwrap();
+    assert!(!report.contains("LOSS"), "{report}");
+}
+
+/// Writes `value`, and waits until each node is a full member whose log has the writes from 1 to it.
+fn set_everywhere(rig: &Rig, value: u16) {
+    rig.station(0, 0).set(value);
+    for (number, node) in rig.cluster.nodes.iter().enumerate() {
+        rig.await_snapshot(number, |it| it.cells[0].status.phase == Phase::Active);
+        eventually(|| {
+            let lines = writes(&node.data, &rig.plant.cells[0].name)?;
+            let has = |(line, value): (&String, u16)| line.contains(&format!("[{value}]"));
+            let is_whole = lines.len() == usize::from(value) && lines.iter().zip(1..).all(has);
+            is_whole.then_some(()).ok_or(lines.concat())
+        });
+    }
+}
+
+fn back_up(node: &NodeProcess) {
+    run(Command::new("cp").arg("-a").args([&node.data, &node.data.with_extension("old")])).unwrap();
+}
+
+fn put_back(node: &NodeProcess) {
+    fs::remove_dir_all(&node.data).unwrap();
+    fs::rename(node.data.with_extension("old"), &node.data).unwrap();
+}
+
+fn boot(node: &mut NodeProcess) {
+    node.lose_memo().and_then(|()| node.start()).unwrap();
 }
 
 /// Restores the cell from an archive of one write, and then gives node 0, which stays down, its lost

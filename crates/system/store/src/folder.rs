@@ -3,6 +3,7 @@
 //! ```text
 //! owner                  the plant and node, for people and as a second copy
 //! runs                   the runs that the log has been through
+//! stamp                  what tells the folder from a copy of it
 //! log/checkpoint         the state that the log files continue
 //! log/NUMBER.wal         batches, or room for them
 //! history/CELL/          sealed segments and signed heads
@@ -22,7 +23,7 @@ use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
 use crate::format::{Alignment, Checkpoint, CheckpointError, LogDamage, LogPosition, Owner};
 use crate::services::Network;
-use crate::vouching;
+use crate::{stamp, vouching};
 
 /// The place of a data folder.
 #[derive(Clone, Debug)]
@@ -57,6 +58,10 @@ impl DataFolder {
         self.0.join("runs")
     }
 
+    pub(crate) fn stamp(&self) -> PathBuf {
+        self.0.join("stamp")
+    }
+
     pub(crate) fn histories(&self) -> PathBuf {
         self.0.join("history")
     }
@@ -84,7 +89,9 @@ impl DataFolder {
         keys: Option<&Arc<dyn Network>>,
     ) -> Result<(), Error> {
         let sign = |digest| keys.map(|keys| vouching::sign_digest(&**keys, digest));
-        replace(&self.checkpoint(), &state.encode_signed(sign))
+        replace(&self.checkpoint(), &state.encode_signed(sign))?;
+        // Only now does the checkpoint hold what the old stamp showed.
+        stamp::renew(self)
     }
 
     /// Where the checkpoint says that the log goes on.

@@ -29,6 +29,7 @@ mod schedule;
 mod sealer;
 mod services;
 mod shared;
+mod stamp;
 mod startup;
 mod stats;
 mod store;

@@ -11,7 +11,7 @@ use crate::format::{Alignment, Checkpoint, LogDamage, LogPosition, Owner};
 use crate::lineage::Lineage;
 use crate::memo::{MemoCheck, MemoPlace};
 use crate::services::Network;
-use crate::vouching;
+use crate::{stamp, vouching};
 
 pub(crate) struct Start {
     /// Durable, with no batch after it.
@@ -64,6 +64,10 @@ pub(crate) fn start(
     let report = damage.map(|damage| folder.keep_log(damage)).transpose()?;
     if damage.is_some() {
         damaged.into_iter().for_each(|cell| state.cells.entry(cell).or_default().damaged = true);
+    }
+    if vouched.is_none() && stamp::shows_copy(folder)? {
+        tracing::warn!("the data folder is a copy, so it may lack the newest records");
+        state.cells.values_mut().for_each(|log| log.ballot.mark_copy());
     }
     // Nothing is ever written after a torn tail, so no part of one can come back to life.
     let file = folder.file_numbers()?.into_iter().fold(state.position.file, u64::max) + 1;

@@ -42,6 +42,7 @@ impl Replica {
                 .into_iter()
                 .map(Into::into)
                 .collect(),
+            waits_on_copies: consensus.waits_on_copies(host),
             unreached: self.gate.controllers().unreached_names(host.instant()),
             counters: Counters { terms_led, handovers, ..self.gate.counters() },
         }

@@ -16,7 +16,7 @@ use super::{Change, Consensus, State};
 use crate::host::Host;
 use crate::journal::PeerRecoveryId;
 use crate::report::{DeclareError, Phase};
-use crate::status::{LossNote, Status};
+use crate::status::{DiskState, LossNote, Status};
 
 /// The bits of a term below its era. Terms stay under 2^53, which JSON readers hold exactly.
 const ERA_SHIFT: u32 = 20;
@@ -47,25 +47,54 @@ impl Consensus {
         PEERS.into_iter().find(|&peer| recovery_ids[peer] == PeerRecoveryId::Revoked)
     }
 
-    /// The nodes whose disks are empty or damaged, if that keeps the cell waiting for an operator.
+    /// The nodes whose disks keep the cell waiting for an operator, in order of name.
     pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
-        let mut names = self.partial_disks(host);
+        let disks = self.doubted_disks(host);
         // A consent covers the disks that the operator was shown, and no other.
-        let is_given_up = |name: &&str| self.given_up.iter().flatten().any(|it| it == name);
-        if names.len() < 2 || self.is_new() || names.iter().all(is_given_up) {
-            names.clear();
+        let is_given_up = |&(name, state): &(&str, DiskState)| {
+            self.given_up.iter().flatten().any(|shown| shown.0 == name && shown.1 >= state)
+        };
+        if self.is_new() || disks.iter().all(is_given_up) {
+            return Vec::new();
         }
-        names
+        disks.into_iter().map(|(name, _)| name).collect()
     }
 
-    /// The nodes that are known not to have whole disks, in order of name.
-    fn partial_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
+    /// Whether some of those disks are only copies, which may have lost nothing.
+    pub fn waits_on_copies(&self, host: &Host) -> bool {
+        !self.incomplete_disks(host).is_empty()
+            && self.doubted_disks(host).iter().any(|it| it.1 == DiskState::Copy)
+    }
+
+    /// The disks for whose sake the best log may lack committed records: two that are partial, or
+    /// else all, if none is whole.
+    fn doubted_disks<'a>(&self, host: &'a Host) -> Vec<(&'a str, DiskState)> {
+        let mut disks = self.flawed_disks(host);
+        let is_partial = |disk: &(&str, DiskState)| disk.1 == DiskState::Partial;
+        if disks.iter().copied().filter(is_partial).count() >= 2 {
+            disks.retain(is_partial);
+        } else if disks.len() <= self.witnesses().count() {
+            disks.clear();
+        }
+        disks
+    }
+
+    /// The disks that are known not to be whole, in order of name.
+    fn flawed_disks<'a>(&self, host: &'a Host) -> Vec<(&'a str, DiskState)> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
-        let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.is_whole));
-        let nodes = peers.chain([(&*host.identity.name, self.is_whole())]);
-        let mut names = Vec::from_iter(nodes.filter(|it| !it.1).map(|it| it.0));
-        names.sort_unstable();
-        names
+        let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.disk));
+        let nodes = peers.chain([(&*host.identity.name, self.disk_state())]);
+        let mut disks = Vec::from_iter(nodes.filter(|it| it.1 != DiskState::Whole));
+        disks.sort_unstable();
+        disks
+    }
+
+    pub(super) fn disk_state(&self) -> DiskState {
+        match (self.is_whole(), self.storage.ballot().is_copy()) {
+            (true, false) => DiskState::Whole,
+            (true, true) => DiskState::Copy,
+            (false, _) => DiskState::Partial,
+        }
     }
 
     /// Whether this disk has lost nothing, and holds the cell's chain, as far as anyone can tell.
@@ -96,13 +125,17 @@ impl Consensus {
         seconds.max(era_of(self.term()).max(UPGRADE_ERA) + 1).saturating_mul(1 << ERA_SHIFT)
     }
 
-    /// Takes an operator's word that the cell is to go on without what two disks held.
+    /// Takes an operator's word that the cell is to go on without what its disks may lack.
     pub fn accept_loss(&mut self, host: &mut Host) -> Result<(), DeclareError> {
         let names = self.incomplete_disks(host).join(" and ");
         if names.is_empty() {
             return Err(DeclareError::NothingLost);
         }
-        self.consent_to_loss(host, format!("accepted the loss of what the disks of {names} held"));
+        let text = match self.waits_on_copies(host) {
+            true => "accepted the loss of whatever the copied data folders lack".into(),
+            false => format!("accepted the loss of what the disks of {names} held"),
+        };
+        self.consent_to_loss(host, text);
         Ok(())
     }
 
@@ -121,7 +154,7 @@ impl Consensus {
         let survivor_name = || self.peer_name(host, third(lost)).to_owned();
         let survivor = self.known(third(lost)).filter(|_| self.is_alive(host, third(lost)));
         let survivor = survivor.ok_or_else(|| DeclareError::NoSurvivor(survivor_name()))?;
-        match (self.is_whole(), survivor.is_whole) {
+        match (self.is_whole(), survivor.disk != DiskState::Partial) {
             _ if accept_loss => Ok(lost),
             (false, _) => Err(DeclareError::SurvivorBehind(host.identity.name.clone())),
             (_, false) => Err(DeclareError::SurvivorBehind(survivor_name())),
@@ -176,7 +209,7 @@ impl Consensus {
 
     pub(super) fn advance_loss(&mut self, host: &mut Host) {
         // A consent covers the loss that the operator was shown, and no later one.
-        let is_whole = |peer| self.known(peer).is_some_and(|status| status.is_whole);
+        let is_whole = |peer| self.known(peer).is_some_and(|it| it.disk == DiskState::Whole);
         if self.phase() == Phase::Active && PEERS.into_iter().any(is_whole) {
             self.given_up = None;
         }
@@ -193,7 +226,7 @@ impl Consensus {
     }
 
     fn consent_to_loss(&mut self, host: &mut Host, text: String) {
-        let shown = self.partial_disks(host).into_iter().map(String::from);
+        let shown = self.flawed_disks(host).into_iter().map(|(name, disk)| (name.into(), disk));
         self.given_up = Some(shown.collect());
         self.owe_loss_note(host);
         // Whoever answers the next round has heard of the loss before the cell goes on.

@@ -36,7 +36,7 @@ use self::succession::{Emptied, Inheritance};
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Restored, Vote};
 use crate::report::{Past, Phase};
-use crate::status::{ForRecovery, Health, LossNote, RecoveryReport, Role, Status};
+use crate::status::{DiskState, ForRecovery, Health, LossNote, RecoveryReport, Role, Status};
 
 /// How many of the latest terms' leaders are remembered.
 const LEADERS_MAX: usize = 8;
@@ -61,8 +61,8 @@ pub struct Consensus {
     /// Elections in a row that this node stood in and that ran out of time.
     timeouts: u32,
     recovered_at: Instant,
-    /// The nodes without whose records an operator has agreed to go on.
-    given_up: Option<Vec<String>>,
+    /// The nodes without whose records an operator has agreed to go on, as they were shown.
+    given_up: Option<Vec<(String, DiskState)>>,
     /// The latest [era](loss) that a peer has been heard in, or that the boot memo knows of.
     era_heard: u64,
     /// What is on record outside the log, if the log's user keeps such a record.
@@ -232,7 +232,7 @@ impl Consensus {
                 _ => None,
             },
             third_is_lost: self.flushed_recovery_id(third(peer)) == PeerRecoveryId::Revoked,
-            is_whole: self.is_whole(),
+            disk: self.disk_state(),
             accepts_loss: self.accepts_loss(),
             past: self.past(),
             loss_note: self.loss_note(),

@@ -10,8 +10,8 @@
 //! Joining the first two rounds loses records: between the answer of one peer and that of the
 //! other, the first could still commit with an acknowledgement from the earlier recovery id.
 //!
-//! If two of the three disks have lost something, the best log may lack committed records. The
-//! node then waits until an operator [accepts that](super::loss).
+//! If two of the three disks have lost something, or none is a whole original, the best log may lack
+//! committed records. The node then waits until an operator [accepts that](super::loss).
 //!
 //! If both peers are full members, one of them has every committed record. The node's own log then
 //! counts for nothing until its hashes have been compared with theirs, since it may be a chain that
@@ -221,6 +221,7 @@ impl Consensus {
                 let boot = host.identity.boot;
                 self.storage.change_ballot(host, |ballot| {
                     (ballot.recovered_in, ballot.flags.is_whole) = (Some(boot), true);
+                    ballot.flags.is_copy = false;
                 });
                 Some(Recovery::Flushing)
             }

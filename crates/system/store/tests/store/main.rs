@@ -1,6 +1,7 @@
 //! The store on a real disk, driven as an event loop drives it.
 
 mod catch_up;
+mod copies;
 mod crashes;
 mod disk;
 mod flushes;

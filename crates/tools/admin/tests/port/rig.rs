@@ -152,6 +152,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             silent: Vec::new(),
             lost: None,
             incomplete_disks: Vec::new(),
+            waits_on_copies: false,
             unreached: Vec::new(),
             counters: Counters::default(),
         },

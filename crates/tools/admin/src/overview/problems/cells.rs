@@ -18,10 +18,21 @@ impl Found {
             if views.iter().all(|view| view.is_past_unknown && view.status.term == 0) {
                 return self.unproven(views);
             }
-            let title = "Writes are refused: two disks are empty or damaged";
-            let advice = "Records that only those two disks held would be lost. If either of the \
-                          old data folders exists, stop that node and start it on the old folder. \
-                          Only if both are destroyed, run `qgate accept-loss PLANT --cell NAME`.";
+            let (title, advice) = match views.iter().any(|view| view.status.waits_on_copies) {
+                true => (
+                    "Writes are refused: the data folders were restored or copied",
+                    "No node has its original folder, so nothing shows that the copies have the \
+                     newest records. If the originals exist, stop the nodes and start them on \
+                     those. Otherwise run `qgate accept-loss PLANT --cell NAME`, and the cell goes \
+                     on from the newest copy.",
+                ),
+                false => (
+                    "Writes are refused: two disks are empty or damaged",
+                    "Records that only those two disks held would be lost. If either of the \
+                     old data folders exists, stop that node and start it on the old folder. \
+                     Only if both are destroyed, run `qgate accept-loss PLANT --cell NAME`.",
+                ),
+            };
             self.add(Critical, title, advice).cell(&views.cell.name).nodes.extend(nodes.to_vec());
             return;
         }

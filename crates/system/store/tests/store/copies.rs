@@ -1,0 +1,80 @@
+//! A folder that was copied shows it, and one that has only lost power doesn't.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, thread};
+
+use crate::rig::{Machine, chain, copy_dir};
+
+/// A stopped machine with 20 records, and a backup that was made in the same run.
+fn backed_up() -> Machine {
+    let machine = Machine::new("a");
+    let mut node = machine.start();
+    node.restore("oven");
+    let stamp = fs::read(machine.data().join("stamp")).unwrap();
+    node.commit("oven", &chain("oven", 20, 1), 0);
+    // Times of birth go by the kernel's tick.
+    thread::sleep(Duration::from_millis(20));
+    node.store.close().unwrap();
+    thread::sleep(Duration::from_millis(20));
+    machine.back_up();
+    fs::write(machine.data().with_file_name("earlier-stamp"), stamp).unwrap();
+    machine
+}
+
+fn is_copy(machine: &Machine) -> bool {
+    machine.start().restore("oven").ballot.is_copy()
+}
+
+#[test]
+fn a_restore_shows_even_in_place_and_outlasts_further_starts() {
+    let restores: [fn(&Path); 2] = [
+        |data| {
+            fs::remove_dir_all(data).unwrap();
+            copy_dir(&data.with_file_name("backup"), data);
+        },
+        |data| _ = fs::copy(data.with_file_name("earlier-stamp"), data.join("stamp")).unwrap(),
+    ];
+    for restore in restores {
+        let machine = backed_up();
+        restore(&machine.data());
+        machine.reboot();
+        assert!(is_copy(&machine));
+        assert!(is_copy(&machine), "a restart hid it");
+        machine.reboot();
+        assert!(is_copy(&machine), "a reboot hid it");
+    }
+}
+
+#[test]
+fn a_copy_keeps_its_records() {
+    let machine = backed_up();
+    machine.swap_with_backup();
+    machine.reboot();
+    let restored = machine.start().restore("oven");
+    assert!(restored.ballot.is_copy());
+    assert_eq!((restored.committed, restored.damaged), (20, false));
+}
+
+#[test]
+fn a_reboot_new_rights_or_an_upgrade_make_no_copy() {
+    let changes: [fn(&Path); 3] = [
+        |_| (),
+        |stamp| fs::set_permissions(stamp, PermissionsExt::from_mode(0o600)).unwrap(),
+        |stamp| fs::remove_file(stamp).unwrap(),
+    ];
+    for change in changes {
+        let machine = backed_up();
+        change(&machine.data().join("stamp"));
+        machine.reboot();
+        assert!(!is_copy(&machine));
+    }
+}
+
+#[test]
+fn a_copy_that_the_boot_memo_vouches_for_is_as_good_as_its_original() {
+    let machine = backed_up();
+    machine.swap_with_backup();
+    assert!(!is_copy(&machine));
+}
