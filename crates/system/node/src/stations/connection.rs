@@ -23,7 +23,7 @@ use super::port::HANDSHAKE_TIME_MAX;
 use super::port::StationIdentity;
 use super::presence::Presence;
 use super::repeats::Repeats;
-use super::tries::{Told, Tries};
+use super::tries::{Told, Tries, digest};
 use crate::clock;
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -760,10 +760,13 @@ impl Connection {
             self.newest = (frame.transaction, frame.unit);
             let has_own_id = framing == Framing::Mbap && (earlier == 0 || counted > 0);
             let is_after_timeout = self.repeats.would_give_up(frame.transaction, came_at);
-            let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout);
+            // In a pipeline, other requests lie between the tries of one.
+            let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout)
+                || is_after_timeout && self.repeats.is_unanswered(frame.transaction, digest(frame));
             let is_behind = !is_try && (self.outstanding > 0 || !self.unsent.is_empty());
             let is_reused =
                 self.repeats.handle_request(frame.transaction, instant..=came_at, is_behind);
+            self.repeats.note_digest(digest(frame));
             // Clients that count also keep the id for a retry.
             if !is_try {
                 self.repeats.note_command(is_reused);

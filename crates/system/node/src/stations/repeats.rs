@@ -29,6 +29,8 @@ struct Id {
     /// The place of its newest request among the connection's, and when that can have come.
     place: u64,
     came: RangeInclusive<Instant>,
+    /// That of its bytes.
+    digest: u64,
     is_replied: bool,
     /// How many replies have left a pipeline under it, and no request has taken their places.
     room: u16,
@@ -65,6 +67,7 @@ impl Repeats {
             transaction,
             place,
             came,
+            digest: 0,
             is_replied: false,
             room: 0,
             is_lost: false,
@@ -91,6 +94,17 @@ impl Repeats {
         self.ids.push_back(new);
         self.requests += 1;
         is_reused
+    }
+
+    /// Whether the newest request with this id had these bytes, and has had no reply.
+    pub(super) fn is_unanswered(&self, transaction: u16, digest: u64) -> bool {
+        let id = self.place_of(transaction).map(|at| &self.ids[at]);
+        id.is_some_and(|it| it.digest == digest && !it.is_replied)
+    }
+
+    /// Notes the bytes of the request that was just taken.
+    pub(super) fn note_digest(&mut self, digest: u64) {
+        self.ids.back_mut().expect("a request has come").digest = digest;
     }
 
     /// Notes whether a request that is no retry had such an id.

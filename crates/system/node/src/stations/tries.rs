@@ -127,6 +127,6 @@ impl Tries {
     }
 }
 
-fn digest(Frame { transaction, unit, pdu }: Frame<'_>) -> u64 {
+pub(super) fn digest(Frame { transaction, unit, pdu }: Frame<'_>) -> u64 {
     FixedState::default().hash_one((transaction, unit, pdu))
 }
