@@ -282,3 +282,11 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refused its plant file, or has another than its peers"
           action: Give every node the same correct file, and reload them.
+
+      - alert: QgateNodeHasOldFiles
+        expr: qgate_files_time_seconds unless on (job, part, digest) topk by (job, part) (1, qgate_files_time_seconds)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} lacks the newest change to the {{ $labels.part }}"
+          action: Run qgate status, which says whether the node still honours something revoked.

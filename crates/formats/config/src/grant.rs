@@ -81,6 +81,6 @@ impl Controller {
     }
 }
 
-fn lies_within(inner: Span, outer: Span) -> bool {
+pub(crate) fn lies_within(inner: Span, outer: Span) -> bool {
     inner.table == outer.table && outer.contains(inner.start) && outer.contains(inner.last)
 }

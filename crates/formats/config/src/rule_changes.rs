@@ -15,6 +15,18 @@ impl RuleMode {
 }
 
 impl Plant {
+    /// One sentence for each rule about who may read and write in `cell`.
+    pub fn rules_in_words(&self, cell: &str) -> Vec<String> {
+        let reports = self.cell(cell).is_some_and(|it| it.rules == RuleMode::Report);
+        let mode = reports.then_some("what the rules forbid is let through, and only reported");
+        let listing = (!self.stations.is_empty()).then_some("only listed stations get through");
+        let facts = facts(&self.stations, cell).into_iter().map(|(station, fact)| match fact {
+            Fact::Host(host) => format!("{station} has host {host}"),
+            Fact::Write(rule) => format!("{station} may write {rule}"),
+        });
+        mode.into_iter().chain(listing).map(String::from).chain(facts).collect()
+    }
+
     /// One sentence for each difference from `before` in who may read and write in `cell`.
     pub fn rule_changes(&self, before: &[Station], cell: &str) -> Vec<String> {
         let mut changes = match (before.is_empty(), self.stations.is_empty()) {

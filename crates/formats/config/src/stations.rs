@@ -63,6 +63,10 @@ impl Subnet {
     pub fn contains(&self, host: IpAddr) -> bool {
         self.0.contains(&host.to_canonical())
     }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        self.0.contains(&other.0)
+    }
 }
 
 impl From<IpAddr> for Subnet {

@@ -171,3 +171,29 @@ fn a_draft_allows_what_was_seen_and_nothing_beside_it() {
     assert!(admits(&plant, "fd00::1", ("mixer", 2), VENDOR));
     assert!(!admits(&plant, "fd00::1", ("mixer", 1), VENDOR));
 }
+
+#[test]
+fn rules_are_narrower_only_if_some_host_loses_something() {
+    let with = |stations: &[(&str, &str)]| {
+        let section = |(n, (hosts, write)): (usize, &(&str, &str))| {
+            format!("[[station]]\nname = 's{n}'\nhosts = ['{hosts}']\nwrite = [{write}]\n")
+        };
+        let sections: String = stations.iter().enumerate().map(section).collect();
+        Plant::parse(&format!("{}\n{sections}", include_str!("plant.toml")), "plant.toml").unwrap()
+    };
+    let before = with(&[("10.0.3.7", "'*/* unit 1 holding 5-9'"), ("10.0.4.0/24", "")]);
+    let cases: [(&[_], _); 7] = [
+        (&[], false),
+        (&[("10.0.0.0/16", "'*/* holding 0-9'")], false),
+        (&[("10.0.4.0/24", ""), ("10.0.3.7", "'*/*'")], false),
+        (&[("10.0.0.0/16", "'*/* holding 6-9'")], true),
+        (&[("10.0.0.0/16", "'*/* unit 2'")], true),
+        (&[("10.0.0.0/16", "'*/oven'")], true),
+        (&[("10.0.3.7", "'*/*'"), ("10.0.4.0/25", "")], true),
+    ];
+    for (stations, is_narrower) in cases {
+        let cells = with(stations).cells_narrower_than(&before);
+        assert_eq!(!cells.is_empty(), is_narrower, "{stations:?}");
+    }
+    assert!(!before.cells_narrower_than(&with(&[])).is_empty());
+}

@@ -12,7 +12,10 @@ use qgate_config::Plant;
 /// A new leader has its address and its connections within this time.
 const HANDOVER_TIME: Duration = Duration::from_millis(300);
 
-/// Show how the plant is, trouble first; exit 0 only if writes can reach every controller
+/// Show how the plant is, trouble first
+///
+/// Exits with 0 only if writes can reach every controller, and no node that answers still honours a
+/// station's right, a key or a token that these files have revoked.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
@@ -37,5 +40,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         overview.write_text(&mut anstream::stdout().lock(), args.all)?;
     }
-    Ok(if overview.delivers_all() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let is_well = overview.delivers_all() && !overview.honours_revoked();
+    Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

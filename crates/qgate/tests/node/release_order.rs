@@ -164,8 +164,10 @@ fn releases_without_a_quorum_do_not_wait_for_notes_that_nobody_takes() {
         !it.cells[0].status.writable && it.cells[0].status.counters.writes == 1
     });
     assert!(!release(&rig, &[]).1.contains(&format!("missed {}", rig.plant.nodes[0].name)));
-    let log = std::fs::read_to_string(&rig.cluster.nodes[0].log).unwrap();
-    assert!(log.contains("released the cell") && !log.contains("still in hand"), "{log}");
+    // Another thread writes the node's diagnostics.
+    let log = || std::fs::read_to_string(&rig.cluster.nodes[0].log).unwrap();
+    eventually(|| log().contains("released the cell").then_some(()).ok_or_else(log));
+    assert!(!log().contains("still in hand"), "{}", log());
 }
 
 #[test]

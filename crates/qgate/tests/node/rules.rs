@@ -5,17 +5,13 @@ use std::process::Command;
 use std::time::Instant;
 
 use qgate_chain::{DropReason, Record};
-use qgate_config::{OnDrop, Plant, RuleMode, Station as Listed};
+use qgate_config::{OnDrop, Plant, RuleMode};
 use serde_json::Value;
 
+use crate::office::listed;
 use crate::rig::{QGATE, Rig, Station, eventually, frame, read, write};
 
 const VENDOR: &[u8] = &[90, 0, 0x40, 0xFF, 0];
-
-fn listed(name: &str, host: &str, rules: &[&str]) -> Listed {
-    let write = rules.iter().map(|rule| rule.parse().unwrap()).collect();
-    Listed { name: name.into(), hosts: vec![host.parse().unwrap()], write }
-}
 
 /// What `qgate log` prints of the first node's chain.
 fn log(rig: &Rig, format: &str) -> String {
@@ -219,7 +215,8 @@ fn a_change_of_rules_without_a_quorum_reaches_the_chain_after_a_crash() {
     let digest = rig.plant.fingerprint().to_string();
     rig.await_snapshot(0, |it| it.plant_digest == digest);
     let remembered = rig.cluster.nodes[0].data.join("rules.toml");
-    eventually(|| remembered.exists().then_some(()).ok_or("the reload isn't over".into()));
+    let has_panel = || std::fs::read_to_string(&remembered).unwrap().contains("panel");
+    eventually(|| has_panel().then_some(()).ok_or("the reload isn't over".into()));
     rig.cluster.nodes[0].kill();
     rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     await_notes(&rig, "panel gains host");

@@ -10,6 +10,7 @@ use qgate_admin::{
 };
 use qgate_audit::Source;
 use qgate_cell::CellId;
+use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
 use qgate_fence::Mode;
 use qgate_priority::Mutex;
@@ -102,6 +103,7 @@ impl Backend for AdminBackend {
             version: env!("CARGO_PKG_VERSION").into(),
             started_ms: self.started_ms,
             plant_digest: setup.fingerprint.to_string(),
+            edition: setup.edition.clone(),
             reload_error: self.reload_error.lock().clone(),
             move_error: self.move_error.lock().clone(),
             fence: match fence.mode() {
@@ -189,6 +191,10 @@ impl Backend for AdminBackend {
 
     fn roster(&self) -> Result<Roster, BackendError> {
         Ok(self.surroundings.setup.current().roster.clone())
+    }
+
+    fn honoured(&self) -> Result<Honoured, BackendError> {
+        Ok(self.surroundings.setup.current().honoured())
     }
 
     fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError> {

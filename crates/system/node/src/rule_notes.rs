@@ -3,49 +3,56 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use qgate_config::{Plant, RuleMode};
+use qgate_chain::Topic;
+use qgate_config::Plant;
 use qgate_durable as durable;
 
-/// The plant file as the node last ran it with any rules.
+/// The plant file as the node last ran it.
 const FILE: &str = "rules.toml";
 /// The engine would cut a much longer note short, and the chain would never seem to have it.
 const NOTE_BYTES_MAX: usize = 1000;
 /// For one change to one cell.
 const NOTES_MAX: usize = 64;
 const SEPARATOR: &str = "; ";
+/// Begins a note that states rules, and tells of no change.
+const STATEMENT: &str = "begins with these rules: ";
 
 /// The rules that a node's chains last heard of.
 pub(crate) struct NotedRules(Option<Plant>);
 
 impl NotedRules {
-    /// If the file is damaged, the notes state all rules afresh.
+    /// If the file is missing or damaged, the notes state all rules afresh.
     pub(crate) fn load(data: &Path) -> Self {
         Self(Plant::load(data.join(FILE)).ok())
     }
 
-    /// The notes that bring `cell`'s chain up to date with `plant`.
+    /// The notes that bring `cell`'s chain up to date with `plant`. Only a node that remembers
+    /// other rules for the cell can say that they changed.
     pub(crate) fn notes(&self, plant: &Plant, cell: &str) -> Vec<String> {
-        let noted = self.0.as_ref().filter(|noted| noted.cell(cell).is_some());
-        let mut changes = plant.rule_changes(noted.map_or(&[], |noted| &noted.stations), cell);
-        let mode = |plant: &Plant| plant.cell(cell).map(|it| it.rules).unwrap_or_default();
-        let mode_change = mode(plant).change_from(noted.map(mode).unwrap_or_default());
-        changes.splice(..0, mode_change.map(str::to_owned));
+        let Some((noted, before)) = self.0.as_ref().and_then(|it| Some((it, it.cell(cell)?)))
+        else {
+            let notes = pack(&plant.rules_in_words(cell));
+            return notes.iter().map(|rules| format!("{STATEMENT}{rules}")).collect();
+        };
+        let mut changes = plant.rule_changes(&noted.stations, cell);
+        let mode = plant.cell(cell).map(|it| it.rules).unwrap_or_default();
+        changes.splice(..0, mode.change_from(before.rules).map(str::to_owned));
         pack(&changes)
     }
 
     /// Remembers that the notes for `plant` have been made. The supervisor keeps them until they commit.
     pub(crate) fn replace(self, data: &Path, plant: &Plant) -> io::Result<()> {
-        let has_defaults =
-            plant.stations.is_empty() && plant.cells.iter().all(|it| it.rules == RuleMode::Enforce);
-        let is_current = self.0.map_or(has_defaults, |noted| {
-            noted.stations == plant.stations && noted.cells == plant.cells
-        });
-        if is_current {
+        if self.0.is_some_and(|it| it.stations == plant.stations && it.cells == plant.cells) {
             return Ok(());
         }
         let fill = |file: &mut std::fs::File| file.write_all(plant.to_toml().as_bytes());
         durable::replace(&data.join(FILE), durable::ORDINARY, fill).map(drop)
     }
+}
+
+/// The topic of one of [`NotedRules::notes`].
+pub(crate) fn topic_of(note: &str) -> Topic {
+    if note.starts_with(STATEMENT) { Topic::Started } else { Topic::RulesChanged }
 }
 
 /// Joins sentences into as few notes as hold them.

@@ -9,7 +9,9 @@ use arc_swap::ArcSwap;
 use qgate_admin::NodeKeys;
 use qgate_cell::{CellId, Past, Timing};
 use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
-use qgate_config::{Cell, Fingerprint, Node, NodeSecret, Plant, PublicKeys, Tls};
+use qgate_config::{
+    Cell, Edition, Fingerprint, Honoured, Node, NodeSecret, Part, Plant, PublicKeys, Tls,
+};
 
 use crate::{Error, Options, roster};
 
@@ -34,6 +36,7 @@ pub(crate) struct Setup {
     /// The cells that the key folder has forgotten or is in doubt of, whatever this node knows.
     pub(crate) contested: BTreeSet<String>,
     pub(crate) fingerprint: Fingerprint,
+    pub(crate) edition: Edition,
     pub(crate) keys: PublicKeys,
     known_keys: KnownKeys,
     pub(crate) secret: NodeSecret,
@@ -52,6 +55,8 @@ impl Setup {
         let (keys, fingerprint) = (PublicKeys::load(&plant)?, plant.fingerprint());
         let NodeKeys { tls, secret, access } = NodeKeys::load(&plant, &name)?;
         let known_keys = KnownKeys::admit(&options.data, &keys, &access)?;
+        let mut edition = Edition::new(&plant, &keys, Some(&access));
+        edition.plant = Part::new(edition.plant.digest, [options.plant.clone()]);
         let (file, left) = (Arc::new(plant.clone()), BTreeMap::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         roster.admit(&mut plant, Some(&name))?;
@@ -69,6 +74,7 @@ impl Setup {
         Self {
             name,
             fingerprint,
+            edition,
             plant,
             served,
             file,
@@ -165,6 +171,10 @@ impl Setup {
     /// The keys for the admin port. The key folder may have changed since these were admitted.
     pub(crate) fn node_keys(&self) -> NodeKeys {
         NodeKeys { tls: self.tls.clone(), secret: self.secret.clone(), access: self.access.clone() }
+    }
+
+    pub(crate) fn honoured(&self) -> Honoured {
+        Honoured::new(&self.file, &self.keys, &self.known_keys)
     }
 
     /// This node's cells.

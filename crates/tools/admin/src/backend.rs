@@ -3,6 +3,7 @@
 use std::io;
 
 use qgate_cell::Parting;
+use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, Placement, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Where the node knows the plant's cells to be.
     fn roster(&self) -> Result<Roster, BackendError>;
+
+    /// The rules, keys and tokens that the node goes by.
+    fn honoured(&self) -> Result<Honoured, BackendError>;
 
     /// Takes a cell out of its stations' way until further notice, or ends that.
     fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError>;

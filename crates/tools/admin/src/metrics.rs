@@ -40,6 +40,15 @@ fn of_node<'a>(m: &mut Scope<'_, 'a>, node: &'a Snapshot) {
         "The program's version and the plant file's fingerprint.",
         true,
     );
+    for (name, part) in node.edition.parts() {
+        let help = "When the files that the node runs on were written.";
+        let written = part.written as f64;
+        m.with("part", name).with("digest", &part.digest).gauge(
+            "files_time_seconds",
+            help,
+            written,
+        );
+    }
     m.gauge("start_time_seconds", "When the process started.", node.started_ms as f64 / 1e3);
     m.with("mode", node.fence.name()).flag("fence_info", "What stops late writes.", true);
     let failed = node.reload_error.is_some();

@@ -4,7 +4,7 @@
 //! default. Counts run from the start of the process.
 
 use qgate_cell::{AddressStatus, CellStatus};
-use qgate_config::Address;
+use qgate_config::{Address, Edition};
 use qgate_paths::Path;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub struct Snapshot {
     pub started_ms: u64,
     /// The fingerprint of the plant file that the node runs on, as it is displayed.
     pub plant_digest: String,
+    /// All the files that it runs on.
+    pub edition: Edition,
     /// Why the node refused the last change to the plant file, until it takes one up.
     pub reload_error: Option<String>,
     /// Why the node can't finish its part in a cell's move, until it has.

@@ -101,3 +101,18 @@ tests:
         eval_time: 22m
         exp_samples: [{ labels: "{}", value: 2 }]
       - { expr: ALERTS, eval_time: 40m, exp_samples: [] }
+
+  - name: a whole hall that missed a change is named, and the one node that has it is not
+    interval: 1m
+    input_series:
+      - { series: 'qgate_files_time_seconds{node="a",part="tokens",digest="new"}', values: 200x20 }
+      - { series: 'qgate_files_time_seconds{node="b",part="tokens",digest="old"}', values: 100x20 }
+      - { series: 'qgate_files_time_seconds{node="c",part="tokens",digest="old"}', values: 101x20 }
+      - { series: 'qgate_files_time_seconds{node="a",part="tags",digest="same"}', values: 200x20 }
+      - { series: 'qgate_files_time_seconds{node="b",part="tags",digest="same"}', values: 100x20 }
+    promql_expr_test:
+      - expr: count by (node, part) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{node="b",part="tokens"}', value: 1 }
+          - { labels: '{node="c",part="tokens"}', value: 1 }

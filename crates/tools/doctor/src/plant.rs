@@ -22,7 +22,8 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
     let asked = before..wall_clock();
 
     let mut findings = Vec::from_iter(weak_settings(plant));
-    let overview = Overview::new(plant, &reports);
+    let mut overview = Overview::new(plant, &reports);
+    client.compare_files(&mut overview, plant, &reports);
     let mut versions = BTreeSet::new();
     for (node, report) in &reports {
         let Ok(report) = report else {

@@ -49,8 +49,13 @@ impl AccessKeys {
         Ok(Self([entry(Role::Admin)?, entry(Role::Read)?]))
     }
 
-    pub(super) fn hashes(&self) -> [(Role, [u8; 32]); 2] {
+    pub(crate) fn hashes(&self) -> [(Role, [u8; 32]); 2] {
         self.0
+    }
+
+    /// Equal for two folders that accept the same tokens.
+    pub(crate) fn canonical(&self) -> Vec<u8> {
+        self.0.map(|(_, hash)| hash).concat()
     }
 
     /// The role that `token` grants. Hashes are compared, so timing tells nothing about the key.

@@ -47,6 +47,11 @@ impl KnownKeys {
         durable::replace(&path, PUBLIC, fill).map(drop).map_err(KeyError::io(&path))
     }
 
+    /// In hex.
+    pub(crate) fn token_hashes(&self) -> impl Iterator<Item = &String> {
+        self.tokens.values().flatten()
+    }
+
     fn load(data: &Path) -> Result<Option<Self>, KeyError> {
         let path = data.join(FILE);
         let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;

@@ -78,6 +78,16 @@ pub fn has_key(plant: &Plant, node: &str) -> bool {
     plant.keys.join(node::public_file(node)).exists()
 }
 
+/// The files that may hold the public keys of the plant's nodes.
+pub(crate) fn public_key_files(plant: &Plant) -> impl Iterator<Item = PathBuf> {
+    plant.nodes.iter().map(|node| plant.keys.join(node::public_file(&node.name)))
+}
+
+/// The files that hold the tokens' hashes.
+pub(crate) fn token_hash_files(plant: &Plant) -> impl Iterator<Item = PathBuf> {
+    [Role::Admin, Role::Read].into_iter().map(|role| plant.keys.join(role.hash_file()))
+}
+
 /// Tells one plant's data and nodes from another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize, Serialize)]
 pub struct PlantId(pub [u8; 16]);

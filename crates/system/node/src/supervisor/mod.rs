@@ -5,6 +5,7 @@
 
 mod births;
 mod drain;
+mod editions;
 mod moves;
 mod owed_notes;
 mod releases;
@@ -33,7 +34,7 @@ use crate::event_loop::Surroundings;
 use crate::history::HistoryServices;
 use crate::loops::Loops;
 use crate::order::Order;
-use crate::rule_notes::NotedRules;
+use crate::rule_notes::{NotedRules, topic_of};
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener, Room};
 use crate::{Error, Options, path_checks, peer_port, roster};
@@ -58,6 +59,7 @@ pub(crate) struct Supervisor {
     move_error: Option<String>,
     pub(crate) releases: Releases,
     owed_notes: OwedNotes,
+    tags_seen: editions::TagsSeen,
     births: BirthWatch,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
@@ -143,6 +145,7 @@ impl Supervisor {
             move_error: None,
             releases,
             owed_notes,
+            tags_seen: None,
             births,
             backend,
             admin,
@@ -154,7 +157,8 @@ impl Supervisor {
         peer_port::open(peer_port, shared, supervisor.loops.clone(), history)?;
 
         let (version, plant) = (env!("CARGO_PKG_VERSION"), setup.fingerprint);
-        supervisor.note(Topic::Started, &format!("qgate {version}, plant file {plant}"));
+        supervisor
+            .note(Topic::Started, &format!("qgate {version}, {}", editions::at_start(&setup)));
         let (node, cells, fence) = (&setup.name, supervisor.cells.len(), fence.mode());
         tracing::info!(%node, version, cells, loops = count, %plant, ?fence, "started");
         Ok(supervisor)
@@ -167,6 +171,7 @@ impl Supervisor {
             self.births.wake();
             releases::remind(&mut self);
             owed_notes::settle(&mut self);
+            editions::follow_tags(&mut self);
             let setup = self.setup();
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);
             match orders.recv_timeout(STEP_CHECK_GAP) {
@@ -295,14 +300,7 @@ impl Supervisor {
         let (old, new) = (self.surroundings.setup.current(), Arc::new(Setup::load(&self.options)?));
         old.check_change(&new)?;
         self.take_up(&new)?;
-
-        if old.fingerprint != new.fingerprint {
-            let text = format!("plant file {} replaces {}", new.fingerprint, old.fingerprint);
-            self.note(Topic::PlantChanged, &text);
-        }
-        if old.keys.iter().ne(new.keys.iter()) {
-            self.note(Topic::PlantChanged, "the nodes' public keys changed");
-        }
+        editions::note_changes(self, &old.edition, &new.edition);
         tracing::info!(cells = self.cells.len(), plant = %new.fingerprint, "reloaded");
         Ok(())
     }
@@ -338,7 +336,16 @@ impl Supervisor {
         addresses
             .release(plan.cells.iter().filter(|it| it.released_since.is_some()).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
+        let take_notes =
+            |it: &mut CellPlan| (it.cell.name.clone(), std::mem::take(&mut it.rule_notes));
+        let notes = Vec::from_iter(plan.cells.iter_mut().map(take_notes));
         self.loops.apply(plan);
+        for (cell, texts) in notes.into_iter().filter(|(_, texts)| !texts.is_empty()) {
+            let id = CellId::of(&cell);
+            self.loops.of(&cell).with_engine(move |engine, now| {
+                texts.iter().for_each(|text| engine.handle_note(now, id, topic_of(text), text));
+            });
+        }
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);
     }

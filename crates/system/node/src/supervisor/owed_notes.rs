@@ -74,7 +74,8 @@ impl OwedNotes {
     /// Forgets the notes that `cell`'s chain now has, and says whether there were any.
     fn strike_logged(&mut self, store: &Store, node: &str, cell: &str) -> bool {
         let Some(owed) = self.0.get_mut(cell) else { return false };
-        let Ok((logged, end)) = own_notes(store, node, cell, Topic::RulesChanged, owed.from) else {
+        let topics = [Topic::Started, Topic::RulesChanged];
+        let Ok((logged, end)) = own_notes(store, node, cell, &topics, owed.from) else {
             return false;
         };
         let before = owed.texts.len();
@@ -116,12 +117,12 @@ pub(super) fn settle(node: &mut Supervisor) {
     }
 }
 
-/// The texts of `node`'s committed notes on `topic` from index `from` on, and the chain's length.
+/// The texts of `node`'s committed notes on `topics` from index `from` on, and the chain's length.
 pub(super) fn own_notes(
     store: &Store,
     node: &str,
     cell: &str,
-    topic: Topic,
+    topics: &[Topic],
     from: u64,
 ) -> Result<(Vec<String>, u64), qgate_audit::Error> {
     let chain = Source::of_store(store)?.chain(cell)?;
@@ -129,8 +130,9 @@ pub(super) fn own_notes(
     let from = from.max(end.saturating_sub(SEARCHED_MAX)).max(chain.range().start);
     for run in chain.walk(from..end) {
         for linked in run?.iter().filter(|linked| linked.index >= from) {
-            if let Record::Note { topic: of, node: by, text, .. } = linked.record()
-                && (of, by) == (topic, node)
+            if let Record::Note { topic, node: by, text, .. } = linked.record()
+                && topics.contains(&topic)
+                && by == node
             {
                 texts.push(text.to_owned());
             }

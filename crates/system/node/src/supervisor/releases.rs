@@ -225,7 +225,7 @@ fn commit_resumption(node: &Supervisor, cell: &str, text: String) -> Result<(), 
 }
 
 fn has_resumption(node: &Supervisor, cell: &str, from: u64) -> Result<bool, qgate_audit::Error> {
-    let (notes, _) = own_notes(node.store(), &node.setup().name, cell, Topic::Resumed, from)?;
+    let (notes, _) = own_notes(node.store(), &node.setup().name, cell, &[Topic::Resumed], from)?;
     Ok(!notes.is_empty())
 }
 

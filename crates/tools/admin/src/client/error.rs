@@ -29,6 +29,19 @@ pub enum ClientError {
     Failed(String),
 }
 
+const TOKEN_REFUSED: &str = "it doesn't accept ours";
+
+impl ClientError {
+    pub(super) fn token_refused() -> Self {
+        Self::Distrust(TOKEN_REFUSED.into())
+    }
+
+    /// Whether the node proved its key, and then refused the token.
+    pub fn is_token_refused(&self) -> bool {
+        matches!(self, Self::Distrust(why) if why == TOKEN_REFUSED)
+    }
+}
+
 impl From<hyper_util::client::legacy::Error> for ClientError {
     /// Recovers what the connector said, which the pool only lends out.
     fn from(error: hyper_util::client::legacy::Error) -> Self {

@@ -64,6 +64,15 @@ impl Dialer {
         within(ANSWER_TIME_MAX, self.exchange(node, Method::GET, path, Bytes::new())).await
     }
 
+    /// Like [`Self::get`], for an answer that grows with the plant.
+    pub(crate) async fn get_long<T: DeserializeOwned>(
+        &self,
+        node: &str,
+        path: &str,
+    ) -> Result<T, ClientError> {
+        within(COMMAND_TIME_MAX, self.exchange(node, Method::GET, path, Bytes::new())).await
+    }
+
     /// The request may be sent twice, so it must be safe to repeat.
     pub(crate) async fn post<T: DeserializeOwned>(
         &self,
@@ -137,7 +146,7 @@ impl Dialer {
         }
         let reason = String::from_utf8_lossy(&read(body).await?).trim().to_owned();
         Err(match status {
-            StatusCode::UNAUTHORIZED => ClientError::Distrust("it doesn't accept ours".into()),
+            StatusCode::UNAUTHORIZED => ClientError::token_refused(),
             _ if status.is_client_error() => ClientError::Refused(reason),
             _ => ClientError::Failed(reason),
         })

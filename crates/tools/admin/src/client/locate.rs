@@ -40,6 +40,7 @@ impl Client {
         let placed = if is_placed { &placed } else { &self.plant };
         let mut overview = Overview::during_moves(&self.plant, placed, &reports);
         overview.add_removed(&self.plant, &self.removed_cells(&roster, &reports), &reports);
+        self.compare_files(&mut overview, placed, &reports);
         overview
     }
 

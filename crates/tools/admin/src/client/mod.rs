@@ -2,6 +2,7 @@
 
 mod connector;
 mod declare;
+mod editions;
 mod error;
 mod http;
 mod locate;

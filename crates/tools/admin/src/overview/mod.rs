@@ -97,6 +97,12 @@ pub struct NodeOverview {
     pub disk: Option<Disk>,
     /// The 99th percentile of the last minute's flushes.
     pub flush_p99_us: Option<u64>,
+    /// That of its plant file.
+    pub fingerprint: Option<String>,
+    /// Which of `plant`, `keys`, `tokens` and `tags` it has otherwise than this machine.
+    pub differs_in: Vec<&'static str>,
+    /// Whether it honours a right, a key or a token that this machine's files have revoked.
+    pub honours_revoked: bool,
 }
 
 /// Whether a node answers, and takes part in all its cells.
@@ -289,5 +295,8 @@ fn node_overview(
         fence: snapshot.map(|snapshot| snapshot.fence),
         disk: snapshot.map(|snapshot| snapshot.disk.clone()),
         flush_p99_us: report.and_then(|report| report.recent_flushes.quantile_us(0.99)),
+        fingerprint: snapshot.map(|snapshot| snapshot.plant_digest.clone()),
+        differs_in: Vec::new(),
+        honours_revoked: false,
     }
 }

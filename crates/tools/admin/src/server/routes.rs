@@ -8,8 +8,8 @@ use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use qgate_config::Role;
 use qgate_config::keys::{MoveOrder, Roster};
+use qgate_config::{Honoured, Role};
 use serde::Deserialize;
 
 use super::refusal::Refusal;
@@ -33,6 +33,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node/trend/{cell}", get(trend))
         .route("/api/node/authority", get(authority))
         .route("/api/node/roster", get(roster))
+        .route("/api/node/honoured", get(honoured))
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
@@ -138,6 +139,10 @@ async fn authority(State(shared): Node) -> Json<String> {
 
 async fn roster(State(shared): Node) -> Result<Json<Roster>, Refusal> {
     Ok(Json(monitor::call(&shared.backend, |backend| backend.roster()).await?))
+}
+
+async fn honoured(State(shared): Node) -> Result<Json<Honoured>, Refusal> {
+    Ok(Json(monitor::call(&shared.backend, |backend| backend.honoured()).await?))
 }
 
 async fn move_cell(

@@ -41,8 +41,11 @@ impl Survey {
         let gap = SURVEY_GAP_MIN
             .max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32)
             .max(SURVEY_GAP_PER_CELL * plant.cells.len() as u32);
-        let overview =
+        let mut overview =
             Overview::with_fingerprint(plant, identity.fingerprint.to_string(), &reports);
+        if let Some(Ok(mine)) = reports.get(me) {
+            overview.add_editions(&mine.snapshot.edition, &reports);
+        }
         let stale_at = Instant::now() + gap;
         newest.insert(Arc::new(Surveyed { stale_at, reports, overview })).clone()
     }

@@ -195,6 +195,10 @@ impl Backend for Script {
         Ok(self.snapshot.lock().unwrap().clone())
     }
 
+    fn honoured(&self) -> Result<qgate_config::Honoured, BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
     fn declare_lost(&self, word: &Declaration) -> Result<(), BackendError> {
         if self.refuses_cell.lock().unwrap().as_ref() == Some(&word.cell) && !word.accept_loss {
             return Err(BackendError::Refused("my disk is old".into()));

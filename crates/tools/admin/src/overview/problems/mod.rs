@@ -3,6 +3,7 @@
 mod addresses;
 mod cells;
 mod controllers;
+mod editions;
 mod nodes;
 mod writes;
 
@@ -85,18 +86,15 @@ pub(super) fn find(
         }
     }
     found.losses(cells);
-    found.problems.sort_by_key(|problem| problem.severity);
-    found.problems
+    found.sorted()
 }
 
 /// Adds a cell that has yet to be moved off the `leaving` nodes.
 pub(super) fn add_pending_move(problems: &mut Vec<Problem>, cell: &str, leaving: &[&String]) {
-    let by_title = problems.iter().map(|it| it.title.clone()).zip(0..).collect();
-    let mut found = Found { problems: std::mem::take(problems), by_title };
+    let mut found = Found::resume(problems);
     let problem = found.add(Health::Critical, ELSEWHERE, MOVE_IT).cell(cell);
     problem.nodes.extend(leaving.iter().copied().cloned());
-    *problems = found.problems;
-    problems.sort_by_key(|problem| problem.severity);
+    *problems = found.sorted();
 }
 
 /// What keeps a cell that has left the `file` from signing and repairing its chain for good.
@@ -126,6 +124,17 @@ struct Found {
 }
 
 impl Found {
+    /// Takes `problems` away, in order to add to them.
+    fn resume(problems: &mut Vec<Problem>) -> Self {
+        let by_title = problems.iter().map(|it| it.title.clone()).zip(0..).collect();
+        Self { problems: std::mem::take(problems), by_title }
+    }
+
+    fn sorted(mut self) -> Vec<Problem> {
+        self.problems.sort_by_key(|problem| problem.severity);
+        self.problems
+    }
+
     fn add(&mut self, severity: Health, title: &str, advice: &str) -> &mut Problem {
         let index = *self.by_title.entry(title.to_owned()).or_insert(self.problems.len());
         if index == self.problems.len() {

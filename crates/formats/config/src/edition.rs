@@ -1,0 +1,147 @@
+//! Tells whether two machines have the same files, and whether one honours what the other revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::keys::{self, KnownKeys};
+use crate::{AccessKeys, Fingerprint, KeyError, Plant, PublicKey, PublicKeys};
+
+/// A short account of the files that a machine has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Edition {
+    /// The plant file, with the station rules.
+    pub plant: Part,
+    /// The public keys of the nodes that it lists.
+    pub keys: Part,
+    /// The tokens' hashes.
+    pub tokens: Part,
+    /// The list of tags.
+    pub tags: Part,
+}
+
+/// One kind of file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Equal on two machines whose files mean the same.
+    pub digest: String,
+    /// When the files were last written, in seconds of Unix time.
+    pub written: u64,
+}
+
+/// All that a node lets through, which only a machine with other files needs to know.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Honoured {
+    /// The text of its plant file, without comments.
+    pub plant: String,
+    /// The keys with which each node may connect.
+    keys: BTreeMap<String, Vec<PublicKey>>,
+    /// The digests of the shared tokens that it accepts, or has accepted.
+    shared_tokens: BTreeSet<String>,
+}
+
+/// What a node honours, and should not.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Revoked {
+    /// A node's key that has been retired, or whose node has left the plant.
+    pub key: bool,
+    /// A token that has been replaced or revoked.
+    pub token: bool,
+    /// The cells in which its rules let a station do more.
+    pub rights_in: BTreeSet<String>,
+}
+
+impl Edition {
+    /// That of `plant` and the files that it names, though not when `plant` itself was written.
+    pub fn load(plant: &Plant) -> Result<Self, KeyError> {
+        Ok(Self::new(plant, &PublicKeys::load(plant)?, AccessKeys::load(plant).ok().as_ref()))
+    }
+
+    /// The same, for keys that have been read. An auditor's key folder may lack the tokens' hashes.
+    pub fn new(plant: &Plant, keys: &PublicKeys, access: Option<&AccessKeys>) -> Self {
+        let listed = BTreeSet::from_iter(plant.nodes.iter().map(|node| &*node.name));
+        let listed = keys.iter().filter(|(node, _)| listed.contains(node));
+        let lines: String = listed.map(|(node, key)| format!("{node} {key}\n")).collect();
+        let tokens = |access: &AccessKeys| {
+            Part::new(digest(access.canonical()), keys::token_hash_files(plant))
+        };
+        Self {
+            plant: Part { digest: plant.fingerprint().to_string(), written: 0 },
+            keys: Part::new(digest(lines), keys::public_key_files(plant)),
+            tokens: access.map(tokens).unwrap_or_default(),
+            tags: Part::of_tags(plant),
+        }
+    }
+
+    /// Each part, with what people call it.
+    pub fn parts(&self) -> [(&'static str, &Part); 4] {
+        let Self { plant, keys, tokens, tags } = self;
+        [("plant", plant), ("keys", keys), ("tokens", tokens), ("tags", tags)]
+    }
+
+    /// The names of the parts that `other` has otherwise, as far as both sides know them.
+    pub fn differences(&self, other: &Self) -> Vec<&'static str> {
+        let pairs = self.parts().into_iter().zip(other.parts());
+        let known = pairs.filter(|((_, a), (_, b))| !a.digest.is_empty() && !b.digest.is_empty());
+        known.filter(|((_, a), (_, b))| a.digest != b.digest).map(|((name, _), _)| name).collect()
+    }
+}
+
+impl Part {
+    /// One that is made of `files`.
+    pub fn new(digest: String, files: impl IntoIterator<Item = PathBuf>) -> Self {
+        let written = |path: &Path| path.metadata().ok()?.modified().ok();
+        let newest = files.into_iter().filter_map(|path| written(&path)).max();
+        let since_epoch = newest.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Self { digest, written: since_epoch.unwrap_or_default().as_secs() }
+    }
+
+    /// Reads the list of tags that `plant` names.
+    pub fn of_tags(plant: &Plant) -> Self {
+        let digest = match plant.tags.as_deref().map(crate::read_limited) {
+            None => "none".into(),
+            Some(Err(_)) => "unreadable".into(),
+            // A copy may have had its line ends converted.
+            Some(Ok(bytes)) => digest(Vec::from_iter(bytes.into_iter().filter(|&it| it != b'\r'))),
+        };
+        Self::new(digest, plant.tags.clone())
+    }
+}
+
+impl Honoured {
+    /// What a node with these files honours.
+    pub fn new(plant: &Plant, keys: &PublicKeys, known: &KnownKeys) -> Self {
+        let active = |node: &str| keys.of(node).iter().filter(|it| !it.retired).copied().collect();
+        Self {
+            plant: plant.to_toml(),
+            keys: plant.nodes.iter().map(|node| (node.name.clone(), active(&node.name))).collect(),
+            shared_tokens: known.token_hashes().map(digest).collect(),
+        }
+    }
+
+    /// The part of it that `plant` and its key folder have revoked.
+    pub fn revoked_by(&self, plant: &Plant) -> Result<Revoked, KeyError> {
+        let keys = PublicKeys::load(plant)?;
+        let is_ended = |node: &str, theirs: &PublicKey| {
+            let own = keys.of(node).iter().find(|own| own.key == theirs.key);
+            own.is_some_and(|own| own.retired || plant.node(node).is_none())
+        };
+        // A node that has had our token and replaced it is ahead of us.
+        let has_missed = |hash: [u8; 32]| !self.shared_tokens.contains(&digest(hex::encode(hash)));
+        let theirs = Plant::parse(&self.plant, "");
+        Ok(Revoked {
+            key: self.keys.iter().any(|(node, keys)| keys.iter().any(|it| is_ended(node, it))),
+            token: AccessKeys::load(plant)
+                .is_ok_and(|own| own.hashes().into_iter().any(|(_, hash)| has_missed(hash))),
+            rights_in: theirs.map(|it| plant.cells_narrower_than(&it)).unwrap_or_default(),
+        })
+    }
+}
+
+fn digest(bytes: impl AsRef<[u8]>) -> String {
+    Fingerprint(Sha256::digest(bytes).into()).to_string()
+}

@@ -1,0 +1,128 @@
+//! A plant whose nodes each have files of their own, and the computer on which those are made.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use qgate_config::{Plant, Station as Listed};
+use qgate_plant::Signal;
+use serde_json::Value;
+
+use crate::rig::{QGATE, Rig, eventually};
+
+pub(crate) struct Office {
+    pub(crate) rig: Rig,
+    /// It holds `plant.toml` and the key folder.
+    pub(crate) folder: PathBuf,
+}
+
+/// What came of a command.
+#[derive(Debug)]
+pub(crate) struct Ran {
+    pub(crate) code: i32,
+    pub(crate) out: String,
+    pub(crate) err: String,
+}
+
+impl Office {
+    pub(crate) fn start(edit: impl FnOnce(&mut Plant)) -> Self {
+        Self::start_for("--cells 1 --controllers 2", edit)
+    }
+
+    pub(crate) fn start_for(size: &str, edit: impl FnOnce(&mut Plant)) -> Self {
+        let mut rig = Rig::prepare_for(size);
+        let (file, folder) = (rig.plant_file(), rig.plant_file().with_file_name(""));
+        rig.plant.tags = Some(folder.join("tags.csv"));
+        edit(&mut rig.plant);
+        let mut office = Self { rig, folder };
+        office.set_scale("0.1");
+        office.save();
+        office.qgate("init plant.toml").succeeds();
+        office.qgate("bundle plant.toml --to etc").succeeds();
+        for node in &mut office.rig.cluster.nodes {
+            let own = office.folder.join("etc").join(&node.name).join("plant.toml");
+            *node.command.iter_mut().find(|word| **word == file).unwrap() = own.into();
+            node.start().unwrap();
+        }
+        office.rig.cluster.wait_until_ready().unwrap();
+        office
+    }
+
+    /// Writes the plant file as a person would, with paths that are relative to it.
+    pub(crate) fn save(&self) {
+        let plant =
+            Plant { keys: "keys".into(), tags: Some("tags.csv".into()), ..self.rig.plant.clone() };
+        fs::write(self.rig.plant_file(), plant.to_toml()).unwrap();
+    }
+
+    pub(crate) fn set_scale(&self, scale: &str) {
+        let controller = &self.rig.plant.cells[0].controllers[0].name;
+        let list = format!("Name,Controller,Address,Scale\nsetpoint,{controller},0,{scale}\n");
+        fs::write(self.folder.join("tags.csv"), list).unwrap();
+    }
+
+    pub(crate) fn name(&self, node: usize) -> String {
+        self.rig.cluster.nodes[node].name.clone()
+    }
+
+    pub(crate) fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(QGATE);
+        command.args(words.split_whitespace()).current_dir(&self.folder);
+        command
+    }
+
+    pub(crate) fn qgate(&self, words: &str) -> Ran {
+        Ran::of(&mut self.command(words))
+    }
+
+    /// Gives a node its bundle, and has it reload.
+    pub(crate) fn hand_out(&self, node: usize) {
+        self.qgate(&format!("bundle plant.toml --to etc --node {}", self.name(node))).succeeds();
+        self.rig.cluster.nodes[node].signal(Signal::HUP);
+    }
+
+    /// Waits until `qgate status` exits with `code`, and its JSON is `wanted`.
+    pub(crate) fn await_status(&self, code: i32, wanted: impl Fn(&Value) -> bool) {
+        eventually(|| {
+            let ran = self.qgate("status plant.toml --json");
+            let is_so = ran.code == code && wanted(&serde_json::from_str(&ran.out).unwrap());
+            is_so.then_some(()).ok_or(format!("{ran:?}"))
+        });
+    }
+
+    /// Waits until the first cell's log has `words` that many `times`, and returns it.
+    pub(crate) fn await_events(&self, words: &str, times: usize) -> String {
+        let (cell, mut log) = (&self.rig.plant.cells[0].name, String::new());
+        eventually(|| {
+            log = self.qgate(&format!("log data/{} --cell {cell} --events", self.name(0))).out;
+            (log.matches(words).count() == times).then_some(()).ok_or(log.clone())
+        });
+        log
+    }
+}
+
+impl Ran {
+    pub(crate) fn of(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        let [out, err] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        Self { code: output.status.code().unwrap(), out, err }
+    }
+
+    #[track_caller]
+    pub(crate) fn succeeds(self) -> Self {
+        self.ends(0, "")
+    }
+
+    /// Checks the exit code, and that the command printed `words`.
+    #[track_caller]
+    pub(crate) fn ends(self, code: i32, words: &str) -> Self {
+        let has_words = self.out.contains(words) || self.err.contains(words);
+        assert!(self.code == code && has_words, "expected {code} and {words:?}: {self:?}");
+        self
+    }
+}
+
+pub(crate) fn listed(name: &str, host: &str, rules: &[&str]) -> Listed {
+    let write = rules.iter().map(|rule| rule.parse().unwrap()).collect();
+    Listed { name: name.into(), hosts: vec![host.parse().unwrap()], write }
+}

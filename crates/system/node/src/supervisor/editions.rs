@@ -1,0 +1,46 @@
+//! Tells the chains when a node's files change.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use qgate_chain::Topic;
+use qgate_config::{Edition, Part};
+
+use super::Supervisor;
+use crate::setup::Setup;
+
+/// The length and the time of the list of tags, when it was last looked at.
+pub(super) type TagsSeen = Option<(u64, SystemTime)>;
+
+/// What a node's first note says of its files.
+pub(super) fn at_start(setup: &Setup) -> String {
+    let Edition { plant, keys, tokens, tags } = &setup.edition;
+    let [plant, keys, tokens, tags] = [plant, keys, tokens, tags].map(|part| &part.digest);
+    format!("keys {keys}, tokens {tokens}, tags {tags}, plant file {plant}")
+}
+
+pub(super) fn note_changes(node: &Supervisor, old: &Edition, new: &Edition) {
+    for ((name, old), (_, new)) in old.parts().into_iter().zip(new.parts()) {
+        let (old, new) = (&old.digest, &new.digest);
+        let text = match name {
+            _ if old == new => continue,
+            "plant" => format!("plant file {new} replaces {old}"),
+            "keys" => format!("the nodes' public keys changed, from {old} to {new}"),
+            _ => format!("the {name} changed, from {old} to {new}"),
+        };
+        node.note(Topic::PlantChanged, &text);
+    }
+}
+
+/// A search takes up an edited list of tags without a reload, so the node's account of it must too.
+pub(super) fn follow_tags(node: &mut Supervisor) {
+    let old = node.setup();
+    let found = old.file.tags.as_ref().and_then(|path| path.metadata().ok());
+    let seen = found.and_then(|it| Some((it.len(), it.modified().ok()?)));
+    if std::mem::replace(&mut node.tags_seen, seen) != seen {
+        let mut new = Setup::clone(&old);
+        new.edition.tags = Part::of_tags(&old.file);
+        note_changes(node, &old.edition, &new.edition);
+        node.surroundings.setup.replace(Arc::new(new));
+    }
+}

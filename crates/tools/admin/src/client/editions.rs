@@ -1,0 +1,40 @@
+//! Compares the nodes' files with this machine's.
+
+use std::collections::HashMap;
+
+use qgate_config::{Edition, Honoured, Plant, Revoked};
+
+use super::{Client, ClientError};
+use crate::{Overview, Reports};
+
+impl Client {
+    /// The rules, keys and tokens that a node goes by.
+    pub fn honoured(&self, node: &str) -> Result<Honoured, ClientError> {
+        self.runtime.block_on(self.dialer.get_long(node, "/api/node/honoured"))
+    }
+
+    /// Adds the nodes whose files differ to an `overview` of the cells as they are `placed`.
+    pub fn compare_files(&self, overview: &mut Overview, placed: &Plant, reports: &Reports) {
+        let Ok(own) = Edition::load(&self.plant) else { return };
+        overview.add_editions(&own, reports);
+        // One node answers for all that have the same files.
+        let mut by_files = HashMap::<_, Revoked>::new();
+        for (node, report) in reports {
+            let revoked = match report.as_ref().map(|it| &it.snapshot.edition) {
+                Ok(theirs) if own.differences(theirs).iter().any(|&part| part != "tags") => {
+                    let files = theirs.parts().map(|(_, part)| &part.digest);
+                    let ask = || self.honoured(node).ok()?.revoked_by(&self.plant).ok();
+                    let Some(revoked) = by_files.get(&files).cloned().or_else(ask) else {
+                        continue;
+                    };
+                    by_files.entry(files).or_insert(revoked).clone()
+                }
+                Err(error) if error.is_token_refused() => {
+                    Revoked { token: true, ..Revoked::default() }
+                }
+                _ => continue,
+            };
+            overview.add_revoked(placed, node, &revoked);
+        }
+    }
+}
