@@ -21,6 +21,7 @@ fn each_way_to_give_a_scale_or_a_place_is_read_rightly() {
             "holding 4: t, uint16 × 0.5 -400",
         ),
         ("address,type,byte order\nt,oven,4,real,CDAB", "holding 4-5: t, float32 (low word first)"),
+        ("address,negate\nt,oven,4.0,1.0", "holding 4: t, uint16 × -1"),
         ("address from 1\nt,oven,41", "holding 40: t, uint16"),
         ("address\nt,oven,400041", "holding 40: t, uint16"),
         ("address,table\nt,oven,30001,4x", "holding 30001: t, uint16"),
@@ -57,6 +58,10 @@ fn a_list_that_could_be_misread_is_refused_with_the_line_and_the_cure() {
         ("address,scale,divisor\nt,oven,1,2,10", "several columns give a scale"),
         ("address,type,byte order\nt,oven,1,real,low first", "not a word order"),
         ("reference,offset\nt,oven,40041,40\nu,oven,40043,42", "seems to repeat the addresses"),
+        ("address,Data Type\nt,oven,1,DINT", "line 2: the list gives no word order"),
+        ("address,Min,Max\nt,oven,1,150,220", "like limits: \"Min\", \"Max\". qgate enforces none"),
+        ("address,Range\nt,oven,1,0-9", "like limits: \"Range\""),
+        ("address,High value,Low limit\nt,oven,1,9,0", "limits: \"High value\", \"Low limit\""),
     ] {
         read(&site, &format!("name,controller,{sheet}"), "").expect(2, complaint);
     }
@@ -110,6 +115,23 @@ fn exports_of_single_devices_are_converted_and_joined() {
                   paint/tank holding 40: level, uint16 × 1.125, mm\n\
                   paint/tank holding 41: draft, int16 × -0.1, Pa\n";
     assert_eq!(read(&site, &(first.out + &second.out), "").expect(0, "").out, joined);
+}
+
+#[test]
+fn another_programs_32_bit_values_need_their_word_order() {
+    let mut bodies = traffic(0);
+    let pdu = [16, 0, 40, 0, 4, 8, 0x80, 0, 0x43, 0x36, 1, 0xf4, 0, 0];
+    settle(&mut bodies, command("oven", 0, &pdu), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    for titles in ["Tag Name,Address,Data Type", "Name,Address,Type"] {
+        let sheet = format!("{titles}\nheat,400041,Float\nbatch,400043,Long\n");
+        let refusal = read(&site, &sheet, " --controller oven --csv");
+        assert_eq!(refusal.expect(2, "lines 2, 3: the list gives no word order").out, "");
+        let own = read(&site, &sheet, " --controller oven --word-order low-first --csv");
+        fs::write(site.path("own.csv"), own.expect(0, "").out).unwrap();
+        site.qgate("log a --tags own.csv").expect(0, "heat 182.5, batch 500\n");
+    }
+    read(&site, "Name,Controller,Address,Type\nheat,oven,40,float32", "").expect(0, "high word");
 }
 
 #[test]

@@ -34,12 +34,15 @@ const COLUMNS: [(&str, &str); 21] = [
     ("units", "unit engineering_units eng_units eu"),
 ];
 
-/// A title of only these words is about people, polling or limits, and not about the value.
-const HARMLESS_WORDS: &str = "access category clamp client comment comments default desc \
-    description group high interval location long low max maximum min minimum ms note notes only \
-    owner poll polling r range rate read remark remarks rw s scan short value w write";
+/// A title of only these words is about people or polling, and not about the value.
+const HARMLESS_WORDS: &str = "access category client comment comments default desc description \
+    group interval location long ms note notes only owner poll polling r rate read remark remarks \
+    rw s scan short value w write";
 /// How KEPServerEX hands a value to its own clients.
-const HARMLESS_TITLES: [&str; 2] = ["respect_data_type", "scaled_data_type"];
+const HARMLESS_TITLES: [&str; 4] =
+    ["respect_data_type", "scaled_data_type", "clamp_low", "clamp_high"];
+/// Whoever fills a column with one of these in its title may believe that the gate enforces it.
+const LIMIT_WORDS: &str = "hi high limit limits lo low lower max maximum min minimum range upper";
 
 pub(super) struct Columns<'a> {
     pub(super) header: &'a Row,
@@ -59,9 +62,14 @@ fn is_harmless(words: &str) -> bool {
         || words.split('_').all(|word| HARMLESS_WORDS.split(' ').any(|it| it == word))
 }
 
+fn is_limit(words: &str) -> bool {
+    let is_among = |list: &str, word| list.split(' ').any(|it| it == word);
+    words.split('_').all(|word| is_among(LIMIT_WORDS, word) || is_among(HARMLESS_WORDS, word))
+}
+
 impl<'a> Columns<'a> {
     pub(super) fn of(header: &'a Row, rows: &[Row], mistakes: &mut Vec<SheetError>) -> Self {
-        let (mut places, mut unknown) = (BTreeMap::new(), Vec::new());
+        let (mut places, mut unknown, mut limits) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (place, title) in header.fields.iter().enumerate() {
             let words = title_words(title);
             let is_filled = |row: &Row| row.fields.get(place).is_some_and(|it| !it.is_empty());
@@ -74,9 +82,17 @@ impl<'a> Columns<'a> {
                 }
                 Some(column) => _ = places.insert(column, place),
                 None if is_harmless(&words) || !rows.iter().any(is_filled) => {}
+                None if is_limit(&words) => limits.push(format!("{title:?}")),
                 None if title.is_empty() => unknown.push(format!("column {}", place + 1)),
                 None => unknown.push(format!("{title:?}")),
             }
+        }
+        if !limits.is_empty() {
+            mistakes.push(header.error(format!(
+                "these columns look like limits: {}. qgate enforces none, and would forward a value \
+                 outside them. Put # before each title to have its column ignored",
+                limits.join(", ")
+            )));
         }
         if !unknown.is_empty() {
             mistakes.push(header.error(format!(

@@ -16,8 +16,8 @@ pub(super) fn of(columns: &Columns<'_>, row: &Row) -> Result<(f64, f64), Unusabl
     }
     let (scale, offset) = linear(columns, row, mode.as_deref())?;
     match columns.field(row, "negation").map(title_words).as_deref() {
-        None | Some("0" | "no" | "false") => Ok((scale, offset)),
-        Some("1" | "yes" | "true") => Ok((-scale, 0.0 - offset)),
+        None | Some("0" | "0_0" | "no" | "false") => Ok((scale, offset)),
+        Some("1" | "1_0" | "yes" | "true") => Ok((-scale, 0.0 - offset)),
         Some(other) => Err(format!("{other:?} doesn't say whether to negate; use 0 or 1").into()),
     }
 }

@@ -17,6 +17,11 @@ use super::{Tag, key, scaling};
 /// Keeps one tag's part of a line well within what a syslog receiver takes.
 const TEXT_CHARS_MAX: usize = 256;
 
+const NO_WORD_ORDER: &str = "the list gives no word order for a 32-bit value, and makers differ. \
+    Kepware keeps it in the device's settings, as \"First Word Low\", which is on by default. Add a \
+    column \"word order\" with \"high first\" or \"low first\", or convert the list with \
+    `qgate tags --word-order low-first --csv`, or with `high-first`";
+
 /// What another program's export doesn't say for itself.
 #[derive(Debug, Default, clap::Args)]
 pub struct Hints {
@@ -29,6 +34,17 @@ pub struct Hints {
     /// Read a column under another title, as in Gain=divisor. The title # ignores it
     #[arg(long = "column", value_name = "OLD=NEW", value_parser = retitling)]
     titles: Vec<(String, String)>,
+    /// Which register of a 32-bit value comes first, in the rows that don't say
+    #[arg(long, value_name = "ORDER")]
+    word_order: Option<WordOrder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum WordOrder {
+    /// ABCD
+    HighFirst,
+    /// CDAB, which is the default of a Kepware device
+    LowFirst,
 }
 
 impl Hints {
@@ -157,8 +173,13 @@ fn tag(
     };
     let unit = field("unit_id")
         .map(|text| whole(text).ok_or_else(|| format!("{text:?} is not a unit id from 0 to 255")));
-    let low_word_first =
-        field("word_order").map_or(Ok(false), |text| is_low_word_first(columns, text))?;
+    let low_word_first = match (field("word_order"), hints.word_order) {
+        (Some(text), _) => is_low_word_first(columns, text)?,
+        (None, _) if kind.registers() == 1 => false,
+        (None, Some(order)) => order == WordOrder::LowFirst,
+        (None, None) if is_written_for_qgate(columns, hints) => false,
+        (None, None) => return wrong(NO_WORD_ORDER),
+    };
     let (scale, offset) = scaling::of(columns, row)?;
     Ok(Tag {
         name: plain(field("name").ok_or("the name is missing".to_owned())?)?,
@@ -169,6 +190,12 @@ fn tag(
         encoding: Encoding { kind, low_word_first, scale, offset },
         units: plain(units)?,
     })
+}
+
+/// Only such a list can mean qgate's default word order. Any other leaves it to its own program.
+fn is_written_for_qgate(columns: &Columns<'_>, hints: &Hints) -> bool {
+    hints.titles.is_empty()
+        && ["name", "controller", "type"].iter().all(|column| columns.is_titled(column, column))
 }
 
 /// The place of a skipped row, if it is narrow enough to take that of some tag.
