@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use jiff::{SignedDuration, Timestamp};
-use qgate_audit::archive::{Archived, Archiver, Failure};
+use qgate_audit::archive::{Archived, Archiver, Failure, WORKING_ROOM_MIB};
 use qgate_audit::{Error, Location};
 use qgate_config::Plant;
 
@@ -57,12 +57,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 eprintln!("error: {error}");
                 code = ExitCode::FAILURE;
             }
-            Err(error @ Failure::Gap { .. }) => {
+            Err(Failure::Other(error)) if !error.is_cold() => return Err(error.into()),
+            Err(error @ (Failure::Gap { .. } | Failure::Other(_))) => {
                 eprintln!("error: {error}");
                 code = if code == ExitCode::SUCCESS { ExitCode::from(2) } else { code };
             }
-            Err(error) => return Err(error.into()),
         }
+    }
+    if let Some(free) = release_before.and_then(|_| archiver.scarce_room()) {
+        eprintln!(
+            "warning: the node's disk has only {free} MiB free, and a busy node needs \
+             {WORKING_ROOM_MIB}; keep fewer days, or enlarge the disk"
+        );
     }
     if release_before.is_some() && code == ExitCode::SUCCESS {
         archiver.check_proven()?;

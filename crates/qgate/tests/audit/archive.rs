@@ -360,23 +360,32 @@ fn a_segment_of_an_abandoned_chain_is_never_read_and_never_lost() {
     assert!(fs::read(kept).unwrap() == abandoned && !site.path(LOCAL).exists());
 }
 
+/// The heads get a second name, so that only a segment's own room can count.
 #[test]
 #[ignore = "needs root, to give files away and to mount a small disk"]
 fn root_frees_a_full_disk_and_leaves_files_that_their_users_can_read() {
-    let site = sealed();
+    let site = Site::honest(&["a"], &traffic(1_200_000));
     let script = format!(
         "mkdir disk shelf && touch shelf/qgate-archive && \
-         mount -t tmpfs -o size=200M none disk && cp -r a disk/ && \
+         truncate -s 200M image && mkfs.ext4 -q -m0 -b 4096 image && mount -o loop image disk && \
+         cp -r a disk/ && ln disk/a/history/paint/*.heads disk/ && \
          chown -R 4242 disk/a && chown 0:900 shelf && chmod 770 shelf && umask 077 && \
-         ! cat /dev/zero > disk/other && {} archive plant disk/a --to shelf --keep-days 0 && \
-         stat -c %u disk/a/history/paint/released && stat -c %g:%a shelf/paint {ARCHIVED}",
+         ! cat /dev/zero > disk/other && sync -f disk && \
+         ! dd if=/dev/zero bs=4k oflag=sync >> disk/other && \
+         {0} archive plant disk/a --to shelf --keep-days 0 && \
+         stat -c %u disk/a/history/paint/released && stat -c %g:%a shelf/paint {ARCHIVED} && \
+         ip link set lo up && {{ QGATE_MEMO_DIR=boot {0} run plant --node a --data disk/a 2> said & }} && \
+         until grep -q started said; do kill -0 $! || exit; sleep 0.1; done && kill $! && wait $!",
         env!("CARGO_BIN_EXE_qgate")
     );
     let mut shell = Command::new("unshare");
-    let output = shell.args(["--mount", "sh", "-c", &script]).current_dir(site.path("")).output();
+    let output =
+        shell.args(["--mount", "--net", "sh", "-c", &script]).current_dir(site.path("")).output();
     let output = output.unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
-    assert!(said.ends_with("released: 1\n4242\n900:770\n900:640\n"), "{output:?}");
+    assert!(said.ends_with("released: 2\n4242\n900:770\n900:640\n"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("MiB free"), "{output:?}");
+    assert!(output.status.success(), "{:?}", fs::read_to_string(site.path("said")));
 }
 
 /// A node that was down for long is told by a peer that the records it lacks are archived.

@@ -4,6 +4,7 @@ mod abandoned;
 mod answers;
 mod archive;
 mod changes;
+mod cold_storage;
 mod export;
 mod feed;
 mod forgeries;

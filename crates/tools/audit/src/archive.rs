@@ -37,6 +37,9 @@ const PARTS_AFTER: Duration = Duration::from_hours(12);
 /// How many of a cell's archived segments each run reads again. All of them could take days.
 const RECHECKED_SEGMENTS: usize = 4;
 
+/// What a node's write-ahead log may grow to while the node catches up under load.
+pub const WORKING_ROOM_MIB: u64 = 100;
+
 /// An operator makes this file in a folder to say that it is the archive. A bare mount point lacks it.
 const ARCHIVE_MARK: &str = "qgate-archive";
 
@@ -191,6 +194,12 @@ impl<'a> Archiver<'a> {
         })
     }
 
+    /// How many MiB the node's disk has free, if that is less than a busy node needs.
+    pub fn scarce_room(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(self.data).ok()?;
+        Some((disk.f_bavail * disk.f_frsize) >> 20).filter(|&free| free < WORKING_ROOM_MIB)
+    }
+
     /// A node that a cell has left would never hear that its copy was given up in a loss.
     fn has_left(&self, cell: &str) -> bool {
         let known = self.roster.placement(cell).zip(self.source.owner());
@@ -242,17 +251,22 @@ impl<'a> Archiver<'a> {
         Ok(Some(Failure::Mended { place: folder.to_string(), damage }))
     }
 
-    fn copy_and_release(
-        &self,
-        cell: &str,
-        release_before: Option<Timestamp>,
-    ) -> Result<Archived, Failure> {
-        let (mut chain, storage) = (self.source.chain(cell)?, self.archive.storage(cell));
+    fn chain(&self, cell: &str) -> Result<Chain, Error> {
+        let mut chain = self.source.chain(cell)?;
         for head in self.heads.get(cell).into_iter().flatten() {
             if !chain.heads(head.segment())?.contains(head) {
                 chain.add_head(head.clone());
             }
         }
+        Ok(chain)
+    }
+
+    fn copy_and_release(
+        &self,
+        cell: &str,
+        release_before: Option<Timestamp>,
+    ) -> Result<Archived, Failure> {
+        let (chain, storage) = (self.chain(cell)?, self.archive.storage(cell));
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
@@ -280,7 +294,7 @@ impl<'a> Archiver<'a> {
         if release_before.is_some() && self.is_proven {
             released = release_leftovers(&chain, &folder, &storage, &present)?;
         }
-        let (mut kept, mut archived_len) = (None, chain.range().start);
+        let (mut kept, mut cold, mut archived_len) = (None, None, chain.range().start);
         for first in chain.segments(0..archivable_len(&chain)?) {
             let end = first + SEGMENT_RECORDS;
             if has_left && Some(first) > last_archived {
@@ -294,7 +308,8 @@ impl<'a> Archiver<'a> {
             });
             let absent = !present.contains(&FileName::Segment(first));
             let has_heads = present.contains(&FileName::Heads(first));
-            if !absent && has_heads && kept.is_some() {
+            let stays = kept.is_some() || cold.is_some();
+            if !absent && has_heads && stays {
                 continue;
             }
             if signers.prove(&chain, end)?.first().is_none_or(|shorter| shorter.len < end) {
@@ -307,21 +322,31 @@ impl<'a> Archiver<'a> {
                 copy_segment(&chain, &folder, &*storage, first)?;
                 copied += 1;
             }
-            let copy = checked_copy(cell, &storage, first, chain.hash_at(end)?)?;
+            let copy = match checked_copy(cell, &storage, first, chain.hash_at(end)?) {
+                // It can't be released unread, but the newer records must still be copied.
+                Err(error) if error.is_cold() => {
+                    cold = Some(error);
+                    continue;
+                }
+                copy => copy?,
+            };
             if !has_whole_heads(&copy, &*storage, first)?
                 || copy.heads(first)?.is_empty() && !chain.heads(first)?.is_empty()
             {
                 return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)).into());
             }
-            if kept.is_none() {
+            if !stays {
                 check_same_heads(&chain, &storage, first)?;
+                chain.close_segments();
                 folder.release(end)?;
                 (released, archived_len) = (released + 1, end);
             }
         }
         let is_removed = self.plant.cells.iter().all(|listed| listed.name != cell);
-        let recent = if has_left { 0 } else { copy_part(&chain, &signers, &storage, is_removed)? };
+        let rest = if archived_len > chain.range().start { &self.chain(cell)? } else { &chain };
+        let recent = if has_left { 0 } else { copy_part(rest, &signers, &storage, is_removed)? };
         recheck(&chain, &storage, &present)?;
+        cold.map_or(Ok(()), Err)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
             _ if has_left => Kept::Moved,
             end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
@@ -437,13 +462,18 @@ fn recheck(
             Some(Err(Error::Archived { .. })) | None => None,
             Some(Err(error)) => return Err(error),
         };
-        checked_copy(chain.cell(), storage, first, head)?;
+        unless_cold(checked_copy(chain.cell(), storage, first, head).map(drop))?;
     }
     let snapshot = Snapshot::of_archive(Arc::clone(storage))?;
     let parts = segment_of(snapshot.range().end)..snapshot.range().end;
     let copy = Chain::new(chain.cell(), storage.to_string(), snapshot);
     copy.damage().map_or(Ok(()), |damage| Err(copy.damaged(damage.clone())))?;
-    copy.walk(parts).try_for_each(|run| run.map(drop))
+    unless_cold(copy.walk(parts).try_for_each(|run| run.map(drop)))
+}
+
+/// Passes over a second reading of files that have gone to cold storage since the first.
+fn unless_cold(check: Result<(), Error>) -> Result<(), Error> {
+    check.or_else(|error| if error.is_cold() { Ok(()) } else { Err(error) })
 }
 
 fn segments_in(names: &BTreeSet<FileName>) -> Vec<u64> {
@@ -537,7 +567,8 @@ fn copy_part(
     if let Some(damage) = copy.damage() {
         return Err(copy.damaged(damage.clone()));
     }
-    copy.walk(start.saturating_sub(1).max(first)..end).try_for_each(|run| run.map(drop))?;
+    let mut runs = copy.walk(start.saturating_sub(1).max(first)..end);
+    unless_cold(runs.try_for_each(|run| run.map(drop)))?;
     if copy.hash_at(end)? != Some(longer.hash) {
         return Err(copy.damaged(Flaw::Changed.within(start..end)));
     }

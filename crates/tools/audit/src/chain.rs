@@ -94,6 +94,11 @@ impl Chain {
         self.decoded.clear();
     }
 
+    /// A deleted file keeps its room for as long as it is open.
+    pub(crate) fn close_segments(&self) {
+        self.open_segments.lock().expect("no holder panics").clear();
+    }
+
     /// Adds the records of the write-ahead log that the history doesn't hold yet.
     pub(crate) fn extend(&mut self, log: &RecordBuffer) {
         let len = self.range().end;

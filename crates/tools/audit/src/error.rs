@@ -47,6 +47,14 @@ pub enum Error {
     Roster(#[from] Box<qgate_config::keys::RosterError>),
 }
 
+impl Error {
+    /// Whether a bucket has the file, but in a class of storage that can't be read.
+    pub fn is_cold(&self) -> bool {
+        let Self::History(qgate_history::Error::Io { cause, .. }) = self else { return false };
+        cause.get_ref().is_some_and(|cause| cause.is::<crate::s3::Cold>())
+    }
+}
+
 fn indented(lines: &[String]) -> String {
     lines.iter().flat_map(|line| ["\n  ", line]).collect()
 }

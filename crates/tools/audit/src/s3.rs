@@ -124,7 +124,7 @@ impl Prefix {
                 (Ok(answer), _) => return Ok(answer),
                 (Err(failure), Some(pause)) if failure.is_transient => thread::sleep(pause),
                 (Err(failure), _) => {
-                    let (place, cause) = (format!("{self}{name}"), io::Error::other(failure.text));
+                    let (place, cause) = (format!("{self}{name}"), failure.cause);
                     return Err(qgate_history::Error::Io { place, cause });
                 }
             }
@@ -212,20 +212,28 @@ impl Blob for Object {
     }
 }
 
+/// Why an object that is listed can't be read.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the object is in cold storage; restore it there, and have the bucket's lifecycle rule use a \
+     class that can be read at once, or wait for longer than --keep-days"
+)]
+pub(crate) struct Cold;
+
 struct Failure {
-    text: String,
+    cause: io::Error,
     is_transient: bool,
 }
 
 impl Failure {
     fn permanent(text: &dyn fmt::Display) -> Self {
-        Self { text: text.to_string(), is_transient: false }
+        Self { cause: io::Error::other(text.to_string()), is_transient: false }
     }
 }
 
 impl From<ureq::Error> for Failure {
     fn from(error: ureq::Error) -> Self {
-        Self { text: error.to_string(), is_transient: true }
+        Self { cause: io::Error::other(error.to_string()), is_transient: true }
     }
 }
 
@@ -247,6 +255,9 @@ fn success(response: Response<Body>) -> Result<Response<Body>, Failure> {
     };
     let xml = response.into_body().with_config().limit(ERROR_BYTES_MAX).read_to_string();
     let body = xml.ok().and_then(|xml| instant_xml::from_str::<ErrorBody>(&xml).ok());
+    if body.as_ref().is_some_and(|body| body.code == "InvalidObjectState") {
+        return Err(Failure { cause: io::Error::other(Cold), is_transient: false });
+    }
     let is_transient = (status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED)
         || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
         || body.as_ref().is_some_and(|body| TRANSIENT_CODES.contains(&&*body.code));
@@ -254,5 +265,5 @@ fn success(response: Response<Body>) -> Result<Response<Body>, Failure> {
         printable(&format!(" ({code}: {})", message.unwrap_or_default()))
     });
     let text = format!("the server answered {status}{}{cure}", reason.unwrap_or_default());
-    Err(Failure { text, is_transient })
+    Err(Failure { cause: io::Error::other(text), is_transient })
 }
