@@ -62,15 +62,21 @@ impl Length {
 /// Whether a reply of `length` bytes is what the well-formed `request` asks for, or `None` if the
 /// request doesn't settle that. Registers may have 16 or 32 bits.
 pub fn reply_length_fits(request: &[u8], length: usize) -> Option<bool> {
+    let usual = reply_length(request)?;
+    let has_registers =
+        matches!(request[0], READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS);
+    Some(length == usual || has_registers && length == 2 * usual - 2)
+}
+
+/// The length of the reply that the well-formed `request` asks for, with registers of 16 bits.
+pub fn reply_length(request: &[u8]) -> Option<usize> {
     let &[function, _, _, high, low, ..] = request else { return None };
     let quantity = usize::from(u16::from_be_bytes([high, low]));
     Some(match function {
-        READ_COILS | READ_DISCRETE_INPUTS => length == 2 + quantity.div_ceil(8),
-        READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS => {
-            length == 2 + 2 * quantity || length == 2 + 4 * quantity
-        }
-        WRITE_COIL | WRITE_REGISTER | MASK_WRITE_REGISTER => length == request.len(),
-        WRITE_COILS | WRITE_REGISTERS => length == 5,
+        READ_COILS | READ_DISCRETE_INPUTS => 2 + quantity.div_ceil(8),
+        READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS => 2 + 2 * quantity,
+        WRITE_COIL | WRITE_REGISTER | MASK_WRITE_REGISTER => request.len(),
+        WRITE_COILS | WRITE_REGISTERS => 5,
         _ => return None,
     })
 }

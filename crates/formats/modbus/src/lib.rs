@@ -25,7 +25,7 @@ pub mod rtu;
 
 pub use effect::{Span, Table, Write};
 pub use exception::Exception;
-pub use layout::{Length, may_confirm_itself, reply_length_fits};
+pub use layout::{Length, may_confirm_itself, reply_length, reply_length_fits};
 pub use mbap::{FRAME_LEN_MAX, Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, PDU_LEN_MAX};
 pub use request::{Access, Dialect, Malformed, classify};
 

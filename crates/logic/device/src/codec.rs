@@ -74,6 +74,11 @@ impl Codec {
         (now.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
     }
 
+    /// How many bytes a frame has besides its PDU.
+    pub(crate) fn overhead(self) -> usize {
+        if self == Self::Rtu { rtu::OVERHEAD } else { HEADER_LEN }
+    }
+
     pub(crate) fn encode(self, request: Frame<'_>, out: &mut Vec<u8>) {
         match self {
             Self::Rtu => rtu::Frame { unit: request.unit, pdu: request.pdu }.encode(out),

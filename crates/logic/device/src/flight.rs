@@ -5,6 +5,7 @@ use std::ops::Range;
 use qgate_cell::{Instant, WriteResult, drift};
 use qgate_modbus::Frame;
 
+use crate::connection::Trail;
 use crate::health::Circumstance;
 use crate::source::{RequestSource, Sendable};
 use crate::step::Step;
@@ -52,6 +53,7 @@ pub(crate) struct Flight<Q: RequestSource> {
     /// That reply may be a copy of the one before, so time alone doesn't make it its own.
     pub(crate) needs_proof: bool,
     pub(crate) circumstance: Circumstance,
+    pub(crate) trail: Trail,
 }
 
 impl<Q: RequestSource> Job<Q> {

@@ -9,6 +9,7 @@ use qgate_config::Controller;
 use qgate_modbus::{Exception, Span};
 
 use crate::codec::Garbled;
+use crate::device::Losses;
 use crate::sockets::DialError;
 use crate::timing::{RETEST_AFTER, TURNAROUND};
 
@@ -39,6 +40,8 @@ pub struct Report {
     pub timeouts: u64,
     /// Answers that were malformed or belonged to no open request.
     pub bad_answers: u64,
+    /// Lost packets.
+    pub losses: Losses,
 }
 
 /// Whether a line is connected.
@@ -286,6 +289,7 @@ impl Diagnostics {
             connects,
             timeouts,
             bad_answers,
+            losses: Losses::default(),
         }
     }
 }

@@ -10,10 +10,10 @@
 //! | `pollers` | The further connections that carry a slow controller's polls |
 //! | `channel` | One place for a connection: opening it, filling it and replacing it |
 //! | `dialer` | Handshakes: their pace, and the port that they come from |
-//! | `connection` | The requests in flight on one socket, their replies and their timers |
+//! | `connection` | The requests in flight on one socket, their replies, their timers and their lost packets |
 //! | `stream` | How far a socket's bytes have got, and the fence's deadline for them |
 //! | `codec` | How a request is sent, and where a reply ends |
-//! | `device` | What the line learns about its controller: `adapter`, `debts`, `probe`, `reuse`, `shapes`, `speed`, `strays` and `units` |
+//! | `device` | What the line learns about its controller: `adapter`, `debts`, `link`, `probe`, `reuse`, `shapes`, `speed`, `strays` and `units` |
 //! | `health` | Counters, and the diagnosis that names a setting |
 
 #![forbid(unsafe_code)]
@@ -33,8 +33,10 @@ mod step;
 mod stream;
 mod timing;
 
+pub use device::Losses;
 pub use health::{LineState, Report, SHOWN_FOR};
 pub use line::Line;
 pub use pollers::allows_further_connections;
-pub use sockets::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+pub use sockets::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
 pub use source::{RequestSource, Sendable};
+pub use stream::Void;

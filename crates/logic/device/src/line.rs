@@ -144,7 +144,8 @@ impl<Q: RequestSource> Line<Q> {
             _ => LineState::Down,
         };
         let failing_for = writes.dialer.failing_since.map(|since| now.since(since));
-        Report { failing_for, ..self.device.health.report(now, state, self.device.holds_writes()) }
+        let report = self.device.health.report(now, state, self.device.holds_writes());
+        Report { failing_for, losses: self.device.link.losses, ..report }
     }
 }
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 use qgate_cell::Instant;
 use qgate_config::Controller;
 
+use crate::stream::Void;
+
 /// The TCP sockets from this node to one controller. No method blocks.
 ///
 /// When a socket has news, whether its handshake, bytes or its end, the owner of the line tells it
@@ -62,6 +64,25 @@ pub trait Sockets {
         false
     }
 
+    /// Whether the socket's way can lose packets, and [`Self::interject`] may work on it.
+    fn can_interject(&self, _: SocketId) -> bool {
+        false
+    }
+
+    /// Sends a segment beside the kernel's. From then on, each of the device's segments is news of
+    /// the socket, for [`Self::overhear`]. After [`io::ErrorKind::Unsupported`], no try will work.
+    fn interject(&mut self, _: SocketId, _: Segment<'_>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// The next of those segments.
+    fn overhear(&mut self, _: SocketId) -> Option<Overheard> {
+        None
+    }
+
+    /// Takes no more note of them.
+    fn stop_overhearing(&mut self, _: SocketId) {}
+
     /// How many of the bytes taken for sending the controller has not acknowledged.
     fn unacknowledged_bytes(&self, socket: SocketId) -> u64;
 
@@ -76,6 +97,29 @@ pub trait Sockets {
 
     /// Has the socket's [`Self::close`] tell the device nothing.
     fn silence(&mut self, socket: SocketId);
+}
+
+/// A segment that repairs a loss. Its numbers are places in the stream to the device.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the variants describe their fields")]
+pub enum Segment<'a> {
+    /// One byte from before what is `acknowledged`. No TCP takes it, and every TCP answers it.
+    Question { acknowledged: u64 },
+    /// Bytes that have left the socket before. The socket's fence stops them like its own.
+    Copy { start: u64, bytes: &'a [u8] },
+    /// A duplicate acknowledgement, behind all that has `departed`.
+    Complaint { departed: u64 },
+    /// Bytes for this node's own socket, in the place of some that the device has sent.
+    Filler { acknowledged: u64, void: Void },
+}
+
+/// What the header of a device's segment says.
+#[derive(Clone, Debug)]
+pub struct Overheard {
+    /// Its place in the stream from the device.
+    pub bytes: Range<u64>,
+    /// How much the device had received.
+    pub acknowledged: u64,
 }
 
 /// One of a line's sockets. The number is below [`Self::COUNT_MAX`].

@@ -37,7 +37,8 @@ impl<Q: RequestSource> Step<'_, Q> {
         // Until one has been timed, only a long deadline can tell of a distant controller.
         let guess = || (self.queue.timing_of(self.key).wire_margin() / 2).min(ROUND_TRIP_GUESS_MAX);
         let round_trip = self.device.round_trip.unwrap_or_else(guess);
-        round_trip.saturating_mul(3).clamp(HANDSHAKE_WAIT, HANDSHAKE_WAIT_MAX)
+        let least = HANDSHAKE_WAIT / if self.device.link.is_lossy() { 5 } else { 1 };
+        round_trip.saturating_mul(3).clamp(least, HANDSHAKE_WAIT_MAX)
     }
 
     /// Records trouble for the operator.

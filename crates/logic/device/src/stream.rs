@@ -1,6 +1,7 @@
-//! The bytes given to one socket: how far they have got, and the fence's deadline for them.
+//! One socket's bytes: how far they have got, the fence's deadline for them, and which are void.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::{Instant, Timing};
@@ -12,6 +13,18 @@ use crate::timing::ACK_POLL;
 /// so long between its clock check and its `send`.
 const FENCE_SLACK: Duration = ACK_POLL.saturating_mul(10);
 
+/// A part of the stream from the device that the line will throw away as it reads it. Only that
+/// decision makes one, and there is no filler without one, so no invented byte is ever passed on.
+#[derive(Debug)]
+pub struct Void(Range<u64>);
+
+impl Void {
+    /// Its place in the stream.
+    pub fn bytes(&self) -> Range<u64> {
+        self.0.clone()
+    }
+}
+
 /// Positions count the bytes given to the socket since it opened.
 pub(crate) struct SocketStream {
     pub(crate) socket: SocketId,
@@ -20,6 +33,9 @@ pub(crate) struct SocketStream {
     pub(crate) written: u64,
     /// The end of what the device is known to have received.
     pub(crate) acknowledged: u64,
+    /// The end of what has been read from the socket, and of the last [`Void`].
+    read: u64,
+    void_until: u64,
     /// The shortest round trip so far. A later one may include the device's time to answer.
     round_trip: Duration,
     /// Payload passes the fence surely until the first, and never from the second.
@@ -34,6 +50,8 @@ impl SocketStream {
             path,
             written: 0,
             acknowledged: 0,
+            read: 0,
+            void_until: 0,
             round_trip: Duration::MAX,
             passes_until: Instant::NEVER,
             fenced_from: Instant::NEVER,
@@ -59,6 +77,40 @@ impl SocketStream {
         let taken = sockets.send(now, self.socket, bytes)?;
         self.written += taken as u64;
         if taken == bytes.len() { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
+    }
+
+    /// Reads into the spare capacity of `input`, and leaves out what is void. Returns how many
+    /// bytes the socket gave.
+    pub(crate) fn receive(
+        &mut self,
+        now: Instant,
+        sockets: &mut dyn Sockets,
+        input: &mut Vec<u8>,
+    ) -> io::Result<usize> {
+        let start = input.len();
+        let len = sockets.receive(now, self.socket, input)?;
+        // They may be the device's own bytes, or filler, or some of each.
+        if self.awaits_filler() {
+            input.drain(start..start + len.min((self.void_until - self.read) as usize));
+        }
+        self.read += len as u64;
+        Ok(len)
+    }
+
+    /// The end of what has been read or made void, in the stream from the device.
+    pub(crate) fn received(&self) -> u64 {
+        self.read.max(self.void_until)
+    }
+
+    /// Gives up all that has yet to be read before `end`.
+    pub(crate) fn make_void(&mut self, end: u64) -> Void {
+        assert!(end > self.received(), "only what is missing is given up");
+        self.void_until = end;
+        Void(self.read..end)
+    }
+
+    pub(crate) fn awaits_filler(&self) -> bool {
+        self.read < self.void_until
     }
 
     /// Asks the kernel how much the device has acknowledged, unless that is everything.

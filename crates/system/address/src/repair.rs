@@ -10,7 +10,7 @@ use libc::{TCP_QUEUE_SEQ, TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_REPAIR_WINDOW, TCP_T
 use qgate_types::IdleConnection;
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::tickle;
+use crate::tickle::{self, Header};
 
 /// `TCP_RECV_QUEUE` and `TCP_SEND_QUEUE`.
 const QUEUES: [u32; 2] = [1, 2];
@@ -129,7 +129,7 @@ pub struct Position {
     /// The highest number that a segment from the other end has had. If that is beyond `expected`,
     /// it has sent bytes which have yet to come.
     pub announced: u32,
-    header: tickle::Header,
+    header: Header,
 }
 
 impl Position {
@@ -150,15 +150,30 @@ impl Position {
             if info.tcpi_options & SCALES.1 == 0 { 0 } else { info.tcpi_snd_rcv_wscale >> 4 };
         let window = (room >> scale).try_into().unwrap_or(u16::MAX);
         let sequence = to_send.wrapping_sub(unacknowledged as u32);
-        let header = tickle::Header { from, to, sequence, acknowledgement: expected, window };
+        let header = Header { from, to, sequence, acknowledgement: expected, window };
         Ok(Self { expected, announced, header })
+    }
+
+    /// The header of a segment at the start of both streams, on a socket that has taken and given
+    /// so many bytes. This fails with [`io::ErrorKind::ResourceBusy`] while more wait to be read.
+    pub fn origin(
+        socket: impl AsFd,
+        info: &libc::tcp_info,
+        taken: u64,
+        given: u64,
+    ) -> io::Result<Header> {
+        let Self { expected, header, .. } = Self::of(&socket, info, taken)?;
+        match has_input(&socket) {
+            true => Err(io::ErrorKind::ResourceBusy.into()),
+            false => Ok(Header { acknowledgement: expected.wrapping_sub(given as u32), ..header }),
+        }
     }
 
     /// Sends a keepalive probe that repeats one acknowledged byte. Every TCP answers that, however
     /// often it comes, and none takes the byte.
     pub fn probe(&self) -> io::Result<()> {
         let sequence = self.header.sequence.wrapping_sub(1);
-        tickle::interject(tickle::Header { sequence, ..self.header }, &[0])
+        tickle::interject(Header { sequence, ..self.header }, &[0])
     }
 
     /// Acknowledges all that has come. The other end may disregard that part of a probe.

@@ -31,29 +31,41 @@ pub(crate) fn reset(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> io::
 
 /// That of a segment on a connection which this machine's kernel keeps.
 #[derive(Clone, Copy)]
-pub(crate) struct Header {
-    pub(crate) from: SocketAddr,
-    pub(crate) to: SocketAddr,
-    pub(crate) sequence: u32,
-    pub(crate) acknowledgement: u32,
-    pub(crate) window: u16,
+#[expect(missing_docs, reason = "they are TCP's fields")]
+pub struct Header {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub sequence: u32,
+    pub acknowledgement: u32,
+    pub window: u16,
+}
+
+impl Header {
+    /// The segment, with its IP header.
+    pub(crate) fn packet(self, data: &[u8]) -> io::Result<Vec<u8>> {
+        let Self { from, to, sequence, acknowledgement, window } = self;
+        let ip = match (from.ip().to_canonical(), to.ip().to_canonical()) {
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                PacketBuilder::ipv4(from.octets(), to.octets(), TIME_TO_LIVE)
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                PacketBuilder::ipv6(from.octets(), to.octets(), TIME_TO_LIVE)
+            }
+            _ => return Err(io::ErrorKind::InvalidInput.into()),
+        };
+        let segment = ip.tcp(from.port(), to.port(), sequence, window).ack(acknowledgement);
+        // Some stacks keep data from their program until it is pushed. A keepalive's byte is no data.
+        let segment = if data.len() <= 1 { segment } else { segment.psh() };
+        let mut bytes = Vec::new();
+        segment.write(&mut bytes, data).map_err(io::Error::other)?;
+        Ok(bytes)
+    }
 }
 
 /// Sends such a segment. One that a firewall refuses, or that has no route, is merely lost.
 pub(crate) fn interject(header: Header, data: &[u8]) -> io::Result<()> {
-    let Header { from, to, sequence, acknowledgement, window } = header;
-    let ip = match (from.ip().to_canonical(), to.ip().to_canonical()) {
-        (IpAddr::V4(from), IpAddr::V4(to)) => {
-            PacketBuilder::ipv4(from.octets(), to.octets(), TIME_TO_LIVE)
-        }
-        (IpAddr::V6(from), IpAddr::V6(to)) => {
-            PacketBuilder::ipv6(from.octets(), to.octets(), TIME_TO_LIVE)
-        }
-        _ => return Err(io::ErrorKind::InvalidInput.into()),
-    };
-    let segment = ip.tcp(from.port(), to.port(), sequence, window).ack(acknowledgement);
-    let (mut bytes, host) = (Vec::new(), SocketAddr::new(to.ip().to_canonical(), 0));
-    segment.write(&mut bytes, data).expect("it is short enough for a packet");
+    let Header { from, to, .. } = header;
+    let (bytes, host) = (header.packet(data)?, SocketAddr::new(to.ip().to_canonical(), 0));
     // Routing rules may go by the source. A floating address is on no interface, and needs none.
     let (bound, source) = (raw_socket(host)?, SocketAddr::new(from.ip().to_canonical(), 0));
     if bound.bind(&source.into()).and_then(|()| bound.send_to(&bytes, &host.into())).is_err() {

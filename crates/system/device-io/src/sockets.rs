@@ -12,21 +12,23 @@ use mio::{Interest, Registry, Token};
 use qgate_address::{Position, Way, Ways};
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::departure::Departure;
+use crate::repair::{Repairer, Traffic};
 use crate::resolver::Resolver;
 use crate::sys;
 
 /// `TC_PRIO_INTERACTIVE`: the first band of `pfifo_fast`, `prio` and `fq`.
-const PRIORITY_INTERACTIVE: u32 = 6;
+pub(crate) const PRIORITY_INTERACTIVE: u32 = 6;
 const IDLE_CHECK: Duration = Duration::from_secs(2);
 /// Gives a lost request two more chances inside the default deadline.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
+const DIALLED: &str = "a line uses only the sockets that it has dialled";
 
 /// Sockets that reset, and never linger, when they are closed or their process dies.
 pub struct TcpSockets {
@@ -46,6 +48,9 @@ pub struct TcpSockets {
 struct Open {
     stream: TcpStream,
     departure: Departure,
+    traffic: Traffic,
+    /// There is none until a request has been overdue.
+    repairer: Option<Box<Repairer>>,
     /// [`sys::busy_time`] before the last send that was timed.
     busy_before: Duration,
     route: Route,
@@ -99,7 +104,7 @@ impl TcpSockets {
             Route::Unknown => return Err(DialError::NoRoute),
             Route::Broken(why) => return Err(DialError::FenceDown(why.clone())),
         };
-        let interface = match (self.ways.to(address.ip()), &route) {
+        let mut interface = match (self.ways.to(address.ip()), &route) {
             (Way::Any, _) => self.interface,
             (Way::Only(isolated), Route::Unfenced) => Some(isolated),
             (Way::Only(isolated), &Route::Fenced(fenced)) if fenced == isolated => Some(isolated),
@@ -108,12 +113,13 @@ impl TcpSockets {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         self.set_options(&socket)?;
         let mut retransmit_after = None;
-        if let Route::Fenced(interface) = route {
-            socket.bind_device_by_index_v4(Some(interface))?; // On Linux this serves IPv6 too.
+        if let Route::Fenced(fenced) = route {
+            interface = Some(fenced);
             retransmit_after =
                 Some(RETRANSMIT_AFTER).filter(|&it| sys::retransmit_after(&socket, it));
-        } else if interface.is_some() {
-            socket.bind_device_by_index_v4(interface)?;
+        }
+        if interface.is_some() {
+            socket.bind_device_by_index_v4(interface)?; // On Linux this serves IPv6 too.
         }
         if dial.is_ping {
             socket.set_tcp_quickack(false)?; // This holds back the handshake's last segment.
@@ -154,6 +160,8 @@ impl TcpSockets {
         self.open[id.0] = Some(Open {
             stream,
             departure: Departure::default(),
+            traffic: Traffic { sent: 0, received: 0, mark: Mark::NONE, interface },
+            repairer: None,
             busy_before: Duration::ZERO,
             route,
             is_shared: dial.is_shared,
@@ -176,11 +184,11 @@ impl TcpSockets {
     }
 
     fn get_mut(&mut self, id: SocketId) -> &mut Open {
-        self.open[id.0].as_mut().expect("a line uses only the sockets that it has dialled")
+        self.open[id.0].as_mut().expect(DIALLED)
     }
 
     fn get(&self, id: SocketId) -> &Open {
-        self.open[id.0].as_ref().expect("a line uses only the sockets that it has dialled")
+        self.open[id.0].as_ref().expect(DIALLED)
     }
 }
 
@@ -217,18 +225,22 @@ impl Sockets for TcpSockets {
     }
 
     fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
-        let socket = SockRef::from(&self.get(id).stream);
-        if limit == Instant::NEVER {
-            return socket.set_mark(Mark::NONE.bits()).map(|()| limit);
-        }
-        let passes_until = limit - slew_max(limit.since(self.now()));
-        socket.set_mark(Mark::until(limit.0).bits()).map(|()| passes_until)
+        let (passes_until, mark) = match limit {
+            Instant::NEVER => (limit, Mark::NONE),
+            _ => (limit - slew_max(limit.since(self.now())), Mark::until(limit.0)),
+        };
+        let Open { stream, traffic, repairer, .. } = self.get_mut(id);
+        repairer.iter_mut().for_each(|it| it.recall_copies());
+        SockRef::from(&*stream).set_mark(mark.bits())?;
+        traffic.mark = mark;
+        Ok(passes_until)
     }
 
     fn send(&mut self, now: Instant, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
-        let Open { stream, departure, .. } = self.get_mut(id);
+        let Open { stream, departure, traffic, .. } = self.get_mut(id);
         departure.prepare(&*stream);
         let len = stream.write(bytes)?;
+        traffic.sent += len as u64;
         departure.note_sent(now, Instant(now_ns()));
         Ok(len)
     }
@@ -251,8 +263,9 @@ impl Sockets for TcpSockets {
     }
 
     fn receive(&mut self, now: Instant, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
-        let Open { stream, departure, .. } = self.get_mut(id);
+        let Open { stream, departure, traffic, .. } = self.get_mut(id);
         let len = rustix::net::recv(&*stream, spare_capacity(input), RecvFlags::empty())?.0;
+        traffic.received += len as u64;
         departure.note_received(now);
         Ok(len)
     }
@@ -265,6 +278,33 @@ impl Sockets for TcpSockets {
         let stream = &self.get(id).stream;
         let position = Position::of(stream, &sys::tcp_info(stream), self.unacknowledged_bytes(id));
         position.and_then(|it| it.probe()).is_ok()
+    }
+
+    fn can_interject(&self, id: SocketId) -> bool {
+        !matches!(self.get(id).route, Route::Loopback | Route::FencedLoopback)
+    }
+
+    fn interject(&mut self, id: SocketId, segment: Segment<'_>) -> io::Result<()> {
+        let Open { stream, traffic, repairer, .. } = self.open[id.0].as_mut().expect(DIALLED);
+        let unprivileged = |error: io::Error| match error.kind() {
+            io::ErrorKind::PermissionDenied => io::ErrorKind::Unsupported.into(),
+            _ => error,
+        };
+        let repairer = match repairer {
+            Some(repairer) => repairer,
+            None => repairer.insert(Repairer::new(stream, *traffic).map_err(unprivileged)?.into()),
+        };
+        repairer.listen(*traffic, &self.registry, (self.token_of)(id)).map_err(unprivileged)?;
+        repairer.interject(*traffic, segment)
+    }
+
+    fn overhear(&mut self, id: SocketId) -> Option<Overheard> {
+        let Open { traffic, repairer, .. } = self.get_mut(id);
+        repairer.as_mut()?.overhear(*traffic)
+    }
+
+    fn stop_overhearing(&mut self, id: SocketId) {
+        self.get_mut(id).repairer.iter_mut().for_each(|it| it.rest());
     }
 
     fn unacknowledged_bytes(&self, id: SocketId) -> u64 {

@@ -183,7 +183,7 @@ impl<Q: RequestSource> Channel<Q> {
             let socket = self.dialer.socket;
             let round_trip = Some(step.sockets.least_round_trip(socket));
             step.device.round_trip = round_trip.into_iter().chain(step.device.round_trip).min();
-            let connection = DeviceConnection::new(socket, path, step.instant(), step.device);
+            let connection = DeviceConnection::new(socket, path, step);
             self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);
             self.is_superseded = false;
@@ -221,6 +221,7 @@ impl<Q: RequestSource> Channel<Q> {
         if std::mem::take(&mut self.is_superseded) {
             return Ok(Some(Ending::Retired));
         }
+        connection.repair(step)?;
         connection.handle_time(step)?;
         let now = step.instant();
         if has_worked(connection, now) {

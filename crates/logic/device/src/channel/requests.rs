@@ -58,6 +58,9 @@ impl<Q: RequestSource> Channel<Q> {
         connection: &mut DeviceConnection<Q>,
         offered: Accepts,
     ) -> Option<Job<Q>> {
+        if let Some(read) = connection.take_repeat() {
+            return Some(read);
+        }
         loop {
             // A device may accept more connections than it serves, and no poll is risked on that.
             if !self.carries_writes()

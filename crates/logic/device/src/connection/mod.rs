@@ -2,9 +2,11 @@
 //!
 //! This file sends them and ends them. `replies` reads what comes back, `order` says whose it
 //! is if it has no id, `arrival` dates a write's arrival, and `timers` decides what to do when
-//! nothing comes.
+//! nothing comes. `inquiry` and `lost_answers` repair lost packets.
 
 mod arrival;
+mod inquiry;
+mod lost_answers;
 mod order;
 mod replies;
 mod timers;
@@ -18,6 +20,9 @@ use qgate_modbus::function::LISTEN_ONLY;
 use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use qgate_prefetch::prefetch_end;
 
+use self::inquiry::Inquiry;
+pub(crate) use self::inquiry::Trail;
+use self::lost_answers::HELD_BACK_MAX;
 use self::order::Verdict;
 use self::timers::Overdue;
 use crate::codec::Codec;
@@ -88,6 +93,12 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     /// A write whose only reply may be a copy of the one before. A probe is to show whether
     /// another is coming.
     doubted: Option<Box<Flight<Q>>>,
+    can_interject: bool,
+    /// There is one while a request is overdue, and the device's segments are overheard.
+    inquiry: Option<Box<Inquiry>>,
+    /// Reads to send again, and how often there have been some since the last answer.
+    repeats: VecDeque<Job<Q>>,
+    repeat_rounds: u8,
 }
 
 /// What a closed connection leaves behind.
@@ -99,7 +110,8 @@ pub(crate) struct Closed {
 }
 
 impl<Q: RequestSource> DeviceConnection<Q> {
-    pub(crate) fn new(socket: SocketId, path: SocketPath, now: Instant, device: &Device) -> Self {
+    pub(crate) fn new(socket: SocketId, path: SocketPath, step: &Step<'_, Q>) -> Self {
+        let (now, device) = (step.instant(), &*step.device);
         Self {
             stream: SocketStream::new(socket, path),
             opened_at: now,
@@ -130,6 +142,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             abandoned: VecDeque::new(),
             unanswered_write: None,
             doubted: None,
+            can_interject: step.sockets.can_interject(socket),
+            inquiry: None,
+            repeats: VecDeque::new(),
+            repeat_rounds: 0,
         }
     }
 
@@ -156,7 +172,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             self.codec != Codec::Ids || !settings.gap.is_zero() || device.is_single_use();
         let limit = if is_alone { 1 } else { settings.max_in_flight };
         let takes_room = |flight: &&Flight<Q>| !flight.is_broadcast || self.codec == Codec::Rtu;
-        limit.saturating_sub(self.flights.iter().filter(takes_room).count())
+        // The device is done with a request whose answer is on its way.
+        let answered = self.flights.iter().filter(|it| !it.trail.is_open()).count();
+        let spare = if self.codec == Codec::Ids { answered.min(HELD_BACK_MAX) } else { 0 };
+        (limit + spare).saturating_sub(self.flights.iter().filter(takes_room).count())
     }
 
     pub(crate) fn flights(&self) -> impl Iterator<Item = &Flight<Q>> {
@@ -240,6 +259,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         if let Some(unit) = self.doubted.as_ref().map(|it| it.job.unit()) {
             self.end_doubt(step, unit, Verdict::Unknown);
         }
+        self.drop_repeats(step);
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut =
             !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now.instant));
@@ -291,7 +311,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.codec.encode(frame, &mut self.output);
         let bytes = start..self.stream.written + self.output.len() as u64;
 
-        let circumstance = if !self.flights.is_empty() {
+        let circumstance = if self.flights.iter().any(|it| it.trail.is_open()) {
             Circumstance::Pipelined
         } else if self.answers == 0 {
             Circumstance::FreshConnection
@@ -332,6 +352,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             odd_reply: None,
             needs_proof: false,
             circumstance,
+            trail: self.new_trail(&job, sent_at, device),
             job,
         };
         if flight.is_broadcast {

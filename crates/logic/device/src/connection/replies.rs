@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use qgate_cell::Instant;
-use qgate_modbus::{Exception, Frame, Length, may_confirm_itself};
+use qgate_modbus::{Exception, Frame, Length, may_confirm_itself, reply_length};
 
 use super::DeviceConnection;
 use super::order::Verdict;
@@ -33,16 +33,15 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     pub(crate) fn receive(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
         let socket = self.stream.socket;
         while self.is_readable {
-            let received = step.sockets.receive(step.now.instant, socket, &mut self.input);
+            let room = self.input.capacity() - self.input.len();
+            let received = self.stream.receive(step.now.instant, step.sockets, &mut self.input);
             // The answer's request needs its final time of sending.
             self.date_requests(step.sockets);
             self.date_arrivals_if_due(step.sockets);
             match received {
                 Ok(0) => return self.take_short_reply(step).and(Err(Trouble::Closed)),
                 // A short read has drained the socket, which saves the call that would say so.
-                Ok(_) => {
-                    self.is_readable = self.is_ending || self.input.len() == self.input.capacity()
-                }
+                Ok(len) => self.is_readable = self.is_ending || len == room,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return self.take_short_reply(step).and(Err(error.into())),
             }
@@ -50,9 +49,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             if self.stray_bytes > STRAY_BYTES_MAX {
                 return Err(Trouble::Babbling);
             }
-            if !self.input.is_empty() {
+            if !self.input.is_empty() || self.flights.front().is_some_and(|it| it.is_echoed) {
                 // The device may be holding back the rest of a frame until this part is acknowledged.
                 step.sockets.acknowledge(socket)?;
+            }
+            if !self.input.is_empty() && !self.is_readable {
+                step.device.link.note_oddity();
             }
         }
         self.is_readable = false;
@@ -168,6 +170,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// in at whim.
     fn take_by_id(&mut self, step: &mut Step<'_, Q>, reply: Frame<'_>) -> bool {
         let position = self.flights.iter().position(|it| it.transaction == reply.transaction);
+        if position.is_some_and(|it| it > 0) {
+            step.device.link.note_oddity();
+        }
         if let Some(flight) = position.and_then(|position| self.flights.remove(position)) {
             // The id came back, so the request and all before it have arrived.
             self.stream.acknowledged = self.stream.acknowledged.max(flight.bytes.end);
@@ -192,7 +197,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// Learns what a reply shows even if it may be another request's: the device serves this connection.
     pub(super) fn note_life(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>) {
         let (now, device) = (step.instant(), &mut *step.device);
-        self.answers += 1;
+        (self.answers, self.repeat_rounds) = (self.answers + 1, 0);
         self.active_at = now;
         self.first_answer_at.get_or_insert(now);
         (self.silences, self.stray_bytes, self.stray_transaction) = (0, 0, None);
@@ -226,6 +231,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         {
             device.probe.demand();
         }
+        if reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual) {
+            device.link.note_oddity();
+        }
         let took = now.since(flight.sent_at);
         if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
             if took > COSTLY && Self::note_unit_failure(step, flight) {
@@ -237,7 +245,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         device.listener.take_if(|&mut (unit, since)| {
             (unit == job.unit() || unit == 0) && since <= flight.sent_at
         });
-        if flight.stalled_at.is_none() {
+        if flight.stalled_at.is_none() && !flight.trail.is_delayed {
+            device.link.note_answer(took, job.is_write());
             let (was_slow, speed) = (device.speed.is_slow(), &mut device.speed);
             speed.note_answer(now, took, job.is_write());
             speed.note_acknowledgement(took, flight.was_ack_delayed, job.is_write());
@@ -269,6 +278,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     fn discard(&mut self, step: &mut Step<'_, Q>, bytes: &[u8]) -> usize {
         let device = &mut *step.device;
         self.stray_bytes += bytes.len();
+        device.link.note_oddity();
         device.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
         if let Some((unit, reply)) = device.note_stray(bytes, step.now.instant) {

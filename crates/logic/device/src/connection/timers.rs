@@ -52,9 +52,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
         match self.is_idle() {
             true => ready_at,
-            false => {
-                ready_at.min(self.due_at(device)).min(self.stream.fence_due_at(self.fence_limit()))
-            }
+            false => (ready_at.min(self.due_at(device)))
+                .min(self.stream.fence_due_at(self.fence_limit()))
+                .min(self.ask_at())
+                .min(self.recover_at(now, device)),
         }
     }
 

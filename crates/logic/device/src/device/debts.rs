@@ -236,7 +236,7 @@ impl Debts {
     }
 
     /// Whether a stray reply could tell anything.
-    pub(super) fn awaits_any(&self) -> bool {
+    pub(crate) fn awaits_any(&self) -> bool {
         !self.by_unit.is_empty() || self.silence.is_some() || self.takeover.is_some()
     }
 

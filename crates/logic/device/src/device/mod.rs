@@ -2,6 +2,7 @@
 
 mod adapter;
 mod debts;
+mod link;
 mod probe;
 mod reuse;
 mod shapes;
@@ -17,6 +18,8 @@ use qgate_modbus::{Frame, rtu};
 
 pub(crate) use self::adapter::Adapter;
 pub(crate) use self::debts::{Debts, PROMPT_PART, Withheld};
+use self::link::Link;
+pub use self::link::Losses;
 use self::probe::probe_unlike;
 pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;
@@ -37,6 +40,7 @@ pub(crate) const BROADCASTS_MAX: usize = 12;
 pub(crate) struct Device {
     pub(crate) settings: Controller,
     pub(crate) health: Diagnostics,
+    pub(crate) link: Link,
     pub(crate) probe: Probe,
     pub(crate) reuse: Reuse,
     pub(crate) speed: Speed,

@@ -44,6 +44,7 @@ pub(crate) struct Script {
     pub(crate) wanted: bool,
     pub(crate) is_follower: bool,
     pub(crate) has_predecessor: bool,
+    pub(crate) is_deposed: bool,
     pub(crate) lease_ends_at: Option<Instant>,
     pub(crate) waiting: VecDeque<Dispatch<Permit, Order>>,
     pub(crate) reached: Option<bool>,
@@ -240,6 +241,7 @@ impl RequestSource for Script {
             }),
             leads,
             has_predecessor,
+            is_deposed: self.is_deposed,
             lease_ends_at: self.lease_ends_at,
             ..Backlog::default()
         }

@@ -3,6 +3,7 @@
 mod deadlines;
 mod device;
 mod failover;
+mod loss;
 mod sockets;
 mod stalls;
 

@@ -9,6 +9,7 @@ mod failover;
 mod ignored;
 mod late_replies;
 mod lengths;
+mod loss;
 mod network;
 mod odd_replies;
 mod quirks;

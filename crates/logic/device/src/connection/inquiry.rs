@@ -1,0 +1,206 @@
+//! Asks the device's TCP what has become of an overdue request, and repeats one that was lost.
+//!
+//! TCP waits 200 ms or more before it repeats a lone segment, which is four deadlines. But it
+//! acknowledges an old byte at once, and that acknowledgement says how much it has received and how
+//! much it has sent. So one round trip tells a lost request, a busy device and a lost answer apart.
+//! `lost_answers` deals with the last.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use qgate_cell::Instant;
+
+use super::DeviceConnection;
+use super::lost_answers::Gap;
+use crate::device::Device;
+use crate::flight::{Flight, Job};
+use crate::health::Trouble;
+use crate::sockets::{Overheard, Segment};
+use crate::source::RequestSource;
+use crate::step::Step;
+use crate::timing::ACK_POLL;
+
+/// What has been heard since a request became overdue.
+#[derive(Default)]
+pub(super) struct Inquiry {
+    /// When the latest question was sent, and whether copies have followed it.
+    asked_at: Instant,
+    has_copied: bool,
+    /// The furthest start and end of the device's segments.
+    pub(super) furthest: (u64, u64),
+    pub(super) gap: Option<Gap>,
+}
+
+/// What is known of one request's packets.
+pub(crate) struct Trail {
+    /// When to ask about it next.
+    pub(super) ask_at: Instant,
+    /// Whether a question has followed it.
+    was_asked_about: bool,
+    /// Whether a lost packet has held it up, so that its time says nothing of the device.
+    pub(super) is_delayed: bool,
+    /// The device has answered it by this place in its stream, but the answer has yet to come.
+    pub(super) answered_by: Option<u64>,
+}
+
+impl Trail {
+    /// Whether the device may still have the request in hand, or be about to get it.
+    pub(super) fn is_open(&self) -> bool {
+        self.answered_by.is_none()
+    }
+}
+
+impl<Q: RequestSource> DeviceConnection<Q> {
+    pub(super) fn new_trail(&self, job: &Job<Q>, sent_at: Instant, device: &Device) -> Trail {
+        // Nothing comes back for a broadcast even if all is well.
+        let is_worth_asking = device.link.is_lossy() || !device.is_broadcast(job.unit());
+        let ask_at = match self.can_interject && is_worth_asking {
+            true => sent_at + device.link.patience(job.is_write(), self.round_trip),
+            false => Instant::NEVER,
+        };
+        Trail {
+            ask_at,
+            was_asked_about: false,
+            is_delayed: self.gap().is_some(),
+            answered_by: None,
+        }
+    }
+
+    pub(super) fn ask_at(&self) -> Instant {
+        self.flights.iter().map(|it| it.trail.ask_at).fold(Instant::NEVER, Instant::min)
+    }
+
+    /// Does what is due about lost packets. A request that is answered in time costs nothing here.
+    pub(crate) fn repair(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        if self.inquiry.is_none() && step.instant() < self.ask_at() {
+            return Ok(());
+        }
+        // By now the device may have a successor's connection from this address and port.
+        if step.backlog().is_deposed || !self.can_interject {
+            self.flights.iter_mut().for_each(|it| it.trail.ask_at = Instant::NEVER);
+        } else {
+            self.inquire(step)?;
+            if self.flights.iter().any(|it| it.trail.was_asked_about || it.trail.is_delayed) {
+                return Ok(());
+            }
+        }
+        if self.inquiry.take().is_some() {
+            step.sockets.stop_overhearing(self.stream.socket);
+        }
+        Ok(())
+    }
+
+    fn inquire(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        let now = step.instant();
+        let told = self.overhear(step);
+        // Only what is still missing after that can have been lost.
+        self.is_readable = true;
+        self.receive(step)?;
+        self.stream.refresh_acknowledged(step.sockets);
+        let lacks_request = self.inquiry.as_ref().filter(|_| {
+            let oldest = self.unacknowledged().next().filter(|it| it.trail.was_asked_about);
+            oldest.zip(told).is_some_and(|(flight, told)| told < flight.bytes.end)
+        });
+        match lacks_request {
+            // Only a reset gets it out of the socket.
+            Some(it) if it.asked_at >= self.fence_limit() => return Err(Trouble::Unacknowledged),
+            Some(it) if !it.has_copied => self.copy(step)?,
+            _ => {}
+        }
+        self.recover_answers(step)?;
+        if now >= self.ask_at() {
+            // The last question, or its answer, may have been lost too.
+            let is_repeat = self.unacknowledged().any(|it| it.trail.was_asked_about);
+            self.ask(step);
+            if is_repeat {
+                self.copy(step)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes note of the device's segments. Returns what the last empty one acknowledged.
+    fn overhear(&mut self, step: &mut Step<'_, Q>) -> Option<u64> {
+        let (now, least_gap, link) = (step.instant(), self.question_gap(), &mut step.device.link);
+        let (inquiry, mut told) = (self.inquiry.as_mut()?, None);
+        while let Some(Overheard { bytes, acknowledged }) =
+            step.sockets.overhear(self.stream.socket)
+        {
+            let (start, end) = inquiry.furthest;
+            inquiry.furthest = (start.max(bytes.start), end.max(bytes.end));
+            if !bytes.is_empty() {
+                continue;
+            }
+            told = Some(acknowledged);
+            let asked_about = self.flights.iter_mut().filter(|it| it.trail.was_asked_about);
+            for Flight { trail, bytes, sent_at, job, .. } in asked_about {
+                if acknowledged < bytes.end {
+                    if !std::mem::replace(&mut trail.is_delayed, true) {
+                        link.note_lost_request();
+                    }
+                } else if trail.is_open() {
+                    // The device is at work on it.
+                    let waited = now.since(*sent_at);
+                    let gap = if link.is_lossy() { waited / 2 } else { 2 * waited };
+                    let due_at = *sent_at + link.answered_within(job.is_write());
+                    trail.ask_at = if now < due_at { due_at } else { now + gap.max(least_gap) };
+                }
+            }
+        }
+        told
+    }
+
+    fn ask(&mut self, step: &mut Step<'_, Q>) {
+        let (now, least_gap) = (step.instant(), self.question_gap());
+        let departed = self.stream.departed(step.sockets);
+        for flight in self.flights.iter_mut().filter(|it| it.trail.is_open()) {
+            flight.trail.was_asked_about |= flight.bytes.end <= departed;
+            // So a burst of losses costs a quarter more than it lasts, and a cut few packets.
+            let again_at = now + least_gap.max(now.since(flight.sent_at) / 4);
+            flight.trail.ask_at = flight.trail.ask_at.max(again_at);
+        }
+        let inquiry = self.inquiry.get_or_insert_default();
+        (inquiry.asked_at, inquiry.has_copied) = (now, false);
+        self.interject(step, Segment::Question { acknowledged: self.stream.acknowledged });
+    }
+
+    /// Repeats the unacknowledged requests, each in a segment of its own.
+    ///
+    /// Only bytes that the kernel has sent are copied, so none that is later called unsent. They
+    /// keep their numbers, so the device takes them once. All share the fence's one deadline, since
+    /// a late read could release a write that waits behind it in the device.
+    fn copy(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+        let (limit, now) = (self.fence_limit(), step.sockets.now());
+        if now >= limit {
+            return Ok(());
+        }
+        self.stream.fence_by(step.sockets, limit, now)?;
+        self.inquiry.get_or_insert_default().has_copied = true;
+        let (departed, mut frame) = (self.stream.departed(step.sockets), Vec::new());
+        for place in 0..self.flights.len() {
+            let (flight, acknowledged) = (&self.flights[place], self.stream.acknowledged);
+            if acknowledged < flight.bytes.end && flight.bytes.end <= departed {
+                frame.clear();
+                self.codec.encode(flight.request(), &mut frame);
+                let start = flight.bytes.start.max(acknowledged);
+                let bytes = &frame[(start - flight.bytes.start) as usize..];
+                self.interject(step, Segment::Copy { start, bytes });
+            }
+        }
+        Ok(())
+    }
+
+    /// A segment that can't be sent is merely lost, unless this node may send none.
+    pub(super) fn interject(&mut self, step: &mut Step<'_, Q>, segment: Segment<'_>) {
+        let leaves = !matches!(segment, Segment::Filler { .. });
+        match step.sockets.interject(self.stream.socket, segment) {
+            Ok(()) => step.device.link.losses.extra_segments += u64::from(leaves),
+            Err(error) => self.can_interject &= error.kind() != ErrorKind::Unsupported,
+        }
+    }
+
+    /// How long a question has to be answered.
+    pub(super) fn question_gap(&self) -> Duration {
+        ACK_POLL.max(self.round_trip * 3 / 2)
+    }
+}
