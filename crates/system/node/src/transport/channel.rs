@@ -28,6 +28,7 @@ impl PeerChannel {
         socket: std::net::TcpStream,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
+        super::timers::shorten(&socket);
         // The caller offers more only when all has been sent.
         tls.set_buffer_limit(None);
         let socket = TcpStream::from_std(socket);

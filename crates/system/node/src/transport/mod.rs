@@ -2,6 +2,7 @@
 
 mod channel;
 pub(crate) mod handshake;
+mod timers;
 mod trusted;
 pub(crate) mod wire;
 
