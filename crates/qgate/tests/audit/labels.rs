@@ -286,3 +286,17 @@ fn a_repeat_behind_a_pending_repeat_is_no_change() {
     let old = Vec::from_iter(lines.iter().map(|line| line["old_values"][0].as_u64()));
     assert_eq!(old, [None, Some(5), None]);
 }
+
+#[test]
+fn a_write_without_an_answer_may_be_overtaken() {
+    let unanswered = Outcome::Forwarded { waited_us: 5, answer: qgate_chain::Answer::Unknown };
+    let mut bodies = traffic(0);
+    for end in [Outcome::InDoubt, unanswered, Outcome::Dropped(DropReason::Held), CONFIRMED] {
+        settle(&mut bodies, command("oven", 0, &[6, 0, 40, 0, 1]), end);
+    }
+    let site = Site::honest(&["a"], &bodies);
+    let lines = site.qgate("log a --cell paint --format jsonl").json();
+    let marks = Vec::from_iter(lines.iter().map(|line| line["overtaken"].as_bool()));
+    assert_eq!(marks, [Some(true), Some(true), None, None]);
+    site.qgate("log a --cell paint").expect(0, "(may run after a later write)");
+}

@@ -10,7 +10,7 @@ use serde::Serialize;
 use super::command::{Command, TagValue};
 use super::names::Labels;
 use super::text::{Utc, csv_row, printable, spreadsheet_list, spreadsheet_text};
-use crate::search::{Entry, Late};
+use crate::search::Entry;
 use crate::signers::Hex;
 
 #[derive(Serialize)]
@@ -55,8 +55,10 @@ pub(crate) struct WriteLine<'a> {
     answer: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     exception: Option<u8>,
-    #[serde(flatten)]
-    late: Option<Late>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    late_us: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overtaken: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     maybe_late_us: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -125,7 +127,9 @@ impl<'a> WriteLine<'a> {
             waited_us,
             answer: resolution.answer(write.pdu).map(hex::encode),
             exception: resolution.exception(write.pdu).map(|exception| exception.0),
-            late: resolution.late,
+            late_us: resolution.late.map(|late| late.late_us),
+            overtaken: Some(resolution.may_be_overtaken())
+                .filter(|&it| it || resolution.late.is_some()),
             maybe_late_us: resolution.maybe_late_us,
             signed: entry.signed,
             unsigned: unsigned.into_iter().flatten().collect(),
@@ -149,7 +153,7 @@ impl<'a> WriteLine<'a> {
             _ if self.waited_us.is_some() && self.answer.is_none() => ": no answer".into(),
             _ => String::new(),
         };
-        let mark = self.late.map(|_| ", LATE").or(self.maybe_late_us.map(|_| ", late?"));
+        let mark = self.late_us.map(|_| ", LATE").or(self.maybe_late_us.map(|_| ", late?"));
         let outcome = [self.outcome, &detail, mark.unwrap_or_default()];
         let mut command = match self.effect {
             Some(effect) => {
@@ -194,7 +198,7 @@ impl<'a> WriteLine<'a> {
         let old_values = self.old_values.map(|values| spreadsheet_list(values.iter().copied()));
         let tags = Vec::from_iter(self.tags.iter().map(TagValue::to_string)).join(", ");
         let named = (self.station_name.map(spreadsheet_text), old_values, spreadsheet_text(&tags));
-        let late = self.late.map(|late| (late.late_us, late.overtaken)).unzip();
+        let late = (self.late_us, self.overtaken);
         csv_row(
             out,
             &(
@@ -213,8 +217,11 @@ impl<'a> WriteLine<'a> {
     }
 
     fn remarks(&self) -> impl Iterator<Item = String> {
-        let late = self.late.map(|Late { late_us, overtaken }| {
-            let order = if overtaken { ", perhaps after a later write" } else { "" };
+        let is_overtaken = self.overtaken == Some(true);
+        let order = (is_overtaken && self.late_us.is_none())
+            .then(|| "may run after a later write".to_owned());
+        let late = self.late_us.map(|late_us| {
+            let order = if is_overtaken { ", perhaps after a later write" } else { "" };
             format!("acknowledged {:.1} ms past its deadline{order}", f64::from(late_us) / 1000.0)
         });
         let late = late.or(self.maybe_late_us.map(|within_us| {
@@ -228,7 +235,7 @@ impl<'a> WriteLine<'a> {
         let denied = self.denied.map(|_| "against the rules".to_owned());
         let unsigned = Some(self.unsigned.join(", ")).filter(|fields| !fields.is_empty());
         let unsigned = unsigned.map(|fields| format!("unsigned: {fields}"));
-        [denied, retry, late, early, unsigned].into_iter().flatten()
+        [denied, retry, late, order, early, unsigned].into_iter().flatten()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qgate_chain::{Outcome, Record, WallTime, Write};
+use qgate_chain::{Answer, Outcome, Record, WallTime, Write};
 use qgate_history::Linked;
 use qgate_modbus::Exception;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -225,6 +225,18 @@ impl Resolution {
     /// Whether the controller accepted `request` in time.
     pub fn is_confirmed(&self, request: &[u8]) -> bool {
         self.answer(request).is_some() && self.exception(request).is_none() && self.late.is_none()
+    }
+
+    /// Whether the controller may have run a later write first.
+    ///
+    /// Only an answer shows when a write ran. Any other may have waited in a stalled thread of the
+    /// device while later ones came by another connection, however promptly it arrived.
+    pub fn may_be_overtaken(&self) -> bool {
+        self.late.is_some_and(|late| late.overtaken)
+            || matches!(
+                self.outcome,
+                Some(Outcome::InDoubt | Outcome::Forwarded { answer: Answer::Unknown, .. })
+            )
     }
 
     /// The exception with which the controller rejected `request`.
