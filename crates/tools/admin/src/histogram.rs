@@ -3,22 +3,27 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+type Counts = [u64; Histogram::BOUNDS_US.len() + 1];
 
 /// Counts of durations. Recording one allocates nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// How many fell in each of [`Self::BOUNDS_US`] and not the one before; the last is the rest.
-    pub counts: [u64; Histogram::BOUNDS_US.len() + 1],
+    #[serde(deserialize_with = "any_counts")]
+    pub counts: Counts,
     /// Their total.
     pub sum_us: u64,
 }
 
 impl Histogram {
-    /// The buckets' inclusive upper bounds.
-    pub const BOUNDS_US: [u64; 15] = [
+    /// The buckets' inclusive upper bounds. They are close together up to the longest deadline,
+    /// since an alert compares a quantile with half of that.
+    pub const BOUNDS_US: [u64; 27] = [
         125, 250, 500, 750, 1_000, 1_500, 2_000, 3_000, 5_000, 10_000, 20_000, 35_000, 50_000,
-        100_000, 1_000_000,
+        75_000, 100_000, 150_000, 200_000, 300_000, 500_000, 750_000, 1_000_000, 1_500_000,
+        2_000_000, 3_000_000, 5_000_000, 7_500_000, 10_000_000,
     ];
 
     /// Counts one duration.
@@ -64,6 +69,12 @@ impl Histogram {
     }
 }
 
+/// During an upgrade, `status` also reads nodes that have fewer buckets above 50 ms.
+fn any_counts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Counts, D::Error> {
+    let counts = Vec::<u64>::deserialize(deserializer)?;
+    Ok(std::array::from_fn(|bucket| counts.get(bucket).copied().unwrap_or(0)))
+}
+
 impl AddAssign<&Self> for Histogram {
     fn add_assign(&mut self, other: &Self) {
         *self = self.combine(other, u64::saturating_add);
@@ -82,8 +93,8 @@ mod tests {
 
     #[test]
     fn a_bound_belongs_to_its_own_bucket() {
-        let histogram = of(&[0, 125, 126, 2_000_000]);
-        assert_eq!((histogram.counts[0], histogram.counts[1], histogram.counts[15]), (2, 1, 1));
+        let histogram = of(&[0, 125, 126, 20_000_000]);
+        assert_eq!((histogram.counts[0], histogram.counts[1], histogram.counts[27]), (2, 1, 1));
     }
 
     #[test]
@@ -92,7 +103,15 @@ mod tests {
         assert!((500..=750).contains(&histogram.quantile_us(0.5).unwrap()));
         assert!((20_000..=35_000).contains(&histogram.quantile_us(0.999).unwrap()));
         assert_eq!(of(&[]).quantile_us(0.5), None);
-        assert_eq!(of(&[5_000_000]).quantile_us(0.5), Some(1_000_000));
+        assert_eq!(of(&[50_000_000]).quantile_us(0.5), Some(10_000_000));
+    }
+
+    #[test]
+    fn a_quantile_tells_a_quarter_of_any_deadline_from_two_thirds() {
+        for deadline_us in (5..=10_000).map(|millis| millis * 1_000) {
+            let is_slow = |wait| of(&[wait; 100]).quantile_us(0.99) > Some(deadline_us / 2);
+            assert!(!is_slow(deadline_us / 4) && is_slow(deadline_us * 2 / 3), "{deadline_us}");
+        }
     }
 
     #[test]

@@ -215,7 +215,7 @@ mod tests {
     #[test]
     fn no_estimate_of_a_wait_passes_the_deadline() {
         let mut activity = Activity::default();
-        activity.waits.record(Duration::from_millis(150));
-        assert_eq!(activity.wait_us(0.99, Duration::from_millis(200)), Some(200_000));
+        activity.waits.record(Duration::from_millis(160));
+        assert_eq!(activity.wait_us(0.99, Duration::from_millis(180)), Some(180_000));
     }
 }
