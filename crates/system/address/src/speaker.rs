@@ -313,7 +313,23 @@ impl Speaker {
             hand_back.speak(now, &mut Outbox { address, link: port.link, frames });
         }
         self.mark_frames(now);
+        self.sign_probes();
         std::mem::take(&mut self.frames)
+    }
+
+    /// In a retrofit, has each probe come from the node's own address. A controller that is checking
+    /// its address would take one from 0.0.0.0 for a rival's (RFC 5227, section 2.1.1).
+    fn sign_probes(&mut self) {
+        let Some(Isolation { port: isolated, .. }) = &self.isolation else { return };
+        let in_front = self.port().and_then(|port| port.own);
+        for Frame { interface, packet, .. } in &mut self.frames {
+            let own = if *interface == isolated.link.interface { isolated.own } else { in_front };
+            if let (Packet::Arp(arp), Some(own)) = (packet, own)
+                && arp.sender.is_unspecified()
+            {
+                arp.sender = own;
+            }
+        }
     }
 
     fn mark_frames(&mut self, now: Instant) {

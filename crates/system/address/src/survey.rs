@@ -31,6 +31,8 @@ pub(crate) struct Site {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct IsolatedPort {
     pub(crate) link: Link,
+    /// As in [`Port`].
+    pub(crate) own: Option<Ipv4Addr>,
     pub(crate) name: String,
     pub(crate) has_carrier: bool,
 }
@@ -39,6 +41,8 @@ pub(crate) struct IsolatedPort {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Port {
     pub(crate) link: Link,
+    /// The interface's own address in the same subnet.
+    pub(crate) own: Option<Ipv4Addr>,
     /// The controllers, or their routers, that must hear of each move.
     pub(crate) neighbours: Vec<Ipv4Addr>,
     /// The other nodes, or their routers, as far as they are on this network.
@@ -268,9 +272,26 @@ impl Surveyor {
         }
         let peers = peers.iter().filter(|it| it.0 == link.interface).map(|it| it.1).collect();
         match interface.has_carrier {
-            true => Ok(Port { link, neighbours, peers, stray }),
+            true => Ok(Port {
+                link,
+                own: self.own_beside(interface, address),
+                neighbours,
+                peers,
+                stray,
+            }),
             false => Err(Trouble::NoCarrier(interface.name.clone())),
         }
+    }
+
+    /// An address of `interface` that shares a subnet with `host`. An isolated interface has a 32-bit
+    /// prefix, so any interface may show that.
+    fn own_beside(&self, interface: &Interface, host: Ipv4Addr) -> Option<Ipv4Addr> {
+        let is_beside =
+            |own| self.interfaces.iter().any(|it| it.has_on_link(own) && it.has_on_link(host));
+        interface.addresses.iter().find_map(|&(own, _)| match own {
+            IpAddr::V4(own) if own != host && is_beside(own) => Some(own),
+            _ => None,
+        })
     }
 
     /// The interface whose own network has `address`.
@@ -311,7 +332,12 @@ impl Surveyor {
         };
         let found = by_route.or(by_subnet).or(by_default).ok_or(Trouble::NoSecondInterface)?;
         let (name, has_carrier) = (found.name.clone(), found.has_carrier);
-        Ok(IsolatedPort { link: found.link()?, name, has_carrier })
+        Ok(IsolatedPort {
+            link: found.link()?,
+            own: self.own_beside(found, device),
+            name,
+            has_carrier,
+        })
     }
 
     /// The interface on which `source` serves `controllers`, and what is wrong if any is behind another.

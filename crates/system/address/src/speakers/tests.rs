@@ -36,9 +36,18 @@ fn link(node: usize, interface: u32) -> Link {
     Link { interface, mac: Mac([2, 0, 0, 0, interface as u8, node as u8]) }
 }
 
+fn own(node: usize, interface: u32) -> Option<Ipv4Addr> {
+    Some(Ipv4Addr::new(10, 0, 0, 70 * interface as u8 + node as u8))
+}
+
 fn site(node: usize) -> Site {
-    let port =
-        Port { link: link(node, FRONT), neighbours: Vec::new(), peers: vec![STATION], stray: None };
+    let port = Port {
+        link: link(node, FRONT),
+        own: own(node, FRONT),
+        neighbours: Vec::new(),
+        peers: vec![STATION],
+        stray: None,
+    };
     Site { port: Ok(port), is_source: false, is_assigned: false, isolated: None }
 }
 
@@ -50,7 +59,8 @@ impl Network {
     fn retrofit() -> Self {
         Self::with(|node| {
             let (link, name) = (link(node, ISOLATED), "eth1".to_owned());
-            let isolated = Some(IsolatedPort { link, name, has_carrier: true });
+            let isolated =
+                Some(IsolatedPort { link, own: own(node, ISOLATED), name, has_carrier: true });
             [(ADDRESS.into(), Site { isolated, ..site(node) })].into()
         })
     }
@@ -507,7 +517,8 @@ fn a_node_with_a_halls_addresses_sends_under_15_packets_a_second_between_moves()
 fn a_released_address_goes_back_to_its_controller_even_on_a_node_with_many() {
     let mut network = Network::with(|node| {
         let (link, name) = (link(node, ISOLATED), "eth1".to_owned());
-        let isolated = Some(IsolatedPort { link, name, has_carrier: true });
+        let isolated =
+            Some(IsolatedPort { link, own: own(node, ISOLATED), name, has_carrier: true });
         let site = Site { isolated, ..site(node) };
         let others = (0..100).map(|host| Ipv4Addr::new(10, 0, 1, host));
         others.chain([ADDRESS]).map(|address| (address.into(), site.clone())).collect()
@@ -534,4 +545,20 @@ fn a_released_address_goes_back_to_its_controller_even_on_a_node_with_many() {
     network.other_host = Some(ISOLATED);
     network.run(30_000);
     assert_eq!(network.station_cache, Some(link(0, FRONT).mac));
+}
+
+#[test]
+fn a_retrofit_sends_nothing_that_a_controller_s_check_of_its_address_takes_for_a_rival() {
+    for controller in [None, Some(FRONT)] {
+        let mut network = Network::retrofit();
+        network.other_host = controller;
+        network.run(5_000);
+        let questions = network.sent.iter().filter_map(|(node, frame)| match frame.packet {
+            Packet::Arp(arp) if arp.target == ADDRESS => Some((*node, frame.interface, arp.sender)),
+            _ => None,
+        });
+        assert!(questions.clone().any(|(_, interface, _)| interface == ISOLATED));
+        questions
+            .for_each(|(node, interface, sender)| assert_eq!(Some(sender), own(node, interface)));
+    }
 }
