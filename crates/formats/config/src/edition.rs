@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::keys::{self, KnownKeys};
+use crate::keys::{self, KnownKeys, Token, Tokens};
 use crate::{AccessKeys, Fingerprint, KeyError, Plant, PublicKey, PublicKeys};
 
 /// A short account of the files that a machine has.
@@ -42,6 +42,8 @@ pub struct Honoured {
     keys: BTreeMap<String, Vec<PublicKey>>,
     /// The digests of the shared tokens that it accepts, or has accepted.
     shared_tokens: BTreeSet<String>,
+    /// Its named tokens.
+    pub tokens: Tokens,
 }
 
 /// What a node honours, and should not.
@@ -74,6 +76,13 @@ impl Edition {
             keys: Part::new(digest(lines), keys::public_key_files(plant)),
             tokens: access.map(tokens).unwrap_or_default(),
             tags: Part::of_tags(plant),
+        }
+    }
+
+    /// Dates all parts alike, as a revision does.
+    pub fn set_written(&mut self, time: jiff::Timestamp) {
+        for part in [&mut self.plant, &mut self.keys, &mut self.tokens, &mut self.tags] {
+            part.written = time.as_second().try_into().unwrap_or(0);
         }
     }
 
@@ -114,12 +123,13 @@ impl Part {
 
 impl Honoured {
     /// What a node with these files honours.
-    pub fn new(plant: &Plant, keys: &PublicKeys, known: &KnownKeys) -> Self {
+    pub fn new(plant: &Plant, keys: &PublicKeys, known: &KnownKeys, tokens: &Tokens) -> Self {
         let active = |node: &str| keys.of(node).iter().filter(|it| !it.retired).copied().collect();
         Self {
             plant: plant.to_toml(),
             keys: plant.nodes.iter().map(|node| (node.name.clone(), active(&node.name))).collect(),
             shared_tokens: known.token_hashes().map(digest).collect(),
+            tokens: tokens.clone(),
         }
     }
 
@@ -132,11 +142,15 @@ impl Honoured {
         };
         // A node that has had our token and replaced it is ahead of us.
         let has_missed = |hash: [u8; 32]| !self.shared_tokens.contains(&digest(hex::encode(hash)));
+        let accepts =
+            |own: &Token| self.tokens.iter().any(|it| it.sha256 == own.sha256 && !it.revoked);
         let theirs = Plant::parse(&self.plant, "");
         Ok(Revoked {
             key: self.keys.iter().any(|(node, keys)| keys.iter().any(|it| is_ended(node, it))),
-            token: AccessKeys::load(plant)
-                .is_ok_and(|own| own.hashes().into_iter().any(|(_, hash)| has_missed(hash))),
+            token: AccessKeys::load(plant).is_ok_and(|own| {
+                own.hashes().into_iter().any(|(_, hash)| has_missed(hash))
+                    || own.named().iter().any(|token| token.revoked && accepts(token))
+            }),
             rights_in: theirs.map(|it| plant.cells_narrower_than(&it)).unwrap_or_default(),
         })
     }

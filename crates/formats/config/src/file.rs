@@ -40,9 +40,16 @@ impl Plant {
 
     /// Like [`Self::load`], but leaves [`Self::keys`] relative to the file, for writing it back.
     pub fn load_as_written(path: impl AsRef<Path>) -> Result<Self, PlantError> {
-        let path = path.as_ref();
+        Self::load_with(path.as_ref(), &crate::text::read)
+    }
+
+    /// The same, for files whose text `read` gives.
+    pub(crate) fn load_with(
+        path: &Path,
+        read: &dyn Fn(&Path) -> io::Result<String>,
+    ) -> Result<Self, PlantError> {
         let unreadable = |cause| PlantError::Unreadable { path: path.to_owned(), cause };
-        Self::checked(&crate::text::read(path).map_err(unreadable)?, path)
+        Self::checked(&read(path).map_err(unreadable)?, path)
     }
 
     /// Like [`Self::load`], for a file whose text is already at hand.

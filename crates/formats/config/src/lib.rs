@@ -14,6 +14,7 @@ pub mod keys;
 pub mod limits;
 mod narrowing;
 mod plant;
+pub mod revision;
 mod rule_changes;
 pub mod sheet;
 mod stations;

@@ -31,6 +31,9 @@ pub struct Plant {
     pub path_check: Duration,
     /// The key folder. [`Plant::load`] joins it to the file's own folder.
     pub keys: PathBuf,
+    /// The folder of this machine's secrets, if [`Self::keys`] holds only the files of a revision.
+    #[serde(skip)]
+    pub secrets: Option<PathBuf>,
     /// A list that gives registers names, types and scales. It is joined like [`Self::keys`].
     pub tags: Option<PathBuf>,
     /// Where the kernel filter that stops late writes is used.
@@ -110,6 +113,7 @@ impl Default for Plant {
             transit_max: Duration::from_secs(1),
             path_check: Duration::from_secs(1),
             keys: "keys".into(),
+            secrets: None,
             tags: None,
             fence: FencePolicy::Auto,
             loops: None,

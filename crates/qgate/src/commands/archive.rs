@@ -7,6 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use qgate_audit::archive::{Archived, Archiver, Failure, WORKING_ROOM_MIB};
 use qgate_audit::{Error, Location};
 use qgate_config::Plant;
+use qgate_config::revision::Shelf;
 
 /// Copy a node's signed history to a folder or an S3-compatible store, and check the copies
 ///
@@ -30,7 +31,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let plant = Plant::load(&args.plant)?;
+    let plant = Shelf::of(&args.data).plant_in_force(Plant::load(&args.plant)?);
     let archiver = Archiver::open(&plant, &args.data, &args.to)?;
     let kept = args.keep_days.map(|days| SignedDuration::from_hours(24 * i64::from(days)));
     let release_before = kept.map(|kept| Timestamp::now() - kept);

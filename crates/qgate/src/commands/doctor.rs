@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use qgate_config::Plant;
+use qgate_config::revision::Shelf;
 use qgate_doctor::Verdict;
 
 /// Check a running plant, or one node's machine, against the deadline
@@ -32,7 +33,10 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     let findings = match args.node.as_ref().zip(args.data.as_ref()) {
-        Some((node, data)) => qgate_doctor::examine_node(&plant, plant.named_node(node)?, data),
+        Some((node, data)) => {
+            let plant = Shelf::of(data).plant_in_force(plant);
+            qgate_doctor::examine_node(&plant, plant.named_node(node)?, data)
+        }
         None => qgate_doctor::examine_plant(&plant)?,
     };
     let (shows_all, mut out) = (args.all || args.node.is_some(), io::stdout().lock());

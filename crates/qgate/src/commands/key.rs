@@ -42,11 +42,13 @@ struct NodeArgs {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let share = |file: &str| format!("Copy {file} to every other key folder, and reload each node");
+    let share = |file: &str| {
+        format!("Run `qgate apply`, or copy {file} to every other key folder and reload each node")
+    };
     let replace_access_key = |PlantArgs { plant }, role| {
         anyhow::Ok((
             keys::replace_access_key(&Plant::load(plant)?, role)?,
-            share("the .sha256 file"),
+            share("the .sha256 file and `tokens`"),
         ))
     };
     let (written, next) = match args.action {

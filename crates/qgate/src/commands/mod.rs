@@ -1,6 +1,7 @@
 //! One module per command. Each has an `Args`, whose doc comment is its help, and a `run`.
 
 mod accept_loss;
+mod apply;
 mod archive;
 mod bundle;
 mod completions;
@@ -18,6 +19,7 @@ mod log;
 mod move_cell;
 mod plant;
 mod release;
+mod revisions;
 mod run;
 mod status;
 mod tags;
@@ -34,6 +36,8 @@ pub(crate) enum Command {
     Bundle(bundle::Args),
     Run(run::Args),
     Status(status::Args),
+    Apply(apply::Args),
+    Revisions(revisions::Args),
     Log(log::Args),
     Feed(feed::Args),
     Tags(tags::Args),
@@ -63,6 +67,8 @@ impl Command {
             Self::Bundle(args) => bundle::run(args),
             Self::Run(args) => run::run(args),
             Self::Status(args) => status::run(args),
+            Self::Apply(args) => apply::run(args),
+            Self::Revisions(args) => revisions::run(args),
             Self::Log(args) => log::run(args),
             Self::Feed(args) => feed::run(args),
             Self::Tags(args) => tags::run(args),

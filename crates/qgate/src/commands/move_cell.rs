@@ -23,7 +23,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// Move a running cell, with its chain, to the nodes that the plant file now names
 ///
 /// The nodes are replaced one at a time, and the other two take writes meanwhile. First run `qgate
-/// init`, give every node the new plant file and keys, reload the old nodes and start the new ones.
+/// init`, apply the change, and start the new nodes on their bundles.
 /// If the command is interrupted, run it again.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -74,7 +74,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     println!("{} is on {}.", cell.name, work.placement.nodes.join(", "));
     if work.placement.since > 0 {
-        println!("Give every node the roster in {}.", plant.keys.display());
+        println!("Give every node the roster in {}, as `qgate apply` does.", plant.keys.display());
     }
     Ok(ExitCode::SUCCESS)
 }

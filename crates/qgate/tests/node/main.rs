@@ -17,6 +17,7 @@ mod released;
 mod reloads;
 mod removed_cells;
 mod renames;
+mod revisions;
 mod rig;
 mod rules;
 mod stations;

@@ -75,6 +75,28 @@ impl Office {
         Ran::of(&mut self.command(words))
     }
 
+    /// Saves the plant file, and applies it with these `options`.
+    pub(crate) fn apply(&self, options: &str) -> Ran {
+        self.save();
+        self.qgate(&format!("apply plant.toml --reason {options}"))
+    }
+
+    /// Copies the plant's files, with all their secrets, into a folder of this `name`.
+    pub(crate) fn copy_to(&self, name: &str) {
+        self.shell(&format!("mkdir {name} && cp -r plant.toml tags.csv keys {name}"));
+    }
+
+    pub(crate) fn shell(&self, line: &str) {
+        Ran::of(Command::new("sh").args(["-c", line]).current_dir(&self.folder)).succeeds();
+    }
+
+    /// Waits until each node runs the revision of its number, or with 0 none.
+    pub(crate) fn await_revisions(&self, numbers: &[u64]) {
+        for (node, &number) in numbers.iter().enumerate() {
+            self.rig.await_snapshot(node, |it| it.revision.map_or(0, |id| id.number) == number);
+        }
+    }
+
     /// Gives a node its bundle, and has it reload.
     pub(crate) fn hand_out(&self, node: usize) {
         self.qgate(&format!("bundle plant.toml --to etc --node {}", self.name(node))).succeeds();

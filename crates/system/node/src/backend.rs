@@ -2,16 +2,19 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qgate_admin::{
-    Backend, BackendError, Declaration, Disk, FenceMode, MoveAnswer, ReleaseOrder, Snapshot,
+    Backend, BackendError, Declaration, Disk, FenceMode, MoveAnswer, Offer, ReleaseOrder, Snapshot,
+    Taken,
 };
 use qgate_audit::Source;
 use qgate_cell::CellId;
 use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
+use qgate_config::revision::Shelf;
 use qgate_fence::Mode;
 use qgate_priority::Mutex;
 use qgate_priority::channel::{Receiver, Sender, channel};
@@ -26,6 +29,8 @@ use crate::order::Order;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover, and the end of a release for a commit.
 const ORDER_TIME_MAX: Duration = Duration::from_secs(4);
+/// A revision may bring hundreds of new cells.
+const OFFER_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
@@ -34,6 +39,7 @@ pub(crate) struct AdminBackend {
     started_ms: u64,
     /// Until the loop has its cells, the node would look as if none of them were recovering.
     is_open: AtomicBool,
+    has_heard_other: Arc<AtomicBool>,
     reload_error: Mutex<Option<String>>,
     move_error: Mutex<Option<String>>,
 }
@@ -42,7 +48,17 @@ impl AdminBackend {
     pub(crate) fn new(surroundings: Surroundings, loops: Loops, supervisor: Sender<Order>) -> Self {
         let started_ms = clock::now().wall.0 as u64 / 1000;
         let (is_open, reload_error, move_error) = Default::default();
-        Self { surroundings, loops, supervisor, started_ms, is_open, reload_error, move_error }
+        let has_heard_other = surroundings.setup.current().has_heard_other.clone();
+        Self {
+            surroundings,
+            loops,
+            supervisor,
+            started_ms,
+            is_open,
+            has_heard_other,
+            reload_error,
+            move_error,
+        }
     }
 
     pub(crate) fn open(&self) {
@@ -82,11 +98,12 @@ impl AdminBackend {
 
     fn order<T>(
         &self,
+        time_max: Duration,
         order: impl FnOnce(Sender<Result<T, BackendError>>) -> Order,
     ) -> Result<T, BackendError> {
         let (answer, answered) = channel();
         self.supervisor.send(order(answer)).or(Err(BackendError::Unavailable))?;
-        answered.recv_timeout(ORDER_TIME_MAX).or(Err(BackendError::Unavailable))?
+        answered.recv_timeout(time_max).or(Err(BackendError::Unavailable))?
     }
 }
 
@@ -102,7 +119,9 @@ impl Backend for AdminBackend {
             name: setup.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             started_ms: self.started_ms,
-            plant_digest: setup.fingerprint.to_string(),
+            plant_digest: setup.edition.plant.digest.clone(),
+            revision: setup.revision_id(),
+            awaits_restart: setup.awaits_restart.map(Into::into),
             edition: setup.edition.clone(),
             reload_error: self.reload_error.lock().clone(),
             move_error: self.move_error.lock().clone(),
@@ -181,7 +200,7 @@ impl Backend for AdminBackend {
             }
             _ => {}
         }
-        let answer = self.order(|answer| Order::Move(order.clone(), answer))?;
+        let answer = self.order(ORDER_TIME_MAX, |answer| Order::Move(order.clone(), answer))?;
         let old_copy = match order.step {
             MoveStep::Prepare => fitness::end_of_copy(store, &order.cell).map_err(refused)?,
             _ => None,
@@ -197,8 +216,20 @@ impl Backend for AdminBackend {
         Ok(self.surroundings.setup.current().honoured())
     }
 
+    fn shelf(&self) -> Result<Shelf, BackendError> {
+        Ok(Shelf::of(self.surroundings.store.dir()))
+    }
+
+    fn consider(&self, offer: Offer) -> Result<Taken, BackendError> {
+        self.order(OFFER_TIME_MAX, |answer| Order::Consider(offer, answer))
+    }
+
+    fn has_heard_of_other_files(&self) -> bool {
+        self.has_heard_other.swap(false, Ordering::Relaxed)
+    }
+
     fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError> {
-        self.order(|answer| Order::Release(order.clone(), answer))
+        self.order(ORDER_TIME_MAX, |answer| Order::Release(order.clone(), answer))
     }
 
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError> {

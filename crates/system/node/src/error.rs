@@ -41,6 +41,13 @@ pub enum Error {
          and doesn't answer; stop it there first"
     )]
     RunsElsewhere(qgate_config::Address),
+    #[error(transparent)]
+    Revision(#[from] qgate_config::revision::RevisionError),
+    #[error(
+        "the plant changes only by signed revisions, and the files on this machine are not those of \
+         revision {0} or a later one; use `qgate apply`"
+    )]
+    Unsigned(qgate_config::revision::RevisionId),
     #[error("the key folder now belongs to another plant")]
     OtherPlant,
     #[error("the node needs {needed} open files but may have {limit}; raise its hard limit")]

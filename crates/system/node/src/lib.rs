@@ -35,6 +35,7 @@ mod peer_port;
 mod peers;
 mod pings;
 mod placement;
+mod revisions;
 mod roster;
 mod rule_notes;
 mod setup;

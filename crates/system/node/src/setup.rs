@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use qgate_admin::NodeKeys;
 use qgate_cell::{CellId, Past, Timing};
 use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
+use qgate_config::revision::{Revision, RevisionId, Shelf};
 use qgate_config::{
     Cell, Edition, Fingerprint, Honoured, Node, NodeSecret, Part, Plant, PublicKeys, Tls,
 };
 
-use crate::{Error, Options, roster};
+use crate::{Error, Options, revisions, roster};
 
-/// One reading of the plant file and the key folder. A reload replaces it whole.
+/// One reading of the plant file and the key folder, or of a revision. A reload replaces it whole.
 #[derive(Clone)]
 pub(crate) struct Setup {
     /// This node's name.
@@ -35,13 +37,19 @@ pub(crate) struct Setup {
     pub(crate) moves: Vec<PendingMove>,
     /// The cells that the key folder has forgotten or is in doubt of, whatever this node knows.
     pub(crate) contested: BTreeSet<String>,
+    /// What peers compare: the revision's hash, or without one the plant file's fingerprint.
     pub(crate) fingerprint: Fingerprint,
+    /// Set when a peer names another. All of a node's setups share it.
+    pub(crate) has_heard_other: Arc<AtomicBool>,
+    pub(crate) revision: Option<Arc<Revision>>,
+    /// A setting of the revision that takes effect only with a restart.
+    pub(crate) awaits_restart: Option<&'static str>,
     pub(crate) edition: Edition,
     pub(crate) keys: PublicKeys,
     known_keys: KnownKeys,
     pub(crate) secret: NodeSecret,
     pub(crate) tls: Tls,
-    access: AccessKeys,
+    pub(crate) access: AccessKeys,
 }
 
 /// The newest [`Setup`], for the threads beside the event loop.
@@ -50,13 +58,50 @@ pub(crate) struct SharedSetup(Arc<ArcSwap<Setup>>);
 
 impl Setup {
     pub(crate) fn load(options: &Options) -> Result<Self, Error> {
-        let (mut plant, name) = (Plant::load(&options.plant)?, options.node.clone());
+        let given = Plant::load(&options.plant)?;
+        let revision = revisions::at_start(&given, &options.data)?;
+        Self::new(options, given, revision.map(Arc::new), None)
+    }
+
+    /// What this running node would change over to, given that plant file or that revision.
+    pub(crate) fn successor(
+        &self,
+        options: &Options,
+        given: Plant,
+        revision: Option<Arc<Revision>>,
+    ) -> Result<Self, Error> {
+        let new = Self::new(options, given, revision, Some(self))?;
+        // A revision may also revoke something, which mustn't wait for a restart.
+        if let (Some(setting), None) = (new.awaits_restart, &new.revision) {
+            return Err(Error::NeedsRestart(setting));
+        } else if self.keys.plant_id() != new.keys.plant_id() {
+            return Err(Error::OtherPlant);
+        }
+        Ok(new)
+    }
+
+    /// With a `revision`, the `given` plant only says where this machine's secrets are.
+    fn new(
+        options: &Options,
+        given: Plant,
+        revision: Option<Arc<Revision>>,
+        running: Option<&Self>,
+    ) -> Result<Self, Error> {
+        let name = options.node.clone();
+        let mut plant = match &revision {
+            Some(revision) => Shelf::of(&options.data).unpack(revision, &given)?,
+            None => given,
+        };
         plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
-        let (keys, fingerprint) = (PublicKeys::load(&plant)?, plant.fingerprint());
+        let keys = PublicKeys::load(&plant)?;
         let NodeKeys { tls, secret, access } = NodeKeys::load(&plant, &name)?;
         let known_keys = KnownKeys::admit(&options.data, &keys, &access)?;
         let mut edition = Edition::new(&plant, &keys, Some(&access));
         edition.plant = Part::new(edition.plant.digest, [options.plant.clone()]);
+        revision.iter().for_each(|it| edition.set_written(it.heading().time));
+        let fingerprint =
+            revision.as_ref().map_or_else(|| plant.fingerprint(), |it| Fingerprint(it.id().hash));
+        let awaits_restart = running.and_then(|running| running.keep_fixed_settings(&mut plant));
         let (file, left) = (Arc::new(plant.clone()), BTreeMap::new());
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         roster.admit(&mut plant, Some(&name))?;
@@ -74,6 +119,9 @@ impl Setup {
         Self {
             name,
             fingerprint,
+            has_heard_other: running.map(|it| it.has_heard_other.clone()).unwrap_or_default(),
+            revision,
+            awaits_restart,
             edition,
             plant,
             served,
@@ -93,6 +141,8 @@ impl Setup {
 
     /// Saves what the node must not forget, whichever files it is given next.
     pub(crate) fn save_in(&self, data: &Path) -> Result<(), Error> {
+        // This comes first, since the node would refuse any older one beside the rest.
+        self.revision.iter().try_for_each(|revision| Shelf::of(data).keep(revision))?;
         let marks = Marks::of(&self.file, self.keys.plant_id(), &self.name);
         // A key folder that can't be written to is no reason to stop the plant.
         if let Err(error) = marks.add(&self.roster) {
@@ -173,8 +223,12 @@ impl Setup {
         NodeKeys { tls: self.tls.clone(), secret: self.secret.clone(), access: self.access.clone() }
     }
 
+    pub(crate) fn revision_id(&self) -> Option<RevisionId> {
+        self.revision.as_ref().map(|revision| revision.id())
+    }
+
     pub(crate) fn honoured(&self) -> Honoured {
-        Honoured::new(&self.file, &self.keys, &self.known_keys)
+        Honoured::new(&self.file, &self.keys, &self.known_keys, self.access.named())
     }
 
     /// This node's cells.
@@ -196,25 +250,25 @@ impl Setup {
         self.timing().redial_after()
     }
 
-    /// Checks that a running node can change over to `new`.
-    pub(crate) fn check_change(&self, new: &Self) -> Result<(), Error> {
-        let (before, after) = (&self.plant, &new.plant);
-        let sockets = |node: &Node| (node.bind, node.peer_port, node.admin_port);
-        let fixed = [
-            ("deadline_ms", before.deadline == after.deadline),
-            ("fence", before.fence == after.fence),
+    /// Gives `new` this node's values of the settings that can't change while it runs, and names one
+    /// that differed.
+    fn keep_fixed_settings(&self, new: &mut Plant) -> Option<&'static str> {
+        fn keep<T: Copy + PartialEq>(place: &mut T, value: T) -> bool {
+            std::mem::replace(place, value) != value
+        }
+        let (plant, own) = (&self.plant, self.node());
+        let node = new.nodes.iter_mut().find(|node| node.name == self.name)?;
+        let changes = [
+            ("deadline_ms", keep(&mut new.deadline, plant.deadline)),
+            ("fence", keep(&mut new.fence, plant.fence)),
             (
                 "this node's bind, peer_port or admin_port",
-                sockets(self.node()) == sockets(new.node()),
+                keep(&mut node.bind, own.bind)
+                    | keep(&mut node.peer_port, own.peer_port)
+                    | keep(&mut node.admin_port, own.admin_port),
             ),
         ];
-        if let Some((setting, _)) = fixed.into_iter().find(|(_, same)| !same) {
-            return Err(Error::NeedsRestart(setting));
-        }
-        if self.keys.plant_id() != new.keys.plant_id() {
-            return Err(Error::OtherPlant);
-        }
-        Ok(())
+        changes.into_iter().find_map(|(setting, differed)| differed.then_some(setting))
     }
 }
 

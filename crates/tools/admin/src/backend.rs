@@ -1,10 +1,12 @@
 //! What the admin port needs from its node.
 
 use std::io;
+use std::sync::Arc;
 
 use qgate_cell::Parting;
-use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, Placement, Roster};
+use qgate_config::revision::{Revision, RevisionId, Shelf};
+use qgate_config::{Honoured, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Snapshot;
@@ -32,6 +34,15 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The rules, keys and tokens that the node goes by.
     fn honoured(&self) -> Result<Honoured, BackendError>;
+
+    /// The revisions that the node has run.
+    fn shelf(&self) -> Result<Shelf, BackendError>;
+
+    /// Checks a revision, and unless it's a rehearsal keeps it and runs it.
+    fn consider(&self, offer: Offer) -> Result<Taken, BackendError>;
+
+    /// Whether a peer has said since the last call that it runs on other files. This never blocks.
+    fn has_heard_of_other_files(&self) -> bool;
 
     /// Takes a cell out of its stations' way until further notice, or ends that.
     fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError>;
@@ -61,6 +72,31 @@ pub struct ReleaseOrder {
     pub cell: String,
     /// Serve it again.
     pub undo: bool,
+}
+
+/// A revision for a node to run. Offering the one that it runs changes nothing.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    /// The revision.
+    pub revision: Arc<Revision>,
+    /// Only say whether it would be taken.
+    pub is_rehearsal: bool,
+}
+
+/// A node's answer to an [`Offer`] that it takes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// A setting that takes effect only with a restart.
+    pub awaits_restart: Option<String>,
+}
+
+/// What an administrator must know of a node in order to give it a revision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// The one that it runs.
+    pub revision: Option<RevisionId>,
+    /// The keys that may sign the next.
+    pub signers: Vec<PublicKey>,
 }
 
 /// Why a node didn't do as it was asked.

@@ -25,7 +25,9 @@ mod server;
 mod snapshot;
 mod tls;
 
-pub use backend::{Backend, BackendError, Declaration, MoveAnswer, ReleaseOrder};
+pub use backend::{
+    Backend, BackendError, Declaration, MoveAnswer, Offer, ReleaseOrder, Standing, Taken,
+};
 pub use client::{Chain, Client, ClientError, Objection};
 pub use histogram::Histogram;
 pub use overview::{

@@ -4,6 +4,7 @@
 //! default. Counts run from the start of the process.
 
 use qgate_cell::{AddressStatus, CellStatus};
+use qgate_config::revision::RevisionId;
 use qgate_config::{Address, Edition};
 use qgate_paths::Path;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,10 @@ pub struct Snapshot {
     pub plant_digest: String,
     /// All the files that it runs on.
     pub edition: Edition,
+    /// The revision that those files come from, if the plant has had any.
+    pub revision: Option<RevisionId>,
+    /// A setting of that revision which takes effect only with a restart.
+    pub awaits_restart: Option<String>,
     /// Why the node refused the last change to the plant file, until it takes one up.
     pub reload_error: Option<String>,
     /// Why the node can't finish its part in a cell's move, until it has.
@@ -45,6 +50,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Whether it runs a revision of a higher number than `other`.
+    pub fn is_ahead_of(&self, other: Option<RevisionId>) -> bool {
+        self.revision.map(|id| id.number) > other.map(|id| id.number)
+    }
+
     /// The cell of this name.
     pub fn cell(&self, name: &str) -> Option<&CellSnapshot> {
         self.cells.iter().find(|cell| cell.name == name)

@@ -4,10 +4,13 @@ use std::path::PathBuf;
 
 use sha2::{Digest, Sha256};
 
-use super::{Folder, KeyError, PUBLIC, SECRET, from_hex, random, read};
+use super::tokens::SHARED_ADMIN;
+use super::{
+    Folder, KeyError, PUBLIC, SECRET, Token, TokenRole, Tokens, from_hex, random, read, read_own,
+};
 use crate::Plant;
 
-/// What the holder of a key may do. A greater role includes the lesser.
+/// One of the two tokens that a whole plant shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
     /// Status, metrics, the console and the audit log.
@@ -19,7 +22,7 @@ pub enum Role {
 impl Role {
     /// Reads the key that a client presents for this role.
     pub fn load_token(self, plant: &Plant) -> Result<String, KeyError> {
-        read(plant, self.token_file(), |text| (!text.is_empty()).then(|| text.to_owned()))
+        read_own(plant, self.token_file(), |text| (!text.is_empty()).then(|| text.to_owned()))
     }
 
     /// The name of the file in the key folder that holds the key.
@@ -36,51 +39,90 @@ impl Role {
             Self::Admin => "admin.sha256",
         }
     }
+
+    pub(super) fn load_hash(self, plant: &Plant) -> Result<[u8; 32], KeyError> {
+        read(plant, self.hash_file(), from_hex)
+    }
 }
 
 /// What a node checks presented keys against.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AccessKeys([(Role, [u8; 32]); 2]);
+pub struct AccessKeys {
+    shared: [(Role, Token); 2],
+    named: Tokens,
+}
 
 impl AccessKeys {
     /// Reads the hashes from the plant's key folder.
     pub fn load(plant: &Plant) -> Result<Self, KeyError> {
-        let entry = |role: Role| read(plant, role.hash_file(), from_hex).map(|hash| (role, hash));
-        Ok(Self([entry(Role::Admin)?, entry(Role::Read)?]))
+        let entry = |role: Role, name, may| {
+            role.load_hash(plant).map(|hash| (role, Token::shared(name, may, hash)))
+        };
+        let admin = entry(Role::Admin, SHARED_ADMIN, TokenRole::Admin)?;
+        let shared = [admin, entry(Role::Read, "read", TokenRole::Auditor)?];
+        Ok(Self { shared, named: Tokens::load(plant)? })
+    }
+
+    /// The tokens that have names of their own.
+    pub fn named(&self) -> &Tokens {
+        &self.named
     }
 
     pub(crate) fn hashes(&self) -> [(Role, [u8; 32]); 2] {
-        self.0
+        self.shared.each_ref().map(|(role, token)| (*role, token.sha256))
     }
 
     /// Equal for two folders that accept the same tokens.
     pub(crate) fn canonical(&self) -> Vec<u8> {
-        self.0.map(|(_, hash)| hash).concat()
+        [self.hashes().map(|(_, hash)| hash).concat(), self.named.to_text().into()].concat()
     }
 
-    /// The role that `token` grants. Hashes are compared, so timing tells nothing about the key.
-    pub fn role_of(&self, token: &str) -> Option<Role> {
-        let presented: [u8; 32] = Sha256::digest(token).into();
-        self.0.iter().find(|(_, hash)| *hash == presented).map(|&(role, _)| role)
+    /// The token that was `presented`, even if it has ended. Hashes are compared, so timing tells
+    /// nothing about it.
+    pub fn find(&self, presented: &str) -> Option<&Token> {
+        let hash: [u8; 32] = Sha256::digest(presented).into();
+        let mut all = self.shared.iter().map(|(_, token)| token).chain(self.named.iter());
+        all.find(|token| token.sha256 == hash)
+    }
+
+    /// Which of the two shared tokens this is.
+    pub fn role_of(&self, presented: &str) -> Option<Role> {
+        let token = self.find(presented)?;
+        self.shared.iter().find(|(_, shared)| shared == token).map(|&(role, _)| role)
     }
 }
 
 /// Makes a new key for `role`, and returns the files that it wrote.
 pub fn replace_access_key(plant: &Plant, role: Role) -> Result<Vec<PathBuf>, KeyError> {
     let mut folder = Folder::lock(plant)?;
+    let mut tokens = Tokens::load(plant)?;
+    tokens.replaced.extend(role.load_hash(plant).map(hex::encode));
     write_token(&mut folder, role)?;
     write_hash(plant, &mut folder, role)?;
+    if role == Role::Admin {
+        tokens.renew_signer(plant, &mut folder)?;
+    }
+    tokens.save(&mut folder)?;
     Ok(folder.written)
 }
 
-pub(super) fn init(plant: &Plant, folder: &mut Folder, role: Role) -> Result<(), KeyError> {
-    if folder.has(role.hash_file()) {
-        return read(plant, role.hash_file(), from_hex::<32>).map(drop);
+pub(super) fn init(plant: &Plant, folder: &mut Folder) -> Result<(), KeyError> {
+    for role in [Role::Admin, Role::Read] {
+        if folder.has(role.hash_file()) {
+            role.load_hash(plant)?;
+            continue;
+        }
+        if !folder.has(role.token_file()) {
+            write_token(folder, role)?;
+        }
+        write_hash(plant, folder, role)?;
     }
-    if !folder.has(role.token_file()) {
-        write_token(folder, role)?;
+    let mut tokens = Tokens::load(plant)?;
+    if folder.has(Role::Admin.token_file()) && tokens.iter().all(|it| it.name != SHARED_ADMIN) {
+        tokens.renew_signer(plant, folder)?;
+        tokens.save(folder)?;
     }
-    write_hash(plant, folder, role)
+    Ok(())
 }
 
 fn write_token(folder: &mut Folder, role: Role) -> Result<(), KeyError> {

@@ -1,35 +1,37 @@
 //! The files that one node needs, gathered for copying to its machine.
 
-use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::{Component, Path, PathBuf};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
 use qgate_durable::if_present;
 
-use super::node::{public_file, secret_file};
-use super::{AccessKeys, KeyError, NodeSecret, PUBLIC, PlantId, PublicKeys, Role, Roster, SECRET};
+use super::node::{LIST_FILE, list_text, public_file, public_text, secret_file};
+use super::{
+    AccessKeys, KeyError, NodeSecret, PUBLIC, PlantId, PublicKeys, Role, Roster, SECRET, Tokens,
+    roster, tokens,
+};
+use crate::revision::files::{KEYS, PLANT_FILE, stays_inside, write_file};
+use crate::revision::{Files, Revision, RevisionError};
 use crate::{Plant, PlantError};
 
-const PLANT_FILE: &str = "plant.toml";
-/// The service reads its key folder as a user of its own.
-const SHARED_FOLDER: u32 = 0o755;
 const PRIVATE_FOLDER: u32 = 0o700;
 
-/// What all nodes of a plant are given, checked and ready to be written for each.
+/// What all nodes of a plant are given, checked and ready to be signed, or written for each.
 #[derive(Debug)]
 pub struct Bundle {
     plant: Plant,
     /// The key folder's place in a bundle.
     keys: PathBuf,
-    files: Vec<Member>,
-}
-
-#[derive(Debug)]
-struct Member {
-    path: PathBuf,
-    contents: Vec<u8>,
-    mode: u32,
+    public: PublicKeys,
+    /// The plant file, and those that it names.
+    documents: Files,
+    /// The public files of the key folder, apart from the nodes' keys.
+    key_files: Vec<(&'static str, Vec<u8>)>,
+    /// The key folder's revision, and whether it has these very files.
+    revision: Option<(Revision, bool)>,
 }
 
 /// Why no bundle can be made.
@@ -42,6 +44,10 @@ pub enum BundleError {
     Key(#[from] KeyError),
     #[error("the plant file has changed since `qgate init` last ran; run that first")]
     NotInitialised,
+    #[error("the files have changed since revision {0}; run `qgate apply` first")]
+    NotApplied(u64),
+    #[error(transparent)]
+    Revision(#[from] RevisionError),
     #[error("{} doesn't match read.sha256; copy both from where the token was made", .0.display())]
     StaleToken(PathBuf),
     #[error("can't use {}: {cause}", path.display())]
@@ -49,36 +55,35 @@ pub enum BundleError {
 }
 
 impl Bundle {
-    /// Reads the plant file at `path`, and the files beside it that are not one node's secret.
+    /// Reads the plant file at `path`, and the files beside it that are no secret.
     pub fn gather(path: &Path) -> Result<Self, BundleError> {
         let (plant, mut written) = (Plant::load(path)?, Plant::load_as_written(path)?);
         let public = PublicKeys::load(&plant)?;
-        check_is_current(&plant)?;
+        check_roster(&plant)?;
 
         // The file is copied with its comments, unless it points outside its own folder.
-        let mut files = Vec::new();
+        let mut documents = Files::default();
         if [&written.keys].into_iter().chain(&written.tags).all(|path| stays_inside(path)) {
-            files.push(Member::read(path, PLANT_FILE.into(), PUBLIC)?);
+            documents.insert(PLANT_FILE, read(path)?);
         } else {
-            written.keys = Plant::default().keys;
+            written.keys = KEYS.into();
             written.tags = written.tags.map(|_| "tags.csv".into());
-            let contents = written.to_toml().into_bytes();
-            files.push(Member { path: PLANT_FILE.into(), contents, mode: PUBLIC });
+            documents.insert(PLANT_FILE, written.to_toml());
         }
         if let Some((from, to)) = plant.tags.as_ref().zip(written.tags) {
-            files.push(Member::read(from, to, PUBLIC)?);
+            documents.insert(to, read(from)?);
         }
-        let mut names: Vec<_> = public.iter().map(|(node, _)| public_file(node)).collect();
-        names.dedup();
-        let hashes = [Role::Admin, Role::Read].map(Role::hash_file);
-        names.extend(
-            [PlantId::FILE, super::roster::FILE].into_iter().chain(hashes).map(String::from),
-        );
-        let token = (Role::Read.token_file().to_owned(), SECRET);
-        for (name, mode) in names.into_iter().map(|name| (name, PUBLIC)).chain([token]) {
-            files.push(Member::read(&plant.keys.join(&name), written.keys.join(&name), mode)?);
+        let mut key_files = vec![(tokens::FILE, Tokens::load(&plant)?.to_text().into_bytes())];
+        for name in [PlantId::FILE, roster::FILE, Role::Admin.hash_file(), Role::Read.hash_file()] {
+            key_files.push((name, read(&plant.keys.join(name))?));
         }
-        Ok(Self { plant, keys: written.keys, files })
+        let mut bundle =
+            Self { plant, keys: written.keys, public, documents, key_files, revision: None };
+        bundle.revision = Revision::of_key_folder(&bundle.plant)?.map(|revision| {
+            let is_current = *revision.files() == bundle.files();
+            (revision, is_current)
+        });
+        Ok(bundle)
     }
 
     /// The plant that it was gathered from.
@@ -86,69 +91,81 @@ impl Bundle {
         &self.plant
     }
 
+    /// What a revision of it holds.
+    pub fn files(&self) -> Files {
+        let mut files = self.documents.clone();
+        let list = (LIST_FILE, list_text(self.public.iter()).into_bytes());
+        for (name, contents) in self.key_files.iter().cloned().chain([list]) {
+            files.insert(Path::new(KEYS).join(name), contents);
+        }
+        files
+    }
+
     /// Writes `node`'s files into `folder`, and says whether its secret key is among them.
     pub fn write(&self, node: &str, folder: &Path) -> Result<bool, BundleError> {
         self.plant.named_node(node).map_err(KeyError::from)?;
-        let name = secret_file(node);
-        let (secret, place) = (self.plant.keys.join(&name), self.keys.join(&name));
-        let has_secret = secret.exists();
-        if has_secret {
-            NodeSecret::load(&self.plant, node)?;
-        }
-        let secret =
-            has_secret.then(|| Member::read(&secret, place.clone(), SECRET)).transpose()?;
-
+        let (public, secrets) = (self.public_files(node)?, self.secret_files(node)?);
         let mut private = DirBuilder::new();
         private.recursive(true).mode(PRIVATE_FOLDER).create(folder).map_err(at(folder))?;
         if folder.join(&self.keys).canonicalize().ok() == self.plant.keys.canonicalize().ok() {
             return Err(at(folder)(io::Error::other("it holds the plant's own key folder")));
         }
         // An earlier bundle's secret would replace one that the node has since made itself.
-        if_present(fs::remove_file(folder.join(place))).map_err(at(folder))?;
-        for file in self.files.iter().chain(&secret) {
-            file.write(folder).map_err(at(&folder.join(&file.path)))?;
-        }
-        Ok(has_secret)
-    }
-}
-
-impl Member {
-    fn read(from: &Path, path: PathBuf, mode: u32) -> Result<Self, BundleError> {
-        Ok(Self { path, contents: fs::read(from).map_err(at(from))?, mode })
-    }
-
-    fn write(&self, folder: &Path) -> io::Result<()> {
-        let mut path = folder.to_owned();
-        for part in self.path.parent().into_iter().flatten().filter(|part| *part != ".") {
-            path.push(part);
-            if !path.is_dir() {
-                fs::create_dir(&path)?;
-                fs::set_permissions(&path, Permissions::from_mode(SHARED_FOLDER))?;
+        let secret = secret_file(node);
+        if_present(fs::remove_file(folder.join(&self.keys).join(&secret))).map_err(at(folder))?;
+        self.documents.write(folder).map_err(at(folder))?;
+        for (files, mode) in [(&public, PUBLIC), (&secrets, SECRET)] {
+            for (name, contents) in files.iter() {
+                let path = self.keys.join(name);
+                write_file(folder, &path, contents, mode).map_err(at(&folder.join(&path)))?;
             }
         }
-        let mut options = File::options();
-        options.write(true).create(true).truncate(true).mode(self.mode);
-        let mut file = options.open(folder.join(&self.path))?;
-        file.set_permissions(Permissions::from_mode(self.mode))?;
-        file.write_all(&self.contents)
+        Ok(secrets.get(secret).is_some())
+    }
+
+    /// The node and its peers get `.pub` files, and all other nodes share one list.
+    fn public_files(&self, node: &str) -> Result<Files, BundleError> {
+        let mut files = Files::default();
+        self.key_files.iter().for_each(|(name, contents)| files.insert(name, &contents[..]));
+        let near = BTreeSet::from_iter(self.plant.peers_of(node).map(|it| &*it.name).chain([node]));
+        near.iter().for_each(|it| files.insert(public_file(it), public_text(self.public.of(it))));
+        files.insert(LIST_FILE, list_text(self.public.iter().filter(|(it, _)| !near.contains(it))));
+        match &self.revision {
+            Some((revision, true)) => files.insert(Revision::FILE, revision.packed()),
+            Some((revision, false)) => return Err(BundleError::NotApplied(revision.id().number)),
+            None => {}
+        }
+        Ok(files)
+    }
+
+    fn secret_files(&self, node: &str) -> Result<Files, BundleError> {
+        let (plant, mut files) = (&self.plant, Files::default());
+        let token = plant.keys.join(Role::Read.token_file());
+        if AccessKeys::load(plant)?.role_of(&Role::Read.load_token(plant)?) != Some(Role::Read) {
+            return Err(BundleError::StaleToken(token));
+        }
+        files.insert(Role::Read.token_file(), read(&token)?);
+        let secret = plant.keys.join(secret_file(node));
+        if secret.exists() {
+            NodeSecret::load(plant, node)?;
+            files.insert(secret_file(node), read(&secret)?);
+        }
+        Ok(files)
     }
 }
 
-/// Checks that the roster and the read token belong with the rest of the key folder.
-fn check_is_current(plant: &Plant) -> Result<(), BundleError> {
+/// Checks that the roster belongs with the plant file.
+fn check_roster(plant: &Plant) -> Result<(), BundleError> {
     let stored = Roster::load(&plant.keys)?.ok_or(BundleError::NotInitialised)?;
     let mut admitted = stored.clone();
     if admitted.admit(&mut plant.clone(), None).is_err() || admitted != stored {
         return Err(BundleError::NotInitialised);
     }
-    if AccessKeys::load(plant)?.role_of(&Role::Read.load_token(plant)?) != Some(Role::Read) {
-        return Err(BundleError::StaleToken(plant.keys.join(Role::Read.token_file())));
-    }
     Ok(())
 }
 
-fn stays_inside(path: &Path) -> bool {
-    path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+fn read(path: &Path) -> Result<Vec<u8>, BundleError> {
+    fs::read(path).map_err(at(path))
 }
 
 fn at(path: &Path) -> impl Fn(io::Error) -> BundleError {

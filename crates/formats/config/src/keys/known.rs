@@ -1,6 +1,6 @@
 //! What a node remembers of its key folder, so that an older folder can't undo a replacement.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
 use std::io::Write;
 use std::path::Path;
@@ -23,6 +23,8 @@ pub struct KnownKeys {
     nodes: BTreeMap<String, Vec<PublicKey>>,
     /// The hashes of each role's tokens, by their file. All but the last have been replaced.
     tokens: BTreeMap<String, Vec<String>>,
+    /// The hashes of the named tokens that have been revoked.
+    revoked: BTreeSet<String>,
 }
 
 impl KnownKeys {
@@ -85,6 +87,13 @@ impl KnownKeys {
     }
 
     fn admit_tokens(&mut self, access: &AccessKeys) -> Result<(), KeyError> {
+        for token in access.named().iter() {
+            if token.revoked {
+                self.revoked.insert(hex::encode(token.sha256));
+            } else if self.revoked.contains(&hex::encode(token.sha256)) {
+                return Err(KeyError::RevokedToken(token.name.clone()));
+            }
+        }
         for (role, hash) in access.hashes() {
             let (file, hash) = (role.hash_file(), hex::encode(hash));
             let known = self.tokens.entry(file.to_owned()).or_default();

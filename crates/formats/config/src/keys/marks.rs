@@ -28,7 +28,7 @@ pub struct Marks {
 impl Marks {
     /// Those of `node`, in the plant with this `id`.
     pub fn of(plant: &Plant, id: PlantId, node: &str) -> Self {
-        let path = plant.keys.join(format!("{node}.ran"));
+        let path = super::own_folder(plant).join(format!("{node}.ran"));
         Self { path, plant: id.to_string(), node: node.to_owned() }
     }
 

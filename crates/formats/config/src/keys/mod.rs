@@ -9,16 +9,22 @@
 //! | `NODE.ran` | which cells it has seen running | that node alone, which writes it |
 //! | `admin.token`, `read.token` | the keys to the admin port | people and their tools |
 //! | `admin.sha256`, `read.sha256` | their hashes | every node |
+//! | `tokens` | the named tokens' hashes, and the administrators' public keys | every node |
+//! | `admin.signer` | the secret that signs revisions | the administrator |
+//! | `public-keys` | in a bundle, the keys of the nodes that have no `.pub` file there | everyone |
+//! | `revision` | the newest [revision](crate::revision) that the folder knows | every node |
 
 mod access;
 mod births;
 mod bundle;
+mod catch_up;
 mod known;
 mod marks;
 mod node;
 mod placed;
 mod placement;
 mod roster;
+pub(crate) mod tokens;
 
 use std::fmt;
 use std::fs::{self, File, Permissions};
@@ -29,6 +35,7 @@ use std::time::Duration;
 
 pub use access::{AccessKeys, Role, replace_access_key};
 pub use bundle::{Bundle, BundleError};
+pub use catch_up::catch_up;
 pub use known::KnownKeys;
 pub use marks::Marks;
 pub use node::{
@@ -38,6 +45,7 @@ pub use placement::{MoveOrder, MoveStep, Placement};
 use qgate_durable as durable;
 pub use roster::{Admitted, Device, PendingMove, Roster, RosterError};
 use serde::{Deserialize, Serialize};
+pub use tokens::{Token, TokenRole, TokenSecret, Tokens};
 
 use crate::{Node, Plant, UnknownNode};
 
@@ -64,28 +72,32 @@ fn init_for(plant: &Plant, nodes: &[Node]) -> Result<Vec<PathBuf>, KeyError> {
         folder.write(PlantId::FILE, &format!("{}\n", PlantId(random())), PUBLIC)?;
     }
     PlantId::load(plant)?;
-    for node in nodes {
+    let listed = node::read_list(plant)?;
+    for node in nodes.iter().filter(|node| !listed.contains_key(&node.name)) {
         node::init(plant, &mut folder, &node.name, is_new_plant)?;
     }
-    for role in [Role::Admin, Role::Read] {
-        access::init(plant, &mut folder, role)?;
-    }
+    access::init(plant, &mut folder)?;
     Ok(folder.written)
 }
 
-/// Whether the key folder has a public key of `node`.
-pub fn has_key(plant: &Plant, node: &str) -> bool {
-    plant.keys.join(node::public_file(node)).exists()
+/// The plant with only those nodes of which the key folder has a public key.
+pub fn with_keyed_nodes(plant: &Plant) -> Plant {
+    let (mut keyed, listed) = (plant.clone(), node::read_list(plant).unwrap_or_default());
+    let has_file = |node: &str| plant.keys.join(node::public_file(node)).exists();
+    keyed.nodes.retain(|node| listed.contains_key(&node.name) || has_file(&node.name));
+    keyed
 }
 
 /// The files that may hold the public keys of the plant's nodes.
 pub(crate) fn public_key_files(plant: &Plant) -> impl Iterator<Item = PathBuf> {
-    plant.nodes.iter().map(|node| plant.keys.join(node::public_file(&node.name)))
+    let names = plant.nodes.iter().map(|node| node::public_file(&node.name));
+    names.chain([node::LIST_FILE.into()]).map(|name| plant.keys.join(name))
 }
 
 /// The files that hold the tokens' hashes.
 pub(crate) fn token_hash_files(plant: &Plant) -> impl Iterator<Item = PathBuf> {
-    [Role::Admin, Role::Read].into_iter().map(|role| plant.keys.join(role.hash_file()))
+    let names = [Role::Admin.hash_file(), Role::Read.hash_file(), tokens::FILE];
+    names.into_iter().map(|name| plant.keys.join(name))
 }
 
 /// Tells one plant's data and nodes from another's.
@@ -145,6 +157,8 @@ pub enum KeyError {
          and hand out the bundles"
     )]
     ReplacedToken(&'static str),
+    #[error("the file `tokens` would bring back a token of {0} that was revoked; use the newest")]
+    RevokedToken(String),
     #[error("{} is damaged; check that the key folder is the newest, and delete it", .0.display())]
     Forgotten(PathBuf),
 }
@@ -200,7 +214,30 @@ impl Folder {
 }
 
 fn read<T>(plant: &Plant, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T, KeyError> {
-    let path = plant.keys.join(name);
+    read_file(plant.keys.join(name), parse)
+}
+
+/// Like [`read`], for a file that no revision has.
+fn read_own<T>(
+    plant: &Plant,
+    name: &str,
+    parse: impl Fn(&str) -> Option<T>,
+) -> Result<T, KeyError> {
+    read_file(own_folder(plant).join(name), parse)
+}
+
+fn own_folder(plant: &Plant) -> &Path {
+    plant.secrets.as_ref().unwrap_or(&plant.keys)
+}
+
+fn if_there<T>(read: Result<T, KeyError>) -> Result<Option<T>, KeyError> {
+    match read {
+        Err(KeyError::Missing(_)) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+fn read_file<T>(path: PathBuf, parse: impl Fn(&str) -> Option<T>) -> Result<T, KeyError> {
     let text = crate::text::read(&path).map_err(KeyError::io(&path))?;
     parse(text.trim()).ok_or(KeyError::Damaged(path))
 }

@@ -3,7 +3,7 @@
 //! A key is replaced in two steps, so that no link is ever refused: the new key is added beside the
 //! old one, and the old one is retired once the node has switched.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::{fmt, fs};
 
@@ -12,11 +12,20 @@ use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Folder, KeyError, PUBLIC, Placement, PlantId, Roster, SECRET, from_hex, random, read};
+use super::{
+    Folder, KeyError, PUBLIC, Placement, PlantId, Roster, SECRET, from_hex, if_there, random, read,
+    read_own,
+};
 use crate::Plant;
 
 /// Comes before the PEM text of an added node's secret, which RFC 7468 allows.
 const ADDED: &str = "This node needs the key folder's roster.\n";
+
+/// Has the keys of many nodes, since a file for each in every bundle would fill a disk.
+pub(super) const LIST_FILE: &str = "public-keys";
+
+/// By node.
+type KeyList = BTreeMap<String, Vec<PublicKey>>;
 
 /// One line of a `NODE.pub` file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,16 +79,17 @@ impl PublicKeys {
     /// Reads the public files of the plant's key folder. It needs no secret.
     pub fn load(plant: &Plant) -> Result<Self, KeyError> {
         let plant_id = PlantId::load(plant)?;
-        let mut names: Vec<_> = plant.nodes.iter().map(|node| node.name.clone()).collect();
+        let mut listed = read_list(plant)?;
+        let nodes = plant.nodes.iter().map(|node| &node.name);
+        let mut names = BTreeSet::from_iter(nodes.chain(listed.keys()).cloned());
         for entry in fs::read_dir(&plant.keys).map_err(KeyError::io(&plant.keys))? {
             let file = entry.map_err(KeyError::io(&plant.keys))?.file_name();
             let name = file.to_str().and_then(|file| file.strip_suffix(".pub"));
-            let removed = |name: &&str| !name.starts_with('.') && plant.node(name).is_none();
-            names.extend(name.filter(removed).map(str::to_owned));
+            names.extend(name.filter(|name| !name.starts_with('.')).map(str::to_owned));
         }
         let (mut by_node, mut owners) = (BTreeMap::new(), HashMap::new());
         for name in names {
-            let keys = read_public(plant, &name)?;
+            let keys = read_beside(plant, &name, listed.remove(&name))?;
             // One key under two names would count as two nodes' votes and signatures.
             for public in &keys {
                 if let Some(other) = owners.insert(public.key, name.clone()) {
@@ -214,7 +224,7 @@ pub(super) fn init(
 /// Whether `node` was added to a plant that may have been running. Only a roster can tell such a
 /// node which of its cells have a chain elsewhere, and its secret is the one file sure to reach it.
 pub(super) fn was_added(plant: &Plant, node: &str) -> Result<bool, KeyError> {
-    read(plant, &secret_file(node), |text| Some(text.starts_with(ADDED.trim_end())))
+    read_own(plant, &secret_file(node), |text| Some(text.starts_with(ADDED.trim_end())))
 }
 
 pub(super) fn public_file(node: &str) -> String {
@@ -226,7 +236,7 @@ pub(super) fn secret_file(node: &str) -> String {
 }
 
 fn read_secret(plant: &Plant, node: &str) -> Result<SigningKey, KeyError> {
-    read(plant, &secret_file(node), |pem| SigningKey::from_pkcs8_pem(pem).ok())
+    read_own(plant, &secret_file(node), |pem| SigningKey::from_pkcs8_pem(pem).ok())
 }
 
 fn write_secret(
@@ -241,13 +251,61 @@ fn write_secret(
 
 /// Reads at least one key.
 fn read_public(plant: &Plant, node: &str) -> Result<Vec<PublicKey>, KeyError> {
-    read(plant, &public_file(node), |text| {
-        let keys = text.lines().filter(|line| !line.trim().is_empty()).map(PublicKey::parse);
-        keys.collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())
-    })
+    read_beside(plant, node, read_list(plant)?.remove(node))
 }
 
-fn write_public(folder: &mut Folder, node: &str, keys: &[PublicKey]) -> Result<(), KeyError> {
-    let line = |public: &PublicKey| format!("{public}\n");
-    folder.write(&public_file(node), &keys.iter().map(line).collect::<String>(), PUBLIC)
+/// The keys in `node`'s own file, together with those that are `listed` for it.
+pub(super) fn read_beside(
+    plant: &Plant,
+    node: &str,
+    listed: Option<Vec<PublicKey>>,
+) -> Result<Vec<PublicKey>, KeyError> {
+    let own = read(plant, &public_file(node), |text| {
+        let keys = text.lines().filter(|line| !line.trim().is_empty()).map(PublicKey::parse);
+        keys.collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())
+    });
+    match listed {
+        None => own,
+        Some(listed) => Ok(merged(listed, &if_there(own)?.unwrap_or_default())),
+    }
+}
+
+/// Every key of either list, and retired if either says so.
+pub(super) fn merged(mut keys: Vec<PublicKey>, more: &[PublicKey]) -> Vec<PublicKey> {
+    for public in more {
+        match keys.iter_mut().find(|known| known.key == public.key) {
+            Some(known) => known.retired |= public.retired,
+            None => keys.push(*public),
+        }
+    }
+    keys
+}
+
+pub(super) fn read_list(plant: &Plant) -> Result<KeyList, KeyError> {
+    Ok(if_there(read(plant, LIST_FILE, parse_list))?.unwrap_or_default())
+}
+
+pub(super) fn parse_list(text: &str) -> Option<KeyList> {
+    let mut list = KeyList::new();
+    for line in text.lines() {
+        let (key, node) = line.split_once(" of ")?;
+        list.entry(node.to_owned()).or_default().push(PublicKey::parse(key)?);
+    }
+    Some(list)
+}
+
+pub(super) fn list_text<'a>(keys: impl Iterator<Item = (&'a str, &'a PublicKey)>) -> String {
+    keys.map(|(node, key)| format!("{key} of {node}\n")).collect()
+}
+
+pub(super) fn write_public(
+    folder: &mut Folder,
+    node: &str,
+    keys: &[PublicKey],
+) -> Result<(), KeyError> {
+    folder.write(&public_file(node), &public_text(keys), PUBLIC)
+}
+
+pub(super) fn public_text(keys: &[PublicKey]) -> String {
+    keys.iter().map(|public| format!("{public}\n")).collect()
 }

@@ -7,12 +7,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{bail, ensure};
-use qgate_admin::Snapshot;
+use qgate_admin::{Client, Snapshot};
 use qgate_audit::log::Labels;
-use qgate_config::keys::{self, Admitted, Roster, RosterError};
+use qgate_config::keys::{self, Admitted, Roster, RosterError, with_keyed_nodes};
 use qgate_config::{AccessKeys, Cell, Plant, PublicKeys};
 
-use self::survey::Survey;
+use self::survey::{Connect, Survey};
 
 /// Check a plant file and make the keys that are missing
 #[derive(clap::Args)]
@@ -35,7 +35,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     warn_about(&plant);
     check_tags(&plant)?;
     let is_settled = args.check && agrees_with_roster(&plant)?;
-    let change = (!is_settled).then(|| Change::checked(&plant, &args.forget)).transpose()?;
+    let change =
+        (!is_settled).then(|| Change::checked(&plant, Client::new, &args.forget)).transpose()?;
     let written = match (args.check, args.no_node_keys) {
         (true, _) => Vec::new(),
         (false, true) => keys::init_shared(&plant)?,
@@ -77,6 +78,16 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Does all that the command does, but makes no key.
+pub(super) fn update_roster(plant: &Plant) -> anyhow::Result<()> {
+    warn_about(plant);
+    check_tags(plant)?;
+    PublicKeys::load(plant)?;
+    let change = Change::checked(plant, Client::signer, &[])?;
+    Roster::update(plant, |roster| change.make(roster).map(drop))?;
+    Ok(())
+}
+
 fn check_tags(plant: &Plant) -> anyhow::Result<()> {
     let tags = Labels::of(plant)?.tags;
     for name in tags.unknown_controllers(plant) {
@@ -110,16 +121,20 @@ struct Change<'a> {
 
 impl<'a> Change<'a> {
     /// Fails if the change could start a second chain.
-    fn checked(plant: &'a Plant, forgotten: &'a [String]) -> anyhow::Result<Self> {
+    fn checked(
+        plant: &'a Plant,
+        connect: Connect,
+        forgotten: &'a [String],
+    ) -> anyhow::Result<Self> {
         let stored = Roster::load(&plant.keys)?;
         if stored.is_none() {
-            check_first_roster(plant)?;
+            check_first_roster(plant, connect)?;
         }
         let mut stored = stored.unwrap_or_default();
-        let mut change = Self { plant, forgotten, survey: Survey::quick(plant) };
+        let mut change = Self { plant, forgotten, survey: Survey::quick(plant, connect) };
         let is_risky = |admitted: Admitted| !forgotten.is_empty() || !admitted.passed_on.is_empty();
         if is_risky(change.make(&mut stored.clone())?) {
-            change.survey = Survey::patient(plant);
+            change.survey = Survey::patient(plant, connect);
         }
         let admitted = change.make(&mut stored.clone())?;
         warn_of_moves(&admitted);
@@ -166,7 +181,7 @@ impl<'a> Change<'a> {
 
 /// A key folder from a release without rosters can't say where the cells are. So this looks for
 /// signs that the plant file isn't the one that the nodes run.
-fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
+fn check_first_roster(plant: &Plant, connect: Connect) -> anyhow::Result<()> {
     const CURE: &str = "run `qgate init` once on the plant file that the nodes run now, so that \
                         it records where the cells are, and then make the change";
     let keyed = with_keyed_nodes(plant);
@@ -175,7 +190,7 @@ fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
         let adds_nodes = keyed.nodes.len() < plant.nodes.len();
         ensure!(!adds_nodes, "the file adds nodes and gives {idle} no cell; {CURE}");
     }
-    let survey = Survey::patient(plant);
+    let survey = Survey::patient(plant, connect);
     for cell in &plant.cells {
         survey.require_quorum(plant, &Roster::default(), &cell.name, &cell.nodes)?;
     }
@@ -189,12 +204,6 @@ fn check_first_roster(plant: &Plant) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-fn with_keyed_nodes(plant: &Plant) -> Plant {
-    let mut keyed = plant.clone();
-    keyed.nodes.retain(|node| keys::has_key(plant, &node.name));
-    keyed
 }
 
 pub(super) fn warn_about(plant: &Plant) {

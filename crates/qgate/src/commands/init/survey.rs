@@ -15,6 +15,9 @@ const TRIES: usize = 5;
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1500);
 const UNLISTED: &str = "the file no longer lists it, but it still runs";
 
+/// Makes the client that asks.
+pub(super) type Connect = fn(&Plant) -> Result<Client, ClientError>;
+
 /// One answer for each node that has a key. No other can have run.
 pub(super) struct Survey {
     answers: BTreeMap<String, Answer>,
@@ -30,18 +33,18 @@ enum Answer {
 
 impl Survey {
     /// Asks each node once.
-    pub(super) fn quick(plant: &Plant) -> Self {
-        Self::with_tries(plant, 1)
+    pub(super) fn quick(plant: &Plant, connect: Connect) -> Self {
+        Self::with_tries(plant, connect, 1)
     }
 
     /// Gives a slow node more time.
-    pub(super) fn patient(plant: &Plant) -> Self {
-        Self::with_tries(plant, TRIES)
+    pub(super) fn patient(plant: &Plant, connect: Connect) -> Self {
+        Self::with_tries(plant, connect, TRIES)
     }
 
-    fn with_tries(plant: &Plant, tries: usize) -> Self {
+    fn with_tries(plant: &Plant, connect: Connect, tries: usize) -> Self {
         let plant = super::with_keyed_nodes(plant);
-        let client = match Client::new(&plant) {
+        let client = match connect(&plant) {
             Ok(client) => client,
             Err(error) => {
                 let unknown = |name: &String| (name.clone(), Answer::Unknown(error.to_string()));

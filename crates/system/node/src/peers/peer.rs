@@ -7,6 +7,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::event::Event;
@@ -138,7 +139,13 @@ impl Peer {
                     engine.handle_packet(now, self.id, packet).map_err(io::Error::other)?;
                 }
                 PeerMessage::Plant(plant) => {
-                    if self.plant.replace(plant) != Some(plant) && plant != setup.fingerprint {
+                    let differs = plant != setup.fingerprint;
+                    setup.has_heard_other.fetch_or(differs, Ordering::Relaxed);
+                    // Revisions reach the nodes one after another, and need nobody's attention.
+                    if self.plant.replace(plant) != Some(plant)
+                        && differs
+                        && setup.revision.is_none()
+                    {
                         tracing::warn!(peer = %self.name, "the peer runs on a different plant file");
                     }
                 }

@@ -16,7 +16,8 @@ pub(super) type TagsSeen = Option<(u64, SystemTime)>;
 pub(super) fn at_start(setup: &Setup) -> String {
     let Edition { plant, keys, tokens, tags } = &setup.edition;
     let [plant, keys, tokens, tags] = [plant, keys, tokens, tags].map(|part| &part.digest);
-    format!("keys {keys}, tokens {tokens}, tags {tags}, plant file {plant}")
+    let revision = setup.revision_id().map(|id| format!("revision {id}, ")).unwrap_or_default();
+    format!("{revision}keys {keys}, tokens {tokens}, tags {tags}, plant file {plant}")
 }
 
 pub(super) fn note_changes(node: &Supervisor, old: &Edition, new: &Edition) {
@@ -37,9 +38,12 @@ pub(super) fn follow_tags(node: &mut Supervisor) {
     let old = node.setup();
     let found = old.file.tags.as_ref().and_then(|path| path.metadata().ok());
     let seen = found.and_then(|it| Some((it.len(), it.modified().ok()?)));
-    if std::mem::replace(&mut node.tags_seen, seen) != seen {
+    if std::mem::replace(&mut node.tags_seen, seen) != seen
+        && let tags = Part::of_tags(&old.file)
+        && tags.digest != old.edition.tags.digest
+    {
         let mut new = Setup::clone(&old);
-        new.edition.tags = Part::of_tags(&old.file);
+        new.edition.tags = tags;
         note_changes(node, &old.edition, &new.edition);
         node.surroundings.setup.replace(Arc::new(new));
     }

@@ -4,6 +4,7 @@
 //! changes nothing.
 
 mod births;
+mod changes;
 mod drain;
 mod editions;
 mod moves;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use qgate_address::Addresses;
 use qgate_cell::CellId;
 use qgate_chain::Topic;
-use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
+use qgate_config::{Cell, Controller, Edition, FLOATING_PORT, Plant};
 use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender};
 use qgate_store::Store;
 
@@ -59,6 +60,8 @@ pub(crate) struct Supervisor {
     move_error: Option<String>,
     pub(crate) releases: Releases,
     owed_notes: OwedNotes,
+    /// This machine's own files, as of the last start or reload.
+    given: Edition,
     tags_seen: editions::TagsSeen,
     births: BirthWatch,
     backend: Arc<AdminBackend>,
@@ -135,6 +138,7 @@ impl Supervisor {
         )?;
         let (listeners, cells) = Default::default();
         let mut supervisor = Self {
+            given: changes::given_files(&options, &setup),
             options,
             surroundings,
             loops,
@@ -156,11 +160,12 @@ impl Supervisor {
         let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
         peer_port::open(peer_port, shared, supervisor.loops.clone(), history)?;
 
-        let (version, plant) = (env!("CARGO_PKG_VERSION"), setup.fingerprint);
+        let (version, plant) = (env!("CARGO_PKG_VERSION"), &setup.edition.plant.digest);
+        let revision = setup.revision_id().map(tracing::field::display);
         supervisor
             .note(Topic::Started, &format!("qgate {version}, {}", editions::at_start(&setup)));
         let (node, cells, fence) = (&setup.name, supervisor.cells.len(), fence.mode());
-        tracing::info!(%node, version, cells, loops = count, %plant, ?fence, "started");
+        tracing::info!(%node, version, cells, loops = count, %plant, revision, ?fence, "started");
         Ok(supervisor)
     }
 
@@ -176,7 +181,7 @@ impl Supervisor {
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);
             match orders.recv_timeout(STEP_CHECK_GAP) {
                 Ok(Order::Reload) => {
-                    let error = self.reload().err().map(|error| error.to_string());
+                    let error = changes::reload(&mut self).err().map(|error| error.to_string());
                     if let Some(error) = &error {
                         tracing::error!(
                             "reload refused, so the node carries on as it was: {error}"
@@ -187,6 +192,9 @@ impl Supervisor {
                 Ok(Order::Move(order, answer)) => drop(answer.send(moves::obey(&mut self, order))),
                 Ok(Order::Release(order, answer)) => {
                     drop(answer.send(releases::obey(&mut self, &order)))
+                }
+                Ok(Order::Consider(offer, answer)) => {
+                    drop(answer.send(changes::consider(&mut self, offer)))
                 }
                 Ok(Order::Mark(cells, _done)) => births::mark(&self, &cells),
                 Ok(Order::Hear(peer, roster)) => births::hear(&mut self, &peer, &roster),
@@ -293,15 +301,6 @@ impl Supervisor {
             let (plan, listeners) = self.plan(&Arc::new(old.with_only(&kept)), &noted)?;
             self.run_plan(plan, listeners);
         }
-        Ok(())
-    }
-
-    fn reload(&mut self) -> Result<(), Error> {
-        let (old, new) = (self.surroundings.setup.current(), Arc::new(Setup::load(&self.options)?));
-        old.check_change(&new)?;
-        self.take_up(&new)?;
-        editions::note_changes(self, &old.edition, &new.edition);
-        tracing::info!(cells = self.cells.len(), plant = %new.fingerprint, "reloaded");
         Ok(())
     }
 

@@ -27,7 +27,11 @@ const NAME_CHECK_GAP: Duration = Duration::from_millis(2);
 
 /// How a caller proves itself.
 pub(crate) enum Credential {
-    Token { keys: PublicKeys, token: String },
+    /// A node that refuses one of the `tokens` is shown the next.
+    Token {
+        keys: PublicKeys,
+        tokens: Vec<String>,
+    },
     Node(Tls),
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use qgate_config::revision::Revision;
 use qgate_config::{Edition, Honoured, Plant, Revoked};
 
 use super::{Client, ClientError};
@@ -16,10 +17,14 @@ impl Client {
     /// Adds the nodes whose files differ to an `overview` of the cells as they are `placed`.
     pub fn compare_files(&self, overview: &mut Overview, placed: &Plant, reports: &Reports) {
         let Ok(own) = Edition::load(&self.plant) else { return };
-        overview.add_editions(&own, reports);
+        let revision = Revision::of_key_folder(&self.plant).ok().flatten().map(|it| it.id());
+        overview.add_editions(&own, revision, reports);
         // One node answers for all that have the same files.
         let mut by_files = HashMap::<_, Revoked>::new();
         for (node, report) in reports {
+            if report.as_ref().is_ok_and(|it| it.snapshot.is_ahead_of(revision)) {
+                continue;
+            }
             let revoked = match report.as_ref().map(|it| &it.snapshot.edition) {
                 Ok(theirs) if own.differences(theirs).iter().any(|&part| part != "tags") => {
                     let files = theirs.parts().map(|(_, part)| &part.digest);

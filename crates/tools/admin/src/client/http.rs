@@ -1,30 +1,35 @@
 //! HTTP requests to nodes, by their names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use futures_util::{StreamExt, stream};
+use hyper::http::request;
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
+use qgate_config::revision::{Heading, Revision, RevisionId};
 use qgate_config::{KeyError, Plant};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::connector::{ANSWER_TIME_MAX, Connector, Credential};
 use super::error::{ClientError, within};
+use crate::{Offer, Taken};
 
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(5);
+/// A revision may bring hundreds of new cells.
+const REVISION_TIME_MAX: Duration = Duration::from_secs(20);
 /// How long a search may go without finding anything.
 pub(crate) const SEARCH_TIME_MAX: Duration = Duration::from_secs(60);
 /// A longer query goes in the request's body.
 const ADDRESS_QUERY_BYTES_MAX: usize = 8 << 10;
 const ANSWER_BYTES_MAX: usize = 32 << 20;
 /// This stays under the usual limit of 1,024 open files.
-const CONNECTIONS_MAX: usize = 512;
+pub(super) const CONNECTIONS_MAX: usize = 512;
 
 pub(crate) struct Dialer {
     connector: Connector,
@@ -33,6 +38,8 @@ pub(crate) struct Dialer {
     pooled: Client<Connector, Body>,
     /// A search may be silent for long, so only a new handshake shows that its node is alive.
     fresh: Client<Connector, Body>,
+    /// Which of the tokens each node last took.
+    accepted: Mutex<HashMap<String, usize>>,
 }
 
 impl Dialer {
@@ -43,7 +50,7 @@ impl Dialer {
             let mut builder = Client::builder(TokioExecutor::new());
             builder.pool_max_idle_per_host(kept).build(connector.clone())
         };
-        Self { pooled: client(kept), fresh: client(0), connector }
+        Self { pooled: client(kept), fresh: client(0), connector, accepted: Mutex::default() }
     }
 
     pub(crate) async fn get_all<'a, T: DeserializeOwned>(
@@ -84,6 +91,27 @@ impl Dialer {
         within(COMMAND_TIME_MAX, self.exchange(node, Method::POST, path, body)).await
     }
 
+    pub(crate) async fn revisions(&self, node: &str) -> Result<Vec<Heading>, ClientError> {
+        self.get_long(node, "/api/revisions").await
+    }
+
+    pub(crate) async fn revision(
+        &self,
+        node: &str,
+        id: RevisionId,
+    ) -> Result<Revision, ClientError> {
+        let path = format!("/api/revisions/{id}");
+        let packed = within(REVISION_TIME_MAX, self.fetch(node, Method::GET, &path, Bytes::new()));
+        let revision = Revision::unpack(packed.await?.into()).ok().filter(|it| it.id() == id);
+        revision.ok_or_else(|| ClientError::Failed(format!("its copy of revision {id} is damaged")))
+    }
+
+    pub(super) async fn offer(&self, node: &str, offer: &Offer) -> Result<Taken, ClientError> {
+        let path = format!("/api/apply?rehearsal={}", offer.is_rehearsal);
+        let packed = Bytes::copy_from_slice(offer.revision.packed());
+        within(REVISION_TIME_MAX, self.exchange(node, Method::POST, &path, packed)).await
+    }
+
     /// Whether `node` proves its key on a new connection.
     pub(crate) async fn reaches(&self, node: &str) -> bool {
         self.connector.connect(node).await.is_ok()
@@ -111,15 +139,25 @@ impl Dialer {
         path: &str,
         body: Bytes,
     ) -> Result<T, ClientError> {
+        serde_json::from_slice(&self.fetch(node, method, path, body).await?).map_err(|error| {
+            ClientError::Failed(format!("its answer is of an unknown form: {error}"))
+        })
+    }
+
+    async fn fetch(
+        &self,
+        node: &str,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Bytes, ClientError> {
         let send = || self.send(&self.pooled, node, method.clone(), path, body.clone());
         let answer = match send().await {
             // The node may have closed the pool's connection just now.
             Err(ClientError::Unreachable(_)) => send().await?,
             answer => answer?,
         };
-        serde_json::from_slice(&read(answer).await?).map_err(|error| {
-            ClientError::Failed(format!("its answer is of an unknown form: {error}"))
-        })
+        Ok(read(answer).await?)
     }
 
     async fn send(
@@ -131,13 +169,38 @@ impl Dialer {
         body: Bytes,
     ) -> Result<Body, ClientError> {
         self.connector.plant.named_node(node).map_err(KeyError::from)?;
-        let mut request = Request::builder()
-            .method(method)
-            .uri(format!("https://{node}{path}"))
-            .header(header::CONTENT_TYPE, "application/json");
-        if let Credential::Token { token, .. } = &*self.connector.credential {
-            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        let request = || {
+            Request::builder()
+                .method(method.clone())
+                .uri(format!("https://{node}{path}"))
+                .header(header::CONTENT_TYPE, "application/json")
+        };
+        let Credential::Token { tokens, .. } = &*self.connector.credential else {
+            return Self::send_once(client, request(), body).await;
+        };
+        // A node that refuses a long request may hang up before the sender has heard why.
+        let first = self.accepted().get(node).copied().unwrap_or(0);
+        for place in [first].into_iter().chain((0..tokens.len()).filter(|&it| it != first)) {
+            let Some(token) = tokens.get(place) else { break };
+            let request = request().header(header::AUTHORIZATION, format!("Bearer {token}"));
+            let answer = Self::send_once(client, request, body.clone()).await;
+            if !answer.as_ref().is_err_and(ClientError::is_token_refused) {
+                self.accepted().insert(node.to_owned(), place);
+                return answer;
+            }
         }
+        Err(ClientError::token_refused())
+    }
+
+    fn accepted(&self) -> MutexGuard<'_, HashMap<String, usize>> {
+        self.accepted.lock().expect("no holder panics")
+    }
+
+    async fn send_once(
+        client: &Client<Connector, Body>,
+        request: request::Builder,
+        body: Bytes,
+    ) -> Result<Body, ClientError> {
         let request = request.body(body.into()).map_err(|e| ClientError::Refused(e.to_string()))?;
         let response = client.request(request).await?;
         let (status, body) = (response.status(), Body::new(response.into_body()));

@@ -6,6 +6,7 @@ mod editions;
 mod error;
 mod http;
 mod locate;
+mod revisions;
 mod search;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
-use qgate_config::keys::{MoveOrder, Roster};
+use qgate_config::keys::{MoveOrder, Roster, TokenSecret};
 use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
@@ -40,12 +41,21 @@ impl Client {
     /// A client that reads, with the read-only key or failing that the admin key.
     pub fn new(plant: &Plant) -> Result<Self, ClientError> {
         let token = Role::Read.load_token(plant);
-        Self::with(plant, token.or_else(|error| Role::Admin.load_token(plant).map_err(|_| error))?)
+        let token = token.or_else(|error| Role::Admin.load_token(plant).map_err(|_| error))?;
+        Self::with(plant, vec![token])
     }
 
     /// A client that may also give commands.
     pub fn admin(plant: &Plant) -> Result<Self, ClientError> {
-        Self::with(plant, Role::Admin.load_token(plant)?)
+        Self::with(plant, vec![Role::Admin.load_token(plant)?])
+    }
+
+    /// A client that may also apply revisions. It reaches nodes that have yet to hear of new tokens.
+    pub fn signer(plant: &Plant) -> Result<Self, ClientError> {
+        let own = Vec::from_iter(TokenSecret::signers(plant)?.iter().map(TokenSecret::bearer));
+        let shared =
+            Role::Read.load_token(plant).ok().filter(|_| TokenSecret::personal().is_none());
+        Self::with(plant, own.into_iter().chain(shared).collect())
     }
 
     /// What [`Self::overview`] is made from.
@@ -97,8 +107,8 @@ impl Client {
         Ok(Download { runtime: self.runtime.clone(), body: Box::pin(StreamReader::new(chunks)) })
     }
 
-    fn with(plant: &Plant, token: String) -> Result<Self, ClientError> {
-        let credential = Credential::Token { keys: PublicKeys::load(plant)?, token };
+    fn with(plant: &Plant, tokens: Vec<String>) -> Result<Self, ClientError> {
+        let credential = Credential::Token { keys: PublicKeys::load(plant)?, tokens };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let plant = Arc::new(plant.clone());
         let dialer = Dialer::new(plant.clone(), credential);

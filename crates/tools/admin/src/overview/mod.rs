@@ -99,6 +99,8 @@ pub struct NodeOverview {
     pub flush_p99_us: Option<u64>,
     /// That of its plant file.
     pub fingerprint: Option<String>,
+    /// The number of the revision that it runs.
+    pub revision: Option<u64>,
     /// Which of `plant`, `keys`, `tokens` and `tags` it has otherwise than this machine.
     pub differs_in: Vec<&'static str>,
     /// Whether it honours a right, a key or a token that this machine's files have revoked.
@@ -296,6 +298,7 @@ fn node_overview(
         disk: snapshot.map(|snapshot| snapshot.disk.clone()),
         flush_p99_us: report.and_then(|report| report.recent_flushes.quantile_us(0.99)),
         fingerprint: snapshot.map(|snapshot| snapshot.plant_digest.clone()),
+        revision: snapshot.and_then(|snapshot| Some(snapshot.revision?.number)),
         differs_in: Vec::new(),
         honours_revoked: false,
     }

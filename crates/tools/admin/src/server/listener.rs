@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::access::Presented;
 use super::connections::Connections;
 use super::identity::Identity;
 use super::routes;
@@ -55,19 +56,20 @@ async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::R
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, stream.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_RECORD] {
-        return http(stream, Channel::Plain, router).await;
+        return http(stream, Channel::Plain, Presented::default(), router).await;
     }
     let mut identity = shared.identity.clone();
     let first = identity.borrow_and_update().clone();
     let (stream, channel) = timeout(REQUEST_TIMEOUT, handshake(stream, shared)).await??;
-    // A key is checked once for each connection, and a token once for an answer that may never end.
-    let must_prove_again = |new: &Arc<Identity>| match channel {
-        Channel::Node => !Arc::ptr_eq(new, &first),
-        _ => new.access != first.access,
-    };
+    // A key is checked once for each connection.
+    let must_prove_again =
+        |new: &Arc<Identity>| channel == Channel::Node && !Arc::ptr_eq(new, &first);
+    let presented = Presented::default();
     tokio::select! {
-        result = http(stream, channel, router) => result,
+        biased;
         _ = identity.wait_for(must_prove_again) => Ok(()),
+        () = presented.ended(shared) => Ok(()),
+        result = http(stream, channel, presented.clone(), router) => result,
     }
 }
 
@@ -88,11 +90,13 @@ async fn handshake(
 async fn http(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     channel: Channel,
+    presented: Presented,
     router: Router,
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(channel);
+        request.extensions_mut().insert(presented.clone());
         router.call(request)
     });
     hyper::server::conn::http1::Builder::new()

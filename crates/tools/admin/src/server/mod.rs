@@ -1,14 +1,17 @@
 //! The admin port. It runs on threads of its own, at a low priority, and reaches the event loop
 //! only through [`Backend`].
 
+mod access;
 mod audit;
 mod connections;
 mod console;
 mod counts;
+mod fetching;
 mod identity;
 mod listener;
 mod monitor;
 mod refusal;
+mod revisions;
 mod routes;
 mod search;
 mod shared;
@@ -112,6 +115,7 @@ fn spawn(
             tokio::select! {
                 () = listener::serve(socket, shared.clone()) => {}
                 () = shared.monitor.keep_trends() => {}
+                () = fetching::keep_up(&shared) => {}
                 () = async { while identity.changed().await.is_ok() {} } => {}
             }
         });

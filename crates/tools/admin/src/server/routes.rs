@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use qgate_config::keys::{MoveOrder, Roster};
-use qgate_config::{Honoured, Role};
+use qgate_config::keys::{MoveOrder, Roster, TokenRole};
+use qgate_config::{Honoured, revision};
 use serde::Deserialize;
 
+use super::access::authorise;
 use super::refusal::Refusal;
-use super::shared::{Channel, Node, Shared};
-use super::{audit, console, monitor, search};
+use super::shared::{Node, Shared};
+use super::{audit, console, monitor, revisions, search};
 use crate::{Activity, CellSnapshot, Declaration, MoveAnswer, ReleaseOrder, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
@@ -27,6 +28,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 pub(super) fn router(shared: Arc<Shared>) -> Router {
     let needs = |role| from_fn_with_state((shared.clone(), role), authorise);
     let long = (DefaultBodyLimit::max(audit::QUERY_BYTES_MAX), from_fn(audit::whole_or_none));
+    let large = DefaultBodyLimit::max(revision::BYTES_MAX);
     let read = Router::new()
         .route("/metrics", get(scrape))
         .route("/api/node", get(report))
@@ -34,6 +36,9 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node/authority", get(authority))
         .route("/api/node/roster", get(roster))
         .route("/api/node/honoured", get(honoured))
+        .route("/api/node/standing", get(revisions::standing))
+        .route("/api/revisions", get(revisions::list))
+        .route("/api/revisions/{id}", get(revisions::one))
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
@@ -41,48 +46,20 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/audit/log", get(search::own_log).post(search::own_log).layer(long.clone()))
         .route("/audit/{route}", get(audit::query).post(audit::query).layer(long))
         .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
-        .layer(needs(Role::Read));
+        .layer(needs(TokenRole::Auditor));
     Router::new()
         .route("/health", get(health))
         .route("/ready", get(ready))
-        .route("/api/move", post(move_cell).layer(needs(Role::Admin)))
-        .route("/api/release", post(release).layer(needs(Role::Admin)))
-        .route("/api/accept-loss", post(accept_loss).layer(needs(Role::Admin)))
-        .route("/api/declare-lost", post(declare_lost).layer(needs(Role::Admin)))
+        .route("/api/move", post(move_cell).layer(needs(TokenRole::Operator)))
+        .route("/api/release", post(release).layer(needs(TokenRole::Operator)))
+        .route("/api/accept-loss", post(accept_loss).layer(needs(TokenRole::Operator)))
+        .route("/api/declare-lost", post(declare_lost).layer(needs(TokenRole::Operator)))
+        .route("/api/apply", post(revisions::offer).layer(large).layer(needs(TokenRole::Admin)))
         .merge(console::assets())
         .merge(read)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(harden))
         .with_state(shared)
-}
-
-async fn authorise(
-    State((shared, needed)): State<(Arc<Shared>, Role)>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Refusal> {
-    let channel = *request.extensions().get::<Channel>().expect("the listener labels requests");
-    let presented = request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .and_then(|(_, key)| shared.identity().access.role_of(key.trim()));
-    let unauthorised = |reason: &str| Refusal(StatusCode::UNAUTHORIZED, reason.into());
-    let granted = match (channel, presented) {
-        (Channel::Plain, _) => return Err(unauthorised("this needs https:// and a token")),
-        (Channel::Node, _) => Role::Read,
-        (_, None) => return Err(unauthorised("this needs the token from read.token")),
-        // Refused even for reading, so that nobody gets used to putting it in a browser.
-        (Channel::Web, Some(Role::Admin)) => {
-            return Err(unauthorised("admin.token is only for qgate's commands; use read.token"));
-        }
-        (_, Some(role)) => role,
-    };
-    if granted < needed {
-        return Err(Refusal(StatusCode::FORBIDDEN, "this needs admin.token".into()));
-    }
-    Ok(next.run(request).await)
 }
 
 async fn harden(mut response: Response) -> Response {

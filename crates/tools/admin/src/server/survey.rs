@@ -44,7 +44,7 @@ impl Survey {
         let mut overview =
             Overview::with_fingerprint(plant, identity.fingerprint.to_string(), &reports);
         if let Some(Ok(mine)) = reports.get(me) {
-            overview.add_editions(&mine.snapshot.edition, &reports);
+            overview.add_editions(&mine.snapshot.edition, mine.snapshot.revision, &reports);
         }
         let stale_at = Instant::now() + gap;
         newest.insert(Arc::new(Surveyed { stale_at, reports, overview })).clone()

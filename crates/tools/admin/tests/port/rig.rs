@@ -199,6 +199,18 @@ impl Backend for Script {
         Err(BackendError::Unavailable)
     }
 
+    fn shelf(&self) -> Result<qgate_config::revision::Shelf, BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
+    fn consider(&self, _: qgate_admin::Offer) -> Result<qgate_admin::Taken, BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
+    fn has_heard_of_other_files(&self) -> bool {
+        false
+    }
+
     fn declare_lost(&self, word: &Declaration) -> Result<(), BackendError> {
         if self.refuses_cell.lock().unwrap().as_ref() == Some(&word.cell) && !word.accept_loss {
             return Err(BackendError::Refused("my disk is old".into()));

@@ -1,5 +1,8 @@
 //! Nodes whose files differ from this machine's.
 
+use std::collections::BTreeSet;
+
+use qgate_config::revision::RevisionId;
 use qgate_config::{Edition, Plant, Revoked};
 
 use super::Found;
@@ -8,25 +11,65 @@ use crate::{Overview, Reports};
 
 const HAND_OUT: &str = "If this machine's files are the newest, give the node its bundle, and have \
                         it reload. Otherwise bring this machine's files up to date.";
+const APPLY: &str = "Run `qgate apply PLANT --reason TEXT` where the newest files are.";
 
 impl Overview {
-    /// Names the nodes that have other files than `own`.
-    pub(crate) fn add_editions(&mut self, own: &Edition, reports: &Reports) {
+    /// Names the nodes that run an older revision than others, or a rival one. This machine's files
+    /// were made from the revision `own`.
+    fn add_revisions(&mut self, own: Option<RevisionId>, reports: &Reports) {
         let mut found = Found::resume(&mut self.problems);
+        let running = reports.values().flatten().map(|report| &report.snapshot);
+        let known = BTreeSet::from_iter(running.clone().filter_map(|it| it.revision).chain(own));
+        let number = |id: Option<RevisionId>| id.map_or(0, |id| id.number);
+        let newest = number(known.last().copied());
+        for node in running {
+            if known.iter().filter(|id| id.number == number(node.revision)).count() > 1 {
+                let advice = "Two administrators changed the plant at once. \
+                              `qgate apply PLANT --reason TEXT` says how to join their changes.";
+                found
+                    .add(Critical, "There are rival revisions of one number", advice)
+                    .node(&node.name);
+            } else if number(node.revision) < newest {
+                found
+                    .add(Warning, &format!("The node lacks revision {newest}"), APPLY)
+                    .node(&node.name);
+            }
+        }
+        if number(own) < newest {
+            let advice = "They may name other cells and keys than the plant has. \
+                          `qgate revisions PLANT NUMBER --to DIR` fetches those of a revision.";
+            found.add(Warning, &format!("These files are older than revision {newest}"), advice);
+        }
+        self.problems = found.sorted();
+    }
+
+    /// Names the nodes that have other files than `own`, unless theirs are of a later `revision`.
+    pub(crate) fn add_editions(
+        &mut self,
+        own: &Edition,
+        revision: Option<RevisionId>,
+        reports: &Reports,
+    ) {
+        self.add_revisions(revision, reports);
+        let (cure, mut found) = (self.cure(), Found::resume(&mut self.problems));
         for node in &mut self.nodes {
             let Some(Ok(report)) = reports.get(&node.name) else { continue };
             node.differs_in = own.differences(&report.snapshot.edition);
-            for &part in &node.differs_in {
+            for &part in node.differs_in.iter().filter(|_| !report.snapshot.is_ahead_of(revision)) {
                 let title = match part {
                     "keys" => "The node's public keys differ from these",
                     "tokens" => "The node's tokens differ from these",
                     "tags" => "The node's tags differ from these, so it shows other values",
-                    _ => continue,
+                    _ => "The node's plant file differs from this one",
                 };
-                found.add(Warning, title, HAND_OUT).node(&node.name);
+                found.add(Warning, title, cure).node(&node.name);
             }
         }
         self.problems = found.sorted();
+    }
+
+    fn cure(&self) -> &'static str {
+        if self.nodes.iter().any(|node| node.revision.is_some()) { APPLY } else { HAND_OUT }
     }
 
     /// Names a `node` that honours what this machine's files have `revoked`.
@@ -39,7 +82,7 @@ impl Overview {
             (has_rights, "The node lets a station do what this plant file forbids"),
         ];
         for (_, title) in kinds.into_iter().filter(|&(is_honoured, _)| is_honoured) {
-            found.add(Critical, title, HAND_OUT).node(node);
+            found.add(Critical, title, self.cure()).node(node);
             let named = self.nodes.iter_mut().filter(|it| it.name == node);
             named.for_each(|it| it.honours_revoked = true);
         }

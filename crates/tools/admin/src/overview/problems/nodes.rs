@@ -64,7 +64,11 @@ impl Found {
             flag(Warning, "Flushes take much of the deadline", advice);
         }
         let has_this_file = snapshot.plant_digest.starts_with(fingerprint);
-        if snapshot.fence == FenceMode::Off && plant.fence != FencePolicy::Off && has_this_file {
+        if snapshot.fence == FenceMode::Off
+            && plant.fence != FencePolicy::Off
+            && has_this_file
+            && snapshot.awaits_restart.is_none()
+        {
             let advice = "The node sends nothing to the controllers that it can't fence. Its log \
                           says what is in the way, and so does \
                           `qgate doctor PLANT --node NAME --data DIR` on its machine.";
@@ -84,7 +88,12 @@ impl Found {
                           stations of any cell that it has left or has yet to join.";
             flag(Warning, &format!("The node can't finish a move: {error}"), advice);
         }
-        if !has_this_file {
+        if let Some(setting) = &snapshot.awaits_restart {
+            let advice =
+                "Restart one node of a cell after another. The rest of the revision is in force.";
+            flag(Warning, &format!("A change to {setting} awaits a restart"), advice);
+        }
+        if !has_this_file && snapshot.revision.is_none() {
             let advice = "Give every machine the same file, and have the nodes reload it. Until \
                           then each node applies its own station rules.";
             flag(Warning, "The node's plant file differs from this one", advice);

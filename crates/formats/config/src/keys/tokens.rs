@@ -1,0 +1,193 @@
+//! Tokens that have a name and a role. An administrator's token also signs revisions.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{Folder, KeyError, PUBLIC, PublicKey, SECRET, if_there, random, read, read_own};
+use crate::Plant;
+
+pub(crate) const FILE: &str = "tokens";
+/// The secrets with which the holder of `admin.token` signs, oldest first.
+const SIGNER_FILE: &str = "admin.signer";
+/// What the holder of `admin.token` is called.
+pub(super) const SHARED_ADMIN: &str = "admin";
+const HEADING: &str = "# The plant's named tokens. qgate keeps this file; don't edit it.\n";
+const PREFIX: &str = "qgate_";
+const ADMIN_PREFIX: &str = "qgate_admin_";
+
+/// What the holder of a token may do. A greater role includes the lesser.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TokenRole {
+    /// Sees the plant's state and its metrics.
+    Viewer,
+    /// Also reads the chains and the revisions.
+    Auditor,
+    /// Also releases and moves cells, and accepts losses.
+    Operator,
+    /// Also signs revisions.
+    Admin,
+}
+
+/// All that nodes know of one token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Token {
+    /// The person or program that holds it.
+    pub name: String,
+    /// What it allows.
+    pub role: TokenRole,
+    /// The one hall whose cells it may read and command.
+    pub hall: Option<String>,
+    /// When it stops working.
+    pub expires: Option<Timestamp>,
+    /// Whether it has been ended for good.
+    #[serde(default)]
+    pub revoked: bool,
+    /// The hash of what its holder presents.
+    #[serde(with = "hex")]
+    pub(crate) sha256: [u8; 32],
+    /// Verifies an administrator's revisions.
+    key: Option<PublicKey>,
+}
+
+/// Every named token that a plant has had. The list only grows, so any two copies merge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tokens {
+    /// The hashes of the shared tokens that have been replaced, in hex.
+    pub(super) replaced: BTreeSet<String>,
+    #[serde(rename = "token")]
+    list: Vec<Token>,
+}
+
+/// A token as its holder has it.
+#[derive(Clone)]
+pub struct TokenSecret(String);
+
+impl Token {
+    pub(super) fn shared(name: &str, role: TokenRole, sha256: [u8; 32]) -> Self {
+        let (hall, expires, revoked, key) = Default::default();
+        Self { name: name.into(), role, hall, expires, revoked, sha256, key }
+    }
+
+    /// Whether it works at `time`.
+    pub fn is_valid_at(&self, time: Timestamp) -> bool {
+        !self.revoked && self.expires.is_none_or(|end| time < end)
+    }
+
+    /// The key with which it signs, if it's an administrator's.
+    pub fn key(&self) -> Option<VerifyingKey> {
+        self.key.filter(|_| self.role == TokenRole::Admin).map(|public| public.key)
+    }
+}
+
+impl Tokens {
+    /// Reads them from the plant's key folder. One of an older release has none.
+    pub fn load(plant: &Plant) -> Result<Self, KeyError> {
+        Ok(if_there(read(plant, FILE, Self::from_text))?.unwrap_or_default())
+    }
+
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        toml::from_str(text).ok()
+    }
+
+    /// By name.
+    pub fn iter(&self) -> impl Iterator<Item = &Token> {
+        self.list.iter()
+    }
+
+    /// Takes in every token and every revocation of `other`.
+    pub(super) fn merge(&mut self, other: Self) {
+        self.replaced.extend(other.replaced);
+        other.list.into_iter().for_each(|token| self.insert(token));
+    }
+
+    pub(super) fn to_text(&self) -> String {
+        format!("{HEADING}{}", toml::to_string(self).expect("tokens are TOML values"))
+    }
+
+    pub(super) fn save(&self, folder: &mut Folder) -> Result<(), KeyError> {
+        folder.write(FILE, &self.to_text(), PUBLIC)
+    }
+
+    /// Gives the holder of `admin.token` a new secret to sign with, and revokes the earlier ones.
+    /// Those stay in their file, since only they can sign the revision that brings in the new one.
+    pub(super) fn renew_signer(&mut self, plant: &Plant, to: &mut Folder) -> Result<(), KeyError> {
+        let secret = TokenSecret::new(TokenRole::Admin);
+        let earlier = if_there(read(plant, SIGNER_FILE, |text| Some(format!("{text}\n"))))?;
+        to.write(SIGNER_FILE, &format!("{}{secret}\n", earlier.unwrap_or_default()), SECRET)?;
+        self.end(SHARED_ADMIN);
+        self.insert(secret.token(SHARED_ADMIN, TokenRole::Admin));
+        Ok(())
+    }
+
+    /// Revokes the tokens of this name, and says how many had yet to be.
+    fn end(&mut self, name: &str) -> usize {
+        let live = self.list.iter_mut().filter(|it| it.name == name && !it.revoked);
+        live.map(|token| token.revoked = true).count()
+    }
+
+    fn insert(&mut self, token: Token) {
+        let order = |it: &Token| (&it.name, it.sha256).cmp(&(&token.name, token.sha256));
+        match self.list.binary_search_by(order) {
+            Ok(place) => self.list[place].revoked |= token.revoked,
+            Err(place) => self.list.insert(place, token),
+        }
+    }
+}
+
+impl TokenSecret {
+    /// Holds the token with which commands speak for a person.
+    pub const VARIABLE: &str = "QGATE_TOKEN";
+
+    /// The token in [`Self::VARIABLE`], if there is one.
+    pub fn personal() -> Option<Self> {
+        let text = std::env::var(Self::VARIABLE).ok()?;
+        Some(Self(text.trim().to_owned())).filter(|it| !it.0.is_empty())
+    }
+
+    /// Those with which this user might sign, newest first.
+    pub fn signers(plant: &Plant) -> Result<Vec<Self>, KeyError> {
+        let all =
+            |text: &str| Some(text.split_whitespace().rev().map(|it| Self(it.into())).collect());
+        Self::personal().map_or_else(|| read_own(plant, SIGNER_FILE, all), |own| Ok(vec![own]))
+    }
+
+    /// What its holder presents to a node. No node ever learns what an administrator signs with.
+    pub fn bearer(&self) -> String {
+        self.derive("bearer").map_or_else(|| self.0.clone(), hex::encode)
+    }
+
+    /// The key with which it signs, if it's an administrator's.
+    pub fn signing_key(&self) -> Option<SigningKey> {
+        self.derive("signer").map(|seed| SigningKey::from_bytes(&seed))
+    }
+
+    fn new(role: TokenRole) -> Self {
+        let prefix = if role == TokenRole::Admin { ADMIN_PREFIX } else { PREFIX };
+        Self(format!("{prefix}{}", hex::encode(random::<32>())))
+    }
+
+    fn token(&self, name: &str, role: TokenRole) -> Token {
+        let key =
+            self.signing_key().map(|it| PublicKey { key: it.verifying_key(), retired: false });
+        Token { key, ..Token::shared(name, role, Sha256::digest(self.bearer()).into()) }
+    }
+
+    fn derive(&self, purpose: &str) -> Option<[u8; 32]> {
+        let seed = self.0.strip_prefix(ADMIN_PREFIX)?;
+        Some(Sha256::digest(format!("qgate {purpose} {seed}")).into())
+    }
+}
+
+impl fmt::Display for TokenSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}

@@ -1,0 +1,349 @@
+//! A *revision*: all that a plant's nodes share, signed by an administrator.
+//!
+//! It is one zstd frame of a line with the signature in hex, a header in TOML, an empty line, and
+//! the files that the header lists, end to end. Its hash is the SHA-256 of all after the first line.
+//!
+//! A node takes a revision if that [follows](Revision::follows) the one that it runs, and an
+//! administrator of the one that it runs has signed it.
+
+pub(crate) mod files;
+mod shelf;
+
+use std::fmt;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+
+use ed25519_dalek::{Signature, Signer, SigningKey};
+pub use files::Files;
+use jiff::Timestamp;
+use qgate_durable as durable;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+pub use shelf::Shelf;
+
+use self::files::{KEYS, PLANT_FILE, stays_inside};
+use crate::keys::{Tokens, tokens};
+use crate::{Fingerprint, Plant, PlantError, PlantId, PublicKey, is_name};
+
+/// The size of a revision, packed or not.
+pub const BYTES_MAX: usize = 32 << 20;
+/// The length of a reason, which must fit in a record.
+pub const REASON_BYTES_MAX: usize = 500;
+const FORMAT: u16 = 1;
+/// Comes before the hash in what is signed.
+const LABEL: &[u8] = b"qgate revision 1";
+
+/// Names one revision. Two administrators can give the same number to different ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RevisionId {
+    /// Counts from 1.
+    pub number: u64,
+    /// Covers all but the signature.
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+}
+
+/// Who made a revision, when and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heading {
+    /// Which revision it is.
+    #[serde(flatten)]
+    pub id: RevisionId,
+    /// When it was signed, by its signer's clock.
+    pub time: Timestamp,
+    /// The name of the signer's token.
+    pub by: String,
+    /// In the signer's words.
+    pub reason: String,
+}
+
+/// A revision whose signature matches the key that it names. [`Self::check`] says whose that is.
+#[derive(Clone, Debug)]
+pub struct Revision {
+    header: Header,
+    hash: [u8; 32],
+    files: Files,
+    packed: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Header {
+    format: u16,
+    #[serde(with = "hex")]
+    plant: [u8; 16],
+    number: u64,
+    /// Zero in the first revision.
+    #[serde(with = "hex")]
+    parent: [u8; 32],
+    time: Timestamp,
+    by: String,
+    reason: String,
+    key: PublicKey,
+    /// The [`mark`] of every revision that this one takes the place of.
+    follows: Vec<String>,
+    /// Each one's path and length.
+    files: Vec<(PathBuf, usize)>,
+}
+
+/// Why a revision is refused.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum RevisionError {
+    #[error("it is damaged, or no revision that this release can read")]
+    Damaged,
+    #[error("it is larger than the limit of {} MiB", BYTES_MAX >> 20)]
+    TooLarge,
+    #[error("its signature doesn't match, so it has been altered")]
+    Altered,
+    #[error("it belongs to another plant")]
+    Foreign,
+    #[error("revision {offered} is older than {running}, which is in force")]
+    Old { offered: RevisionId, running: RevisionId },
+    #[error("revision {offered} was made without regard to {running}, which is in force")]
+    Rival { offered: RevisionId, running: RevisionId },
+    #[error("the key that signed it as {0} is no administrator's")]
+    UnknownSigner(String),
+    #[error("the token with which {0} signed it has been revoked, or had expired")]
+    EndedSigner(String),
+    #[error("it would leave the plant without a lasting administrator")]
+    LocksOut,
+    #[error("give a reason of one line, with 1 to {REASON_BYTES_MAX} bytes")]
+    BadReason,
+    #[error(transparent)]
+    Plant(#[from] PlantError),
+    #[error("can't use {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+}
+
+/// Checks that `reason` can stand in a record and in a list.
+pub fn check_reason(reason: &str) -> Result<(), RevisionError> {
+    let fits = (1..=REASON_BYTES_MAX).contains(&reason.len()) && !reason.trim().is_empty();
+    (fits && !reason.contains(char::is_control)).then_some(()).ok_or(RevisionError::BadReason)
+}
+
+impl Revision {
+    /// Its name in a key folder.
+    pub(crate) const FILE: &str = "revision";
+
+    /// Makes the revision that takes the place of all of `earlier`, the first of which is its parent.
+    pub fn sign(
+        plant: PlantId,
+        earlier: &[Self],
+        files: Files,
+        (by, key): (&str, &SigningKey),
+        reason: &str,
+    ) -> Result<Self, RevisionError> {
+        check_reason(reason)?;
+        let lineage = |it: &Self| [it.header.follows.clone(), vec![mark(&it.hash)]].concat();
+        let mut follows = Vec::from_iter(earlier.iter().flat_map(lineage));
+        follows.sort();
+        follows.dedup();
+        let header = Header {
+            format: FORMAT,
+            plant: plant.0,
+            number: earlier.iter().map(|it| it.header.number).max().unwrap_or(0).saturating_add(1),
+            parent: earlier.first().map(|it| it.hash).unwrap_or_default(),
+            time: Timestamp::from_second(Timestamp::now().as_second()).expect("it's the present"),
+            by: by.to_owned(),
+            reason: reason.to_owned(),
+            key: PublicKey { key: key.verifying_key(), retired: false },
+            follows,
+            files: files.iter().map(|(path, contents)| (path.to_owned(), contents.len())).collect(),
+        };
+        let mut signed = toml::to_string(&header).or(Err(RevisionError::Damaged))?.into_bytes();
+        signed.push(b'\n');
+        files.iter().for_each(|(_, contents)| signed.extend(contents));
+        let signature = key.sign(&[LABEL, &Sha256::digest(&signed)].concat());
+        let whole = [hex::encode(signature.to_bytes()).as_bytes(), b"\n", &signed].concat();
+        Self::unpack(zstd::bulk::compress(&whole, 9).expect("memory doesn't fail"))
+    }
+
+    /// Reads what [`Self::packed`] gave.
+    pub fn unpack(packed: Vec<u8>) -> Result<Self, RevisionError> {
+        let mut whole = Vec::new();
+        decoder(&packed[..])?.read_to_end(&mut whole).or(Err(RevisionError::Damaged))?;
+        if whole.len() > BYTES_MAX {
+            return Err(RevisionError::TooLarge);
+        }
+        let (signature, revision) = Self::parse(&whole, packed).ok_or(RevisionError::Damaged)?;
+        let message = [LABEL, &revision.hash].concat();
+        let verified = revision.header.key.key.verify_strict(&message, &signature);
+        verified.map(|()| revision).or(Err(RevisionError::Altered))
+    }
+
+    /// The one in the plant's key folder, if the plant has had any.
+    pub fn of_key_folder(plant: &Plant) -> Result<Option<Self>, RevisionError> {
+        Self::load(&plant.keys.join(Self::FILE))
+    }
+
+    /// Makes this the one in the plant's key folder.
+    pub fn save_in_key_folder(&self, plant: &Plant) -> Result<(), RevisionError> {
+        self.save(&plant.keys.join(Self::FILE))
+    }
+
+    /// Checks that a node of `plant` may change to this, if it has these `tokens` and is `running`
+    /// that revision.
+    pub fn check(
+        &self,
+        plant: PlantId,
+        running: Option<RevisionId>,
+        tokens: &Tokens,
+    ) -> Result<(), RevisionError> {
+        if self.header.plant != plant.0 {
+            return Err(RevisionError::Foreign);
+        }
+        if let Some(running) = running.filter(|running| !self.follows(running)) {
+            let offered = self.id();
+            return Err(match offered.number < running.number {
+                true => RevisionError::Old { offered, running },
+                false => RevisionError::Rival { offered, running },
+            });
+        }
+        let Header { by, key, time, .. } = &self.header;
+        match tokens.iter().find(|it| it.key() == Some(key.key) && it.name == *by) {
+            None => return Err(RevisionError::UnknownSigner(by.clone())),
+            Some(it) if !it.is_valid_at(*time) => {
+                return Err(RevisionError::EndedSigner(by.clone()));
+            }
+            Some(_) => {}
+        }
+        let lasts =
+            self.tokens().iter().any(|it| it.key().is_some() && it.is_valid_at(Timestamp::MAX));
+        lasts.then_some(()).ok_or(RevisionError::LocksOut)
+    }
+
+    /// Whether its signer knew of `earlier`, and meant this to take its place.
+    pub fn follows(&self, earlier: &RevisionId) -> bool {
+        self.header.number > earlier.number && self.header.follows.contains(&mark(&earlier.hash))
+    }
+
+    /// Whether it is `other`, or follows it.
+    pub fn covers(&self, other: &RevisionId) -> bool {
+        self.id() == *other || self.follows(other)
+    }
+
+    /// Its number and hash.
+    pub fn id(&self) -> RevisionId {
+        RevisionId { number: self.header.number, hash: self.hash }
+    }
+
+    /// The id of its plant.
+    pub fn plant_id(&self) -> PlantId {
+        PlantId(self.header.plant)
+    }
+
+    /// The hash of the revision that it was made from, or zeros.
+    pub fn parent(&self) -> [u8; 32] {
+        self.header.parent
+    }
+
+    /// The key that signed it.
+    pub fn signer(&self) -> PublicKey {
+        self.header.key
+    }
+
+    /// Who made it, when and why.
+    pub fn heading(&self) -> Heading {
+        self.header.heading(self.hash)
+    }
+
+    /// The plant file, the tags and the key folder.
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    /// Reads and checks its plant file. The paths in the result are those of [`Self::files`].
+    pub fn plant(&self) -> Result<Plant, PlantError> {
+        let read = |path: &Path| {
+            let missing = || io::Error::new(io::ErrorKind::NotFound, "the revision lacks it");
+            self.files.text(path).ok_or_else(missing)
+        };
+        Ok(Plant { keys: KEYS.into(), ..Plant::load_with(Path::new(PLANT_FILE), &read)? })
+    }
+
+    /// Its named tokens.
+    pub fn tokens(&self) -> Tokens {
+        Tokens::from_text(&self.key_file(tokens::FILE)).unwrap_or_default()
+    }
+
+    /// The form in which it is stored and sent.
+    pub fn packed(&self) -> &[u8] {
+        &self.packed
+    }
+
+    pub(crate) fn key_file(&self, name: &str) -> String {
+        self.files.text(Path::new(KEYS).join(name)).unwrap_or_default()
+    }
+
+    fn parse(whole: &[u8], packed: Vec<u8>) -> Option<(Signature, Self)> {
+        let (signature, signed) = split_at(whole, b"\n")?;
+        let (header, mut rest) = split_at(signed, b"\n\n")?;
+        let (header, mut files) = (Header::parse(header)?, Files::default());
+        for (path, len) in &header.files {
+            files.insert(Some(path).filter(|it| stays_inside(it))?, rest.split_off(..*len)?);
+        }
+        let signature = Signature::from_slice(&hex::decode(signature).ok()?).ok()?;
+        let hash = Sha256::digest(signed).into();
+        rest.is_empty().then_some((signature, Self { header, hash, files, packed }))
+    }
+
+    fn load(path: &Path) -> Result<Option<Self>, RevisionError> {
+        let packed = durable::if_present(std::fs::read(path)).map_err(at(path))?;
+        packed.map(Self::unpack).transpose().map_err(|cause| at(path)(io::Error::other(cause)))
+    }
+
+    fn save(&self, path: &Path) -> Result<(), RevisionError> {
+        let saved = durable::replace(path, durable::ORDINARY, |file| file.write_all(&self.packed));
+        saved.map(drop).map_err(at(path))
+    }
+}
+
+impl Header {
+    fn parse(text: &[u8]) -> Option<Self> {
+        let header: Self = toml::from_slice(text).ok()?;
+        let is_sound = is_name(&header.by) && check_reason(&header.reason).is_ok();
+        (header.format == FORMAT && is_sound).then_some(header)
+    }
+
+    /// Reads no more of a revision than it must, and so checks no signature.
+    fn peek(packed: impl Read) -> Option<Self> {
+        let lines = BufReader::new(decoder(packed).ok()?).lines().map_while(Result::ok);
+        let lines = Vec::from_iter(lines.skip(1).take_while(|line| !line.is_empty()));
+        Self::parse(lines.join("\n").as_bytes())
+    }
+
+    fn heading(&self, hash: [u8; 32]) -> Heading {
+        let id = RevisionId { number: self.number, hash };
+        Heading { id, time: self.time, by: self.by.clone(), reason: self.reason.clone() }
+    }
+}
+
+impl fmt::Display for RevisionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{}-{}", self.number, Fingerprint(self.hash)))
+    }
+}
+
+impl fmt::Display for Heading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "revision {} by {} at {}: {}", self.id, self.by, self.time, self.reason)
+    }
+}
+
+fn decoder(packed: impl Read) -> Result<impl Read, RevisionError> {
+    Ok(zstd::Decoder::new(packed).or(Err(RevisionError::Damaged))?.take(BYTES_MAX as u64 + 1))
+}
+
+/// Enough of a hash to tell a plant's revisions apart.
+fn mark(hash: &[u8; 32]) -> String {
+    hex::encode(&hash[..8])
+}
+
+fn split_at<'a>(bytes: &'a [u8], gap: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let end = bytes.windows(gap.len()).position(|found| found == gap)?;
+    Some((&bytes[..end], &bytes[end + gap.len()..]))
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> RevisionError {
+    move |cause| RevisionError::Io { path: path.to_owned(), cause }
+}

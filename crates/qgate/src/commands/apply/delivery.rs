@@ -1,0 +1,211 @@
+//! Brings a revision to the nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use qgate_admin::{Client, ClientError, Offer, Taken};
+use qgate_config::Plant;
+use qgate_config::revision::Revision;
+
+use super::Standings;
+
+/// How many nodes are named for one cause.
+const NAMES_SHOWN: usize = 30;
+
+pub(super) struct Delivery<'a> {
+    plant: &'a Plant,
+    client: Client,
+    revision: Arc<Revision>,
+    targets: &'a BTreeSet<&'a str>,
+    standings: Standings,
+    /// What came of the last offer to each node.
+    answers: BTreeMap<&'a str, Result<Taken, ClientError>>,
+}
+
+impl<'a> Delivery<'a> {
+    pub(super) fn new(
+        plant: &'a Plant,
+        revision: Revision,
+        targets: &'a BTreeSet<&'a str>,
+        standings: Standings,
+    ) -> Result<Self, ClientError> {
+        let (client, revision) = (Client::signer(plant)?, Arc::new(revision));
+        Ok(Self { plant, client, revision, targets, standings, answers: BTreeMap::new() })
+    }
+
+    /// Has one node take the revision, if none says that it would refuse. All administrators start
+    /// with the same node, so of two who apply at once, that node turns one away.
+    pub(super) fn begin(&mut self) -> anyhow::Result<()> {
+        self.rehearse()?;
+        for node in
+            self.awaited().into_iter().filter(|node| self.knows_signer(node)).collect::<Vec<_>>()
+        {
+            self.offer_to(&[node]);
+            match &self.answers[node] {
+                Ok(_) => return Ok(()),
+                Err(ClientError::Refused(cause)) => {
+                    bail!("{node} refused it, so look again: {cause}")
+                }
+                Err(_) => {}
+            }
+        }
+        // One that fell silent may have taken it.
+        ensure!(!self.answers.is_empty(), "no node answers{}", by_cause(self.lacking()));
+        Ok(())
+    }
+
+    /// Brings the revision to all nodes that answer, and says how that went.
+    pub(super) fn finish(mut self) -> anyhow::Result<ExitCode> {
+        self.revision.save_in_key_folder(self.plant)?;
+        self.offer_to(&self.awaited());
+        // This finds a rival that began elsewhere, and gives a busy node a second chance.
+        self.standings = self.client.standings();
+        self.bridge_gaps();
+        self.offer_to(&self.awaited());
+        Ok(if self.report() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// Fails if some node would refuse the revision, or be shut out by it.
+    fn rehearse(&self) -> anyhow::Result<()> {
+        let is_shut_out = |node: &&str| {
+            let error = self.standings.get(*node).and_then(|it| it.as_ref().err());
+            error.is_some_and(|it| matches!(it, ClientError::Distrust(_)) && !it.is_token_refused())
+        };
+        let shut_out = self.targets.iter().copied().filter(is_shut_out);
+        let cause = "it runs with a key that the revision doesn't accept; give it its new secret";
+        let mut refusals = Vec::from_iter(shut_out.map(|node| (node, cause.to_owned())));
+        let nodes = Vec::from_iter(self.awaited().into_iter().filter(|it| self.knows_signer(it)));
+        let bar = progress("Checking", nodes.len());
+        self.client.offer(&nodes, &offer(&self.revision, true), |node, answer| {
+            bar.inc(1);
+            if let Err(ClientError::Refused(cause)) = answer {
+                refusals.push((node, cause));
+            }
+        });
+        bar.finish_and_clear();
+        ensure!(refusals.is_empty(), "some nodes can't run it{}", by_cause(refusals));
+        Ok(())
+    }
+
+    fn knows_signer(&self, node: &str) -> bool {
+        self.standings[node].as_ref().is_ok_and(|it| it.signers.contains(&self.revision.signer()))
+    }
+
+    /// The targets that answer, and have yet to say that they run the revision.
+    fn awaited(&self) -> Vec<&'a str> {
+        let is_awaited = |node: &&str| {
+            matches!(self.standings.get(*node), Some(Ok(_)))
+                && !matches!(self.answers.get(node), Some(Ok(_)))
+        };
+        self.targets.iter().copied().filter(is_awaited).collect()
+    }
+
+    fn offer_to(&mut self, nodes: &[&'a str]) {
+        let bar = progress("Applying", self.targets.len());
+        bar.set_position(self.answers.values().flatten().count() as u64);
+        self.client.offer(nodes, &offer(&self.revision, false), |node, answer| {
+            bar.inc(answer.is_ok().into());
+            self.answers.insert(node, answer);
+        });
+        bar.finish_and_clear();
+    }
+
+    /// A node that doesn't know the signer first gets the revisions that it has missed.
+    fn bridge_gaps(&self) -> Option<()> {
+        let runs = |node: &'a str| {
+            let standing = self.standings[node].as_ref().ok()?;
+            (!self.knows_signer(node)).then(|| (node, standing.revision.map_or(0, |id| id.number)))
+        };
+        let behind = Vec::from_iter(self.awaited().into_iter().filter_map(runs));
+        let oldest = behind.iter().map(|&(_, number)| number).min()?;
+        let (holder, _) = self.standings.iter().find(|(_, standing)| {
+            standing.as_ref().is_ok_and(|it| it.revision == Some(self.revision.id()))
+        })?;
+        let ids = self.client.revisions(holder).ok()?.into_iter().map(|heading| heading.id);
+        for id in ids.filter(|id| id.number > oldest && self.revision.follows(id)) {
+            let nodes = behind.iter().filter(|&&(_, number)| number < id.number);
+            let nodes = Vec::from_iter(nodes.map(|&(node, _)| node));
+            let missed = Arc::new(self.client.revision(holder, id).ok()?);
+            // What matters is how they then answer the newest.
+            self.client.offer(&nodes, &offer(&missed, false), |_, _| {});
+        }
+        Some(())
+    }
+
+    /// The targets that aren't known to run the revision, each with the cause.
+    fn lacking(&self) -> Vec<(&'a str, String)> {
+        let cause = |node: &str| match (self.answers.get(node), self.standings.get(node)) {
+            (Some(Ok(_)), _) => None,
+            (Some(Err(error)), _) | (None, Some(Err(error))) => Some(error.to_string()),
+            (None, _) => Some("it has yet to be asked".into()),
+        };
+        self.targets.iter().filter_map(|&node| Some((node, cause(node)?))).collect()
+    }
+
+    /// Says whether all is done.
+    fn report(&self) -> bool {
+        let (id, all, lacking) = (self.revision.id(), self.targets.len(), self.lacking());
+        println!("{} of {all} nodes run revision {}.", all - lacking.len(), id.number);
+        let rivals = self.standings.iter().filter_map(|(node, standing)| {
+            let theirs = standing.as_ref().ok()?.revision.filter(|it| !self.revision.covers(it))?;
+            Some((&**node, format!("revision {theirs}")))
+        });
+        let restarts = self.answers.iter().filter_map(|(&node, answer)| {
+            Some((node, answer.as_ref().ok()?.awaits_restart.clone()?))
+        });
+        let findings = [
+            (
+                "These nodes lack it",
+                lacking,
+                "A node fetches it once it hears a peer that has it. For any other, run this again.",
+            ),
+            (
+                "Another administrator has changed these nodes meanwhile",
+                rivals.collect(),
+                "Run this again to see how to join the two changes.",
+            ),
+            (
+                "These nodes take up one setting only with a restart",
+                restarts.collect(),
+                "Restart one node of a cell after another. All the rest is in force.",
+            ),
+        ];
+        let findings =
+            Vec::from_iter(findings.into_iter().filter(|(_, nodes, _)| !nodes.is_empty()));
+        let is_done = findings.is_empty();
+        for (title, nodes, cure) in findings {
+            println!("{title}{}\n{cure}", by_cause(nodes));
+        }
+        is_done
+    }
+}
+
+fn offer(revision: &Arc<Revision>, is_rehearsal: bool) -> Offer {
+    Offer { revision: revision.clone(), is_rehearsal }
+}
+
+/// A colon, and then a line for each cause with its names.
+pub(crate) fn by_cause(causes: Vec<(&str, String)>) -> String {
+    let mut names = BTreeMap::<_, BTreeSet<_>>::new();
+    causes.into_iter().for_each(|(name, cause)| _ = names.entry(cause).or_default().insert(name));
+    let line = |(cause, names): (String, BTreeSet<&str>)| {
+        let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
+        let more = match names.len().saturating_sub(NAMES_SHOWN) {
+            0 => String::new(),
+            more => format!(" and {more} more"),
+        };
+        format!("\n  {shown}{more}: {}", cause.replace(char::is_control, " "))
+    };
+    format!(":{}", String::from_iter(names.into_iter().map(line)))
+}
+
+/// Shows only on a terminal.
+fn progress(step: &'static str, nodes: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos} of {len} nodes");
+    ProgressBar::new(nodes as u64)
+        .with_style(style.expect("the template is valid"))
+        .with_message(step)
+}

@@ -1,0 +1,112 @@
+//! Finds the revisions whose place a new one must take, so that it undoes nobody's change unseen.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use anyhow::{Context, bail};
+use qgate_admin::{Client, ClientError};
+use qgate_config::keys::{self, Tokens};
+use qgate_config::revision::{Revision, RevisionId};
+use qgate_config::{Plant, PlantId};
+
+use super::Standings;
+
+/// The revisions that no other follows, newest first. The key folder takes in their keys, tokens
+/// and revocations. A change to the plant file or the tags needs the user's word in `seen`.
+pub(super) fn take_in(
+    plant: &Plant,
+    client: &Client,
+    standings: &Standings,
+    seen: &[String],
+) -> anyhow::Result<Vec<Revision>> {
+    let base = Revision::of_key_folder(plant)?;
+    let mut holders = BTreeMap::<RevisionId, &str>::new();
+    for (node, standing) in standings {
+        holders.extend(standing.as_ref().ok().and_then(|it| Some((it.revision?, &**node))));
+    }
+    let mut news = Vec::<(Revision, bool)>::new();
+    for (&id, node) in holders.iter().rev() {
+        if !base.iter().chain(news.iter().map(|(it, _)| it)).any(|known| known.covers(&id)) {
+            let fetch = || {
+                let revision = client.revision(node, id)?;
+                let is_genuine = is_genuine(plant, client, node, base.as_ref(), &revision)?;
+                anyhow::Ok((revision, is_genuine))
+            };
+            news.push(fetch().with_context(|| format!("can't fetch revision {id} from {node}"))?);
+        }
+    }
+
+    let tags =
+        plant.tags.as_deref().map(qgate_config::read_limited).transpose().unwrap_or_default();
+    let own = [Some((plant.fingerprint(), tags)), base.as_ref().and_then(meaning)];
+    let is_unseen = |(revision, is_genuine): &&(Revision, bool)| {
+        let changes_nothing =
+            *is_genuine && meaning(revision).is_some_and(|it| own.contains(&Some(it)));
+        !changes_nothing && !seen.contains(&revision.id().to_string())
+    };
+    if news.iter().any(|it| is_unseen(&it)) {
+        bail!(look_again(base.as_ref(), &news));
+    }
+
+    let genuine = news.iter().filter_map(|(revision, is_genuine)| is_genuine.then_some(revision));
+    // The newest goes first, since it knows which shared tokens have been replaced.
+    genuine.chain(&base).try_for_each(|revision| keys::catch_up(plant, revision))?;
+    let base = base.filter(|base| !news.iter().any(|(it, _)| it.follows(&base.id())));
+    let mut heads = Vec::from_iter(news.into_iter().chain(base.map(|base| (base, true))));
+    heads.sort_by_key(|(revision, is_genuine)| (*is_genuine, revision.id().number));
+    Ok(heads.into_iter().rev().map(|(revision, _)| revision).collect())
+}
+
+/// What a revision's plant file and tags say.
+fn meaning(revision: &Revision) -> Option<(qgate_config::Fingerprint, Option<Vec<u8>>)> {
+    let plant = revision.plant().ok()?;
+    let tags = plant.tags.as_ref().and_then(|path| revision.files().get(path));
+    Some((plant.fingerprint(), tags.map(<[u8]>::to_vec)))
+}
+
+/// Whether a line of administrators leads from `base` to `revision`. Otherwise one machine could
+/// slip a key of its own into the next revision.
+fn is_genuine(
+    plant: &Plant,
+    client: &Client,
+    node: &str,
+    base: Option<&Revision>,
+    revision: &Revision,
+) -> Result<bool, ClientError> {
+    let id = PlantId::load(plant)?;
+    let mut tokens = base.map_or_else(|| Tokens::load(plant), |base| Ok(base.tokens()))?;
+    let mut between = client
+        .revisions(node)?
+        .into_iter()
+        .map(|heading| heading.id)
+        .filter(|it| revision.follows(it) && base.is_none_or(|base| !base.covers(it)));
+    while revision.check(id, None, &tokens).is_err() {
+        let Some(next) = between.next() else { return Ok(false) };
+        let next = client.revision(node, next)?;
+        if next.check(id, None, &tokens).is_ok() {
+            tokens = next.tokens();
+        }
+    }
+    Ok(true)
+}
+
+fn look_again(base: Option<&Revision>, news: &[(Revision, bool)]) -> String {
+    let rival = base.filter(|base| !news.iter().any(|(it, _)| it.follows(&base.id())));
+    let mut text = String::from(match news.len() > 1 || rival.is_some() {
+        true => {
+            "nothing changed: these revisions are rivals, each made without regard to the other"
+        }
+        false => "nothing changed: the plant has changed since these files were last applied",
+    });
+    let mut options = String::new();
+    for (revision, is_genuine) in news {
+        let doubt = if *is_genuine { "" } else { " (no administrator that you know signed it)" };
+        _ = write!(text, "\n  {}{doubt}", revision.heading());
+        _ = write!(options, " --after {}", revision.id());
+    }
+    rival.iter().for_each(|own| _ = write!(text, "\n  {} (yours)", own.heading()));
+    format!(
+        "{text}\nLook again: `qgate revisions PLANT REVISION --to DIR` fetches a revision's files. Put \
+         what should stay into yours, and run this command again with{options}"
+    )
+}

@@ -1,0 +1,121 @@
+//! `qgate apply`
+
+mod delivery;
+mod lineage;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, bail, ensure};
+use qgate_admin::{Client, ClientError, Standing};
+use qgate_config::keys::{self, Bundle, TokenSecret, Tokens};
+use qgate_config::revision::{self, Files, Revision};
+use qgate_config::{Plant, PlantId};
+
+use self::delivery::Delivery;
+pub(super) use self::delivery::by_cause;
+
+/// Each node's answer, by its name.
+type Standings = BTreeMap<String, Result<Standing, ClientError>>;
+
+/// Sign the plant's files as a revision, and bring it to the nodes
+///
+/// A revision holds the plant file, the tags, the public keys, the tokens' hashes and the roster.
+/// Once a node runs one, it takes no other change. Exits with 0 once all nodes run it, and with 1 if
+/// it names some that don't yet. If it is interrupted, run it again.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The plant file
+    plant: PathBuf,
+    /// Why the plant changes, such as the number of a change order
+    #[arg(long, value_name = "TEXT")]
+    reason: String,
+    /// Bring it only to the nodes of this hall. Nodes that share a cell with those fetch it too
+    #[arg(long, value_name = "H")]
+    hall: Option<String>,
+    /// Take the place of this revision of another administrator's, whose changes you have seen
+    #[arg(long, value_name = "REVISION")]
+    after: Vec<String>,
+    /// Go on even if some node refuses the revision, or none answers
+    #[arg(long)]
+    force: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    revision::check_reason(&args.reason)?;
+    let plant = Plant::load(&args.plant)?;
+    let targets = nodes_of(&plant, args.hall.as_deref())?;
+    let client = Client::signer(&keys::with_keyed_nodes(&plant))
+        .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
+    let standings = client.standings();
+    let earlier = lineage::take_in(&plant, &client, &standings, &args.after)?;
+    // It holds a connection to each node, and lacks the keys that have just been taken in.
+    drop(client);
+
+    super::init::update_roster(&plant)?;
+    let files = Bundle::gather(&args.plant)?.files();
+    let revision = match &earlier[..] {
+        [newest] if *newest.files() == files => {
+            println!("The files are those of {}", newest.heading());
+            newest.clone()
+        }
+        _ => sign(&plant, &standings, &earlier, files, &args.reason)?,
+    };
+    let is_new = earlier.iter().all(|it| it.id() != revision.id());
+    let mut delivery = Delivery::new(&plant, revision, &targets, standings)?;
+    if is_new && !args.force {
+        delivery.begin().context("nothing changed")?;
+    }
+    delivery.finish()
+}
+
+/// Every node, or those that hold or are to hold a cell of `hall`.
+fn nodes_of<'a>(plant: &'a Plant, hall: Option<&str>) -> anyhow::Result<BTreeSet<&'a str>> {
+    let all = plant.nodes.iter().map(|node| &*node.name);
+    let Some(hall) = hall else { return Ok(all.collect()) };
+    let placed = plant.clone().placed()?;
+    let cells =
+        plant.cells.iter().chain(&placed.cells).filter(|it| it.hall.as_deref() == Some(hall));
+    let members = BTreeSet::from_iter(cells.flat_map(|cell| &cell.nodes).map(String::as_str));
+    ensure!(!members.is_empty(), "no cell of the plant is in a hall named {hall:?}");
+    Ok(all.filter(|node| members.contains(node)).collect())
+}
+
+/// Signs with the newest of the user's secrets that the nodes know. After a replacement, that is
+/// the one which the revision ends.
+fn sign(
+    plant: &Plant,
+    standings: &Standings,
+    earlier: &[Revision],
+    files: Files,
+    reason: &str,
+) -> anyhow::Result<Revision> {
+    let known =
+        earlier.first().map_or_else(|| Tokens::load(plant), |parent| Ok(parent.tokens()))?;
+    let answers = Vec::from_iter(standings.values().flatten());
+    let keys = TokenSecret::signers(plant)?.into_iter().filter_map(|secret| secret.signing_key());
+    for key in keys {
+        let public = key.verifying_key();
+        let Some(token) = known.iter().find(|token| token.key() == Some(public)) else { continue };
+        let is_trusted = match earlier.is_empty() && !answers.is_empty() {
+            true => answers.iter().flat_map(|node| &node.signers).any(|it| it.key == public),
+            false => token.is_valid_at(jiff::Timestamp::now()),
+        };
+        if is_trusted {
+            let id = PlantId::load(plant)?;
+            return Ok(Revision::sign(id, earlier, files, (&token.name, &key), reason)?);
+        }
+    }
+    match earlier.first() {
+        Some(parent) => bail!(
+            "your token is no administrator's in revision {}; it has a lesser role, has ended, or \
+             has yet to be applied by another",
+            parent.id()
+        ),
+        None => bail!(
+            "no node knows your token as an administrator's; before the first revision, run `qgate \
+             init`, hand out the bundles and reload the nodes"
+        ),
+    }
+}

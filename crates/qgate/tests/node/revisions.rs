@@ -1,0 +1,253 @@
+//! `qgate apply` and `qgate revisions` on real nodes.
+
+use std::fs;
+use std::sync::Arc;
+use std::thread;
+
+use qgate_admin::{Client, Offer};
+use qgate_config::keys::{Bundle, TokenSecret};
+use qgate_config::revision::{Files, Revision};
+use qgate_config::{OnDrop, Plant, PlantId};
+use qgate_plant::Signal;
+
+use crate::office::{Office, Ran, listed};
+use crate::rig::{eventually, write};
+
+const LAPTOP: &str = "127.0.9.1";
+const TWO_HALLS: &str = "--cells 2 --halls 2 --controllers 1";
+
+fn with_laptop(plant: &mut Plant) {
+    plant.stations = vec![listed("laptop", LAPTOP, &["*/*"])];
+    plant.cells[0].controllers[0].on_drop = OnDrop::Exception;
+}
+
+fn is_denied(office: &Office, node: usize) -> bool {
+    office.rig.station_at(LAPTOP, node, 0).ask(&write(9)) == [0x86, 1]
+}
+
+fn await_refusal(office: &Office, node: usize, words: &str) {
+    office.rig.await_snapshot(node, |it| it.reload_error.iter().any(|it| it.contains(words)));
+}
+
+#[test]
+fn a_revision_reaches_every_node_and_outlasts_a_crash() {
+    let mut office = Office::start(with_laptop);
+    office.qgate("revisions plant.toml").ends(0, "no revision");
+    office.apply("first").ends(0, "3 of 3 nodes run revision 1.");
+    office.apply("again").ends(0, "3 of 3 nodes run revision 1.");
+    assert!(!is_denied(&office, 0));
+
+    office.rig.cluster.nodes[2].kill();
+    office.rig.plant.stations[0].write.clear();
+    office.apply("MOC-7").ends(1, "2 of 3 nodes run revision 2.").ends(1, &office.name(2));
+    office.rig.cluster.nodes[2].start().unwrap();
+    office.await_revisions(&[2; 3]);
+
+    // No peer can remind this one.
+    office.rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    office.rig.cluster.nodes[2].start().unwrap();
+    office.rig.await_snapshot(2, |it| it.revision.is_some_and(|id| id.number == 2));
+    office.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    office.rig.cluster.wait_until_ready().unwrap();
+    assert!((0..3).all(|node| is_denied(&office, node)));
+
+    office.qgate("revisions plant.toml").ends(0, "admin  first\n2-").ends(0, "admin  MOC-7");
+    office.qgate("revisions plant.toml 1").ends(0, "write = [\"*/*\"]");
+    office.qgate("revisions plant.toml 3").ends(2, "no node that answers has run");
+    office.qgate("revisions plant.toml 1 --to old").succeeds();
+    office.shell("cp old/plant.toml .");
+    office.qgate("apply plant.toml --reason back").ends(0, "revision 3.");
+    assert!(!is_denied(&office, 1));
+}
+
+#[test]
+fn after_the_first_revision_a_reload_takes_only_another() {
+    let mut office = Office::start(with_laptop);
+    office.apply("first").succeeds();
+    let theirs = office.folder.join("etc").join(office.name(1)).join("plant.toml");
+    office.rig.plant.stations[0].write.clear();
+    office.save();
+    fs::copy(office.rig.plant_file(), theirs).unwrap();
+    office.rig.cluster.nodes[1].signal(Signal::HUP);
+    await_refusal(&office, 1, "changes only by signed revisions");
+    assert!(!is_denied(&office, 1));
+    office.qgate("bundle plant.toml --to etc").ends(2, "run `qgate apply` first");
+
+    // One node gets a revision that was signed while none could be reached.
+    office.rig.cluster.nodes.iter().for_each(|node| node.pause());
+    office.apply("offline").ends(2, "nothing changed: no node answers");
+    office.apply("offline --force").ends(1, "0 of 3");
+    office.rig.cluster.nodes.iter().for_each(|node| node.resume());
+    office.hand_out(1);
+    office.await_revisions(&[2; 3]);
+    office.rig.await_snapshot(1, |it| it.reload_error.is_none());
+}
+
+#[test]
+fn a_bad_revision_is_refused_with_its_cause() {
+    let mut office = Office::start(with_laptop);
+    let plant = office.rig.plant.clone();
+    let newest = || Revision::of_key_folder(&plant).unwrap().unwrap();
+    let key = || TokenSecret::signers(&plant).unwrap()[0].signing_key().unwrap();
+    office.apply("first").succeeds();
+    let (first, replaced) = (newest(), key());
+    office.qgate("key replace-admin plant.toml").succeeds();
+    office.apply("second").succeeds();
+    let (second, valid, id) = (newest(), key(), PlantId::load(&plant).unwrap());
+    let files = Bundle::gather(&office.rig.plant_file()).unwrap().files();
+    let with = |path: &str, text: &str| {
+        let mut files = files.clone();
+        files.insert(path, text);
+        files
+    };
+    let sign = |id, parent: &Revision, files: Files, signer| {
+        Revision::sign(id, std::slice::from_ref(parent), files, signer, "test").unwrap()
+    };
+    let (admin, stranger) = (("admin", &valid), [7; 32].into());
+    let outside =
+        format!("tags = '/etc/hostname'\n{}", Plant { tags: None, ..plant.clone() }.to_toml());
+    let cases = [
+        (first.clone(), "is older than 2-"),
+        (sign(id, &first, files.clone(), admin), "without regard to 2-"),
+        (sign(PlantId([1; 16]), &second, files.clone(), admin), "another plant"),
+        (sign(id, &second, files.clone(), ("admin", &stranger)), "is no administrator's"),
+        (sign(id, &second, files.clone(), ("somebody", &valid)), "is no administrator's"),
+        (sign(id, &second, files.clone(), ("admin", &replaced)), "has been revoked"),
+        (sign(id, &second, with("plant.toml", "\ndedline_ms = 5"), admin), "line 2: unknown key"),
+        (sign(id, &second, with("plant.toml", &outside), admin), "damaged"),
+        (sign(id, &second, with("keys/tokens", ""), admin), "without a lasting administrator"),
+        (sign(id, &second, first.files().clone(), admin), "would bring back a token"),
+    ];
+    let client = Client::signer(&plant).unwrap();
+    for (revision, cause) in cases {
+        let offer = Offer { revision: Arc::new(revision), is_rehearsal: false };
+        let mut answers = String::new();
+        client.offer(&[&office.name(0)], &offer, |_, it| answers += &it.unwrap_err().to_string());
+        assert!(answers.contains(cause), "{answers}, and not {cause}");
+    }
+
+    let taken = std::net::TcpListener::bind(office.rig.address(1, 0)).unwrap();
+    office.rig.plant.cells[0].controllers[1].port = taken.local_addr().unwrap().port();
+    office.apply("port").ends(2, "nothing changed").ends(2, "can't listen");
+    office.await_revisions(&[2; 3]);
+    assert!(!is_denied(&office, 0));
+    office.apply("port --force").ends(1, "2 of 3");
+    await_refusal(&office, 1, "can't listen");
+    drop(taken);
+    office.apply("port").ends(0, "3 of 3 nodes run revision 3.");
+}
+
+#[test]
+fn keys_and_tokens_travel_and_an_old_key_folder_revives_none() {
+    let office = Office::start(with_laptop);
+    office.apply("first").succeeds();
+    office.copy_to("backup");
+    let (node, cell) = (office.name(0), &office.rig.plant.cells[0].name);
+    for command in ["replace-admin", "replace-read", &format!("replace --node {node}")] {
+        office.qgate(&format!("key {command} plant.toml")).succeeds();
+    }
+    office.apply("new-keys").ends(0, "revision 2.");
+    office.qgate(&format!("key retire plant.toml --node {node}")).succeeds();
+    office.apply("too-soon").ends(2, "give it its new secret");
+    office.shell(&format!("cp keys/{node}.key etc/{node}/keys"));
+    office.rig.cluster.nodes[0].signal(Signal::HUP);
+    office.rig.await_snapshot(0, |it| it.reload_error.is_none());
+    office.apply("retired").ends(0, "revision 3.");
+    office.qgate("apply backup/plant.toml --reason old").ends(1, "0 of 3");
+
+    office.shell("cd backup/keys && cp *.pub *.sha256 tokens roster revision ../../keys");
+    office.apply("restored").succeeds();
+    office
+        .qgate(&format!("release backup/plant.toml --cell {cell}"))
+        .ends(1, "doesn't accept ours");
+    let newest = Revision::of_key_folder(&office.rig.plant).unwrap().unwrap();
+    assert!(newest.files().text("keys/public-keys").unwrap().contains("retired"));
+    office.await_status(0, |status| status["nodes"][0]["differs_in"] == serde_json::json!([]));
+}
+
+#[test]
+fn of_two_administrators_who_apply_at_once_one_must_look_again() {
+    let office = Office::start(with_laptop);
+    office.apply("first").succeeds();
+    for name in ["one", "two"] {
+        office.copy_to(name);
+        office.shell(&format!("sed -i s/laptop/{name}/ {name}/plant.toml"));
+    }
+    let apply = |name| office.command(&format!("apply {name}/plant.toml --reason {name}"));
+    let started = ["one", "two"].map(apply).map(|mut it| thread::spawn(move || Ran::of(&mut it)));
+    let [one, two] = started.map(|it| it.join().unwrap());
+    assert_eq!([one.code.min(two.code), one.code.max(two.code)], [0, 2], "{one:?} {two:?}");
+
+    let loser = if one.code == 0 { "two" } else { "one" };
+    let told = Ran::of(&mut apply(loser)).ends(2, "Look again").err;
+    Ran::of(apply(loser).args(["--after", told.split_whitespace().last().unwrap()]))
+        .ends(0, "revision 3.");
+}
+
+#[test]
+fn two_children_of_one_parent_are_reported_and_can_be_joined() {
+    let mut office = Office::start_for(TWO_HALLS, with_laptop);
+    office.apply("first").ends(0, "6 of 6");
+    office.copy_to("other");
+    office.shell("sed -i s/laptop/other/ other/plant.toml");
+    office.rig.plant.stations[0].write.clear();
+    office.apply("ours --hall h1").ends(0, "3 of 3 nodes run revision 2.");
+    office.await_revisions(&[2, 2, 2, 1, 1, 1]);
+    office.qgate("status plant.toml").ends(1, "lacks revision 2").ends(1, "lets a station do");
+
+    office.rig.cluster.nodes[..3].iter_mut().for_each(|node| node.kill());
+    office.qgate("apply other/plant.toml --reason theirs").ends(1, "3 of 6 nodes run revision 2.");
+    office.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    office.await_revisions(&[2; 6]);
+    office.qgate("status plant.toml").ends(1, "rival revisions");
+    office.qgate("revisions plant.toml 2").ends(2, "two revisions have that number");
+    let told = office.apply("joined").ends(2, "are rivals").ends(2, "theirs").err;
+    let after = told.split_whitespace().last().unwrap();
+    office.apply(&format!("joined --after {after}")).ends(0, "6 of 6 nodes run revision 3.");
+}
+
+#[test]
+fn nodes_that_slept_through_a_change_of_administrator_catch_up() {
+    let mut office = Office::start_for(TWO_HALLS, with_laptop);
+    office.rig.cluster.nodes[2..].iter_mut().for_each(|node| node.kill());
+    office.qgate("key replace-admin plant.toml").succeeds();
+    office.apply("new-admin").ends(1, "2 of 6 nodes run revision 1.");
+    office.set_scale("10");
+    office.apply("by-the-new-admin").ends(1, "2 of 6 nodes run revision 2.");
+    office.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    office.await_revisions(&[2, 2, 2, 0, 0, 0]);
+    office.apply("the-rest").ends(0, "6 of 6");
+}
+
+#[test]
+fn a_setting_that_needs_a_restart_holds_up_nothing_else() {
+    let mut office = Office::start(with_laptop);
+    office.rig.plant.deadline *= 2;
+    office.rig.plant.stations[0].write.clear();
+    office.apply("slower").ends(1, "3 of 3").ends(1, "deadline_ms");
+    assert!(is_denied(&office, 0));
+    office.qgate("status plant.toml").ends(0, "awaits a restart");
+    for node in 0..3 {
+        office.rig.cluster.nodes[node].stop().unwrap();
+        office.rig.cluster.nodes[node].start().unwrap();
+        office.rig.cluster.wait_until_ready().unwrap();
+    }
+    office.apply("slower").ends(0, "revision 1.");
+}
+
+#[test]
+fn a_damaged_revision_is_fetched_again() {
+    let mut office = Office::start(with_laptop);
+    office.apply("first").succeeds();
+    office.set_scale("10");
+    office.apply("second").succeeds();
+    office.rig.cluster.nodes[1].kill();
+    office.shell(&format!("truncate -s 100 data/{}/revisions/000002-*", office.name(1)));
+    office.rig.cluster.nodes[1].start().unwrap();
+    office.await_revisions(&[2; 3]);
+    let client = Client::new(&office.rig.plant).unwrap();
+    eventually(|| {
+        let headings = client.revisions(&office.name(1)).map_err(|error| error.to_string())?;
+        (headings.len() == 2).then_some(()).ok_or(format!("{headings:?}"))
+    });
+}

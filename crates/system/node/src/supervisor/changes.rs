@@ -1,0 +1,103 @@
+//! The two ways in which a running node is given other files: a reload, and an offered revision.
+
+use std::sync::Arc;
+
+use qgate_admin::{BackendError, Offer, Taken};
+use qgate_config::revision::{Revision, RevisionError, Shelf};
+use qgate_config::{Edition, KeyError, Plant};
+
+use super::{Listeners, Supervisor, editions, room_for_stations};
+use crate::setup::Setup;
+use crate::{Error, Options, revisions};
+
+/// The plant file and its companions on this machine, whether or not the node runs on them.
+pub(super) fn given_files(options: &Options, setup: &Setup) -> Edition {
+    let read = || Edition::load(&Plant::load(&options.plant).ok()?).ok();
+    if setup.revision.is_some() { read().unwrap_or_default() } else { setup.edition.clone() }
+}
+
+/// Once the node runs a revision, this takes up only a later one, and the node's own secret.
+pub(super) fn reload(node: &mut Supervisor) -> Result<(), Error> {
+    let (old, given) = (node.setup(), Plant::load(&node.options.plant)?);
+    let brought = revisions::in_key_folder(&given, old.revision.as_deref())?.map(Arc::new);
+    let new = old.successor(&node.options, given, brought.or_else(|| old.revision.clone()))?;
+    let new = change_over(node, new)?;
+
+    let given = given_files(&node.options, &new);
+    let before = std::mem::replace(&mut node.given, given);
+    let unused = node.given.differences(&new.edition);
+    // A new secret comes with its public key.
+    let is_in_vain = |part| part != "keys" && unused.contains(&part);
+    match new.revision_id() {
+        Some(id) if node.given.differences(&before).into_iter().any(is_in_vain) => {
+            Err(Error::Unsigned(id))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Carries out an offer from `qgate apply`, or of a revision that was fetched from a peer.
+pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, BackendError> {
+    let Offer { revision, is_rehearsal } = offer;
+    let (before, heading) = (node.setup().revision_id(), revision.heading());
+    let taken = take(node, revision, is_rehearsal);
+    match &taken {
+        _ if is_rehearsal || before == Some(heading.id) => {}
+        Ok(_) => node.backend.set_reload_error(None),
+        // A later one has overtaken it on its way here.
+        Err(Error::Revision(RevisionError::Old { .. })) => {}
+        Err(error) => {
+            let id = heading.id;
+            tracing::error!("revision {id} refused, so the node carries on as it was: {error}");
+            node.backend.set_reload_error(Some(error.to_string()));
+        }
+    }
+    // A search may still be reading the files of the one before.
+    let in_use = Vec::from_iter(before.into_iter().chain(node.setup().revision_id()));
+    if let Err(error) = Shelf::of(&node.options.data).tidy(&in_use) {
+        tracing::warn!("can't remove the files of an old revision: {error}");
+    }
+    let taken = taken.map(|setup| Taken { awaits_restart: setup.awaits_restart.map(Into::into) });
+    taken.map_err(|error| match error {
+        // The fault is this machine's, and no reason to keep the revision from the others.
+        Error::Revision(RevisionError::Io { .. })
+        | Error::Keys(KeyError::Io { .. })
+        | Error::Store(_)
+        | Error::System(_) => BackendError::Failed(error.to_string()),
+        _ => BackendError::Refused(error.to_string()),
+    })
+}
+
+fn take(
+    node: &mut Supervisor,
+    new: Arc<Revision>,
+    is_rehearsal: bool,
+) -> Result<Arc<Setup>, Error> {
+    let old = node.setup();
+    if old.revision_id() == Some(new.id()) {
+        return Ok(old);
+    }
+    new.check(old.keys.plant_id(), old.revision_id(), old.access.named())?;
+    let new = old.successor(&node.options, Plant::clone(&old.file), Some(new))?;
+    if !is_rehearsal {
+        return change_over(node, new);
+    }
+    room_for_stations(&new, crate::make_room_for_files()?)?;
+    let mut open = Listeners::new();
+    for cell in new.plant.cells_of(&new.name) {
+        cell.controllers
+            .iter()
+            .try_for_each(|it| node.listen(&new, cell, it, &mut open).map(drop))?;
+    }
+    Ok(Arc::new(new))
+}
+
+fn change_over(node: &mut Supervisor, new: Setup) -> Result<Arc<Setup>, Error> {
+    let (old, new) = (node.setup(), Arc::new(new));
+    node.take_up(&new)?;
+    editions::note_changes(node, &old.edition, &new.edition);
+    let (cells, plant) = (node.cells.len(), &new.edition.plant.digest);
+    let revision = new.revision_id().map(tracing::field::display);
+    tracing::info!(cells, %plant, revision, "reloaded");
+    Ok(new)
+}

@@ -1,0 +1,89 @@
+//! Fetches from its peers the revisions that a node has missed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qgate_config::revision::RevisionId;
+use tokio::time::{Instant, sleep};
+
+use super::monitor::call;
+use super::shared::Shared;
+use crate::{BackendError, ClientError, Offer, Standing};
+
+/// How often the node looks whether a peer has named other files.
+const LOOK_GAP: Duration = Duration::from_millis(100);
+/// The pause between two rounds doubles up to this, since peers can differ for days.
+const ROUND_GAP_MAX: Duration = Duration::from_secs(5);
+/// What made the node refuse a revision may pass, as when a port was in use.
+const REFUSAL_LIFE: Duration = Duration::from_secs(30);
+
+struct Fetcher<'a> {
+    shared: &'a Shared,
+    refused: HashMap<RevisionId, Instant>,
+}
+
+/// Keeps the node as new as its peers, for as long as it is polled.
+pub(super) async fn keep_up(shared: &Shared) {
+    let mut fetcher = Fetcher { shared, refused: HashMap::new() };
+    let (mut next_round, mut gap) = (None, LOOK_GAP);
+    loop {
+        sleep(LOOK_GAP).await;
+        if shared.backend.has_heard_of_other_files() {
+            (next_round, gap) = (Some(Instant::now()), LOOK_GAP);
+        }
+        if next_round.is_some_and(|time| time <= Instant::now()) {
+            gap = ROUND_GAP_MAX.min(2 * gap);
+            next_round = (!fetcher.ask_peers().await).then(|| Instant::now() + gap);
+        }
+    }
+}
+
+impl Fetcher<'_> {
+    /// Says whether there was nothing to ask.
+    async fn ask_peers(&mut self) -> bool {
+        let Ok(own) = self.shared.monitor.snapshot().await else { return false };
+        self.refused.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFE);
+        let mut runs = own.revision.map_or(0, |id| id.number);
+        for peer in own.peers.iter().filter(|peer| peer.plant_differs) {
+            if let Err(error) = self.catch_up_with(&peer.name, &mut runs).await {
+                tracing::debug!(peer = %peer.name, "can't fetch its revision: {error}");
+            }
+        }
+        own.peers.iter().all(|peer| !peer.plant_differs)
+    }
+
+    /// Raises the number of the revision that the node `runs`.
+    async fn catch_up_with(&mut self, peer: &str, runs: &mut u64) -> Result<(), ClientError> {
+        let identity = self.shared.identity();
+        let theirs: Standing = identity.dialer.get(peer, "/api/node/standing").await?;
+        let Some(newest) = theirs.revision.filter(|id| id.number > *runs) else { return Ok(()) };
+        self.fetch(peer, newest, runs).await?;
+        // Its signer may have been made an administrator by one in between.
+        if *runs < newest.number {
+            for heading in identity.dialer.revisions(peer).await? {
+                self.fetch(peer, heading.id, runs).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch(
+        &mut self,
+        peer: &str,
+        id: RevisionId,
+        runs: &mut u64,
+    ) -> Result<(), ClientError> {
+        if id.number <= *runs || self.refused.contains_key(&id) {
+            return Ok(());
+        }
+        let revision = Arc::new(self.shared.identity().dialer.revision(peer, id).await?);
+        let offer = Offer { revision, is_rehearsal: false };
+        match call(&self.shared.backend, |backend| backend.consider(offer)).await {
+            Ok(_) => (*runs, self.refused) = (id.number, HashMap::new()),
+            Err(BackendError::Refused(_)) => _ = self.refused.insert(id, Instant::now()),
+            Err(error) => return Err(ClientError::Failed(error.to_string())),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! The routes that show a node's revisions, and give it a new one.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use jiff::Timestamp;
+use qgate_config::PublicKey;
+use qgate_config::revision::{Heading, Revision, RevisionError};
+use serde::Deserialize;
+
+use super::monitor::call;
+use super::refusal::Refusal;
+use super::shared::Node;
+use crate::{BackendError, Offer, Standing, Taken};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OfferQuery {
+    rehearsal: bool,
+}
+
+pub(super) async fn standing(State(shared): Node) -> Result<Json<Standing>, Refusal> {
+    let (revision, identity) = (shared.monitor.snapshot().await?.revision, shared.identity());
+    let valid = identity.access.named().iter().filter(|it| it.is_valid_at(Timestamp::now()));
+    let signers = valid.filter_map(|token| Some(PublicKey { key: token.key()?, retired: false }));
+    Ok(Json(Standing { revision, signers: signers.collect() }))
+}
+
+pub(super) async fn list(State(shared): Node) -> Result<Json<Vec<Heading>>, Refusal> {
+    Ok(Json(call(&shared.backend, |it| it.shelf()?.headings().map_err(failed)).await?))
+}
+
+pub(super) async fn one(State(shared): Node, Path(name): Path<String>) -> Result<Vec<u8>, Refusal> {
+    let found = call(&shared.backend, move |backend| {
+        let shelf = backend.shelf()?;
+        let id = shelf.ids().map_err(failed)?.into_iter().find(|id| id.to_string() == name);
+        id.map_or(Ok(None), |id| shelf.get(id)).map_err(failed)
+    });
+    let missing = || Refusal(StatusCode::NOT_FOUND, "this node never ran that revision".into());
+    Ok(found.await?.ok_or_else(missing)?.packed().to_vec())
+}
+
+pub(super) async fn offer(
+    State(shared): Node,
+    Query(OfferQuery { rehearsal }): Query<OfferQuery>,
+    packed: Bytes,
+) -> Result<Json<Taken>, Refusal> {
+    let taken = call(&shared.backend, move |backend| {
+        let refused = |error: RevisionError| BackendError::Refused(error.to_string());
+        let revision = Arc::new(Revision::unpack(packed.into()).map_err(refused)?);
+        backend.consider(Offer { revision, is_rehearsal: rehearsal })
+    });
+    Ok(Json(taken.await?))
+}
+
+fn failed(error: RevisionError) -> BackendError {
+    BackendError::Failed(error.to_string())
+}
