@@ -23,6 +23,6 @@ Every table is read, so the cost does grow, by about 2 ms for those 163 more seg
 From an archive of 10 million writes in SeaweedFS over HTTPS on loopback, the question about one register took 0.3 s.
 
 ## Retention
-An archive has the same files as a node, behind one small interface, so every command reads both. For S3 we took `rusty-s3` to sign and `ureq` to send. The commands are synchronous, and credentials come from the environment alone.
+An archive has the same files as a node, behind one small interface, so every command reads both. For S3 we took `rusty-s3` to sign and `ureq` to send, which [`reqwest` later replaced](one-of-each.md). The commands are synchronous, and credentials come from the environment alone.
 
 A node's folder says which segments it has released, but anyone can write that file. So `verify` exits with 2 on such a folder unless it's given the archive or told to skip it, and it never follows a location that the folder names.

@@ -1,17 +1,26 @@
 //! The settings that every outgoing HTTP request shares.
 
+use std::error::Error;
 use std::time::Duration;
+use std::{io, iter};
 
-use ureq::Agent;
-use ureq::config::ConfigBuilder;
-use ureq::tls::{RootCerts, TlsConfig};
-use ureq::typestate::AgentScope;
+use reqwest::Url;
+use reqwest::blocking::Client;
+use reqwest::redirect::Policy;
 
-/// It trusts the machine's authorities, follows no redirect, and leaves each status to its caller.
-pub(crate) fn agent_config(timeout: Duration) -> ConfigBuilder<AgentScope> {
-    Agent::config_builder()
-        .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build())
-        .http_status_as_error(false)
-        .max_redirects(0)
-        .timeout_global(Some(timeout))
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A client for the server at `url`. It trusts the machine's authorities, and follows no redirect.
+pub(crate) fn client(url: &Url, silence_max: Duration) -> io::Result<Client> {
+    let client = Client::builder().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT);
+    // A machine that has no authorities can still speak plain HTTP.
+    let client = if url.scheme() == "http" { client.tls_certs_only([]) } else { client };
+    client.timeout(silence_max).build().map_err(cause)
+}
+
+/// Why a request failed. The error's own words have only its URL, which may hold a secret.
+pub(crate) fn cause(error: reqwest::Error) -> io::Error {
+    let error: &dyn Error = &error.without_url();
+    let root = iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+    io::Error::other(root.to_string())
 }

@@ -1,5 +1,6 @@
 //! An archive in an S3-compatible store.
 
+use std::io::Read;
 use std::time::Duration;
 use std::{env, fmt, io, thread};
 
@@ -7,12 +8,13 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use instant_xml::FromXml;
 use md5::{Digest, Md5};
 use qgate_history::{Blob, FileName, Storage};
+use reqwest::StatusCode;
+use reqwest::blocking::{Client, Response};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
-use ureq::http::{Response, StatusCode};
-use ureq::{Agent, Body};
 
 use crate::error::Error;
+use crate::http;
 use crate::log::printable;
 
 type Result<T, E = qgate_history::Error> = std::result::Result<T, E>;
@@ -20,16 +22,15 @@ type Result<T, E = qgate_history::Error> = std::result::Result<T, E>;
 /// The objects of a bucket whose keys start alike, like a folder.
 #[derive(Clone, Debug)]
 pub(crate) struct Prefix {
-    agent: Agent,
+    client: Client,
     bucket: Bucket,
     credentials: Credentials,
     /// Empty, or ends with a slash.
     prefix: String,
 }
 
-/// How long one request may take. A segment is tens of megabytes.
+/// How long an upload may take. A segment is tens of megabytes.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// Stores answer 5xx now and then, and expect to be asked again.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
@@ -57,16 +58,10 @@ impl Prefix {
         }
         let bucket = Bucket::new(endpoint, UrlStyle::Path, name.to_owned(), region)
             .map_err(|error| refused(&format_args!("AWS_ENDPOINT_URL: {error}")))?;
-        let agent = crate::http::agent_config(REQUEST_TIMEOUT)
-            .max_idle_connections(64)
-            .max_idle_connections_per_host(64)
-            .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_recv_response(Some(ANSWER_TIMEOUT))
-            .build()
-            .new_agent();
+        let client = http::client(bucket.base_url(), ANSWER_TIMEOUT).map_err(|it| refused(&it))?;
         let parts = prefix.split('/').filter(|part| !part.is_empty());
         Ok(Self {
-            agent,
+            client,
             bucket,
             credentials,
             prefix: parts.flat_map(|part| [part, "/"]).collect(),
@@ -94,8 +89,8 @@ impl Prefix {
             token.take().into_iter().for_each(|token| action.with_continuation_token(token));
             let url = action.sign(REQUEST_TIMEOUT);
             let page = self.request("", || {
-                let mut body = success(self.agent.get(url.as_str()).call()?)?.into_body();
-                let xml = body.with_config().limit(LISTING_BYTES_MAX).read_to_string()?;
+                let response = success(self.client.get(url.clone()).send()?)?;
+                let xml = io::read_to_string(response.take(LISTING_BYTES_MAX))?;
                 ListObjectsV2::parse_response(&xml).map_err(|error| Failure::permanent(&error))
             })?;
             keys.extend(page.contents.into_iter().map(|object| object.key));
@@ -147,7 +142,7 @@ impl Storage for Prefix {
         let url =
             self.bucket.head_object(Some(&self.credentials), &self.key(name)).sign(REQUEST_TIMEOUT);
         let size = self.request(name, || {
-            let response = self.agent.head(url.as_str()).call()?;
+            let response = self.client.head(url.clone()).send()?;
             if response.status() == StatusCode::NOT_FOUND {
                 return Ok(None);
             }
@@ -170,12 +165,13 @@ impl Storage for Prefix {
         headers.iter().for_each(|&(name, value)| action.headers_mut().insert(name, value));
         let url = action.sign(REQUEST_TIMEOUT);
         self.request(name, || {
-            // Without this, a store that refuses early resets the connection under its own answer.
-            let request = self.agent.put(url.as_str()).header("expect", "100-continue");
+            let request = self.client.put(url.clone()).timeout(REQUEST_TIMEOUT);
             let request = headers.iter().fold(request, |r, &(name, value)| r.header(name, value));
-            match request.send(bytes)? {
-                response if response.status() == StatusCode::PRECONDITION_FAILED => Ok(()),
-                response => success(response).map(drop),
+            match request.body(bytes.to_vec()).send() {
+                Ok(response) if response.status() == StatusCode::PRECONDITION_FAILED => Ok(()),
+                // A store that says so early may reset the connection under its own answer.
+                Err(_) if matches!(self.open(name), Ok(Some(_))) => Ok(()),
+                response => success(response?).map(drop),
             }
         })
     }
@@ -197,13 +193,14 @@ impl Blob for Object {
         if len == 0 {
             return Ok(Vec::new());
         }
-        let Prefix { agent, bucket, credentials, .. } = &self.home;
+        let Prefix { client, bucket, credentials, .. } = &self.home;
         let url =
             bucket.get_object(Some(credentials), &self.home.key(self.name)).sign(REQUEST_TIMEOUT);
         let range = format!("bytes={offset}-{}", offset + len - 1);
         self.home.request(self.name, || {
-            let response = success(agent.get(url.as_str()).header("range", &range).call()?)?;
-            let bytes = response.into_body().with_config().limit(len + 1).read_to_vec()?;
+            let response = success(client.get(url.clone()).header("range", &range).send()?)?;
+            let mut bytes = Vec::new();
+            response.take(len + 1).read_to_end(&mut bytes)?;
             let whole = bytes.len() as u64 == len;
             whole
                 .then_some(bytes)
@@ -231,9 +228,15 @@ impl Failure {
     }
 }
 
-impl From<ureq::Error> for Failure {
-    fn from(error: ureq::Error) -> Self {
-        Self { cause: io::Error::other(error.to_string()), is_transient: true }
+impl From<io::Error> for Failure {
+    fn from(cause: io::Error) -> Self {
+        Self { cause, is_transient: true }
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        http::cause(error).into()
     }
 }
 
@@ -245,7 +248,7 @@ struct ErrorBody {
     message: Option<String>,
 }
 
-fn success(response: Response<Body>) -> Result<Response<Body>, Failure> {
+fn success(response: Response) -> Result<Response, Failure> {
     let status = response.status();
     let cure = match status {
         _ if status.is_success() => return Ok(response),
@@ -253,7 +256,7 @@ fn success(response: Response<Body>) -> Result<Response<Body>, Failure> {
         StatusCode::NOT_FOUND => "; check that the bucket exists",
         _ => "",
     };
-    let xml = response.into_body().with_config().limit(ERROR_BYTES_MAX).read_to_string();
+    let xml = io::read_to_string(response.take(ERROR_BYTES_MAX));
     let body = xml.ok().and_then(|xml| instant_xml::from_str::<ErrorBody>(&xml).ok());
     if body.as_ref().is_some_and(|body| body.code == "InvalidObjectState") {
         return Err(Failure { cause: io::Error::other(Cold), is_transient: false });

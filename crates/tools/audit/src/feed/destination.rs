@@ -11,8 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_device_io::unacknowledged_bytes;
-use ureq::http::header::AUTHORIZATION;
-use ureq::http::{StatusCode, Uri};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE};
+use reqwest::{StatusCode, Url};
 
 use crate::http;
 
@@ -151,12 +151,13 @@ fn has_closed(mut stream: &TcpStream) -> io::Result<bool> {
 }
 
 fn post(url: &str, text: &[u8]) -> io::Result<()> {
-    let agent = http::agent_config(NETWORK_TIMEOUT).build().new_agent();
-    let mut request = agent.post(url).content_type("application/x-ndjson");
+    let url = Url::parse(url).map_err(io::Error::other)?;
+    let client = http::client(&url, NETWORK_TIMEOUT)?;
+    let mut request = client.post(url).header(CONTENT_TYPE, "application/x-ndjson");
     if let Ok(credentials) = std::env::var(AUTHORIZATION_VARIABLE) {
         request = request.header(AUTHORIZATION, credentials);
     }
-    let status = request.send(text).map_err(ureq::Error::into_io)?.status();
+    let status = request.body(text.to_vec()).send().map_err(http::cause)?.status();
     let kind = match status {
         _ if status.is_success() => return Ok(()),
         StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
@@ -180,7 +181,7 @@ impl FromStr for Destination {
             }
             None => Ok(Self::File(text.into())),
             Some(("tcp", address)) if has_port(address) => Ok(Self::Tcp(address.to_owned())),
-            Some(("http" | "https", _)) if text.parse::<Uri>().is_ok() => {
+            Some(("http" | "https", _)) if text.parse::<Url>().is_ok() => {
                 Ok(Self::Http(text.to_owned()))
             }
             Some(("udp", _)) => Err("UDP can lose lines unnoticed; use tcp://HOST:PORT"),
@@ -197,9 +198,8 @@ impl fmt::Display for Destination {
             Self::Tcp(address) => write!(f, "tcp://{address}"),
             // The rest of a URL may hold a secret.
             Self::Http(url) => {
-                let uri = url.parse::<Uri>().unwrap_or_default();
-                let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next());
-                write!(f, "{}://{}", uri.scheme_str().unwrap_or("http"), host.unwrap_or_default())
+                let url = Url::parse(url).map_err(|_| fmt::Error)?;
+                f.write_str(&url.origin().ascii_serialization())
             }
         }
     }
