@@ -23,3 +23,6 @@ The first fix covered only cells that the roster knows to have run, and a roster
 The second gave no note at all. Another model showed that it passed off the short copy of a node that had been down as whole. The test was seen to fail with that fix too, and that model's script now passes.
 That model also showed that the witness no longer raised its alarm when all three such nodes had lost the cell. `a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell` was seen to fail before that was mended.
 With that alarm, a false one came back. A witness whose roster is from before a move takes the former nodes' copies of a removed cell for all that is left. `a_witness_with_an_old_roster_raises_no_alarm_for_a_removed_cell_on_older_nodes` shows it, and is expected to fail.
+
+## How it ended
+The commands no longer serve running nodes of 0.3.0 or earlier. The code for those nodes and the tests of it were deleted. Their stored data still opens.

@@ -20,3 +20,6 @@ None.
 
 ## Attempts
 None has been made. It was found too late for a fix to be tested.
+
+## How it ended
+The commands no longer serve running nodes of 0.3.0 or earlier. The code for those nodes and the tests of it were deleted. Their stored data still opens.

@@ -2,13 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::Read;
 use std::sync::Arc;
 
 use qgate_audit::log::{self, Labels, Query, Utc, Window};
-use qgate_audit::search::{
-    Account, Bounds, Gap, Item, Items, Nodes, Remote, Replica, Request, Searcher,
-};
+use qgate_audit::search::{Account, Bounds, Gap, Item, Items, Replica, Request, Searcher};
 use qgate_audit::tags::Tags;
 use qgate_audit::witness::Witness;
 use qgate_audit::{Error, export};
@@ -127,11 +124,6 @@ fn a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left() {
     let is_of_paint = |line: &&Value| line["cell"] == "paint";
     let lines = ask(&mut FolderNodes::of(&site).remote(), "partial=true").unwrap();
     assert_eq!(lines.iter().filter(is_of_paint).count(), 100);
-    let older = FolderNodes::of(&site);
-    NODES.iter().for_each(|node| older.say(node, Account::Guards([].into())));
-    let lines = ask(&mut older.remote(), "partial=true").unwrap();
-    assert_eq!(lines.iter().filter(is_of_paint).count(), 100, "on nodes that await the upgrade");
-    assert!(lack(&mut older.remote(), "cell=paint").contains("quorum"));
     let folders = Arc::new(Folders { nodes: FolderNodes::of(&site), site });
     assert_eq!(run_once(&folders).1.iter().filter(is_of_paint).count(), 102);
 
@@ -143,63 +135,8 @@ fn a_removed_cell_is_still_read_and_is_noted_once_its_nodes_have_left() {
     assert_eq!([0, 1].map(|_| run_once(&folders).0.lines), [1, 0]);
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "left: [false, true]")]
-fn a_removed_cell_that_never_ran_fails_no_search_on_nodes_of_an_earlier_release() {
-    let mut site = Site::new();
-    site.add_nodes(&["d", "e", "f"]);
-    NODES.iter().for_each(|node| site.open(node).close().unwrap());
-    let text = fs::read_to_string(site.path("plant")).unwrap();
-    let text = text.replace("'paint'\nnodes=['a','b','c']", "'wash'\nnodes=['d','e','f']");
-    fs::write(site.path("plant"), text).unwrap();
-    let nodes = FolderNodes::of(&site);
-    let is_missed = [Account::Keeps, Account::Guards].map(|account| {
-        NODES.iter().for_each(|node| nodes.say(node, account([].into())));
-        let lines = ask(&mut nodes.remote(), "partial=true").unwrap();
-        lines.iter().any(|it| it["gap"] == "unanswered" && it["cells"][0] == "paint")
-    });
-    assert_eq!(is_missed, [false, false]);
-}
-
-/// This is a known issue. Such a node answers without waiting for its disk.
-#[test]
-#[should_panic(expected = "no node that answered has its newest records")]
-fn a_witness_sees_a_busy_cell_on_nodes_of_an_earlier_release() {
-    let bodies = traffic(100);
-    let site = Site::honest(&NODES, &bodies);
-    let (nodes, replica) = (FolderNodes::of(&site), in_quorum(bodies.len() as u64 + 1));
-    let account = Account::Guards([("paint".to_owned(), replica)].into());
-    NODES.iter().for_each(|node| nodes.say(node, account.clone()));
-    let mut witness = Witness::open(&site.path("witness")).unwrap();
-    let round = witness.round(&plant(&site), &nodes.remote()).unwrap();
-    assert!(round.unseen.is_empty(), "{round:?}");
-}
-
-/// This is a known issue.
-#[test]
-#[should_panic(expected = "Shrunk")]
-fn a_witness_with_an_old_roster_raises_no_alarm_for_a_removed_cell_on_older_nodes() {
-    let bodies = traffic(100);
-    let mut site = Site::honest(&NODES, &bodies);
-    site.add_nodes(&["d", "e", "f"]);
-    let mut witness = Witness::open(&site.path("witness")).unwrap();
-    witness.round(&plant(&site), &FolderNodes::of(&site).remote()).unwrap();
-    NODES.iter().for_each(|node| site.fill(node, &bodies[..bodies.len() - 2], &[]));
-    ["d", "e", "f"].iter().for_each(|node| site.fill(node, &bodies, &[]));
-    let text = fs::read_to_string(site.path("plant")).unwrap();
-    let text = text.replace("'paint'\nnodes=['a','b','c']", "'wash'\nnodes=['d','e','f']");
-    fs::write(site.path("plant"), text).unwrap();
-    let older = FolderNodes::of(&site);
-    for node in ["a", "b", "c", "d", "e", "f"] {
-        older.say(node, Account::Guards([].into()));
-    }
-    let alarms = witness.round(&plant(&site), &older.remote()).unwrap().alarms;
-    assert!(alarms.is_empty(), "{alarms:?}");
-}
-
-#[test]
-fn a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell() {
+fn a_witness_sees_that_nodes_which_list_no_records_have_lost_a_removed_cell() {
     let mut site = Site::honest(&NODES, &traffic(100));
     site.add_nodes(&["d", "e", "f"]);
     let mut witness = Witness::open(&site.path("witness")).unwrap();
@@ -209,9 +146,9 @@ fn a_witness_sees_that_nodes_of_an_earlier_release_have_lost_a_removed_cell() {
     fs::write(site.path("plant"), text).unwrap();
     let alarms = NODES.map(|emptied| {
         site.fill(emptied, &[], &[]);
-        let older = FolderNodes::of(&site);
-        NODES.iter().for_each(|node| older.say(node, Account::Guards([].into())));
-        witness.round(&plant(&site), &older.remote()).unwrap().alarms.len()
+        let nodes = FolderNodes::of(&site);
+        NODES.iter().for_each(|node| nodes.say(node, Account::Keeps([].into())));
+        witness.round(&plant(&site), &nodes.remote()).unwrap().alarms.len()
     });
     assert_eq!(alarms, [0, 0, 1]);
 }
@@ -507,29 +444,4 @@ fn a_search_of_the_time_after_a_cell_was_retired_does_not_miss_it() {
     let remote = &mut FolderNodes::of(&site).remote();
     assert_eq!(ask(remote, "last=2").unwrap().len(), 2);
     assert!(lack(remote, "last=3").contains("has left the plant"));
-}
-
-#[test]
-fn a_cell_that_is_not_upgraded_yet_can_be_exported() {
-    struct Older(Arc<FolderNodes>);
-    impl Nodes for Older {
-        fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
-            self.0.accounts(nodes)
-        }
-
-        fn ask(
-            &self,
-            node: &str,
-            route: &str,
-            query: &str,
-        ) -> Result<Box<dyn Read + Send>, String> {
-            Query::from_url_query(query).map_err(|error| error.to_string())?;
-            self.0.ask(node, route, query)
-        }
-    }
-    let site = Site::honest(&NODES, &traffic(10));
-    let remote = Remote::new(&plant(&site), Arc::new(Older(FolderNodes::of(&site)))).unwrap();
-    let (window, tags, mut out) = (Window::default(), Tags::default(), Vec::new());
-    let fetched = export::fetch(&remote, &plant(&site), "paint", &window, &tags, &mut out).unwrap();
-    assert_eq!(fetched.report.copies[0].writes, 10);
 }

@@ -64,8 +64,6 @@ pub(crate) struct StationTotals {
     pub(crate) poll_round_trip: Distribution,
     pub(crate) wrong_answers: u64,
     pub(crate) disconnections: u64,
-    /// Records before 0.3.0 lack it.
-    #[serde(default)]
     pub(crate) blockages: Vec<Blockage>,
 }
 
@@ -117,15 +115,12 @@ pub(crate) struct Arrival {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ControllerTotals {
     pub(crate) busiest_ns: u64,
-    /// The most writes and polls that one of them served. Records of 0.1.0 lack it.
-    #[serde(default)]
+    /// The most writes and polls that one of them served.
     pub(crate) busiest_requests: u64,
     /// The writes and polls that they all served.
-    #[serde(default)]
     pub(crate) requests: u64,
     pub(crate) malformed: u64,
-    /// How many writes came from each address. Records before 0.3.0 lack it.
-    #[serde(default)]
+    /// How many writes came from each address.
     pub(crate) writes_from: BTreeMap<IpAddr, u64>,
     pub(crate) connections_peak: usize,
 }

@@ -23,12 +23,9 @@ pub(crate) fn account(node: &str, report: &Result<Report, ClientError>) -> Accou
         (name.clone(), replica)
     };
     match report {
-        Ok(Report { snapshot, .. }) => {
-            let cells = snapshot.cells.iter().chain(&snapshot.removed_cells).map(replica).collect();
-            let is_older =
-                ["0.1.", "0.2.", "0.3."].iter().any(|it| snapshot.version.starts_with(it));
-            if is_older { Account::Guards(cells) } else { Account::Keeps(cells) }
-        }
+        Ok(Report { snapshot, .. }) => Account::Keeps(
+            snapshot.cells.iter().chain(&snapshot.removed_cells).map(replica).collect(),
+        ),
         Err(ClientError::Silent) => Account::Silent,
         Err(_) => Account::Failed,
     }

@@ -192,9 +192,9 @@ impl Witness {
         let signed = reach(known.clone().map(|head| head.len));
         let lacks_quorum = standing.doubt.is_some_and(Gap::is_passing);
         // A removed cell may never have been copied to new disks, so one silent node may have it all.
-        let may_be_elsewhere = standing.is_removed && lacks_quorum && !standing.is_unlisted;
+        let may_be_elsewhere = standing.is_removed && lacks_quorum;
         // A node may hold a removed cell that it doesn't list, so then all the disks must say so.
-        let have_answered = match standing.is_gone || standing.is_unlisted {
+        let have_answered = match standing.is_gone {
             true => states.len() == standing.candidates.len(),
             false => answered.count() > 1,
         };

@@ -159,8 +159,7 @@ impl Survey {
     ) -> anyhow::Result<()> {
         for node in roster.members(cell).into_iter().flatten() {
             let why = match self.answers.get(node) {
-                Some(Answer::Running(node)) if names_its_devices(node) => continue,
-                Some(Answer::Running(_)) => "it runs an older release",
+                Some(Answer::Running(_)) => continue,
                 Some(Answer::Stopped) => "it is stopped",
                 Some(Answer::Unknown(why)) => why,
                 None if still_listens(plant, roster, node) => UNLISTED,
@@ -174,10 +173,6 @@ impl Survey {
         }
         Ok(())
     }
-}
-
-fn names_its_devices(node: &Snapshot) -> bool {
-    node.cells.iter().flat_map(|cell| &cell.controllers).all(|it| it.address.is_some())
 }
 
 /// Whether something takes connections at the last address of a node that has left the file.

@@ -51,11 +51,7 @@ pub fn fetch(
     let tag = owed_tag.map(|tag| format!("&owed_tag={tag}")).unwrap_or_default();
     let mut failures = Vec::new();
     for node in candidates.into_iter().map(|candidate| candidate.node) {
-        let ask = |query: &str| remote.nodes().ask(&node, "export", query);
-        // A plant is upgraded cell by cell, and a node of the release before can't wait for its disk.
-        let answer = ask(&format!("owed={owed}{tag}&{query}"));
-        let is_older = |why: &str| why.contains("no field named \"owed\"");
-        match answer.or_else(|why| if is_older(&why) { ask(&query) } else { Err(why) }) {
+        match remote.nodes().ask(&node, "export", &format!("owed={owed}{tag}&{query}")) {
             Ok(answer) => {
                 let place = format!("the export from {node}");
                 let (mut unsigned, mut notes) = (0, Vec::new());

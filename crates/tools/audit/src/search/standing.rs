@@ -43,8 +43,6 @@ pub trait Nodes: Send + Sync {
 pub enum Account {
     /// Its replica of each cell. A cell that has moved away isn't among them.
     Keeps(BTreeMap<String, Replica>),
-    /// The same from a release before 0.4.0, which says nothing of the removed cells on its disk.
-    Guards(BTreeMap<String, Replica>),
     /// It kept the question waiting.
     Silent,
     /// It couldn't be asked, or gave no usable answer.
@@ -64,7 +62,7 @@ pub struct Replica {
     pub is_halted: bool,
     /// How many records it knows to be committed. Its disk may have fewer.
     pub committed: u64,
-    /// The start of the last one's hash. A node of an earlier release doesn't say.
+    /// The start of the last one's hash.
     pub tag: Option<u64>,
     /// How many records it has, committed or not.
     pub len: u64,
@@ -89,8 +87,6 @@ pub(crate) struct Standing {
     pub(crate) is_gone: bool,
     /// That is because its nodes have left the plant file too.
     pub(crate) has_left: bool,
-    /// It has left the plant file, and its nodes are of a release that doesn't list such a cell.
-    pub(crate) is_unlisted: bool,
 }
 
 /// A node that may have a cell's chain.
@@ -177,7 +173,7 @@ impl Homes {
 
     fn standing(&self, cell: &str, accounts: &BTreeMap<String, Account>) -> Standing {
         let replica = |node: &String| match accounts.get(node)? {
-            Account::Keeps(cells) | Account::Guards(cells) => cells.get(cell).copied(),
+            Account::Keeps(cells) => cells.get(cell).copied(),
             Account::Silent | Account::Failed => None,
         };
         let keepers = accounts.keys().filter(|node| replica(node).is_some());
@@ -188,7 +184,6 @@ impl Homes {
         let is_vouched = in_quorum().any(|replica| replica.leads || replicas.len() > 1);
         let (home, is_removed) = (self.home(cell), self.removed.contains(cell));
         let has_left = replicas.is_empty() && home.len() < 2;
-        let is_older = |node: &String| matches!(accounts.get(node), Some(Account::Guards(_)));
         let has_answered = |node: &String| matches!(accounts.get(node), Some(Account::Keeps(_)));
         // Such a cell takes no more writes, and no node is left to wait for.
         let is_stranded =
@@ -228,7 +223,6 @@ impl Homes {
             is_removed,
             is_gone: has_left || is_stranded && longest == 0,
             has_left,
-            is_unlisted: is_removed && home.len() > 1 && home.iter().all(is_older),
         }
     }
 }
