@@ -69,7 +69,8 @@ def main() -> int:
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, options), chosen))
     if not options.names:
-        listed = known_issues((ROOT / "docs/known-issues.md").read_text())
+        pages = (ROOT / "docs" / name for name in ("known-issues.md", "assumptions.md"))
+        listed = known_issues("".join(map(Path.read_text, pages)))
         shown = {case.BUG for case in every.values() if case.EXPECT != Expect.SOUND}
         if listed != shown:
             print(f"FAILED: the known issues and the cases differ in {listed ^ shown}")
