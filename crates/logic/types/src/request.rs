@@ -1,7 +1,12 @@
 //! What names a station's request, and how it can end.
 
+use std::time::Duration;
+
 use qgate_chain::DropReason;
 use smallvec::SmallVec;
+
+/// No station's timeout is shorter.
+pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
 /// A PDU, which needs no allocation unless it has more than about twenty registers.
 pub type Pdu = SmallVec<[u8; 48]>;

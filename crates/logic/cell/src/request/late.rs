@@ -6,14 +6,12 @@
 use std::time::Duration;
 
 use qgate_consensus::{Instant, Timing};
+pub use qgate_types::TIMEOUT_MIN;
 
 use super::Request;
 
 /// How long the gate may hold up a reply. Common clients give up after 500 ms.
 pub(crate) const DELAY_MAX: Duration = Duration::from_millis(300);
-
-/// No station's timeout is shorter.
-pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
 /// From when a request's reply is kept back.
 #[derive(Clone, Copy)]

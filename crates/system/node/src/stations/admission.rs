@@ -42,7 +42,10 @@ impl Stations {
                 None => gone.push(slot),
             }
         }
-        self.connections.iter_mut().for_each(|(_, connection)| connection.identity = None);
+        for (_, connection) in &mut self.connections {
+            connection.identity = None;
+            connection.session.adapt_to(self.ports[connection.port].session_settings());
+        }
         let is_closed = |port| gone.contains(&port) || self.ports[port].plan.is_released;
         let stranded = self.connections.iter().filter(|(_, each)| is_closed(each.port));
         for slot in Vec::from_iter(stranded.map(|(slot, _)| slot)) {
@@ -133,7 +136,12 @@ impl Stations {
         self.registry.register(&mut socket, EventSource::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
-        let mut connection = Connection::new(id, port, (socket, station), empty_at)?;
+        let mut connection = Connection::new(
+            id,
+            (port, self.ports[port].session_settings()),
+            (socket, station),
+            empty_at,
+        )?;
         connection.opened_at = connection.opened_at.max(self.ports[port].listening_since);
         connection.identity = Some(self.ports[port].identify(station));
         if !connection.is_local {
@@ -171,7 +179,7 @@ impl Stations {
         let rivals = self.connections.iter().filter(|(_, c)| port.is_none_or(|it| c.port == it));
         let is_shut_out = StationIdentity::is_shut_out;
         let unknown = rivals.clone().find(|(_, c)| c.identity.as_ref().is_some_and(is_shut_out));
-        let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.active_at));
+        let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.session.active_at()));
         let slot = unknown.map(|(slot, _)| slot).or_else(|| eviction::most_expendable(rivals));
         let Some(slot) = slot else { return };
         if let Some(count) = self.crowding_log.admit(now) {

@@ -7,6 +7,7 @@
 //! - The kernel's receive timestamp. TCP merges segments and keeps the newest one's, so it speaks
 //!   only for the last byte received, and not even for that once a FIN has been merged in.
 
+use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -15,21 +16,16 @@ use mio::net::TcpStream;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use qgate_cell::{Instant, Now};
 use qgate_chain::WallTime;
+use qgate_session::Received;
 
 use crate::clock;
 
 /// A bound that is this close is good enough for a deadline.
 const TIGHT: Duration = Duration::from_millis(2);
 
-/// What one read brought.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Receipt {
-    /// How many bytes were read; none means that the station has closed its side.
-    pub(super) len: usize,
-    /// The last of those bytes arrived no earlier than this.
-    pub(super) last_byte: Instant,
-    /// When they did, for the record: all of them had come by then.
-    pub(super) time: Now,
+thread_local! {
+    /// Each event loop watches the wall clock for all its connections.
+    pub(super) static STAMPS: RefCell<Stamps> = RefCell::default();
 }
 
 /// Reads from a socket that was empty at `empty_at`.
@@ -39,12 +35,12 @@ pub(super) fn receive(
     buffer: &mut [u8],
     empty_at: Now,
     now: Now,
-) -> io::Result<Receipt> {
+) -> io::Result<Received> {
     let (len, stamp) = read_stamped(socket, buffer)?;
     if now.instant.since(empty_at.instant) <= TIGHT {
         // It may have come since `now` was read. A stamp that is further off has met a step.
         let stamp = stamp.filter(|&it| empty_at.wall <= it && it.since(now.wall) <= TIGHT);
-        return Ok(Receipt { len, last_byte: empty_at.instant, time: dated(stamp, now) });
+        return Ok(Received { len, last_byte: empty_at.instant, time: dated(stamp, now) });
     }
     qgate_tally::Step::LateRead.count();
     let after = clock::now();
@@ -54,7 +50,7 @@ pub(super) fn receive(
     let last_byte = exact.unwrap_or(empty_at.instant);
     // A segment that waited behind a lost one is stamped before the one that has now filled the gap.
     let stamp = placed.and(stamp).map(|stamp| stamp.max(empty_at.wall));
-    Ok(Receipt { len, last_byte, time: dated(stamp, after) })
+    Ok(Received { len, last_byte, time: dated(stamp, after) })
 }
 
 /// The moment of `stamp` on both clocks, or else `now`.

@@ -35,7 +35,8 @@ impl Stations {
             return None;
         }
         let remote = self.connections.iter().filter(|(_, each)| !each.is_local);
-        let mut stations = Vec::from_iter(remote.map(|(_, each)| (each.active_at, each.station)));
+        let mut stations =
+            Vec::from_iter(remote.map(|(_, each)| (each.session.active_at(), each.station)));
         stations.sort_by_key(|&(active_at, station)| (station.ip(), Reverse(active_at)));
         stations.dedup_by_key(|(_, station)| station.ip());
         stations.sort_by_key(|&(active_at, _)| Reverse(active_at));
@@ -65,7 +66,8 @@ impl Stations {
             let station = self.connections[slot].station;
             tracing::warn!(%station, count, "reset a connection whose station was out of reach");
         }
-        self.connections[slot].reset_on_close();
+        self.connections[slot].socket.reset_on_close();
+        self.connections[slot].is_reset = true;
         self.close(slot);
     }
 }

@@ -25,7 +25,7 @@ impl Stations {
         self.ports[slot].serve(epoch);
         let former = self.connections.iter().filter(|(_, it)| it.port == slot && !it.is_parked());
         for former in Vec::from_iter(former.map(|(slot, _)| slot)) {
-            self.connections[former].end_input();
+            self.connections[former].session.end_input();
             self.schedule(former);
         }
     }
@@ -38,10 +38,11 @@ impl Stations {
     }
 
     /// The controller at whose floating address a connection's station still waits.
-    pub(crate) fn waits_at_floating_address(&self, connection: u64) -> Option<ControllerId> {
-        let connection = &self.connections[self.slot_of(connection)?];
+    pub(crate) fn waits_at_floating_address(&mut self, connection: u64) -> Option<ControllerId> {
+        let connection = self.slot_of(connection).map(|slot| &mut self.connections[slot])?;
         let plan = &self.ports[connection.port].plan;
-        (plan.listener.is_floating && connection.is_station_waiting()).then_some(plan.controller)
+        (plan.listener.is_floating && connection.session.is_station_waiting(&mut connection.socket))
+            .then_some(plan.controller)
     }
 
     /// Acts on [`Event::Adopt`](qgate_cell::Event::Adopt).
@@ -56,7 +57,7 @@ impl Stations {
         let socket = qgate_address::adopt(address, idle)?;
         set_connection_options(&socket)?;
         if let Some(slot) = self.admit(port, (socket.into(), idle.station), now)? {
-            self.connections[slot].resume(idle);
+            self.connections[slot].session.resume(clock::instant(), idle);
         }
         Ok(())
     }

@@ -5,19 +5,14 @@ mod arrival;
 mod backlogs;
 mod connection;
 mod floating;
-mod framing;
-mod freshness;
-mod padding;
 mod paths;
 mod port;
-mod presence;
 mod readers;
-mod repeats;
 mod requests;
 mod room;
+mod socket;
 #[cfg(test)]
 mod tests;
-mod tries;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -27,19 +22,16 @@ use mio::Registry;
 use mio::event::Event;
 use qgate_backlog::NetworkContact;
 use qgate_cell::{ControllerId, Instant, Leaving, Now, Reply, Ticket, Timing};
-use qgate_chain::DropReason;
-use qgate_config::OnDrop;
 use qgate_load::Intake;
-use qgate_modbus::Exception;
+use qgate_session::Scratch;
 use slab::Slab;
 
-use self::connection::{Connection, ReadState};
+use self::connection::Connection;
 pub(crate) use self::floating::StationChange;
 use self::paths::Paths;
 use self::port::Port;
 pub(crate) use self::port::{Listener, PortPlan, listen};
 pub(crate) use self::room::Room;
-use self::tries::Told;
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -76,7 +68,9 @@ pub(crate) struct Stations {
     unread_writes: Vec<(ControllerId, u64)>,
     reach: NetworkContact,
     paths: Paths,
-    reader: ReadState,
+    scratch: Scratch,
+    /// When the turn began.
+    now: Instant,
     crowding_log: Throttle,
     reset_log: Throttle,
     doubt_log: Throttle,
@@ -114,7 +108,8 @@ impl Stations {
             unread_writes: Vec::new(),
             reach: NetworkContact::new(clock::instant()),
             paths: Paths::default(),
-            reader: ReadState::default(),
+            scratch: Scratch::default(),
+            now: clock::instant(),
             crowding_log: Throttle::default(),
             reset_log: Throttle::default(),
             doubt_log: Throttle::default(),
@@ -129,7 +124,8 @@ impl Stations {
     /// Starts loading what a reply on that connection uses beyond it.
     pub(crate) fn prefetch_for_reply(&self, id: u64) {
         if let Some(connection) = self.slot_of(id).map(|slot| &self.connections[slot]) {
-            connection.prefetch_for_reply();
+            connection.session.prefetch_for_reply();
+            connection.admission.prefetch();
             qgate_prefetch::prefetch(&self.ports[connection.port].plan.settings);
         }
     }
@@ -156,17 +152,18 @@ impl Stations {
 
     /// Has the answers that have gathered sent, and paused requests read, if their time has come.
     pub(crate) fn handle_time(&mut self, now: Instant, timing: Timing) {
+        self.now = now;
         while let Some(&(_, id)) = self.pausing.first().filter(|&&(at, _)| at <= now) {
             self.pausing.pop_first();
             let Some(slot) = self.slot_of(id) else { continue };
-            self.connections[slot].end_pause();
+            self.connections[slot].session.end_pause();
             self.schedule(slot);
         }
         if self.gathers_until.is_none_or(|until| now >= until) {
             self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
             while let Some(id) = self.gathering.pop() {
                 let Some(slot) = self.slot_of(id) else { continue };
-                self.connections[slot].send_soon();
+                self.connections[slot].session.send_soon();
                 self.schedule(slot);
             }
         }
@@ -179,45 +176,30 @@ impl Stations {
             return self.kept_back.push(ticket);
         };
         let connection = &mut self.connections[slot];
-        connection.outstanding -= 1;
-        self.busy -= usize::from(connection.outstanding == 0);
+        let is_last = connection.session.outstanding() == 1;
+        self.busy -= usize::from(is_last);
         let timing = self.ports[connection.port].timing();
         let was_write =
             connection.admission.handle_reply(&mut self.intake, &timing, ticket, reply, waited);
-        let may_gather = self.gathers_until.is_some() && !was_write && connection.outstanding > 0;
-        if may_gather && connection.unsent_bytes() == 0 {
+        let may_gather = self.gathers_until.is_some() && !was_write && !is_last;
+        if may_gather && connection.session.unsent_bytes() == 0 {
             self.gathering.push(connection.id);
         }
-        let refusal = match reply {
-            Reply::Dropped(DropReason::Denied) => Exception::ILLEGAL_FUNCTION,
-            _ => Exception::GATEWAY_NO_PATH,
-        };
-        let refusal = refusal.reply_to(ticket.function);
-        let pdu = match (reply, self.ports[connection.port].plan.settings.on_drop) {
-            (Reply::Answer(pdu), _) => Some((Told::Answer, &pdu[..])),
-            (Reply::Dropped(_), OnDrop::Exception) => Some((Told::Refusal, &refusal[..])),
-            (Reply::Dropped(_), OnDrop::Silence) | (Reply::Silence, _) => None,
-        };
-        if let Some((told, pdu)) = pdu {
-            // A station that has sent its FIN still gets the answer, in case it only half closed.
-            let added = connection.push_reply(ticket, told, pdu);
-            self.unsent_bytes += added;
-            if added == 0 && !connection.has_answered(ticket) {
-                self.kept_back.push(ticket);
-            }
-        } else if ticket.unit != 0 || !self.ports[connection.port].plan.settings.broadcast_unit_0 {
-            // A broadcast's sender expects no reply.
-            connection.handle_silence(ticket);
-        }
+        let session = &mut connection.session;
+        self.unsent_bytes -= session.unsent_bytes();
+        session.handle_reply(self.now, ticket, reply.clone());
+        self.unsent_bytes += session.unsent_bytes();
+        self.kept_back.extend(std::iter::from_fn(|| session.poll_kept_back()));
         if !may_gather {
-            connection.send_soon();
+            session.send_soon();
         }
         self.schedule(slot);
     }
 
     /// Whether neither end has begun to close a connection.
-    pub(crate) fn is_open(&self, connection: u64) -> bool {
-        self.slot_of(connection).is_some_and(|slot| self.connections[slot].is_open())
+    pub(crate) fn is_open(&mut self, connection: u64) -> bool {
+        let connection = self.slot_of(connection).map(|slot| &mut self.connections[slot]);
+        connection.is_some_and(|it| it.session.is_open(&mut it.socket))
     }
 
     /// Sends each connection's replies in one call, and closes the connections that are over.
@@ -227,11 +209,12 @@ impl Stations {
             let Some(slot) = self.slot_of(id) else { continue };
             let connection = &mut self.connections[slot];
             connection.queued_to_write = false;
-            self.unsent_bytes -= connection.unsent_bytes();
-            let result = connection.write();
-            self.unsent_bytes += connection.unsent_bytes();
-            self.kept_back.extend(result.as_ref().ok().copied().flatten());
-            let hoards = connection.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
+            self.unsent_bytes -= connection.session.unsent_bytes();
+            let result = connection.session.write(&mut connection.socket);
+            self.unsent_bytes += connection.session.unsent_bytes();
+            self.kept_back.extend(std::iter::from_fn(|| connection.session.poll_kept_back()));
+            let hoards =
+                connection.session.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
             if result.is_err() || hoards || connection.is_finished() {
                 self.close(slot);
             } else {
@@ -263,12 +246,12 @@ impl Stations {
     /// Gives up on silent stations and on frames that never finish, and retries ports that failed
     /// to accept. Call it a few times a second.
     pub(crate) fn sweep(&mut self, now: Instant) {
-        self.reader.stamps.watch();
-        self.reset_where(now, |connection| connection.is_out_of_reach(now));
+        arrival::STAMPS.with_borrow_mut(arrival::Stamps::watch);
+        self.reset_where(now, |it| it.session.is_out_of_reach(now, &mut it.socket));
         self.return_room(now);
         let mut ended = Vec::new();
         for (slot, connection) in &mut self.connections {
-            if let Err(error) = connection.check_partial_frame(now) {
+            if let Err(error) = connection.session.check_partial_frame(now) {
                 self.ports[connection.port].count_unreadable(now, connection.station, error);
                 ended.push(slot);
             }
@@ -295,7 +278,7 @@ impl Stations {
     /// Queues a connection for whatever it now needs.
     fn schedule(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
-        let needs_write = connection.must_send() || connection.is_finished();
+        let needs_write = connection.session.must_send() || connection.is_finished();
         if needs_write && !std::mem::replace(&mut connection.queued_to_write, true) {
             self.to_write.push(connection.id);
         }
@@ -304,7 +287,9 @@ impl Stations {
 
     fn schedule_read(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
-        if connection.wants_read() && !std::mem::replace(&mut connection.queued_to_read, true) {
+        if connection.session.wants_read()
+            && !std::mem::replace(&mut connection.queued_to_read, true)
+        {
             let place = (connection.station.ip(), connection.port);
             self.intake.push(clock::instant(), place, connection.id, &connection.admission);
         }
@@ -320,9 +305,9 @@ impl Stations {
         self.paths.remove(&mut connection);
         self.room.give_back();
         self.ports[connection.port].connections -= 1;
-        self.busy -= usize::from(connection.outstanding > 0);
+        self.busy -= usize::from(connection.session.outstanding() > 0);
         self.note_change(connection.port, connection.station, false);
-        self.unsent_bytes -= connection.unsent_bytes();
+        self.unsent_bytes -= connection.session.unsent_bytes();
     }
 
     /// Where a connection is, unless it has been closed.

@@ -7,11 +7,10 @@ use std::net::IpAddr;
 use foldhash::HashMap;
 use qgate_backlog::{PROBE_INTERVAL, PathWatch, Round, Sign};
 use qgate_cell::Instant;
-use qgate_device_io::tcp_info;
+use qgate_session::Socket;
 use slab::Slab;
 
 use super::connection::Connection;
-use super::freshness::round_trip;
 use super::{Stations, slot_in};
 use crate::clock;
 
@@ -63,19 +62,27 @@ impl Paths {
         let Some(path) = connection.path.map(|path| &mut self.all[path]) else { return };
         path.connections.remove(&connection.id);
         path.probed.remove(&connection.id);
-        let round = connection.look(clock::instant());
+        let round = connection.session.look(clock::instant(), &mut connection.socket);
         path.of_closed = round.into_iter().chain(path.of_closed).reduce(Round::or);
     }
 
     /// Looks for a machine's first answer, which the node may have been paused too soon to see.
     /// The kernel's repeats don't discredit it then, since they may all have gone into a cut.
-    pub(super) fn catch_up(&mut self, now: Instant, path: usize, connections: &Slab<Connection>) {
+    pub(super) fn catch_up(
+        &mut self,
+        now: Instant,
+        path: usize,
+        connections: &mut Slab<Connection>,
+    ) {
         let Path { watch, probed, of_closed, round_at, .. } = &mut self.all[path];
-        let mut probed = probed.iter().map(|&id| &connections[slot_in(id)]);
+        let has_report = |&id: &u64| {
+            let Connection { session, socket, .. } = &mut connections[slot_in(id)];
+            session.freshness.has_report(now, socket)
+        };
         if watch.is_blind()
             && now >= *round_at + 2 * PROBE_INTERVAL
             && (of_closed.is_some_and(|it| it.sign == Sign::Answer)
-                || probed.any(|it| it.freshness.has_report(now, it.socket())))
+                || probed.iter().any(has_report))
         {
             watch.note_answer();
         }
@@ -108,7 +115,7 @@ impl Stations {
     /// Starts to watch the path of a connection, unless no cable or no write of its can matter.
     pub(super) fn watch_path(&mut self, now: Instant, slot: usize) {
         let connection = &mut self.connections[slot];
-        let (host, clear_at) = (connection.station.ip(), connection.freshness.clear_at());
+        let (host, clear_at) = (connection.station.ip(), connection.session.freshness.clear_at());
         let is_shut_out = connection.identity.as_ref().is_some_and(|it| it.is_shut_out());
         if connection.path.is_some() || connection.is_local || host.is_loopback() || is_shut_out {
             return;
@@ -119,7 +126,7 @@ impl Stations {
         }
         let path = *by_host.entry(host).or_insert_with(|| {
             let known = past.remove(&host).unwrap_or_default();
-            let watch = known.begin(clear_at, round_trip(&tcp_info(connection.socket())));
+            let watch = known.begin(clear_at, connection.socket.state().round_trip_min);
             rounds.insert((now + PROBE_INTERVAL, all.vacant_key()));
             let (connections, probed, of_closed) = Default::default();
             all.insert(Path { host, watch, connections, probed, of_closed, round_at: now })
@@ -130,11 +137,12 @@ impl Stations {
             self.paths.all[path].probed.insert(connection.id);
             self.paths.probes.insert((false, connection.id));
         }
-        self.paths.catch_up(now, path, &self.connections);
+        self.paths.catch_up(now, path, &mut self.connections);
         let (connection, Paths { all, proofs, .. }) =
             (&mut self.connections[slot], &mut self.paths);
         // If it waited to be accepted, it missed what the path's other connections were told.
-        if connection.doubt(now, &all[path].watch.since(clear_at)) {
+        let watch = all[path].watch.since(clear_at);
+        if connection.session.freshness.doubt(now, &watch, &mut connection.socket) {
             proofs.insert((now, connection.id));
         } else {
             // A machine that keeps reconnecting may give no other sign of life than its handshakes.
@@ -161,9 +169,9 @@ impl Stations {
 
     /// Puts the connection in `slot` in doubt, if a cut may have hit it.
     fn doubt(&mut self, now: Instant, slot: usize) {
-        let connection = &mut self.connections[slot];
-        if connection.path.is_some_and(|path| connection.doubt(now, self.paths.watch(path))) {
-            self.paths.proofs.insert((now, connection.id));
+        let Connection { id, path, session, socket, .. } = &mut self.connections[slot];
+        if path.is_some_and(|path| session.freshness.doubt(now, self.paths.watch(path), socket)) {
+            self.paths.proofs.insert((now, *id));
         }
     }
 
@@ -177,16 +185,19 @@ impl Stations {
     }
 
     fn end_round(&mut self, now: Instant, index: usize) {
-        self.paths.catch_up(now, index, &self.connections);
+        self.paths.catch_up(now, index, &mut self.connections);
         self.doubt_path(now, index);
         let probed = std::mem::take(&mut self.paths.all[index].probed);
         let (mut result, mut witness) = (self.paths.all[index].of_closed.take(), None);
         for &id in &probed {
             self.doubt(now, slot_in(id));
             let connection = &mut self.connections[slot_in(id)];
-            let Some(round) = connection.look(now) else { continue };
+            let Some(round) = connection.session.look(now, &mut connection.socket) else {
+                continue;
+            };
             result = Some(round.or(result.unwrap_or_default()));
-            if !connection.has_ended() && witness.is_none_or(|(sign, _)| sign < round.sign) {
+            if !connection.session.has_ended() && witness.is_none_or(|(sign, _)| sign < round.sign)
+            {
                 witness = Some((round.sign, id));
             }
         }
@@ -198,7 +209,7 @@ impl Stations {
         let (witness, probes_each) = (witness.map(|it| it.1), self.paths.probes_each(index));
         let chosen = self.choose_probed(index, witness);
         for &id in probed.difference(&chosen) {
-            self.connections[slot_in(id)].freshness.stop_probing();
+            self.connections[slot_in(id)].session.freshness.stop_probing();
         }
         let witness = witness.or(chosen.first().copied());
         let is_extra = |id| !probes_each && Some(id) != witness;
@@ -212,8 +223,10 @@ impl Stations {
     /// them. Its silence says nothing of the others, since machines may share an address.
     fn choose_probed(&self, path: usize, witness: Option<u64>) -> BTreeSet<u64> {
         let Path { watch, connections, .. } = &self.paths.all[path];
-        let mut open =
-            connections.iter().copied().filter(|&id| !self.connections[slot_in(id)].has_ended());
+        let mut open = connections
+            .iter()
+            .copied()
+            .filter(|&id| !self.connections[slot_in(id)].session.has_ended());
         if self.paths.probes_each(path) || (watch.expects_answers() && watch.is_silent()) {
             open.collect()
         } else {
@@ -225,18 +238,22 @@ impl Stations {
         let Some(connection) = self.slot_of(id).map(|slot| &mut self.connections[slot]) else {
             return;
         };
-        let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
+        let Some(path) = connection.path.filter(|_| !connection.session.has_ended()) else {
+            return;
+        };
         if !self.paths.all[path].probed.contains(&id) {
             return;
         }
-        let info = tcp_info(connection.socket());
+        let state = connection.socket.state();
+        let is_unheard = !state.has_received && state.bare_segments == 0;
         // Just after a handover the answer would go to the former holder, whose kernel resets it.
-        if info.tcpi_segs_in == 0 && now < connection.freshness.clear_at() + 2 * PROBE_INTERVAL {
+        if is_unheard && now < connection.session.freshness.clear_at() + 2 * PROBE_INTERVAL {
             return;
         }
-        self.paths.all[path].watch.set_round_trip(round_trip(&info));
+        self.paths.all[path].watch.set_round_trip(state.round_trip_min);
         // A node without privileges gets no answer, and so concludes nothing.
-        if connection.probe(now, &info).unwrap_or(false) {
+        if connection.session.freshness.probe(now, &mut connection.socket, &state).unwrap_or(false)
+        {
             self.paths.proofs.insert((now, id));
         }
     }
@@ -245,14 +262,15 @@ impl Stations {
         let Some(connection) = self.slot_of(id).map(|slot| &mut self.connections[slot]) else {
             return;
         };
-        let Some(path) = connection.path.filter(|_| !connection.has_ended()) else { return };
+        let Some(path) = connection.path.filter(|_| !connection.session.has_ended()) else {
+            return;
+        };
+        let (Connection { session, socket, .. }, watch) = (connection, self.paths.watch(path));
         // The station would take it for the reply to its next write, which the doubt drops.
-        if connection.lacks_ids()
-            && connection.freshness.has_stranded_reply(self.paths.watch(path), connection.socket())
-        {
+        if session.lacks_ids() && session.freshness.has_stranded_reply(watch, socket) {
             return self.reset(now, slot_in(id));
         }
-        let look_at = connection.prove(now, self.paths.watch(path));
+        let look_at = session.prove(now, watch, socket);
         self.paths.proofs.extend(look_at.unwrap_or(Some(now + PROBE_INTERVAL)).map(|at| (at, id)));
     }
 }

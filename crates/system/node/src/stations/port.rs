@@ -9,11 +9,11 @@ use std::time::Duration;
 use nix::sys::socket::{setsockopt, sockopt};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{ControllerId, Instant, Now, Timing};
-use qgate_config::{Controller, Grant, Plant, Protocol, RuleMode};
-use qgate_modbus::{Access, Exception, Frame, Malformed};
+use qgate_config::{Controller, Grant, OnDrop, Plant, Protocol, RuleMode};
+use qgate_modbus::{Access, Exception, Malformed};
+use qgate_session::{Arrived, BadFraming, ReadError, Settings};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use super::framing::{BadFraming, ReadError};
 use super::readers::Readers;
 use crate::throttle::{HostThrottle, Throttle};
 
@@ -170,13 +170,25 @@ impl Port {
         Timing::new(self.plan.plant.deadline_of(&self.plan.settings))
     }
 
+    /// What its sessions must know of its controller.
+    pub(super) fn session_settings(&self) -> Settings {
+        let controller = &self.plan.settings;
+        Settings {
+            takes_rtu: controller.protocol == Protocol::RtuOverTcp,
+            dialect: controller.dialect(),
+            pause_max: self.timing().cutoff() / 2,
+            tells_of_drops: controller.on_drop == OnDrop::Exception,
+            broadcasts: controller.broadcast_unit_0,
+        }
+    }
+
     /// Sorts a request, or counts it as refused and gives the exception that it deserves.
     pub(super) fn judge(
         &mut self,
         now: Instant,
         station: SocketAddr,
         StationIdentity { grant, mode, .. }: &StationIdentity,
-        Frame { unit, pdu, .. }: Frame<'_>,
+        &Arrived { ticket, pdu, .. }: &Arrived<'_>,
     ) -> Result<RequestKind, Exception> {
         let access = self.plan.settings.classify(pdu).map_err(|why| {
             if why.is_enron() {
@@ -185,7 +197,7 @@ impl Port {
             self.count_malformed(now, station, why);
             refusal(why)
         })?;
-        match (access, grant.admits(&self.plan.settings, access, unit, pdu)) {
+        match (access, grant.admits(&self.plan.settings, access, ticket.unit, pdu)) {
             (Access::Read, true) => Ok(RequestKind::Poll),
             (Access::Write, true) => Ok(RequestKind::Write),
             (_, false) if *mode == RuleMode::Report => {

@@ -3,17 +3,14 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use qgate_cell::{ControllerId, Instant, Now, Request, Ticket};
+use qgate_cell::{ControllerId, Instant, Now, Request};
 use qgate_chain::Topic;
-use qgate_config::OnDrop;
 use qgate_load::Reading;
-use qgate_modbus::{Exception, Frame};
+use qgate_modbus::Exception;
+use qgate_session::{Arrived, ReadError, Socket, Taken};
 
 use super::Stations;
-use super::connection::Arrived;
-use super::framing::ReadError;
 use super::port::RequestKind;
-use super::tries::Told;
 use crate::{Engine, clock};
 
 /// How long one turn may accept connections.
@@ -65,11 +62,10 @@ impl Stations {
         let (connection, now) = (&mut self.connections[slot], clock::now());
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
-        connection.adapt_to(&port.plan.settings, port.timing());
         let mut writes = 0;
-        connection.drain(now, &mut self.reader, |Arrived { frame, .. }| {
+        connection.session.drain(now, &mut connection.socket, &mut self.scratch, |arrived| {
             // A host that may not write must not be able to add records in this way.
-            let kind = port.judge(now.instant, station, &identity, frame);
+            let kind = port.judge(now.instant, station, &identity, &arrived);
             writes +=
                 u64::from(matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite)));
         });
@@ -82,13 +78,13 @@ impl Stations {
     fn take_turn(&mut self, engine: &mut Engine, now: Now, reading: Reading, reads: usize) {
         let (id, mut reads_left) = (reading.connection, reads);
         while let Some(slot) = self.slot_of(id) {
-            if reads_left == 0 || !self.connections[slot].wants_read() {
+            if reads_left == 0 || !self.connections[slot].session.wants_read() {
                 self.connections[slot].queued_to_read = false;
                 return self.schedule(slot);
             }
             reads_left -= 1;
             self.read_connection(engine, slot, now, reading);
-            let until = self.connections.get(slot).map(|it| it.pauses_until());
+            let until = self.connections.get(slot).map(|it| it.session.pauses_until());
             self.pausing.extend(until.filter(|&it| it != Instant::NEVER).map(|it| (it, id)));
         }
     }
@@ -99,12 +95,12 @@ impl Stations {
         if connection.identity.is_none() {
             connection.identity = Some(self.ports[connection.port].identify(connection.station));
             if connection.path.is_none() {
-                connection.freshness.begin_at(now);
+                connection.session.freshness.begin_at(now);
                 self.watch_path(now, slot);
             }
         }
         if let Some(path) = self.connections[slot].path {
-            self.paths.catch_up(now, path, &self.connections);
+            self.paths.catch_up(now, path, &mut self.connections);
         }
     }
 
@@ -115,25 +111,25 @@ impl Stations {
         let (controller, epoch) = (port.plan.controller, port.epoch);
         engine.prefetch_cell(controller);
         let identity = connection.identity.take().expect("it was just worked out");
-        connection.adapt_to(&port.plan.settings, port.timing());
         let is_suspect = !connection.is_local && self.reach.is_suspect(connection.opened_at);
-        let is_in_doubt = connection.freshness.is_in_doubt() || connection.was_left_behind();
+        let is_in_doubt = connection.session.freshness.is_in_doubt()
+            || connection.session.was_left_behind(&mut connection.socket);
         let path = connection.path.map(|path| self.paths.watch(path));
-        let doubt_at = path.map_or(Instant::NEVER, |it| connection.freshness.doubt_at(it));
+        let doubt_at = path.map_or(Instant::NEVER, |it| connection.session.freshness.doubt_at(it));
         let mut has_doubted = false;
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
         let (mut admitted, mut age, mut has_backlog) = (0, Duration::ZERO, false);
-        let (mut refusals, mut shed_writes, mut shed_polls) = (Vec::new(), 0, 0);
+        let (mut shed_writes, mut shed_polls) = (0, 0);
 
         let source = (controller, epoch, station, identity.name.as_str());
         let take = |arrived: Arrived<'_>| {
             engine.prefetch_for_station(controller);
-            let mut request = request_of(&arrived, reading.connection, source);
+            let mut request = request_of(&arrived, source);
             let (ticket, at) = (request.ticket, arrived.at);
             // The request may have arrived after `now` was read.
             let now = clock::later(now, at);
-            let kind = port.judge(now.instant, station, &identity, arrived.frame);
+            let kind = port.judge(now.instant, station, &identity, &arrived);
             if matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite))
                 && (is_in_doubt || now.instant >= doubt_at)
             {
@@ -144,12 +140,12 @@ impl Stations {
             let refusal = match kind {
                 Ok(RequestKind::Poll) if !admission.admit_poll(reading, &timing, at.instant) => {
                     shed_polls += 1;
-                    return false;
+                    return Taken::Refused(None);
                 }
                 Ok(RequestKind::Write | RequestKind::ReportedWrite) if is_suspect => {
                     has_backlog = true;
                     shed_writes += 1;
-                    return false;
+                    return Taken::Refused(None);
                 }
                 Ok(RequestKind::Write | RequestKind::ReportedWrite)
                     if !admission.admit_write(
@@ -162,7 +158,7 @@ impl Stations {
                 {
                     if engine.offer_refused(now, request) {
                         admitted += 1;
-                        return true;
+                        return Taken::Write;
                     }
                     shed_writes += 1;
                     Exception::GATEWAY_NO_PATH
@@ -175,35 +171,29 @@ impl Stations {
                     }
                     submit(engine, now, kind, request);
                     admitted += 1;
-                    return true;
+                    return if kind == RequestKind::Poll { Taken::Poll } else { Taken::Write };
                 }
                 Err(exception) => exception,
             };
-            if port.plan.settings.on_drop == OnDrop::Exception
-                && !request.is_too_late_to_refuse(now.instant, &timing)
-            {
-                refusals.push((ticket, refusal.reply_to(ticket.function)));
-            }
-            false
+            let is_in_time = !request.is_too_late_to_refuse(now.instant, &timing);
+            Taken::Refused(is_in_time.then_some(refusal))
         };
-        let result = connection.read(now, &mut self.reader, take);
+        self.unsent_bytes -= connection.session.unsent_bytes();
+        let result = connection.session.read(now, &mut connection.socket, &mut self.scratch, take);
+        self.unsent_bytes += connection.session.unsent_bytes();
 
         (connection.identity, connection.admission) = (Some(identity), admission);
         self.intake.handle_read(admitted, age);
-        self.busy += usize::from(admitted > 0 && connection.outstanding == admitted);
+        self.busy += usize::from(admitted > 0 && connection.session.outstanding() == admitted);
         if shed_writes + shed_polls > 0 {
             engine.handle_overload(now, controller, shed_writes, shed_polls);
             // If no reply will carry the acknowledgement, the station may be waiting for one.
-            if connection.outstanding == 0 {
-                connection.acknowledge();
+            if connection.session.outstanding() == 0 {
+                connection.socket.acknowledge();
             }
         }
         if has_doubted && let Some(count) = self.doubt_log.admit(now.instant) {
             tracing::warn!(%station, count, "dropped a write that a cut may have held up");
-        }
-        for (ticket, pdu) in refusals {
-            self.unsent_bytes += connection.push_reply(ticket, Told::Refusal, &pdu);
-            connection.send_soon();
         }
         match result {
             _ if has_backlog => self.reset(now.instant, slot),
@@ -216,13 +206,19 @@ impl Stations {
 
 fn request_of<'a>(
     arrived: &Arrived<'a>,
-    connection: u64,
     (controller, epoch, station, station_name): (ControllerId, Option<u64>, SocketAddr, &'a str),
 ) -> Request<'a> {
-    let Arrived { frame, at, came_at, early_ms, earlier, first_transaction, counted, reuses_ids } =
-        *arrived;
-    let Frame { transaction, unit, pdu } = frame;
-    let ticket = Ticket { connection, number: earlier as u16, transaction, unit, function: pdu[0] };
+    let Arrived {
+        ticket,
+        pdu,
+        at,
+        came_at,
+        early_ms,
+        earlier,
+        first_transaction,
+        counted,
+        reuses_ids,
+    } = *arrived;
     Request {
         ticket,
         controller,

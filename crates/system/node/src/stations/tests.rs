@@ -6,9 +6,9 @@ use std::time::Duration;
 use qgate_cell::{
     CellConfig, ControllerConfig, ControllerId, Engine, Identity, NoDisk, Restored, Timing,
 };
+use qgate_session::{Arrived, Taken};
 
 use super::admission::ACCEPTS_MAX;
-use super::connection::Arrived;
 use super::*;
 
 const DEADLINE: Duration = Duration::from_millis(50);
@@ -72,12 +72,15 @@ fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
     for (_, connection) in &mut node.connections {
         assert!(connection.queued_to_read, "the first read waits for no event");
         connection.handle_readable(clock::now(), false);
-        while connection.outstanding < 2 {
+        while connection.session.outstanding() < 2 {
             let is_early = |Arrived { at, .. }: Arrived<'_>| {
                 assert!(at.instant <= sent_by);
-                true
+                Taken::Write
             };
-            connection.read(clock::now(), &mut node.reader, is_early).unwrap();
+            connection
+                .session
+                .read(clock::now(), &mut connection.socket, &mut node.scratch, is_early)
+                .unwrap();
         }
     }
 }
@@ -90,9 +93,12 @@ fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() 
     node.handle_port_event(0, clock::now());
     node.accept(0, clock::now());
     let connection = &mut node.connections[0];
-    while connection.outstanding < 5 {
+    while connection.session.outstanding() < 5 {
         connection.handle_readable(clock::now(), false);
-        connection.read(clock::now(), &mut node.reader, |_| true).unwrap();
+        connection
+            .session
+            .read(clock::now(), &mut connection.socket, &mut node.scratch, |_| Taken::Poll)
+            .unwrap();
     }
     node.busy = 1;
     let (id, timing) = (connection.id, Timing { poll_gap: DEADLINE, ..Timing::new(DEADLINE) });
@@ -135,4 +141,30 @@ fn writes_that_lie_unread_in_a_connection_that_is_closed_are_counted() {
     drop(station);
     node.close(0);
     assert_eq!(node.unread_writes, [(some_controller(), 500)]);
+}
+
+/// The kernel merges the three segments, and keeps only the last one's timestamp.
+#[test]
+fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
+    arrival::STAMPS.with_borrow_mut(arrival::Stamps::watch);
+    let ((_poll, mut node, address), quiet_at) = (listening_node(), clock::now());
+    let mut station = std::net::TcpStream::connect(address).unwrap();
+    let sent = [1, 2, 3].map(|id| {
+        std::thread::sleep(Duration::from_millis(150));
+        let before = clock::now().wall;
+        station.write_all(&[0, id, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1]).unwrap();
+        (before, clock::now().wall)
+    });
+    node.handle_port_event(0, quiet_at);
+    node.accept(0, clock::now());
+
+    let (mut sent, Connection { session, socket, .. }) =
+        (sent.into_iter(), &mut node.connections[0]);
+    let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
+        let (before, after) = sent.next().unwrap();
+        assert!(before <= at.wall && at.wall.since(after).as_millis() <= early_ms.into());
+        Taken::Write
+    };
+    session.read(clock::now(), socket, &mut node.scratch, check).unwrap();
+    assert_eq!(session.outstanding(), 3);
 }

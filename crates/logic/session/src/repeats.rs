@@ -8,18 +8,18 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use qgate_cell::{Instant, TIMEOUT_MIN};
+use qgate_types::{Instant, TIMEOUT_MIN};
 
 /// Enough for a station that has an id for each message in its table.
 const IDS_MAX: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Repeats {
+pub(crate) struct Repeats {
     /// The ids that were used last, with the newest at the back.
     ids: VecDeque<Id>,
     requests: u64,
     /// Whether the newest request, retries aside, had an id that had been used before.
-    pub(super) has_reused: bool,
+    pub(crate) has_reused: bool,
     /// The same, of the one before.
     had_reused: bool,
 }
@@ -56,7 +56,7 @@ impl Id {
 impl Repeats {
     /// Takes a request. It `is_behind` if a request with other bytes is still open. Says whether its
     /// id has been used before.
-    pub(super) fn handle_request(
+    pub(crate) fn handle_request(
         &mut self,
         transaction: u16,
         came: RangeInclusive<Instant>,
@@ -97,29 +97,29 @@ impl Repeats {
     }
 
     /// Whether the newest request with this id had these bytes, and has had no reply.
-    pub(super) fn is_unanswered(&self, transaction: u16, digest: u64) -> bool {
+    pub(crate) fn is_unanswered(&self, transaction: u16, digest: u64) -> bool {
         let id = self.place_of(transaction).map(|at| &self.ids[at]);
         id.is_some_and(|it| it.digest == digest && !it.is_replied)
     }
 
     /// Notes the bytes of the request that was just taken.
-    pub(super) fn note_digest(&mut self, digest: u64) {
+    pub(crate) fn note_digest(&mut self, digest: u64) {
         self.ids.back_mut().expect("a request has come").digest = digest;
     }
 
     /// Notes whether a request that is no retry had such an id.
-    pub(super) fn note_command(&mut self, is_reused: bool) {
+    pub(crate) fn note_command(&mut self, is_reused: bool) {
         self.had_reused = std::mem::replace(&mut self.has_reused, is_reused);
     }
 
     /// Whether the newest request's id or the one before it had been used, so that a first write
     /// among such polls counts too.
-    pub(super) fn reuses_ids(&self) -> bool {
+    pub(crate) fn reuses_ids(&self) -> bool {
         self.has_reused || self.had_reused
     }
 
     /// Notes the reply to a request with this id, which so many `later` ones have followed.
-    pub(super) fn handle_reply(&mut self, transaction: u16, later: u16) {
+    pub(crate) fn handle_reply(&mut self, transaction: u16, later: u16) {
         if let Some(at) = self.place_of(transaction) {
             let id = &mut self.ids[at];
             id.is_replied |= id.place + u64::from(later) + 1 == self.requests;
@@ -128,14 +128,14 @@ impl Repeats {
     }
 
     /// Notes that the newest request with this id gets no reply, because the next seems to give it up.
-    pub(super) fn handle_kept_back(&mut self, transaction: u16) {
+    pub(crate) fn handle_kept_back(&mut self, transaction: u16) {
         if let Some(at) = self.place_of(transaction) {
             self.ids[at].keep_back();
         }
     }
 
     /// Notes that the newest request with this id gets no reply.
-    pub(super) fn handle_lost(&mut self, transaction: u16) {
+    pub(crate) fn handle_lost(&mut self, transaction: u16) {
         if let Some(at) = self.place_of(transaction) {
             self.ids[at].is_lost = true;
         }
@@ -143,7 +143,7 @@ impl Repeats {
 
     /// Keeps back the replies to the requests that promptly fill the room in a pipeline which has
     /// lost one. Its station would take the first for the lost one.
-    pub(super) fn mind_gap(&mut self, transaction: u16, now: impl FnOnce() -> Instant) {
+    pub(crate) fn mind_gap(&mut self, transaction: u16, now: impl FnOnce() -> Instant) {
         let id = self.place_of(transaction).map(|at| &mut self.ids[at]);
         if let Some(id) = id.filter(|it| it.is_lost && it.room > 0) {
             id.pipelined_until = now() + TIMEOUT_MIN;
@@ -151,12 +151,12 @@ impl Repeats {
     }
 
     /// Whether a request with this id that came `at` that time would give up the earlier ones.
-    pub(super) fn would_give_up(&self, transaction: u16, at: Instant) -> bool {
+    pub(crate) fn would_give_up(&self, transaction: u16, at: Instant) -> bool {
         self.place_of(transaction).is_some_and(|it| self.ids[it].is_given_up_at(at))
     }
 
     /// Whether a request with this id, which so many `later` ones have followed, was given up.
-    pub(super) fn was_given_up(&self, transaction: u16, later: u16) -> bool {
+    pub(crate) fn was_given_up(&self, transaction: u16, later: u16) -> bool {
         let awaited_from = self.place_of(transaction).map(|it| self.ids[it].awaited_from);
         awaited_from.is_some_and(|from| self.requests <= from + u64::from(later))
     }

@@ -11,7 +11,7 @@ use qgate_modbus::Frame;
 
 /// What a station is told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Told {
+pub(crate) enum Told {
     /// The controller's answer.
     Answer,
     /// That its request never reached the controller.
@@ -19,7 +19,7 @@ pub(super) enum Told {
 }
 
 #[derive(Default)]
-pub(super) struct Tries {
+pub(crate) struct Tries {
     newest: Series,
     /// The last before it that had several tries.
     former: Series,
@@ -43,7 +43,7 @@ struct Series {
 impl Tries {
     /// Takes a request. If it `is_after_timeout`, its station has stopped waiting for the one before.
     /// Says whether it's a further try of that.
-    pub(super) fn handle_request(
+    pub(crate) fn handle_request(
         &mut self,
         frame: Frame<'_>,
         has_own_id: bool,
@@ -67,7 +67,7 @@ impl Tries {
 
     /// Takes the reply to a request that so many `later` ones have followed, and says whether to send
     /// it. `is_awaited` says, by the same measure, whether the station still waits for a request.
-    pub(super) fn admit(
+    pub(crate) fn admit(
         &mut self,
         later: u16,
         told: Told,
@@ -88,12 +88,12 @@ impl Tries {
     }
 
     /// Whether such a request is one of several tries, of which another may yet be answered.
-    pub(super) fn is_retried(&mut self, later: u16) -> bool {
+    pub(crate) fn is_retried(&mut self, later: u16) -> bool {
         self.find(later).is_some_and(|(series, _)| series.places.end - series.places.start > 1)
     }
 
     /// Whether some try of such a request has been answered.
-    pub(super) fn has_answered(&mut self, later: u16) -> bool {
+    pub(crate) fn has_answered(&mut self, later: u16) -> bool {
         self.find(later).is_some_and(|(series, _)| series.told == Some(Told::Answer))
     }
 
@@ -107,7 +107,7 @@ impl Tries {
     }
 
     /// Whether the answer that is about to leave will do for all that lies `unread`.
-    pub(super) fn answers(&mut self, mut unread: &[u8]) -> bool {
+    pub(crate) fn answers(&mut self, mut unread: &[u8]) -> bool {
         let (series, mut tries) = (&mut self.newest, 0);
         while let Ok(Some(frame)) = Frame::parse(unread)
             && digest(frame) == series.digest
@@ -122,11 +122,11 @@ impl Tries {
     }
 
     /// Notes that the reply to the newest request hasn't left after all.
-    pub(super) fn take_back(&mut self) {
+    pub(crate) fn take_back(&mut self) {
         self.newest.told = None;
     }
 }
 
-pub(super) fn digest(Frame { transaction, unit, pdu }: Frame<'_>) -> u64 {
+pub(crate) fn digest(Frame { transaction, unit, pdu }: Frame<'_>) -> u64 {
     FixedState::default().hash_one((transaction, unit, pdu))
 }

@@ -15,7 +15,7 @@ use qgate_modbus::{
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Framing {
+pub(crate) enum Framing {
     /// Modbus TCP, or something that its parser will refuse.
     Mbap,
     Rtu,
@@ -23,24 +23,31 @@ pub(super) enum Framing {
 
 /// Why a station's bytes can't be split into requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum BadFraming {
+pub enum BadFraming {
+    /// They are no Modbus TCP.
     #[error(transparent)]
     Mbap(#[from] FramingError),
+    /// They are no RTU.
     #[error(transparent)]
     Rtu(#[from] rtu::Error),
+    /// They are RTU, for a controller that takes only Modbus TCP.
     #[error("the station sends RTU frames, which this controller doesn't take")]
     UnexpectedRtu,
+    /// They are a request in either framing.
     #[error("the first request is a write in RTU, and another request in Modbus TCP; read first")]
     Ambiguous,
 }
 
 /// Why a connection's input ended early.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum ReadError {
+pub enum ReadError {
+    /// The connection has broken.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// Its bytes make no request.
     #[error(transparent)]
     Framing(#[from] BadFraming),
+    /// It stopped in the middle of a request.
     #[error("the rest of a frame never came")]
     Unfinished,
 }
@@ -111,7 +118,7 @@ impl Framing {
         })
     }
 
-    pub(super) fn encode(self, reply: Frame<'_>, out: &mut Vec<u8>) {
+    pub(crate) fn encode(self, reply: Frame<'_>, out: &mut Vec<u8>) {
         match self {
             Self::Mbap => reply.encode(out),
             Self::Rtu => rtu::Frame { unit: reply.unit, pdu: reply.pdu }.encode(out),

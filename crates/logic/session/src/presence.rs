@@ -7,19 +7,17 @@
 
 use std::time::Duration;
 
-use mio::net::TcpStream;
 use qgate_backlog::{Echoes, KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
-use qgate_cell::Instant;
-use qgate_device_io::{tcp_info, unacknowledged_bytes};
+use qgate_types::Instant;
 
-use super::freshness::{echoes, is_small, probe};
+use crate::Socket;
 
 /// Before the kernel's first probe, so that its answer can be told from what came earlier.
 const COUNT_AFTER: Duration = KEEPALIVE_INTERVAL.checked_div(2).unwrap();
 /// Leaves the station a tenth of the interval to answer the kernel's probe.
 const ANSWER_DUE: Duration = KEEPALIVE_INTERVAL.saturating_mul(11).checked_div(10).unwrap();
 
-pub(super) struct Presence {
+pub(crate) struct Presence {
     /// The station was in reach no earlier than this.
     heard_at: Instant,
     hearing: Hearing,
@@ -38,50 +36,48 @@ enum Hearing {
 }
 
 impl Presence {
-    pub(super) fn new(heard_at: Instant) -> Self {
+    pub(crate) fn new(heard_at: Instant) -> Self {
         Self { heard_at, hearing: Hearing::Unknown, has_missed: false }
     }
 
     /// For a connection that another node last heard at that time. Its new socket has heard nothing.
-    pub(super) fn resumed(heard_at: Instant) -> Self {
+    pub(crate) fn resumed(heard_at: Instant) -> Self {
         let hearing = Hearing::Awaited(Echoes { bare_segments: 0, bytes_acked: 0 });
         Self { hearing, ..Self::new(heard_at) }
     }
 
     /// Notes new bytes from the station.
-    pub(super) fn handle_heard(&mut self, at: Instant) {
+    pub(crate) fn handle_heard(&mut self, at: Instant) {
         if !self.has_missed {
             (self.heard_at, self.hearing) = (self.heard_at.max(at), Hearing::Unknown);
         }
     }
 
     /// Whether it has been quiet for long enough that [`Self::is_lost`] has something to do.
-    pub(super) fn is_in_doubt(&self, now: Instant) -> bool {
+    pub(crate) fn is_in_doubt(&self, now: Instant) -> bool {
         let patience = if self.hearing == Hearing::Unknown { COUNT_AFTER } else { ANSWER_DUE };
         now.since(self.heard_at) >= patience
     }
 
     /// For how long the station at the other end of `socket` has not been shown to be in reach.
-    pub(super) fn silence(&mut self, now: Instant, socket: &TcpStream) -> Duration {
-        let info = tcp_info(socket);
-        let counts = Hearing::Awaited(echoes(&info));
-        let has_its_answer =
-            info.tcpi_last_data_sent <= info.tcpi_last_data_recv && info.tcpi_unacked == 0;
+    pub(crate) fn silence(&mut self, now: Instant, socket: &mut impl Socket) -> Duration {
+        let state = socket.state();
+        let counts = Hearing::Awaited(state.echoes());
+        let has_its_answer = state.since_sent <= state.since_received && !state.has_in_flight;
         self.hearing = match self.hearing {
-            Hearing::Unknown if has_its_answer && info.tcpi_bytes_acked > 0 => Hearing::Shown,
+            Hearing::Unknown if has_its_answer && state.bytes_acknowledged > 0 => Hearing::Shown,
             // After a pause of this process, the answers to probes can't be told from repeats.
             Hearing::Unknown if now.since(self.heard_at) >= ANSWER_DUE => Hearing::Shown,
             Hearing::Unknown => counts,
             Hearing::Awaited(..) if self.hearing != counts => Hearing::Shown,
             unchanged => unchanged,
         };
-        let ago = |ms: u32| now - Duration::from_millis(ms.into());
         if self.hearing == Hearing::Shown {
-            self.heard_at = self.heard_at.max(ago(info.tcpi_last_ack_recv));
+            self.heard_at = self.heard_at.max(now - state.since_acknowledged);
         }
         // A node that is behind, or was paused, has yet to read these.
-        if info.tcpi_data_segs_in > 0 && !self.has_missed {
-            self.heard_at = self.heard_at.max(ago(info.tcpi_last_data_recv));
+        if state.has_received && !self.has_missed {
+            self.heard_at = self.heard_at.max(now - state.since_received);
         }
         self.has_missed = now.since(self.heard_at) >= ANSWER_DUE;
         if self.has_missed {
@@ -91,15 +87,13 @@ impl Presence {
     }
 
     /// Whether the station at the other end of `socket` has been silent for too long.
-    pub(super) fn is_lost(&mut self, now: Instant, socket: &TcpStream) -> bool {
+    pub(crate) fn is_lost(&mut self, now: Instant, socket: &mut impl Socket) -> bool {
         let silence = self.silence(now, socket);
-        if self.has_missed && unacknowledged_bytes(socket) == 0 {
-            let info = tcp_info(socket);
-            let has_sent =
-                Duration::from_millis(info.tcpi_last_data_recv.into()) < KEEPALIVE_INTERVAL;
-            if is_small(&info) || has_sent {
+        if self.has_missed && socket.unacknowledged() == 0 {
+            let state = socket.state();
+            if state.is_small_stack || state.since_received < KEEPALIVE_INTERVAL {
                 // This fails only without privileges. An idle uIP station is then reset.
-                _ = probe(socket, &info);
+                _ = socket.locate().and_then(|(_, probe)| socket.probe(probe, false));
             }
         }
         silence >= STATION_SILENCE_MAX

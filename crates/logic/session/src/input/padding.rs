@@ -3,10 +3,10 @@
 //! A serial line ends a frame by silence, which TCP doesn't carry. So they may also be the start of
 //! the next request, and only its checksum tells.
 
-use qgate_cell::{Instant, TIMEOUT_MIN};
 use qgate_modbus::{Dialect, rtu};
+use qgate_types::{Instant, TIMEOUT_MIN};
 
-use super::connection::PARTIAL_FRAME_TIME_MAX;
+use super::PARTIAL_FRAME_TIME_MAX;
 
 pub(super) const PADDING_MAX: usize = 2;
 

@@ -1,0 +1,335 @@
+//! Splits a station's bytes into frames, and works out when each arrived.
+
+mod framing;
+mod padding;
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
+use qgate_types::{Instant, Now};
+
+pub(crate) use self::framing::Framing;
+use self::framing::count_rtu_frames;
+pub use self::framing::{BadFraming, ReadError};
+use self::padding::{PADDING_MAX, Padding};
+use crate::{Received, Settings, Socket};
+
+/// What one connection may hand in before the next has its turn. More could take a lone station
+/// past the room in its controller's queue.
+const READ_BYTES_MAX: usize = 2048;
+/// How long the rest of a frame may take to follow its start.
+const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long an RTU request without a layout must be followed by nothing. A frame whose CRC ends in
+/// zero passes it a byte early. A station that sends in pieces gets twice its longest gap.
+const FRAME_PAUSE: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(500);
+/// A look at a socket that took longer than this was interrupted, and may be out of date.
+const GLANCE_MAX: Duration = Duration::from_millis(1);
+/// Well over what Linux delays an acknowledgement by on a local network.
+const ACK_DELAY_MAX: Duration = Duration::from_millis(100);
+/// A record states how uncertain its time is from this much on.
+const UNCERTAINTY_MIN: Duration = Duration::from_millis(50);
+
+/// The buffer that all sessions read into.
+pub struct Scratch(Box<[u8]>);
+
+pub(crate) struct Input {
+    state: State,
+    /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
+    pub(crate) hung_up: bool,
+    /// Absent until the first bytes have shown it.
+    pub(crate) framing: Option<Framing>,
+    /// Every byte that is still to be read arrived after this.
+    empty_at: Now,
+    /// The start of a frame, and when it was read.
+    partial: Vec<u8>,
+    partial_since: Instant,
+    /// Set while `partial` may hold a whole frame, which mustn't be dated by a later read.
+    kept: Option<Box<Kept>>,
+    padding: Padding,
+}
+
+/// A whole frame, with the times of [`Arrived`](crate::Arrived).
+pub(crate) struct Dated<'a> {
+    pub(crate) frame: Frame<'a>,
+    pub(crate) framing: Framing,
+    pub(crate) at: Now,
+    pub(crate) came_at: Instant,
+    pub(crate) early_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Empty,
+    Readable,
+    /// Nothing more will be read.
+    Ended,
+}
+
+/// One read: the socket was empty at `empty_at`, and the stream then had `len` bytes.
+#[derive(Clone, Copy)]
+struct Piece {
+    len: usize,
+    empty_at: Now,
+    received: Received,
+}
+
+struct Kept {
+    piece: Piece,
+    /// The longest time between two pieces of `partial`.
+    gap: Duration,
+    /// When an RTU request that passes its CRC counts as whole.
+    whole_at: Instant,
+}
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Self(vec![0; PADDING_MAX + FRAME_LEN_MAX + READ_BYTES_MAX].into())
+    }
+}
+
+impl Input {
+    /// For a socket that can have received nothing before `empty_at`.
+    pub(crate) fn new(empty_at: Now) -> Self {
+        Self {
+            state: State::Readable,
+            hung_up: false,
+            framing: None,
+            empty_at,
+            partial: Vec::new(),
+            partial_since: Instant::NEVER,
+            kept: None,
+            padding: Padding::default(),
+        }
+    }
+
+    /// Notes that something has come since `quiet_at`.
+    pub(crate) fn handle_readable(&mut self, quiet_at: Now) {
+        if self.state == State::Empty && self.empty_at.instant <= quiet_at.instant {
+            self.empty_at = quiet_at;
+        }
+        self.look_again();
+    }
+
+    /// Has the socket read, though nothing may have come.
+    pub(crate) fn look_again(&mut self) {
+        if self.state == State::Empty {
+            self.state = State::Readable;
+        }
+    }
+
+    pub(crate) fn end(&mut self) {
+        self.state = State::Ended;
+        (self.partial, self.kept) = (Vec::new(), None);
+    }
+
+    pub(crate) fn is_readable(&self) -> bool {
+        self.state == State::Readable
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.state == State::Ended
+    }
+
+    pub(crate) fn has_partial_frame(&self) -> bool {
+        !self.partial.is_empty()
+    }
+
+    /// Says whether all that has come was handed on. If so, no later request can begin before now.
+    pub(crate) fn cut_if_drained(&mut self) -> bool {
+        let is_drained = self.state == State::Empty && self.partial.is_empty();
+        if is_drained {
+            self.padding.clear();
+        }
+        is_drained
+    }
+
+    /// When an RTU request that it has kept counts as whole, or [`Instant::NEVER`].
+    pub(crate) fn pauses_until(&self) -> Instant {
+        self.kept.as_ref().map_or(Instant::NEVER, |it| it.whole_at)
+    }
+
+    /// Notes that a reply leaves for an RTU station.
+    pub(crate) fn handle_rtu_reply(&mut self, now: Instant) {
+        self.padding.handle_reply(now);
+    }
+
+    /// Ends the input if a frame has stayed unfinished for too long.
+    pub(crate) fn check_partial_frame(&mut self, now: Instant) -> Result<(), ReadError> {
+        if self.state == State::Empty && now.since(self.partial_since) > PARTIAL_FRAME_TIME_MAX {
+            let error = self.explain_partial_frame();
+            self.end();
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Reads once, and hands each whole frame to `take`. If any bytes came, says when the last did.
+    pub(crate) fn read<S: Socket>(
+        &mut self,
+        now: Now,
+        (socket, scratch): (&mut S, &mut Scratch),
+        settings: &Settings,
+        take: impl FnMut(&mut S, Dated<'_>),
+    ) -> Result<Option<Instant>, ReadError> {
+        let padding = self.padding.bytes(now.instant);
+        let before = padding.len() + self.partial.len();
+        let (kept, room) = scratch.0.split_at_mut(before);
+        kept[..padding.len()].copy_from_slice(padding);
+        kept[padding.len()..].copy_from_slice(&self.partial);
+        let empty_at = self.empty_at;
+        let received = match socket.receive(&mut room[..READ_BYTES_MAX], empty_at, now) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                (self.state, self.empty_at) = (State::Empty, now);
+                self.take_paused(now.instant, socket, settings.dialect, take)?;
+                return Ok(None);
+            }
+            result => result?,
+        };
+        if received.len == 0 {
+            (self.hung_up, self.state) = (true, State::Ended);
+            self.take_paused(Instant::NEVER, socket, settings.dialect, take)?;
+            let is_whole = self.partial.is_empty();
+            return if is_whole { Ok(None) } else { Err(self.explain_partial_frame()) };
+        }
+        // A short read empties a stream socket, which saves the call that would say so.
+        if received.len < READ_BYTES_MAX && !self.hung_up {
+            (self.state, self.empty_at) = (State::Empty, now);
+        }
+        let stream = self.padding.strip(settings.dialect, &scratch.0[..before + received.len]);
+        let piece = Piece { len: stream.len(), empty_at, received };
+        self.split(now.instant, socket, settings, (stream, piece), take)?;
+        Ok(Some(received.last_byte))
+    }
+
+    /// What has come of further requests, as of a moment ago. It may not be all of it.
+    pub(crate) fn unread(&self, socket: &mut impl Socket) -> Vec<u8> {
+        let mut bytes = [0; READ_BYTES_MAX];
+        loop {
+            let asked_at = socket.instant();
+            let len = socket.peek(&mut bytes);
+            if !self.partial.is_empty() || len > 0 && !self.is_padding(asked_at, socket, len) {
+                return [&self.partial, &bytes[..len]].concat();
+            }
+            // A pause most often begins as a system call returns, and reading the clock makes none.
+            if socket.instant().since(asked_at) < GLANCE_MAX {
+                return Vec::new();
+            }
+        }
+    }
+
+    /// Whether the few bytes that lie `unread` are only what an adapter has added to an RTU request.
+    fn is_padding(&self, now: Instant, socket: &mut impl Socket, unread: usize) -> bool {
+        self.framing == Some(Framing::Rtu)
+            && self.padding.admits(unread, now - socket.state().since_received)
+    }
+
+    fn explain_partial_frame(&self) -> ReadError {
+        let is_rtu = self.framing.is_none() && count_rtu_frames(&self.partial) > 0;
+        if is_rtu { BadFraming::UnexpectedRtu.into() } else { ReadError::Unfinished }
+    }
+
+    /// Hands on the frames of a `stream` that ends with a new `piece`, and keeps the rest.
+    fn split<S: Socket>(
+        &mut self,
+        now: Instant,
+        socket: &mut S,
+        settings: &Settings,
+        (stream, piece): (&[u8], Piece),
+        take: impl FnMut(&mut S, Dated<'_>),
+    ) -> Result<(), BadFraming> {
+        if self.framing.is_none() {
+            self.framing = Framing::choose_in(settings.dialect, stream, settings.takes_rtu)?;
+        }
+        let came_at = piece.received.time.instant;
+        let since_last = |it: &Kept| came_at.since(it.piece.received.time.instant);
+        let gap = self.kept.as_deref().map_or(Duration::ZERO, |it| it.gap.max(since_last(it)));
+        let pause = (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
+        let pause_ends = came_at + pause.min(settings.pause_max);
+        let mut rest =
+            self.take_frames(socket, settings.dialect, (stream, piece), now < pause_ends, take)?;
+        if !rest.is_empty() {
+            // Nagle's algorithm may be holding the rest back until this part is acknowledged.
+            socket.acknowledge();
+        }
+        if self.framing == Some(Framing::Rtu) && self.padding.admits(rest.len(), came_at) {
+            self.padding.keep(now, came_at, std::mem::take(&mut rest));
+        }
+        // Until the framing is known, a whole Modbus TCP frame may be the start of an RTU one.
+        if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {
+            // A request keeps its own time while the one behind it comes in pieces.
+            let is_whole =
+                |it: &Piece| rest.len() == stream.len() && count_rtu_frames(&rest[..it.len]) == 1;
+            let first = self.kept.as_deref().map(|it| it.piece).filter(is_whole);
+            self.kept = (!rest.is_empty() && self.framing != Some(Framing::Mbap)).then(|| {
+                let is_paused = self.framing.is_some() && count_rtu_frames(rest) == 1;
+                let whole_at = if is_paused { pause_ends } else { Instant::NEVER };
+                let gap = if rest.len() == stream.len() { gap } else { Duration::ZERO };
+                let latest = Piece { len: rest.len(), ..piece };
+                let piece = first.filter(|_| !is_paused).unwrap_or(latest);
+                Box::new(Kept { piece, gap, whole_at })
+            });
+        }
+        rest.clone_into(&mut self.partial);
+        if !rest.is_empty() {
+            self.partial_since = self.partial_since.min(now);
+        }
+        Ok(())
+    }
+
+    /// Hands on an RTU request that nothing has followed until `now`.
+    fn take_paused<S>(
+        &mut self,
+        now: Instant,
+        socket: &mut S,
+        dialect: Dialect,
+        take: impl FnMut(&mut S, Dated<'_>),
+    ) -> Result<(), BadFraming> {
+        let is_whole = |it: &mut Box<Kept>| it.whole_at <= now && it.whole_at < Instant::NEVER;
+        if let Some(kept) = self.kept.take_if(is_whole) {
+            let stream = std::mem::take(&mut self.partial);
+            self.take_frames(socket, dialect, (&stream, kept.piece), false, take)?;
+        }
+        Ok(())
+    }
+
+    /// Hands on the whole frames in `all`, which ends with `latest`, and returns the rest. If it
+    /// `may_go_on`, that includes a last frame whose only end is its CRC.
+    fn take_frames<'a, S>(
+        &mut self,
+        socket: &mut S,
+        dialect: Dialect,
+        (all, latest): (&'a [u8], Piece),
+        may_go_on: bool,
+        mut take: impl FnMut(&mut S, Dated<'_>),
+    ) -> Result<&'a [u8], BadFraming> {
+        let Some(framing) = self.framing else { return Ok(all) };
+        let (mut stream, mut is_first) = (all, true);
+        while let Some((frame, length)) = framing.parse(dialect, stream)? {
+            let is_open = framing == Framing::Rtu && Length::of_request(frame.pdu) == Length::Open;
+            if may_go_on && is_open && length == stream.len() {
+                break;
+            }
+            stream = &stream[length..];
+            let end = all.len() - stream.len();
+            let kept = self.kept.as_deref().filter(|_| end <= self.partial.len());
+            let Piece { len, empty_at, received: Received { last_byte, time, .. } } =
+                kept.map_or(latest, |it| it.piece);
+            let is_dated = end == len && last_byte > empty_at.instant;
+            // The frames before it lay unacknowledged, which may have held it up in the station.
+            let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };
+            let (instant, early) = match is_dated {
+                true => (empty_at.instant.max(last_byte - held), Duration::ZERO),
+                false => (empty_at.instant, time.wall.since(empty_at.wall)),
+            };
+            let (at, came_at) = (Now { instant, wall: time.wall }, time.instant.max(instant));
+            let early_ms = if early < UNCERTAINTY_MIN { 0 } else { early.as_millis() + 1 };
+            let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
+            self.padding.handle_request(came_at);
+            take(socket, Dated { frame, framing, at, came_at, early_ms });
+            self.partial_since = Instant::NEVER;
+        }
+        Ok(stream)
+    }
+}

@@ -1,0 +1,26 @@
+//! One station's connection. The crate has no I/O, clock or randomness of its own, so the node and
+//! the simulator run the same code. Whatever needs the kernel takes a [`Socket`].
+//!
+//! # Driving a session
+//!
+//! 1. Call [`Session::handle_readable`] when the socket has news, and [`Session::read`] for as long
+//!    as [`Session::wants_read`]. Each whole request is handed to the caller.
+//! 2. End each request that was taken with [`Session::handle_reply`], and call
+//!    [`Session::send_soon`] unless its reply may wait for others.
+//! 3. Call [`Session::write`] if [`Session::must_send`], and drain [`Session::poll_kept_back`].
+//! 4. Close the socket once [`Session::is_finished`].
+
+#![forbid(unsafe_code)]
+
+mod freshness;
+mod input;
+mod presence;
+mod repeats;
+mod session;
+mod socket;
+mod tries;
+
+pub use freshness::Freshness;
+pub use input::{BadFraming, ReadError, Scratch};
+pub use session::{Arrived, OUTSTANDING_MAX, Session, Settings, Taken};
+pub use socket::{Position, Received, Socket, TcpState};

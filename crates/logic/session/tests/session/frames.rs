@@ -1,0 +1,108 @@
+//! From bytes to requests.
+
+use qgate_session::{OUTSTANDING_MAX, Settings};
+use qgate_types::Reply;
+
+use crate::rig::{Rig, SETTINGS, command, mbap, rtu};
+
+const WRITE: [u8; 5] = [6, 0, 117, 0, 1];
+
+#[test]
+fn a_first_write_that_might_have_begun_an_rtu_frame_keeps_its_own_time() {
+    let mut rig = Rig::new(Settings { takes_rtu: true, ..SETTINGS });
+    assert!(rig.feed(&mbap(16, 12, &[6, 0, 40, 7, 8])).is_empty());
+    let came_by = rig.wire.now;
+    rig.wait(20);
+    rig.send(&mbap(17, 12, &[3, 0, 40, 0, 1]));
+    let seen = rig.read();
+    assert!(seen[0].arrived.at.instant <= came_by && came_by < seen[1].arrived.at.instant);
+}
+
+#[test]
+fn an_rtu_station_s_vendor_command_waits_for_a_last_byte_of_zero() {
+    let (mut rig, pdu) = (Rig::rtu(), [65, 1, 0, 0x50]);
+    let bytes = rtu(1, &pdu);
+    assert!(rig.feed(&bytes[..bytes.len() - 1]).is_empty() && rig.feed(&[0]).is_empty());
+    rig.wire.now = rig.session.pauses_until();
+    assert_eq!(rig.feed(&[]), [pdu]);
+}
+
+#[test]
+fn an_rtu_station_s_vendor_command_ends_where_its_next_request_begins() {
+    for (command, unit) in [([65, 1, 2, 3], 1), ([65, 1, 2, 3], 0), ([65, 1, 0, 0x50], 1)] {
+        let (mut rig, next) = (Rig::rtu(), [6, 0, 5, 0, 1]);
+        assert!(rig.feed(&rtu(1, &command)).is_empty());
+        assert!(rig.feed(&rtu(unit, &next)[..3]).is_empty());
+        assert_eq!(rig.feed(&rtu(unit, &next)[3..]), [&command[..], &next]);
+    }
+}
+
+#[test]
+fn a_vendor_command_in_slow_pieces_does_not_spend_its_deadline_on_the_pause() {
+    let (mut rig, bytes) = (Rig::rtu(), rtu(1, &[65, 1, 2, 3]));
+    rig.feed(&bytes[..3]);
+    rig.wait(100);
+    assert!(rig.feed(&bytes[3..]).is_empty());
+    assert_eq!(rig.session.pauses_until(), rig.wire.now + SETTINGS.pause_max);
+}
+
+#[test]
+fn a_stray_byte_behind_an_rtu_request_is_no_newer_request_unlike_one_that_comes_later() {
+    for (ms, is_stray) in [(0, true), (150, false)] {
+        let mut rig = Rig::rtu();
+        rig.ask(&rtu(1, &WRITE));
+        rig.wait(ms);
+        rig.send(&[0]);
+        assert_eq!(rig.session.is_station_waiting(&mut rig.wire), is_stray);
+        rig.read();
+        assert_eq!(rig.session.is_station_waiting(&mut rig.wire), is_stray);
+    }
+}
+
+#[test]
+fn stray_bytes_in_segments_of_their_own_cost_neither_the_reply_nor_the_next_request() {
+    for strays in [&[0][..], &[0xff], b"\r\n"] {
+        for is_read in [true, false] {
+            let mut rig = Rig::rtu();
+            let request = rig.ask(&rtu(1, &WRITE));
+            for &byte in strays {
+                rig.send(&[byte]);
+                assert!(!is_read || rig.read().is_empty());
+            }
+            assert_eq!(rig.answer(&request), rtu(1, &WRITE), "{strays:?}");
+            assert!(!is_read || rig.feed(&rtu(1, &WRITE)) == [WRITE]);
+        }
+    }
+}
+
+#[test]
+fn the_checksum_tells_stray_bytes_from_the_start_of_the_next_rtu_request() {
+    let request = rtu(1, &WRITE);
+    let strays = [&[0][..], &[0xff], &[0, 0]].map(|it| (it, &request[..]));
+    for (behind, next) in strays.into_iter().chain([1, 2].map(|at| request.split_at(at))) {
+        for split in 1..=next.len() {
+            let mut rig = Rig::rtu();
+            assert_eq!(rig.feed(&[&request, behind].concat()), [WRITE]);
+            let pieces = next.chunks(split).flat_map(|piece| rig.feed(piece));
+            assert_eq!(Vec::from_iter(pieces), [WRITE], "{behind:?} in pieces of {split}");
+        }
+    }
+}
+
+#[test]
+fn a_flood_is_read_in_small_turns_and_not_while_its_replies_are_owed_or_untaken() {
+    let (mut rig, mut open) = (Rig::new(SETTINGS), Vec::new());
+    (1..=2 * OUTSTANDING_MAX as u16).for_each(|id| rig.send(&command(id, 1)));
+    while open.len() < OUTSTANDING_MAX {
+        let seen = rig.read();
+        assert!(seen.len() < 200);
+        open.extend(seen);
+    }
+    assert!(!rig.session.wants_read());
+
+    open[1..].iter().for_each(|it| _ = rig.end(it, Reply::Silence));
+    assert!(rig.session.wants_read());
+    rig.wire.is_full = true;
+    rig.answer(&open[0]);
+    assert!(!rig.session.wants_read());
+}
