@@ -48,6 +48,7 @@ class Receipt:
     time: float
     sender: Address
     frame: Frame
+    connection: socket.socket
 
 
 class Device:
@@ -74,7 +75,7 @@ class Device:
         with contextlib.suppress(OSError), sock:
             while True:
                 request = receive(sock)
-                self.receipts.append(Receipt(time.time(), sender, request))
+                self.receipts.append(Receipt(time.time(), sender, request, sock))
                 if (pdu := self.answer(request)) is not None:
                     sock.sendall(Frame(request.transaction, request.unit, pdu).encode())
 

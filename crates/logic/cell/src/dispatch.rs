@@ -126,6 +126,15 @@ pub struct Poll {
     pub(crate) turn: u64,
 }
 
+/// Names a request that has gone to a controller, even after it has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestId {
+    /// The write with this record.
+    Write(WriteRef),
+    /// The poll with this turn.
+    Poll(u64),
+}
+
 /// Where a request's answer goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Requester {
@@ -206,6 +215,11 @@ impl Permit {
 }
 
 impl Poll {
+    /// Its number on this node.
+    pub fn turn(&self) -> u64 {
+        self.turn
+    }
+
     /// Whether one request can serve both.
     pub(crate) fn is_twin_of(&self, other: &Self) -> bool {
         self.unit == other.unit && self.pdu == other.pdu

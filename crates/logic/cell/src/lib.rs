@@ -30,6 +30,7 @@
 
 #![forbid(unsafe_code)]
 
+mod acknowledged;
 mod config;
 mod dispatch;
 mod engine;
@@ -42,8 +43,9 @@ mod request;
 mod slab;
 mod wire;
 
+pub use acknowledged::Acknowledged;
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId};
-pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
+pub use dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, RequestId, Supersedes, WriteResult};
 pub use engine::Engine;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
 pub use qgate_consensus::{

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::DeviceId;
 
 /// The version of all that peers say to each other. Nodes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 /// The order of the variants is part of the protocol.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
@@ -88,6 +88,21 @@ pub(crate) enum Message<'a> {
     Length { at: Instant, len: u64 },
     /// A [poll](Self::Poll) whose sender takes the answer even if another leads by then.
     LastingPoll(#[serde(borrow)] RelayedPoll<'a>),
+    /// A further reply to a request that its controller has acknowledged with exception 5.
+    Sequel {
+        of: Relayed,
+        #[serde(borrow, with = "serde_bytes")]
+        pdu: &'a [u8],
+        /// For how long the controller was at work since the last reply.
+        worked_us: u32,
+    },
+}
+
+/// A request, as the node where it arrived numbers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Relayed {
+    Write { sequence: u64 },
+    Poll { turn: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -236,6 +251,7 @@ impl Message<'_> {
                 return Err(PacketError::Misbehaved("a relayed poll isn't a read"));
             }
             Self::PollReply { answer: Some(pdu), .. }
+            | Self::Sequel { pdu, .. }
             | Self::Unreported(UnreportedWrite { answer: Some(pdu), .. })
             | Self::WriteReply {
                 outcome: Outcome::Forwarded { answer: Answer::Pdu(pdu), .. },

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_cell::{
     Accepts, Backlog, ControllerId, Dispatch, Engine, Instant, Journal, Now, Permit, Poll,
-    Supersedes, Timing, WriteResult,
+    RequestId, Supersedes, Timing, WriteResult,
 };
 
 /// The source of a line's requests: the [`Engine`] in a node, and a script in tests.
@@ -39,7 +39,8 @@ pub trait RequestSource {
     fn handle_silence(&mut self, _: Self::Key, _: Instant) {}
     /// Only a queue that serves stations needs this.
     fn handle_working(&mut self, _: Now, _: Self::Key, _: bool) {}
-    /// Nor does any other need this.
+    /// Nor does any other need these two.
+    fn handle_sequel(&mut self, _: Now, _: Self::Key, _: RequestId, _: &[u8]) {}
     fn handle_vain_probe(&mut self, _: Now, _: Self::Key, _: Duration) {}
     /// Only a queue that shares polls needs this.
     fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
@@ -56,6 +57,10 @@ pub trait Sendable {
     /// Nor after this, which is earlier for a write whose lease ends first.
     fn send_by(&self) -> Instant {
         self.deadline()
+    }
+    /// Its name, if its source takes [sequels](RequestSource::handle_sequel).
+    fn id(&self) -> Option<RequestId> {
+        None
     }
 }
 
@@ -122,6 +127,10 @@ impl<J: Journal> RequestSource for Engine<J> {
         self.handle_working(now, key, is_working);
     }
 
+    fn handle_sequel(&mut self, now: Now, key: ControllerId, of: RequestId, pdu: &[u8]) {
+        self.handle_sequel(now, key, of, pdu);
+    }
+
     fn handle_vain_probe(&mut self, now: Now, key: ControllerId, wait: Duration) {
         self.handle_vain_probe(now, key, wait);
     }
@@ -147,6 +156,10 @@ impl Sendable for Permit {
     fn send_by(&self) -> Instant {
         self.send_by()
     }
+
+    fn id(&self) -> Option<RequestId> {
+        Some(RequestId::Write(self.write()))
+    }
 }
 
 impl Sendable for Poll {
@@ -160,5 +173,9 @@ impl Sendable for Poll {
 
     fn deadline(&self) -> Instant {
         Instant::NEVER
+    }
+
+    fn id(&self) -> Option<RequestId> {
+        Some(RequestId::Poll(self.turn()))
     }
 }

@@ -9,7 +9,9 @@ use qgate_consensus::{
 
 use super::Engine;
 use crate::config::ControllerId;
-use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Poll, Supersedes, WriteResult};
+use crate::dispatch::{
+    Accepts, Backlog, Dispatch, Permit, Poll, RequestId, Supersedes, WriteResult,
+};
 use crate::replica::Replica;
 
 impl<J: Journal> Engine<J> {
@@ -108,6 +110,13 @@ impl<J: Journal> Engine<J> {
     pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
         self.traffic(now, poll.controller.cell.number, |replica, host| {
             replica.gate.egress.handle_poll_result(host, poll, answer);
+        });
+    }
+
+    /// Reports a further reply to a request that ended with exception 5.
+    pub fn handle_sequel(&mut self, now: Now, controller: ControllerId, of: RequestId, pdu: &[u8]) {
+        self.traffic(now, controller.cell.number, |it, host| {
+            it.gate.egress.handle_sequel(host, controller.slot, of, pdu)
         });
     }
 

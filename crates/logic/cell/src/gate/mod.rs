@@ -109,7 +109,10 @@ impl Gate {
                 egress.learn(log, write, outcome, !is_from_leader);
                 ingress.handle_reply(host, message);
             }
-            Message::WriteReply { .. } | Message::Withdrawn { .. } | Message::PollReply { .. } => {
+            Message::WriteReply { .. }
+            | Message::Withdrawn { .. }
+            | Message::PollReply { .. }
+            | Message::Sequel { .. } => {
                 ingress.handle_reply(host, message);
             }
             Message::Outcome { write, outcome, lateness } => {

@@ -1,14 +1,16 @@
 //! The requests in flight on one socket.
 //!
 //! This file sends them and ends them. `replies` reads what comes back, `order` says whose it
-//! is if it has no id, `arrival` dates a write's arrival, and `timers` decides what to do when
-//! nothing comes. `inquiry` and `lost_answers` repair lost packets.
+//! is if it has no id, `sequels` passes on what follows exception 5, `arrival` dates a write's
+//! arrival, and `timers` decides what to do when nothing comes. `inquiry` and `lost_answers` repair
+//! lost packets.
 
 mod arrival;
 mod inquiry;
 mod lost_answers;
 mod order;
 mod replies;
+mod sequels;
 mod timers;
 
 use std::collections::VecDeque;
@@ -24,6 +26,7 @@ use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
 use self::lost_answers::HELD_BACK_MAX;
 use self::order::Verdict;
+use self::sequels::Sequels;
 use self::timers::Overdue;
 use crate::codec::Codec;
 use crate::device::{BROADCASTS_MAX, Device};
@@ -99,6 +102,7 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     /// Reads to send again, and how often there have been some since the last answer.
     repeats: VecDeque<Job<Q>>,
     repeat_rounds: u8,
+    sequels: Sequels,
 }
 
 /// What a closed connection leaves behind.
@@ -146,6 +150,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             inquiry: None,
             repeats: VecDeque::new(),
             repeat_rounds: 0,
+            sequels: Sequels::default(),
         }
     }
 
@@ -309,6 +314,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let start = self.stream.written + self.output.len() as u64;
         let frame = Frame { transaction, unit: job.unit(), pdu: job.pdu() };
         self.codec.encode(frame, &mut self.output);
+        self.sequels.note_request(self.codec, frame);
         let bytes = start..self.stream.written + self.output.len() as u64;
 
         let circumstance = if self.flights.iter().any(|it| it.trail.is_open()) {

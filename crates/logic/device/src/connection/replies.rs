@@ -85,7 +85,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let mut rest = input;
         while !rest.is_empty() {
             // With nothing owed, padding or noise can't be the start of anything.
-            let is_owed = !self.flights.is_empty() || !self.abandoned.is_empty();
+            let is_owed = !self.flights.is_empty()
+                || !self.abandoned.is_empty()
+                || self.sequels.may_begin(rest);
             let length = match self.parse(rest, &step.device.adapter) {
                 Ok(Parsed::Reply { frame, length, padding }) => {
                     // A frame that was cut short ends with the start of the next, and garbage follows.
@@ -111,7 +113,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                     self.flights.iter_mut().for_each(|flight| flight.is_echoed = true);
                     length
                 }
-                Ok(Parsed::Noise(length)) => self.discard(step, &rest[..length]),
+                Ok(Parsed::Noise(length)) => {
+                    self.sequels.take_noise(step, &rest[..length]);
+                    self.discard(step, &rest[..length])
+                }
                 Ok(Parsed::Incomplete) | Err(_) if !is_owed => self.discard(step, rest),
                 Ok(Parsed::Incomplete) => break,
                 Err(garbled) => return Err(garbled),
@@ -156,7 +161,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             Codec::Ids => self.take_by_id(step, reply),
             Codec::Order(_) | Codec::Rtu => self.take_in_order(step, reply),
         };
-        if !is_taken {
+        if !is_taken && !self.sequels.take(step, reply) {
             self.discard(step, bytes);
         }
         if self.codec == Codec::Rtu && Length::of_reply(reply.pdu) != Length::Open {
@@ -216,6 +221,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     pub(super) fn note_answer(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>, pdu: &[u8]) {
         let (now, job, had_noise) = (step.instant(), &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
+        self.sequels.note_answer(flight, pdu);
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
         if self.stream.socket == SocketId::WRITES {
             Self::count_for_probe(step, flight, pdu);

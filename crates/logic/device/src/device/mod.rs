@@ -25,7 +25,7 @@ pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;
 pub(crate) use self::shapes::{Fit, Shapes};
 pub(crate) use self::speed::Speed;
-use self::strays::Strays;
+pub(crate) use self::strays::Strays;
 pub(crate) use self::units::Units;
 use crate::codec::Codec;
 use crate::flight::Job;

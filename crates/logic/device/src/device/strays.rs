@@ -11,14 +11,14 @@ pub(crate) struct Strays {
 }
 
 impl Strays {
-    pub(super) fn push(&mut self, bytes: &[u8]) {
+    pub(crate) fn push(&mut self, bytes: &[u8]) {
         self.bytes.drain(..self.bytes.len().saturating_sub(FRAME_LEN_MAX));
         self.bytes.extend_from_slice(bytes);
         self.fresh = bytes.len();
     }
 
     /// Takes the next reply's unit id and PDU. An RTU frame counts only if its id `is_expected`.
-    pub(super) fn pop(
+    pub(crate) fn pop(
         &mut self,
         is_rtu: bool,
         is_expected: impl Fn(u8) -> bool,

@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use qgate_cell::{Accepts, Backlog, Dispatch, Instant, Now, Supersedes, Timing, WriteResult};
+use qgate_cell::{
+    Accepts, Backlog, Dispatch, Instant, Now, RequestId, Supersedes, Timing, WriteResult,
+};
 use qgate_chain::DropReason;
 use qgate_config::Controller;
 use qgate_device::{Line, Report, RequestSource, Sendable, SocketId, Sockets};
@@ -51,6 +53,7 @@ pub(crate) struct Script {
     pub(crate) is_working: bool,
     pub(crate) handshakes: Vec<Supersedes>,
     pub(crate) late: HashMap<Order, Duration>,
+    pub(crate) sequels: Vec<(Option<RequestId>, Vec<u8>)>,
     /// When the latest write that was answered had left.
     pub(crate) sent_at: Instant,
     last_unit: Option<u8>,
@@ -292,6 +295,10 @@ impl RequestSource for Script {
         self.settle(order, answer.map_or(Fate::Silence, |pdu| Fate::AnsweredWith(pdu.to_vec())));
     }
 
+    fn handle_sequel(&mut self, _: Now, (): (), of: RequestId, pdu: &[u8]) {
+        self.sequels.push((Some(of), pdu.to_vec()));
+    }
+
     fn handle_working(&mut self, _: Now, (): (), is_working: bool) {
         self.is_working = is_working;
     }
@@ -313,6 +320,10 @@ impl Sendable for Order {
     fn deadline(&self) -> Instant {
         Instant::NEVER
     }
+
+    fn id(&self) -> Option<RequestId> {
+        Some(RequestId::Poll(self.pdu.iter().fold(0, |id, &byte| id << 8 | u64::from(byte))))
+    }
 }
 
 impl Sendable for Permit {
@@ -326,5 +337,9 @@ impl Sendable for Permit {
 
     fn deadline(&self) -> Instant {
         self.1
+    }
+
+    fn id(&self) -> Option<RequestId> {
+        self.0.id()
     }
 }

@@ -11,6 +11,7 @@ mod outcomes;
 mod polls;
 mod queue;
 mod reach;
+mod sequels;
 mod unread;
 mod unresolved;
 mod work;
@@ -23,7 +24,9 @@ use qgate_consensus::{CellKey, Consensus, Fifo, Instant, Log, PeerIndex};
 
 pub(crate) use self::controllers::{Controller, Controllers};
 use self::outcomes::KnownOutcomes;
+use self::sequels::WayBack;
 use super::untold::Untold;
+use crate::acknowledged::Acknowledged;
 use crate::config::ControllerConfig;
 use crate::dispatch::Requester;
 use crate::host::Host;
@@ -36,6 +39,7 @@ pub(crate) struct Egress {
     pub(in crate::gate) outcomes: KnownOutcomes,
     /// Ends of writes that their stations may hear only once the records have committed.
     deferred: Fifo<DeferredReply>,
+    acknowledged: Acknowledged<WayBack>,
     /// The terms that this process led, while more of them may commit. It counts what does.
     terms_led: Vec<u64>,
     /// The slots whose lines have yet to hear whether their controller's past is known.
@@ -71,6 +75,7 @@ impl Egress {
             controllers,
             outcomes,
             deferred,
+            acknowledged: Acknowledged::default(),
             terms_led,
             new_lines,
             untold: Untold::new(),

@@ -9,7 +9,7 @@ use qgate_types::Pdu;
 
 use super::{Controller, Egress};
 use crate::config::ControllerId;
-use crate::dispatch::{Asker, Poll, Requester};
+use crate::dispatch::{Asker, Poll, RequestId, Requester};
 use crate::host::Host;
 use crate::wire::{Message, RelayedPoll};
 
@@ -32,6 +32,9 @@ impl Egress {
             let worked = self.controllers[slot].work.read(host) - asker.worked;
             let worked = worked.saturating_sub(in_vain.unwrap_or_default());
             self.reply_to_poll(host, asker, answer.map(|pdu| (pdu, worked)));
+            if let Some(pdu) = answer {
+                self.expect_sequel(host, slot, (RequestId::Poll(poll.turn), asker.requester), pdu);
+            }
         }
     }
 

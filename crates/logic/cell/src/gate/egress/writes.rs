@@ -15,7 +15,7 @@ use super::controllers::Controller;
 use super::queue::{QueuedWrite, Readiness};
 use super::{DeferredReply, Egress};
 use crate::config::{ControllerConfig, ControllerId};
-use crate::dispatch::{Accepts, Dispatch, Permit, Requester, WriteResult};
+use crate::dispatch::{Accepts, Dispatch, Permit, RequestId, Requester, WriteResult};
 use crate::host::Host;
 use crate::request::DELAY_MAX;
 use crate::wire::Message;
@@ -135,6 +135,12 @@ impl Egress {
         let outcome = match result {
             WriteResult::Answered { sent_at, pdu } => {
                 *write_time = host.instant().since(sent_at);
+                self.expect_sequel(
+                    host,
+                    controller.slot,
+                    (RequestId::Write(write), requester),
+                    pdu,
+                );
                 forwarded(sent_at, Answer::of(&permit.pdu, pdu))
             }
             WriteResult::NotSent(reason) => Outcome::Dropped(reason),

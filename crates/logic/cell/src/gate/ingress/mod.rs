@@ -168,6 +168,7 @@ impl Ingress {
                 self.relay.end_write(host, sequence, write.map(|it| it.index), outcome);
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
+            Message::Sequel { .. } => {}
             Message::PollReply { route, connection, turn, answer, worked_us } => {
                 // The same server's answer to an earlier copy must not pass the polls ahead of it.
                 let is_in_turn =

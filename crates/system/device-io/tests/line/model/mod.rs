@@ -15,6 +15,7 @@ mod odd_replies;
 mod quirks;
 mod rtu;
 mod scans;
+mod sequels;
 mod slow;
 mod slow_units;
 
