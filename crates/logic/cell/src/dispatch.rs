@@ -1,6 +1,5 @@
 //! What goes out to a controller, and what the connection to it reports back.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, WriteRef};
@@ -8,6 +7,7 @@ use qgate_consensus::{Instant, PeerId};
 use qgate_types::Pdu;
 
 use crate::config::ControllerId;
+use crate::station_key::StationKey;
 
 /// What a controller's connection can take at the moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,14 +19,23 @@ pub enum Accepts {
     Polls(usize),
     /// Only writes, because polls have other connections.
     Writes,
+    /// Anything but the polls that would hide the silence of the station which wrote last.
+    Commands,
+    /// Only those polls, on the connection with this number, and only in their turn.
+    Onlookers(usize),
 }
 
 impl Accepts {
     pub(crate) fn connection(self) -> usize {
         match self {
-            Self::Polls(connection) => connection,
-            Self::Anything | Self::Writes => 0,
+            Self::Polls(connection) | Self::Onlookers(connection) => connection,
+            Self::Anything | Self::Writes | Self::Commands => 0,
         }
+    }
+
+    /// Whether it takes writes.
+    pub fn writes(self) -> bool {
+        !matches!(self, Self::Polls(_) | Self::Onlookers(_))
     }
 }
 
@@ -37,6 +46,8 @@ pub struct Backlog {
     pub writes: usize,
     /// Polls in its queue.
     pub polls: usize,
+    /// Whether the next of them is one that [`Accepts::Commands`] has refused.
+    pub has_onlooker: bool,
     /// How many writes have ever run out of time behind other requests.
     pub expired_writes: u64,
     /// The unit id of the latest request.
@@ -84,6 +95,11 @@ pub enum Dispatch<W = Permit, P = Poll> {
     /// Another node's write may still be in transit. If a new handshake would prove that node's
     /// connection dead, make one and report it with `Engine::handle_handshake`.
     Reconnect,
+    /// The station that wrote last has gone. End the connection for writes, as its own would have ended.
+    HangUp {
+        /// How long that station stayed after its first write.
+        stayed: Duration,
+    },
 }
 
 /// Which earlier connections a handshake proves dead at the controller.
@@ -148,7 +164,7 @@ pub(crate) struct Requester {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Asker {
     pub(crate) requester: Requester,
-    pub(crate) host: IpAddr,
+    pub(crate) station: StationKey,
     pub(crate) connection: u64,
     /// How often its node's route had changed when it was sent.
     pub(crate) route: u32,

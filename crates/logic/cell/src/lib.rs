@@ -41,6 +41,7 @@ mod replica;
 mod report;
 mod request;
 mod slab;
+mod station_key;
 mod wire;
 
 pub use acknowledged::Acknowledged;

@@ -4,7 +4,6 @@
 //! share the places, and the last one freed is the next one used, so they are mostly in the cache.
 
 use std::marker::PhantomData;
-use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use smallvec::SmallVec;
 
 use crate::config::DeviceId;
 use crate::request::LateAt;
+use crate::station_key::StationKey;
 use crate::wire::Condition;
 
 /// Less room than this isn't worth giving back.
@@ -32,7 +32,7 @@ pub(crate) struct Handle<T>(u32, PhantomData<T>);
 pub(crate) struct OpenPoll {
     pub(crate) ticket: Ticket,
     pub(crate) slot: usize,
-    pub(crate) host: IpAddr,
+    pub(crate) station: StationKey,
     pub(crate) pdu: Pdu,
     pub(crate) span: Option<Span>,
     pub(crate) reply_by: Instant,

@@ -11,6 +11,7 @@ use qgate_types::{IdleConnection, Readiness};
 use serde::{Deserialize, Serialize};
 
 use crate::config::DeviceId;
+use crate::station_key::StationKey;
 
 /// The version of all that peers say to each other. Nodes that differ in it refuse each other.
 pub const PROTOCOL_VERSION: u16 = 5;
@@ -96,6 +97,8 @@ pub(crate) enum Message<'a> {
         /// For how long the controller was at work since the last reply.
         worked_us: u32,
     },
+    /// The connection of a station that has written to this device has ended.
+    StationLeft { device: DeviceId, station: StationKey },
 }
 
 /// A request, as the node where it arrived numbers it.
@@ -166,7 +169,7 @@ pub(crate) struct RelayedPoll<'a> {
     /// How often the sender's route had changed. The reply repeats it.
     pub(crate) route: u32,
     pub(crate) turn: u64,
-    pub(crate) host: IpAddr,
+    pub(crate) station: StationKey,
     pub(crate) connection: u64,
     pub(crate) device: DeviceId,
     /// The sender's slot for it, which is most likely the receiver's too.

@@ -16,8 +16,8 @@ use crate::timing::{RETEST_AFTER, TURNAROUND};
 /// How long trouble is reported after it has last happened.
 pub const SHOWN_FOR: Duration = RETEST_AFTER.saturating_mul(30);
 const LOG_INTERVAL: Duration = RETEST_AFTER.saturating_mul(10);
-/// A gateway that fails fewer writes in a row may just have a noisy line.
-const GATEWAY_FAILURES_MIN: u32 = 3;
+/// Fewer failed writes in a row may be chance, such as noise on a gateway's line.
+const FAILURES_MIN: u32 = 3;
 
 /// A line's state and counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -69,8 +69,19 @@ pub(crate) enum Trouble {
     TooFewConnections { served: usize },
     #[error("it serves only one request on each connection; set reuse_connections = false")]
     SingleUse,
-    #[error("it closed the connection while idle; set {key} = {}", idle.as_millis() / 2)]
-    ClosedIdle { key: &'static str, idle: Duration },
+    #[error("it closed the connection while idle; set idle_close_ms = {}", idle.as_millis() / 2)]
+    ClosedIdle { idle: Duration },
+    #[error(
+        "it closed the connection while idle; unless it has a watchdog, which the reads would \
+         feed, set keep_alive_ms = {}",
+        idle.as_millis() / 2
+    )]
+    ClosedSettled { idle: Duration },
+    #[error(
+        "it fails every write since the lead has moved; if it obeys only the address that wrote \
+         first, reset its watchdog, and give the cell a source_address"
+    )]
+    FailsSuccessor,
     #[error("it closed the connection; if it does so for a newer client, set max_connections = 1")]
     Closed,
     #[error("the connection broke: {0}")]
@@ -170,6 +181,11 @@ pub(crate) struct Diagnostics {
     excused_from: [Option<Instant>; Circumstance::Ordinary as usize + 1],
     /// The unit of the latest write and how many in a row a gateway has failed, and when.
     gateway_failures: Option<((u8, u32), Instant)>,
+    /// How many writes in a row have had exception 4, and since when.
+    failed_writes: u32,
+    failing_since: Instant,
+    /// When this node took the device over from another.
+    pub(crate) taken_over_at: Option<Instant>,
     quiet_until: Instant,
 }
 
@@ -195,6 +211,13 @@ impl Diagnostics {
         {
             *trouble = Trouble::Silent { unit, hint: std::mem::take(hint) };
         }
+        if is_write {
+            let is_failure = Exception::of_reply(pdu) == Some(Exception::DEVICE_FAILURE);
+            self.failed_writes = if is_failure { self.failed_writes.saturating_add(1) } else { 0 };
+            if self.failed_writes == 1 {
+                self.failing_since = now;
+            }
+        }
         let has_failed = matches!(
             Exception::of_reply(pdu),
             Some(Exception::GATEWAY_NO_PATH | Exception::GATEWAY_NO_ANSWER)
@@ -205,6 +228,13 @@ impl Diagnostics {
             let earlier = self.gateway_failures.map_or(0, |((_, count), _)| count);
             self.gateway_failures = Some(((unit, earlier.saturating_add(1)), now));
         }
+    }
+
+    /// Whether it has just failed another write, in a series that began soon after a takeover.
+    pub(crate) fn fails_successor(&mut self) -> bool {
+        let has_news = self.failed_writes >= FAILURES_MIN;
+        self.failed_writes -= u32::from(has_news);
+        has_news && self.taken_over_at.is_some_and(|at| self.failing_since < at + SHOWN_FOR)
     }
 
     pub(crate) fn note_answered_in(&mut self, circumstance: Circumstance) {
@@ -285,7 +315,7 @@ impl Diagnostics {
             answered_ago,
             failing_for: None,
             gateway_fails: recent(&self.gateway_failures, now)
-                .is_some_and(|&(_, count)| count >= GATEWAY_FAILURES_MIN),
+                .is_some_and(|&(_, count)| count >= FAILURES_MIN),
             connects,
             timeouts,
             bad_answers,

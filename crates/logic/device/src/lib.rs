@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `line` | Which connections should exist, and whether the controller is in reach |
 //! | `pollers` | The further connections that carry a slow controller's polls |
+//! | `onlookers` | The second connection, which keeps other stations' polls from feeding a watchdog |
 //! | `channel` | One place for a connection: opening it, filling it and replacing it |
 //! | `dialer` | Handshakes: their pace, and the port that they come from |
 //! | `connection` | The requests in flight on one socket, their replies, their timers and their lost packets |
@@ -26,6 +27,7 @@ mod dialer;
 mod flight;
 mod health;
 mod line;
+mod onlookers;
 mod pollers;
 mod sockets;
 mod source;

@@ -11,11 +11,12 @@ use crate::connection::DeviceConnection;
 use crate::device::{Device, Units};
 use crate::dialer::{Dialer, Goal};
 use crate::health::{LineState, Report, TooSlow, Trouble};
+use crate::onlookers::Onlookers;
 use crate::pollers::{Pollers, allows_further_connections};
 use crate::sockets::{SocketId, Sockets};
 use crate::source::RequestSource;
 use crate::step::Step;
-use crate::timing::UNREACHABLE_AFTER;
+use crate::timing::{REACTION_MAX, UNREACHABLE_AFTER};
 
 /// The connections to one controller, for as long as the queue wants any.
 ///
@@ -32,6 +33,7 @@ pub struct Line<Q: RequestSource> {
 struct Connections<Q: RequestSource> {
     writes: Channel<Q>,
     polls: Pollers<Q>,
+    onlookers: Onlookers<Q>,
     ping: Dialer,
     source: WriteSource,
     /// Settings that apply as soon as the present connections have finished their work.
@@ -58,6 +60,7 @@ impl<Q: RequestSource> Line<Q> {
         let connections = Connections {
             writes: Channel::new(SocketId::WRITES),
             polls: Pollers::new(),
+            onlookers: Onlookers::new(),
             ping: Dialer::new(SocketId::PING),
             source: WriteSource::Own,
             new_settings: None,
@@ -156,12 +159,18 @@ impl<Q: RequestSource> Connections<Q> {
         let mode = loop {
             self.watch_for_takeover(step);
             let mode = self.mode(step);
+            let aside = self.onlookers.in_flight();
+            step.device.in_flight_elsewhere = aside;
             self.writes.drive(step, mode);
             let asked = (step.device.probe.turn(), step.device.must_reconnect);
             let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
+            self.onlookers.drive(step, is_serving, &self.writes);
+            step.device.in_flight_elsewhere = 0;
             self.polls.drive(step, is_serving, &self.writes);
-            // Either part may have learnt something that changes the other's work.
-            let is_settled = asked == (step.device.probe.turn(), step.device.must_reconnect);
+            // Each part may have learnt something that changes another's work.
+            let is_settled = !self.finish_hanging_up(step)
+                && asked == (step.device.probe.turn(), step.device.must_reconnect)
+                && aside <= self.onlookers.in_flight();
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
                 break mode;
             }
@@ -169,6 +178,9 @@ impl<Q: RequestSource> Connections<Q> {
         // A request that was lost or cut short says nothing about the device.
         if self.open().all(DeviceConnection::is_idle) && !step.device.health.has_timed_out {
             step.device.health.silent_since = None;
+        }
+        if step.device.health.fails_successor() && self.source == WriteSource::Own {
+            step.note(Trouble::FailsSuccessor);
         }
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
@@ -178,6 +190,7 @@ impl<Q: RequestSource> Connections<Q> {
 
         let (now, device) = (step.instant(), &*step.device);
         let channels = self.writes.wake_at(now, device, mode).min(self.polls.wake_at(now, device));
+        let channels = channels.min(self.onlookers.wake_at(now, device));
         let others = [self.release_at(device), step.backlog().due_at];
         others.into_iter().filter(|&at| at > now).fold(channels.min(ping_at), Instant::min)
     }
@@ -212,6 +225,7 @@ impl<Q: RequestSource> Connections<Q> {
                 device.debts.take_over(alone_at, transit_max);
             }
             device.quiet_until = device.quiet_until.max(alone_at + device.settings.gap);
+            device.health.taken_over_at = Some(alone_at);
         }
     }
 
@@ -224,7 +238,13 @@ impl<Q: RequestSource> Connections<Q> {
         if !self.is_wanted || self.is_released || self.new_settings.is_some() {
             return ChannelMode::Rest;
         }
-        let accepts = if self.polls.take_polls(step) { Accepts::Writes } else { Accepts::Anything };
+        let accepts = if self.polls.take_polls(step) {
+            Accepts::Writes
+        } else if self.onlookers.take_polls(step) {
+            Accepts::Commands
+        } else {
+            Accepts::Anything
+        };
         // The end that closes first may not use its port again for a minute, so it's not the shared one.
         let source =
             if step.device.probe.wants_close() { WriteSource::Pending } else { self.source };
@@ -233,6 +253,22 @@ impl<Q: RequestSource> Connections<Q> {
             WriteSource::Pending => ChannelMode::Serve(Accepts::Polls(SocketId::WRITES.0), None),
             WriteSource::Shared(source) => ChannelMode::Serve(accepts, Some(source)),
         }
+    }
+
+    /// Says whether the write connection has just been ended for a station that left. The device may
+    /// watch for having no client, so the next one waits for a request if that costs a write nothing.
+    fn finish_hanging_up(&mut self, step: &mut Step<'_, Q>) -> bool {
+        let Some(stayed) = step.device.hangs_up.take_if(|_| self.writes.connection.is_none())
+        else {
+            return false;
+        };
+        let (device, margin) = (&*step.device, step.queue.timing_of(step.key).wire_margin());
+        self.is_released = self.open().next().is_none()
+            && stayed >= REACTION_MAX
+            && device.settings.settle.is_zero()
+            && !device.holds_writes()
+            && device.round_trip.is_some_and(|it| it < margin);
+        true
     }
 
     /// When to let the device have its connections back.
@@ -311,7 +347,9 @@ impl<Q: RequestSource> Connections<Q> {
 
     /// Tells the queue from when nothing shows that a request in its way is with the device.
     fn report_silence(&mut self, step: &mut Step<'_, Q>) {
-        let oldest = self.writes.connection.as_ref().and_then(|it| it.oldest_unacknowledged());
+        let in_the_way = [&self.writes, &self.onlookers.channel].into_iter();
+        let oldest =
+            in_the_way.filter_map(|it| it.connection.as_ref()?.oldest_unacknowledged()).next();
         let from = oldest.map_or(Instant::NEVER, |flight| {
             // A slow device may save its acknowledgement for its answer.
             let usual = step.device.speed.answered_within(flight.job.is_write());
@@ -358,18 +396,25 @@ impl<Q: RequestSource> Connections<Q> {
 
     fn close(&mut self, step: &mut Step<'_, Q>) {
         self.writes.close(step);
+        self.onlookers.channel.close(step);
         self.polls.pollers.iter_mut().for_each(|poller| poller.channel.close(step));
         self.ping.reset(step.sockets);
     }
 
     fn open(&self) -> impl Iterator<Item = &DeviceConnection<Q>> {
         let polls = self.polls.pollers.iter().map(|poller| &poller.channel);
-        [&self.writes].into_iter().chain(polls).filter_map(|channel| channel.connection.as_deref())
+        [&self.writes, &self.onlookers.channel]
+            .into_iter()
+            .chain(polls)
+            .filter_map(|channel| channel.connection.as_deref())
     }
 
     fn open_mut(&mut self) -> impl Iterator<Item = &mut DeviceConnection<Q>> {
         let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
-        [&mut self.writes].into_iter().chain(polls).filter_map(|it| it.connection.as_deref_mut())
+        [&mut self.writes, &mut self.onlookers.channel]
+            .into_iter()
+            .chain(polls)
+            .filter_map(|it| it.connection.as_deref_mut())
     }
 }
 

@@ -161,7 +161,7 @@ fn has_poll<Q: RequestSource>(channel: &Channel<Q>) -> bool {
 }
 
 /// How many connections polls may have to themselves.
-fn limit<Q: RequestSource>(step: &Step<'_, Q>) -> usize {
+pub(crate) fn limit<Q: RequestSource>(step: &Step<'_, Q>) -> usize {
     let further = step.settings().max_connections.unwrap_or(1) - 1;
     let could_help = further > 0
         && step.device.speed.is_slow()

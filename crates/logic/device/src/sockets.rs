@@ -133,8 +133,10 @@ impl SocketId {
     pub const WRITES: Self = Self(0);
     /// Tests the path while a request goes unacknowledged.
     pub(crate) const PING: Self = Self(1);
-    /// The first of the connections that carry only polls.
-    pub(crate) const POLLS: Self = Self(2);
+    /// Carries the polls that must not feed a watchdog.
+    pub(crate) const ONLOOKERS: Self = Self(2);
+    /// The first of the connections that carry a slow controller's polls.
+    pub(crate) const POLLS: Self = Self(3);
 }
 
 /// How to make a handshake.

@@ -1,5 +1,7 @@
 //! Requests from the stations.
 
+use std::net::SocketAddr;
+
 use qgate_chain::DropReason;
 use qgate_consensus::{CellId, Journal, Now};
 use qgate_types::{Reply, Ticket};
@@ -29,6 +31,14 @@ impl<J: Journal> Engine<J> {
     /// Takes a read.
     pub fn handle_poll(&mut self, now: Now, request: Request<'_>) {
         self.handle_request(now, Access::Poll, &request);
+    }
+
+    /// Reports that a station has ended or lost a connection on which it had written. If it wrote
+    /// last, the controller sees its connection end too, since a watchdog may depend on that.
+    pub fn handle_station_left(&mut self, now: Now, controller: ControllerId, station: SocketAddr) {
+        self.traffic(now, controller.cell.number, |it, host| {
+            it.gate.handle_station_left(host, &it.consensus, controller.slot, station.into())
+        });
     }
 
     /// Counts requests for a controller that an overloaded node refused as it read them.

@@ -29,6 +29,7 @@ use crate::config::ControllerConfig;
 use crate::host::{Host, Input, Sequel};
 use crate::report::Counters;
 use crate::slab::Outgoing;
+use crate::station_key::StationKey;
 use crate::wire::{Message, Proposal};
 
 pub(crate) struct Gate {
@@ -130,10 +131,30 @@ impl Gate {
             }
             // A move that only the leader had is committed once this node has it too.
             Message::Length { at, len } => ingress.relay.handle_length(at, len.max(log.len())),
+            Message::StationLeft { device, station } => {
+                if let Some(slot) = egress.controllers.slot_of_device(device) {
+                    egress.handle_station_left(host.instant(), slot, station);
+                }
+            }
             Message::Unanswered(told) => egress.handle_unanswered(host, log, told),
             _ => addresses.handle_message(host, (peer, from), message),
         }
         Ok(Sequel::Traffic)
+    }
+
+    /// Tells the leader that a station which has written to a controller has gone.
+    pub(crate) fn handle_station_left(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        station: StationKey,
+    ) {
+        let Route::Leader { peer: Some(leader), .. } = self.route() else {
+            return self.egress.handle_station_left(host.instant(), slot, station);
+        };
+        let left = Message::StationLeft { device: self.controllers()[slot].config.id, station };
+        host.link_mut(consensus.peer_id(leader)).post(self.cell, &left);
     }
 
     /// Passes on the requests that wait no longer, and serves those that stay on this node.

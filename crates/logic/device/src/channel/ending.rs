@@ -122,8 +122,11 @@ fn explain_close<Q: RequestSource>(
         }
         Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
         _ if connection.is_idle() && idle >= connection.probation => {
-            let key = if step.settings().answers_reads { "keep_alive_ms" } else { "idle_close_ms" };
-            Trouble::ClosedIdle { key, idle }
+            // A new connection costs writes only where it has to settle.
+            match step.settings().answers_reads && !step.settings().settle.is_zero() {
+                true => Trouble::ClosedSettled { idle },
+                false => Trouble::ClosedIdle { idle },
+            }
         }
         _ => how,
     })

@@ -71,10 +71,22 @@ impl<Q: RequestSource> Channel<Q> {
     /// Takes replies, replaces the connection if need be, and sends requests.
     pub(crate) fn drive(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) {
         self.serve(step, mode);
-        if self.connection.is_none() {
+        if self.connection.is_none() && !(self.carries_writes() && step.device.hangs_up.is_some()) {
             self.dial(step, mode);
             self.serve(step, mode);
         }
+    }
+
+    /// The same without replacing a connection or repeating a handshake. Says whether it still has one.
+    pub(crate) fn drive_once(&mut self, step: &mut Step<'_, Q>, mode: ChannelMode) -> bool {
+        if self.connection.is_none() && mode != ChannelMode::Rest {
+            self.dial(step, mode);
+            if self.connection.is_none() {
+                return self.has_been_accepted();
+            }
+        }
+        self.serve(step, mode);
+        self.connection.is_some()
     }
 
     /// Resets the connection at once, and gives back every request in flight.
@@ -114,6 +126,13 @@ impl<Q: RequestSource> Channel<Q> {
             || step.instant() < debts.silent_until()
             || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
             || may_have_successor(step)
+    }
+
+    /// How many of its requests the device has yet to answer.
+    pub(crate) fn in_flight(&self) -> usize {
+        self.connection
+            .as_ref()
+            .map_or(0, |it| it.flights().filter(|it| it.trail.is_open()).count())
     }
 
     /// Since when its connection has had nothing to do, or [`Instant::NEVER`].
@@ -246,7 +265,10 @@ impl<Q: RequestSource> Channel<Q> {
             } else if now >= spent_at(connection, step.device) {
                 return Ok(Some(Ending::Spent));
             }
-            if self.batch.is_empty() && !(self.carries_writes() && step.device.must_reconnect) {
+            if self.batch.is_empty()
+                && !(self.carries_writes()
+                    && (step.device.must_reconnect || step.device.hangs_up.is_some()))
+            {
                 return Ok(None);
             }
             connection.send(step, &mut self.batch)?;
@@ -262,6 +284,9 @@ impl<Q: RequestSource> Channel<Q> {
         mode: ChannelMode,
     ) -> Option<Accepts> {
         let ChannelMode::Serve(accepts, shared) = mode else { return None };
+        if self.carries_writes() && step.device.hangs_up.is_some() {
+            return None;
+        }
         if self.carries_writes() && step.device.must_reconnect {
             // A handshake from any other port would prove nothing.
             let source = Some(connection.stream.path.source);

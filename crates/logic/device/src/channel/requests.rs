@@ -21,6 +21,7 @@ impl<Q: RequestSource> Channel<Q> {
         offered: Accepts,
     ) {
         let room = connection.room(step.instant(), step.device);
+        let room = room.saturating_sub(step.device.in_flight_elsewhere);
         while self.batch.len() < room {
             let Some(job) = self.next_job(step, connection, offered) else { break };
             let is_broadcast = step.device.is_broadcast(job.unit());
@@ -91,9 +92,18 @@ impl<Q: RequestSource> Channel<Q> {
                 return None;
             }
             let takes_writes = !step.device.holds_writes() && !self.was_turned_away;
-            let accepts = if takes_writes { offered } else { Accepts::Polls(self.dialer.socket.0) };
+            let accepts = if takes_writes || !offered.writes() {
+                offered
+            } else {
+                Accepts::Polls(self.dialer.socket.0)
+            };
             match step.queue.next_request(step.now, step.key, accepts) {
-                Some(it @ (Dispatch::Write(_) | Dispatch::Poll(_) | Dispatch::Reconnect)) => {
+                Some(
+                    it @ (Dispatch::Write(_)
+                    | Dispatch::Poll(_)
+                    | Dispatch::Reconnect
+                    | Dispatch::HangUp { .. }),
+                ) => {
                     return accept(step, connection, it);
                 }
                 Some(demand) => _ = accept(step, connection, demand),
@@ -112,7 +122,7 @@ impl<Q: RequestSource> Channel<Q> {
         offered: Accepts,
     ) -> Option<Job<Q>> {
         while step.device.only_listens()
-            && !matches!(offered, Accepts::Polls(_))
+            && offered.writes()
             && !self.was_turned_away
             && step.backlog().writes > 0
             && connection.flights().all(|flight| !flight.job.is_write())
@@ -140,6 +150,7 @@ impl<Q: RequestSource> Channel<Q> {
             && step.instant() >= probe.next_at
             && (!probe.may_cause_closes(step.instant()) || has_worked(connection, step.instant()))
             && (!probe.spoils_polls() || step.backlog().writes > 0)
+            && (!probe.is_evaded() || step.backlog().writes + step.backlog().polls > 0)
             && self.batch.iter().all(Job::is_write)
             && !connection.flights().any(|it| it.turn == probe.turn() && !it.job.is_write())
     }
@@ -153,6 +164,7 @@ fn accept<Q: RequestSource>(
 ) -> Option<Job<Q>> {
     match dispatch {
         Dispatch::Write(permit) => {
+            step.device.is_deserted = false;
             let timing = step.queue.timing_of(step.key);
             let send_by = permit.send_by() - connection.stream.head_start(step.sockets, &timing);
             return Some(Job::Write(permit, send_by));
@@ -170,6 +182,11 @@ fn accept<Q: RequestSource>(
         }
         Dispatch::ProbeAny => step.device.probe.suggest_drain(step.device.backlog_max()),
         Dispatch::Reconnect => step.device.must_reconnect = true,
+        // On a connection of its own, this station would never have been heard.
+        Dispatch::HangUp { stayed } if stayed < step.settings().settle => {}
+        Dispatch::HangUp { stayed } => {
+            (step.device.hangs_up, step.device.is_deserted) = (Some(stayed), true);
+        }
     }
     None
 }
@@ -212,5 +229,9 @@ pub(super) fn keep_alive_at<Q: RequestSource>(
     device: &Device,
 ) -> Instant {
     let interval = device.settings.keep_alive;
-    if interval.is_zero() { Instant::NEVER } else { connection.idle_since() + interval }
+    if interval.is_zero() || device.is_deserted {
+        Instant::NEVER
+    } else {
+        connection.idle_since() + interval
+    }
 }

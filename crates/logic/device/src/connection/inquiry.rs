@@ -45,7 +45,7 @@ pub(crate) struct Trail {
 
 impl Trail {
     /// Whether the device may still have the request in hand, or be about to get it.
-    pub(super) fn is_open(&self) -> bool {
+    pub(crate) fn is_open(&self) -> bool {
         self.answered_by.is_none()
     }
 }

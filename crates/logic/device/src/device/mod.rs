@@ -59,6 +59,12 @@ pub(crate) struct Device {
     pub(crate) has_evicted: bool,
     /// The queue has asked for a new handshake on the write connection.
     pub(crate) must_reconnect: bool,
+    /// The write connection is to end, since the station that wrote last has left after so long.
+    pub(crate) hangs_up: Option<Duration>,
+    /// Nothing has been written since then, so a watchdog may be waiting for silence.
+    pub(crate) is_deserted: bool,
+    /// The requests in flight on a connection that takes turns with the one being driven.
+    pub(crate) in_flight_elsewhere: usize,
     /// A broadcast may lie unread on the write connection, and no poll may pass it on another.
     pub(crate) has_unread_broadcast: bool,
     /// The unit that was told to only listen and has not answered since, and when that was.

@@ -40,6 +40,8 @@ pub(crate) struct Probe {
     pub(super) failures: u8,
     /// The unit that has answered the last probe, and so gets the next.
     pub(super) proven: Option<u8>,
+    /// A whole round of probes has been [evaded](Self::is_evaded_by).
+    is_evaded: bool,
     /// Polls that have lost their replies since probes began to fail.
     withheld_polls: u8,
     /// No probe is sent before this, since it would be turned away or keep a better read waiting.
@@ -107,10 +109,17 @@ impl Probe {
     /// Notes that a probe got such an answer, and says whether that keeps happening.
     pub(crate) fn note_evasion(&mut self, now: Instant) -> bool {
         self.note_failure();
-        if self.failures >= ROUND {
+        self.is_evaded = self.failures >= ROUND;
+        if self.is_evaded {
             self.next_at = now + ACK_DELAY_USUAL;
         }
-        self.failures >= ROUND
+        self.is_evaded
+    }
+
+    /// Whether more probes should wait for a station's request. The device hears them, so an endless
+    /// series would feed its watchdog.
+    pub(crate) fn is_evaded(&self) -> bool {
+        self.is_evaded
     }
 
     /// Notes an answer on the write connection, to a request that was sent in this `turn`. If that
@@ -128,7 +137,7 @@ impl Probe {
         if !self.is_demanded() {
             self.is_precaution = false;
             (self.suspect, self.failures, self.proven, self.next_at) = Default::default();
-            (self.withheld_polls, self.is_draining) = (0, false);
+            (self.withheld_polls, self.is_draining, self.is_evaded) = (0, false, false);
         }
     }
 

@@ -16,6 +16,8 @@ use crate::requests::answer_to;
 pub(crate) const MS: Duration = Duration::from_millis(1);
 /// Stands for "never" in a test that is not about time.
 pub(crate) const AMPLE: Duration = Duration::from_secs(15);
+/// Polls of this unit stand for a screen's, while the station that wrote last is silent.
+pub(crate) const WATCHED: u8 = 177;
 
 /// A line's sockets, with their clock and their events.
 pub(crate) trait Network {
@@ -233,6 +235,7 @@ impl RequestSource for Script {
         Backlog {
             writes,
             polls,
+            has_onlooker: matches!(self.waiting.front(), Some(Dispatch::Poll(it)) if it.unit == WATCHED),
             last_unit,
             polled_unit: self.waiting.iter().find_map(|it| match it {
                 Dispatch::Poll(order) => Some(order.unit),
@@ -257,8 +260,12 @@ impl RequestSource for Script {
         accepts: Accepts,
     ) -> Option<Dispatch<Permit, Order>> {
         let allowed = |dispatch: &Dispatch<Permit, Order>| match dispatch {
-            Dispatch::Write(_) => !matches!(accepts, Accepts::Polls(_)),
-            Dispatch::Poll(_) => accepts != Accepts::Writes,
+            Dispatch::Write(_) => accepts.writes(),
+            Dispatch::Poll(order) => match accepts {
+                Accepts::Commands => order.unit != WATCHED,
+                Accepts::Onlookers(_) => order.unit == WATCHED,
+                _ => accepts != Accepts::Writes,
+            },
             _ => true,
         };
         let dispatch = self.waiting.remove(self.waiting.iter().position(allowed)?)?;

@@ -57,7 +57,7 @@ impl Egress {
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
         let asker = Asker {
             requester,
-            host: poll.host,
+            station: poll.station,
             connection,
             route,
             worked: Duration::ZERO,

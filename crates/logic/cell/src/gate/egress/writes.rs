@@ -18,6 +18,7 @@ use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::{Accepts, Dispatch, Permit, RequestId, Requester, WriteResult};
 use crate::host::Host;
 use crate::request::DELAY_MAX;
+use crate::station_key::StationKey;
 use crate::wire::Message;
 
 impl Egress {
@@ -156,6 +157,15 @@ impl Egress {
             }
         };
         self.settle_after(host, consensus, write, requester, outcome, worked);
+    }
+
+    pub(in crate::gate) fn handle_station_left(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        station: StationKey,
+    ) {
+        self.controllers[slot].queue.handle_station_left(now, station);
     }
 
     pub(crate) fn handle_silence(&mut self, slot: usize, from: Instant) {
@@ -402,7 +412,8 @@ impl Egress {
                     unit,
                     pdu,
                     requester,
-                    host: record.station.ip(),
+                    station: record.station.into(),
+                    is_farewell: false,
                     leases: is_leased.then_some(links),
                 },
             )

@@ -464,14 +464,14 @@ impl Ingress {
         turn: Turn,
         handle: Handle<OpenPoll>,
     ) -> Option<Local> {
-        let OpenPoll { ticket, slot, host: station, ref pdu, .. } = host.polls[handle];
+        let OpenPoll { ticket, slot, station, ref pdu, .. } = host.polls[handle];
         let (Ticket { connection, unit, .. }, config) = (ticket, &controllers[slot].config);
         match self.route() {
             Route::Leader { peer: Some(leader), .. } => {
                 let poll = RelayedPoll {
                     route: self.routes,
                     turn,
-                    host: station,
+                    station,
                     connection,
                     device: config.id,
                     slot,
@@ -492,7 +492,7 @@ impl Ingress {
         let requester = Requester { peer: None, origin: host.origin(turn) };
         let asker = Asker {
             requester,
-            host: station,
+            station,
             connection,
             route: self.routes,
             worked: Duration::ZERO,

@@ -187,7 +187,7 @@ impl ConnectionOrder {
         let handle = polls.insert(OpenPoll {
             ticket,
             slot: request.controller.slot,
-            host: station.ip(),
+            station: station.into(),
             pdu: Pdu::from_slice(pdu),
             span: Span::read_by(pdu),
             reply_by,

@@ -108,7 +108,7 @@ fn a_device_that_serves_fewer_connections_than_it_was_said_to_is_diagnosed() {
 }
 
 /// Closes its oldest connection for one beyond its `slots`.
-fn evicting(slots: usize) -> Device {
+pub(super) fn evicting(slots: usize) -> Device {
     let served = RefCell::new(VecDeque::new());
     Device::on_connection(async move |peer| {
         served.borrow_mut().retain(Stream::is_open);

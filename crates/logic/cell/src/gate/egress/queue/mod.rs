@@ -3,23 +3,25 @@
 //! Writes leave in chain order, once committed, and never after their deadline. They go ahead of
 //! polls, but never starve them. The node where a request arrives keeps its connection's order.
 
+mod commander;
 mod in_flight;
 mod polls;
 #[cfg(test)]
 mod tests;
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, WriteRef};
 use qgate_consensus::{Fifo, Instant, PeerId, RETRY_GAP, Timing};
 use qgate_types::Pdu;
 
+use self::commander::Commander;
 use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
 use crate::host::Host;
+use crate::station_key::StationKey;
 
 /// Writes waiting for one controller: a whole deadline's worth at 180,000 a second.
 const WRITES_MAX: usize = 8192;
@@ -40,6 +42,9 @@ pub(super) struct Queue {
     polls: Fifo<WaitingPoll>,
     in_flight: InFlight,
     returning: Returning,
+    commander: Option<Commander>,
+    /// The next poll was last found to need another connection than the one for writes.
+    has_onlooker: bool,
     /// Until then the polls wait for others to share their packet.
     polls_gather_until: Instant,
     /// When something that waits for no event will be ready, if that is still to come.
@@ -79,7 +84,9 @@ pub(super) struct QueuedWrite {
     pub(super) unit: u8,
     pub(super) pdu: Pdu,
     pub(super) requester: Requester,
-    pub(super) host: IpAddr,
+    pub(super) station: StationKey,
+    /// Its station has left since.
+    pub(super) is_farewell: bool,
     /// The links whose leases it needs.
     pub(super) leases: Option<[PeerId; 2]>,
 }
@@ -127,6 +134,7 @@ impl Queue {
         Backlog {
             writes,
             polls,
+            has_onlooker: self.has_onlooker && polls > 0,
             expired_writes,
             last_unit,
             polled_unit,
@@ -149,11 +157,12 @@ impl Queue {
     /// While writes are being lost to a busy controller, removes the newest of a host that has
     /// clearly more waiting than the last write's host. Chain order allows no other way to take turns.
     pub(super) fn pop_excess_write(&mut self, now: Instant) -> Option<QueuedWrite> {
-        let newcomer = self.writes.back().filter(|_| now < self.busy_until)?.host;
+        let newcomer = self.writes.back().filter(|_| now < self.busy_until)?.station.host();
         let recent = || self.writes.iter().enumerate().rev().take(LOOKBACK);
-        let count = |host| recent().filter(|(_, it)| it.host == host).count();
+        let count = |host| recent().filter(|(_, it)| it.station.host() == host).count();
         let share = 2 * count(newcomer) + 2;
-        let (place, _) = recent().find(|(_, it)| it.host != newcomer && count(it.host) > share)?;
+        let is_greedy = |host| host != newcomer && count(host) > share;
+        let (place, _) = recent().find(|(_, it)| is_greedy(it.station.host()))?;
         self.expired_writes += 1;
         self.writes.remove(place)
     }
@@ -234,7 +243,9 @@ impl Queue {
         self.answer_time = (time >= SLOW).then_some(time);
     }
 
+    /// Forgets the polls, and who wrote last, since another leader takes over from here.
     pub(super) fn clear_polls(&mut self) {
+        (self.commander, self.has_onlooker) = (None, false);
         self.polls.clear();
         self.wake();
     }
@@ -266,9 +277,15 @@ impl Queue {
         at: Readiness,
         accepts: Accepts,
     ) -> Option<Dispatch> {
-        let may_write = self.is_write_free(at) && !matches!(accepts, Accepts::Polls(_));
+        if accepts.connection() == 0
+            && !self.has_writes()
+            && let Some(hang_up) = self.take_hang_up(at.now)
+        {
+            return Some(hang_up);
+        }
+        let may_write = self.is_write_free(at) && accepts.writes();
         Some(match self.choose_poll(at, accepts) {
-            Some(place) => Dispatch::Poll(self.take_poll(place, at.now, accepts.connection())),
+            Some(place) => Dispatch::Poll(self.take_poll(place, at.now, accepts)),
             None if may_write => Dispatch::Write(self.take_write(controller, at)?),
             None => return None,
         })
@@ -279,18 +296,39 @@ impl Queue {
         let writes_have_the_turn = match accepts {
             Accepts::Writes => return None,
             Accepts::Polls(_) => false,
-            Accepts::Anything if self.is_write_free(at) => self.write_streak < WRITE_STREAK_MAX,
-            Accepts::Anything => self.saves_turn_for_write(at),
+            _ if self.is_write_free(at) => self.write_streak < WRITE_STREAK_MAX,
+            _ => self.saves_turn_for_write(at),
         };
         if writes_have_the_turn {
             return None;
         }
-        self.first_ready_poll(at.now, accepts.connection()).inspect(|_| self.write_streak = 0)
+        let place = self.first_ready_poll(at.now, accepts.connection())?;
+        self.has_onlooker = self.is_onlooker(at.now, self.polls[place].station());
+        let is_its_own = match accepts {
+            Accepts::Commands => !self.has_onlooker,
+            Accepts::Onlookers(_) => self.has_onlooker,
+            _ => true,
+        };
+        is_its_own.then_some(place).inspect(|_| (self.write_streak, self.has_onlooker) = (0, false))
     }
 
     fn take_write(&mut self, controller: ControllerId, at: Readiness) -> Option<Permit> {
-        let QueuedWrite { write, deadline, arrival, worked, unit, pdu, requester, .. } =
-            self.writes.pop_front()?;
+        let QueuedWrite {
+            write,
+            deadline,
+            arrival,
+            worked,
+            unit,
+            pdu,
+            requester,
+            station,
+            is_farewell,
+            ..
+        } = self.writes.pop_front()?;
+        self.note_command(at.now, station);
+        if is_farewell {
+            self.handle_station_left(at.now, station);
+        }
         let has_backlog = self.first_write().is_some_and(|it| it.write.index < at.committed);
         if let Some(since) =
             std::mem::replace(&mut self.backlog_since, has_backlog.then_some(at.now))

@@ -17,8 +17,9 @@ use qgate_consensus::Instant;
 
 use super::Queue;
 use super::in_flight::SentPoll;
-use crate::dispatch::{Asker, Poll};
+use crate::dispatch::{Accepts, Asker, Poll};
 use crate::request::DELAY_MAX;
+use crate::station_key::StationKey;
 
 /// Polls waiting for one controller.
 const POLLS_MAX: usize = 1024;
@@ -34,6 +35,10 @@ pub(super) struct WaitingPoll {
 impl WaitingPoll {
     pub(super) fn unit(&self) -> u8 {
         self.poll.unit
+    }
+
+    pub(super) fn station(&self) -> StationKey {
+        self.poll.asker.station
     }
 
     pub(super) fn worked_mut(&mut self) -> &mut Duration {
@@ -57,7 +62,7 @@ impl Returning {
 impl Queue {
     /// Queues a poll. Without room, the one that would go last is refused.
     pub(in crate::gate) fn push_poll(&mut self, poll: Poll, expires: Instant) -> Option<Asker> {
-        let own = self.polls.iter().rfind(|it| it.poll.asker.host == poll.asker.host);
+        let own = self.polls.iter().rfind(|it| it.station().host() == poll.asker.station.host());
         let round = own.map_or(0, |it| it.round).max(self.round) + 1;
         self.last_unit = Some(poll.unit);
         self.returning.handle_poll(&poll.asker);
@@ -131,8 +136,10 @@ impl Queue {
         })
     }
 
-    /// Takes the poll at `place` for `connection`, along with its twins that may go there too.
-    pub(super) fn take_poll(&mut self, place: usize, at: Instant, connection: usize) -> Poll {
+    /// Takes the poll at `place` for a connection, along with its twins that may go there too.
+    pub(super) fn take_poll(&mut self, place: usize, at: Instant, accepts: Accepts) -> Poll {
+        let (connection, is_aside) =
+            (accepts.connection(), matches!(accepts, Accepts::Onlookers(_)));
         let WaitingPoll { poll: first, round, .. } = self.polls.remove(place).expect("it waits");
         self.round = round;
         let request = first.turn;
@@ -144,11 +151,15 @@ impl Queue {
             unit: it.unit,
             pdu: it.pdu.clone(),
         };
+        self.note_poll(at, first.asker.station);
         self.in_flight.push_poll(part(&first));
         let mut next = place;
         while let Some(twin) = (next..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
-            self.polls[other].poll.is_twin_of(&first) && self.is_in_order(other, connection)
+            self.polls[other].poll.is_twin_of(&first)
+                && self.is_in_order(other, connection)
+                && (!is_aside || self.is_onlooker(at, self.polls[other].station()))
         }) {
+            self.note_poll(at, self.polls[twin].station());
             self.in_flight.push_poll(part(&self.polls.remove(twin).expect("it waits").poll));
             next = twin;
         }

@@ -1,11 +1,34 @@
 use qgate_chain::Origin;
 
+use super::commander::GRACE;
 use super::*;
 use crate::dispatch::{Asker, Poll};
 
 const MS: Duration = Duration::from_millis(1);
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
 const OTHER_BLOCK: [u8; 5] = [3, 0, 50, 0, 10];
+
+/// Stations 0 to 9 are on one host, 10 to 19 on the next, and so on.
+fn address_of(station: u8) -> StationKey {
+    std::net::SocketAddr::from(([10, 0, 0, station / 10], station.into())).into()
+}
+
+fn write_of(station: u8, index: u64) -> QueuedWrite {
+    QueuedWrite {
+        write: WriteRef { index, tag: 0 },
+        deadline: Instant::NEVER,
+        arrival: Instant(0),
+        worked: Duration::ZERO,
+        delay_max: None,
+        came_late: false,
+        unit: 1,
+        pdu: Pdu::new(),
+        requester: Requester { peer: None, origin: Origin { incarnation: 1, sequence: index } },
+        station: address_of(station),
+        is_farewell: false,
+        leases: None,
+    }
+}
 
 /// A queue whose requests are numbered from 1 as they come.
 #[derive(Default)]
@@ -23,14 +46,13 @@ impl Rig {
         rig
     }
 
-    /// Stations 0 to 9 are on one host, 10 to 19 on the next, and so on.
     fn poll(&mut self, station: u8, pdu: &[u8]) -> Option<Asker> {
         self.requests += 1;
         let origin = Origin { incarnation: 1, sequence: self.requests };
-        let (requester, host) = (Requester { peer: None, origin }, [10, 0, 0, station / 10].into());
+        let requester = Requester { peer: None, origin };
         let asker = Asker {
             requester,
-            host,
+            station: address_of(station),
             connection: station.into(),
             route: 1,
             worked: Duration::ZERO,
@@ -44,6 +66,11 @@ impl Rig {
             turn: self.requests,
         };
         self.queue.push_poll(poll, Instant::NEVER)
+    }
+
+    fn write(&mut self, station: u8) {
+        self.requests += 1;
+        self.queue.push_write(write_of(station, self.requests)).unwrap();
     }
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
@@ -130,22 +157,7 @@ fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_ho
     let (mut queue, mut index) = (Queue::default(), 0);
     let mut push = |queue: &mut Queue, host: u8| {
         index += 1;
-        let requester =
-            Requester { peer: None, origin: Origin { incarnation: 1, sequence: index } };
-        let write = QueuedWrite {
-            leases: None,
-            write: WriteRef { index, tag: 0 },
-            deadline: Instant::NEVER,
-            arrival: Instant(0),
-            worked: Duration::ZERO,
-            delay_max: None,
-            came_late: false,
-            unit: 1,
-            pdu: Pdu::new(),
-            requester,
-            host: [10, 0, 0, host].into(),
-        };
-        queue.push_write(write).unwrap();
+        queue.push_write(write_of(10 * host, index)).unwrap();
         Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_excess_write(Instant(1))?.write.index)))
     };
     assert!([1, 1, 1, 1, 1, 1, 2].iter().all(|&host| push(&mut queue, host).is_empty()));
@@ -174,19 +186,10 @@ fn polls_gather_until_their_time_has_come_or_they_fill_a_packet() {
 fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
     let push = |rig: &mut Rig| {
         rig.requests += 1;
-        let origin = Origin { incarnation: 1, sequence: rig.requests };
         let write = QueuedWrite {
-            write: WriteRef { index: rig.requests, tag: 0 },
             deadline: rig.now + 45 * MS,
             arrival: rig.now,
-            worked: Duration::ZERO,
-            delay_max: None,
-            came_late: false,
-            unit: 1,
-            pdu: Pdu::new(),
-            requester: Requester { peer: None, origin },
-            host: [10, 0, 0, 1].into(),
-            leases: None,
+            ..write_of(10, rig.requests)
         };
         rig.queue.push_write(write).unwrap();
     };
@@ -201,4 +204,47 @@ fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
         (0..3).for_each(|_| push(&mut rig));
         assert_eq!(rig.queue.is_worth_a_lease(rig.now, &Timing::new(50 * MS)), is_leased);
     }
+}
+
+#[test]
+fn other_stations_polls_leave_the_connection_for_writes_while_the_last_writer_is_silent() {
+    let (mut rig, aside) = (Rig::new(Duration::ZERO), Accepts::Onlookers(1));
+    rig.write(1);
+    assert!(matches!(rig.next(Accepts::Commands), Some(Dispatch::Write(_))));
+    rig.poll(2, &BLOCK);
+    assert!(rig.next(aside).is_none());
+    assert_eq!(rig.serve(Accepts::Commands, GRACE), [2]);
+
+    // The writer's own poll must feed the watchdog, and so shares no onlooker's request.
+    [2, 1, 3].into_iter().for_each(|station| _ = rig.poll(station, &BLOCK));
+    assert!(rig.next(Accepts::Commands).is_none() && rig.queue.backlog().has_onlooker);
+    assert_eq!(rig.serve(aside, MS), [3, 5]);
+    assert!(rig.next(aside).is_none());
+    assert_eq!(rig.serve(Accepts::Commands, MS), [4]);
+    rig.poll(2, &BLOCK);
+    assert_eq!(rig.serve(Accepts::Commands, MS), [6]);
+}
+
+#[test]
+fn the_line_hangs_up_once_for_the_last_writer_unless_another_has_taken_over() {
+    let hang_ups = |steps: &[(&str, u8)]| {
+        let mut rig = Rig::new(Duration::ZERO);
+        for &(step, station) in steps {
+            match step {
+                "leaves" => rig.queue.handle_station_left(rig.now, address_of(station)),
+                _ => rig.write(station),
+            }
+            while step != "queues"
+                && let Some(next) = rig.next(Accepts::Anything)
+            {
+                assert!(matches!(next, Dispatch::Write(_)));
+            }
+        }
+        rig.now = rig.now + GRACE;
+        std::iter::from_fn(|| rig.next(Accepts::Anything)).count()
+    };
+    assert_eq!(hang_ups(&[("writes", 1), ("leaves", 1)]), 1);
+    assert_eq!(hang_ups(&[("writes", 2), ("queues", 1), ("leaves", 1)]), 1);
+    assert_eq!(hang_ups(&[("writes", 1), ("writes", 2), ("leaves", 1)]), 0);
+    assert_eq!(hang_ups(&[("writes", 1), ("leaves", 1), ("writes", 2)]), 0);
 }
