@@ -35,6 +35,10 @@ impl Resolver {
         self.target.as_ref().is_some_and(|(_, cover)| cover.is(route))
     }
 
+    pub(crate) fn note_success(&self) {
+        qgate_names::trust(&self.address);
+    }
+
     /// Notes a failure to connect.
     pub(crate) fn note_failure(&self) {
         qgate_names::doubt(&self.address);

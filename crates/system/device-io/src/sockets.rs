@@ -213,6 +213,9 @@ impl Sockets for TcpSockets {
         if open.is_shared && (is_established || error.is_some()) {
             self.is_shared_unanswered = false;
         }
+        if is_established {
+            self.resolver.note_success();
+        }
         error.map_or(Ok(is_established), Err)
     }
 

@@ -17,6 +17,8 @@ use qgate_priority::{Bell, Mutex, MutexGuard};
 const REFRESH_GAP: Duration = Duration::from_secs(3);
 /// The same, if it didn't resolve or its address didn't answer.
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// Failures to connect that lie further apart belong to different outages.
+const OUTAGE_GAP_MAX: Duration = Duration::from_secs(10);
 /// Look-ups at once, which is more than a hall has names. Further names wait their turn.
 const THREADS_MAX: usize = 256;
 
@@ -38,6 +40,8 @@ struct Entry {
     answered_at: Option<Instant>,
     is_asked: bool,
     is_doubted: bool,
+    /// The first and the last failure to connect to the address since it last took a connection.
+    failures: Option<(Instant, Instant)>,
 }
 
 /// The last known address, without waiting. The error is `WouldBlock` until a first answer has come.
@@ -69,8 +73,15 @@ pub fn within(address: &Address, limit: Duration) -> io::Result<SocketAddr> {
 pub fn doubt(address: &Address) {
     let mut book = BOOK.lock();
     if let Some(entry) = book.entries.get_mut(&address.host) {
-        entry.is_doubted = true;
+        entry.note_failure(Instant::now());
         book.ask_if_due(&address.host);
+    }
+}
+
+/// Notes that a connection has been made, so that the name keeps its address.
+pub fn trust(address: &Address) {
+    if let Some(entry) = BOOK.lock().entries.get_mut(&address.host) {
+        entry.failures = None;
     }
 }
 
@@ -87,6 +98,26 @@ pub fn learn(plant: &Plant, node: &str, limit: Duration) {
 /// A number that rises whenever a name gets its first address, or another.
 pub fn changes() -> u64 {
     BOOK.lock().changes
+}
+
+impl Entry {
+    fn note_failure(&mut self, now: Instant) {
+        let recent = self.failures.filter(|&(_, last)| now < last + OUTAGE_GAP_MAX);
+        (self.is_doubted, self.failures) = (true, Some((recent.map_or(now, |it| it.0), now)));
+    }
+
+    /// Keeps the present address while it is listed, unless it has failed for a while. The others
+    /// then take turns, in an order of our own, since a name server may rotate its list.
+    fn choose(&self, mut all: Vec<IpAddr>) -> Option<IpAddr> {
+        let present = self.answer.clone().and_then(Result::ok).filter(|it| all.contains(it));
+        // IPv4 comes first, as in the default `bind`.
+        let Some(present) = present else { return all.into_iter().min_by_key(IpAddr::is_ipv6) };
+        if self.failures.is_none_or(|(first, last)| last < first + RETRY_GAP / 2) {
+            return Some(present);
+        }
+        all.sort();
+        all.iter().find(|&&it| it > present).or(all.first()).copied()
+    }
 }
 
 impl Book {
@@ -107,16 +138,13 @@ impl Book {
     fn note(&mut self, host: &str, found: io::Result<Vec<IpAddr>>) {
         let entry = self.entries.get_mut(host).expect("no entry is ever removed");
         (entry.is_asked, entry.answered_at) = (false, Some(Instant::now()));
-        // IPv4 comes first, as in the default `bind`. A name server may rotate its list, so an address
-        // that works is kept.
-        let former = entry.answer.clone().and_then(Result::ok).filter(|_| !entry.is_doubted);
-        let best =
-            |all: Vec<IpAddr>| all.into_iter().min_by_key(|&it| (it.is_ipv6(), Some(it) != former));
         let found = found.map_err(|error| error.to_string());
-        let found = found.and_then(|all| best(all).ok_or("it has no address".to_owned()));
+        let found = found.and_then(|all| entry.choose(all).ok_or("it has no address".to_owned()));
         entry.is_doubted = found.is_err();
         if found.is_ok() || !matches!(entry.answer, Some(Ok(_))) {
-            self.changes += u64::from(found.is_ok() && entry.answer.as_ref() != Some(&found));
+            if found.is_ok() && entry.answer.as_ref() != Some(&found) {
+                (self.changes, entry.failures) = (self.changes + 1, None);
+            }
             entry.answer = Some(found);
         }
     }
@@ -155,11 +183,17 @@ mod tests {
     }
 
     #[test]
-    fn an_address_that_has_failed_gives_way_to_the_first_of_the_list() {
-        let [old, new] = [1, 2].map(|number| IpAddr::from([10, 0, 0, number]));
-        let entry = Entry { answer: Some(Ok(old)), is_doubted: true, ..Entry::default() };
-        let mut book = Book { entries: [("oven".into(), entry)].into(), ..Book::default() };
-        book.note("oven", Ok(vec![new, old]));
-        assert_eq!(book.entries["oven"].answer, Some(Ok(new)));
+    fn each_address_gets_its_turn_in_an_outage_and_none_loses_it_by_a_blip() {
+        let all: [IpAddr; 3] = ["::1", "10.0.0.1", "10.0.0.2"].map(|it| it.parse().unwrap());
+        let mut book = Book::default();
+        book.entries.insert("oven".into(), Entry::default());
+        book.note("oven", Ok(all.into()));
+        let chosen = [RETRY_GAP, RETRY_GAP / 10, RETRY_GAP, RETRY_GAP].map(|outage| {
+            let (entry, now) = (book.entries.get_mut("oven").unwrap(), Instant::now());
+            [now, now + outage].into_iter().for_each(|at| entry.note_failure(at));
+            book.note("oven", Ok(all.into()));
+            book.entries["oven"].answer.clone().unwrap().unwrap()
+        });
+        assert_eq!(chosen, [all[2], all[2], all[0], all[1]]);
     }
 }
