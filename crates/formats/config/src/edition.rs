@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::keys::{self, KnownKeys, Token, Tokens};
-use crate::{AccessKeys, Fingerprint, KeyError, Plant, PublicKey, PublicKeys};
+use crate::{AccessKeys, Fingerprint, KeyError, Plant, PlantError, PublicKey, PublicKeys};
 
 /// A short account of the files that a machine has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,13 +37,15 @@ pub struct Part {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Honoured {
     /// The text of its plant file, without comments.
-    pub plant: String,
+    plant: String,
     /// The keys with which each node may connect.
     keys: BTreeMap<String, Vec<PublicKey>>,
     /// The digests of the shared tokens that it accepts, or has accepted.
     shared_tokens: BTreeSet<String>,
     /// Its named tokens.
     pub tokens: Tokens,
+    /// The text of its list of tags.
+    tags: String,
 }
 
 /// What a node honours, and should not.
@@ -130,7 +132,47 @@ impl Honoured {
             keys: plant.nodes.iter().map(|node| (node.name.clone(), active(&node.name))).collect(),
             shared_tokens: known.token_hashes().map(digest).collect(),
             tokens: tokens.clone(),
+            tags: tags_text(plant),
         }
+    }
+
+    /// The node's plant file.
+    pub fn plant(&self) -> Result<Plant, PlantError> {
+        // Whatever it includes, no file of this machine is read.
+        Plant::load_with(Path::new("plant.toml"), &|_| Ok(self.plant.clone()))
+    }
+
+    /// One sentence for each key, token and tag that `plant` and its key folder have otherwise.
+    pub fn changes_to(&self, plant: &Plant) -> Result<Vec<String>, KeyError> {
+        let (keys, access) = (PublicKeys::load(plant)?, AccessKeys::load(plant)?);
+        let mut changes = Vec::new();
+        for (node, theirs) in self.keys.iter().filter(|(node, _)| plant.node(node).is_some()) {
+            if keys.of(node).iter().any(|own| !own.retired && !theirs.contains(own)) {
+                changes.push(format!("node {node} gets a new key"));
+            }
+            if theirs.iter().any(|it| keys.of(node).contains(&PublicKey { retired: true, ..*it })) {
+                changes.push(format!("an old key of node {node} is retired"));
+            }
+        }
+        for (role, _) in access.hashes().into_iter().filter(|&(_, hash)| self.has_missed(hash)) {
+            changes.push(format!("{} is replaced", role.token_file()));
+        }
+        for token in access.named().personal() {
+            match (self.tokens.iter().find(|it| it.sha256 == token.sha256), token.revoked) {
+                (None, false) => {
+                    changes.push(format!("{} gets a token as {}", token.name, token.role))
+                }
+                (Some(theirs), true) if !theirs.revoked => {
+                    changes.push(format!("the token of {} is revoked", token.name));
+                }
+                _ => {}
+            }
+        }
+        let own = tags_text(plant);
+        let [old, new] = [&self.tags, &own].map(|text| BTreeSet::from_iter(text.lines()));
+        changes.extend(old.difference(&new).map(|row| format!("the tags lose the row {row}")));
+        changes.extend(new.difference(&old).map(|row| format!("the tags gain the row {row}")));
+        Ok(changes)
     }
 
     /// The part of it that `plant` and its key folder have revoked.
@@ -140,20 +182,27 @@ impl Honoured {
             let own = keys.of(node).iter().find(|own| own.key == theirs.key);
             own.is_some_and(|own| own.retired || plant.node(node).is_none())
         };
-        // A node that has had our token and replaced it is ahead of us.
-        let has_missed = |hash: [u8; 32]| !self.shared_tokens.contains(&digest(hex::encode(hash)));
         let accepts =
             |own: &Token| self.tokens.iter().any(|it| it.sha256 == own.sha256 && !it.revoked);
-        let theirs = Plant::parse(&self.plant, "");
+        let theirs = self.plant();
         Ok(Revoked {
             key: self.keys.iter().any(|(node, keys)| keys.iter().any(|it| is_ended(node, it))),
             token: AccessKeys::load(plant).is_ok_and(|own| {
-                own.hashes().into_iter().any(|(_, hash)| has_missed(hash))
+                own.hashes().into_iter().any(|(_, hash)| self.has_missed(hash))
                     || own.named().iter().any(|token| token.revoked && accepts(token))
             }),
             rights_in: theirs.map(|it| plant.cells_narrower_than(&it)).unwrap_or_default(),
         })
     }
+
+    /// A node that has had this shared token and replaced it is ahead, and has missed nothing.
+    fn has_missed(&self, hash: [u8; 32]) -> bool {
+        !self.shared_tokens.contains(&digest(hex::encode(hash)))
+    }
+}
+
+fn tags_text(plant: &Plant) -> String {
+    plant.tags.as_deref().and_then(|path| crate::text::read(path).ok()).unwrap_or_default()
 }
 
 fn digest(bytes: impl AsRef<[u8]>) -> String {

@@ -3,11 +3,13 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use toml::de::{DeTable, DeValue};
+use serde::Deserialize;
+use toml::Spanned;
+use toml::de::{DeTable, DeValue, Deserializer};
 
-use crate::Plant;
 use crate::check::Mistake;
-use crate::limits::{ITEMS_MAX, excess_item};
+use crate::sources::{Read, Sources};
+use crate::{Plant, defaults};
 
 /// Why a plant file can't be used.
 #[derive(Debug, thiserror::Error)]
@@ -44,17 +46,15 @@ impl Plant {
     }
 
     /// The same, for files whose text `read` gives.
-    pub(crate) fn load_with(
-        path: &Path,
-        read: &dyn Fn(&Path) -> io::Result<String>,
-    ) -> Result<Self, PlantError> {
+    pub(crate) fn load_with(path: &Path, read: Read<'_>) -> Result<Self, PlantError> {
         let unreadable = |cause| PlantError::Unreadable { path: path.to_owned(), cause };
-        Self::checked(&read(path).map_err(unreadable)?, path)
+        Self::of_file(&Sources::new(read(path).map_err(unreadable)?, path), read)
     }
 
     /// Like [`Self::load`], for a file whose text is already at hand.
     pub fn parse(text: &str, path: impl AsRef<Path>) -> Result<Self, PlantError> {
-        Ok(Self::checked(text, path.as_ref())?.with_paths_beside(path.as_ref()))
+        let file = Sources::new(text.to_owned(), path.as_ref());
+        Ok(Self::of_file(&file, &crate::text::read)?.with_paths_beside(path.as_ref()))
     }
 
     fn with_paths_beside(self, file: &Path) -> Self {
@@ -62,21 +62,22 @@ impl Plant {
         Self { keys: file.with_file_name(&self.keys), tags, ..self }
     }
 
-    fn checked(text: &str, path: &Path) -> Result<Self, PlantError> {
-        let mistake = |offset: usize, message| {
-            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-            let setting = text.lines().nth(line - 1).and_then(|line| line.split('#').next());
-            let message = setting.and_then(crate::text::lookalike).unwrap_or(message);
-            PlantError::Mistake { path: path.to_owned(), line, message }
-        };
-        if let Some(offset) = excess_item(text) {
-            let problem = format!("the limit is {ITEMS_MAX} headings, settings and list entries");
-            return Err(mistake(offset, format!("{problem}; split it into several plants")));
+    fn of_file(file: &Sources, read: Read<'_>) -> Result<Self, PlantError> {
+        let root = file.parse()?;
+        match file.with_included(&root, read)? {
+            Some(all) => Self::checked(&all, all.parse()?),
+            None => Self::checked(file, root),
         }
-        let plant: Self = toml::from_str(text)
-            .map_err(|error| mistake(error.span().unwrap_or(0..0).start, explain(&error)))?;
-        plant.check().map_err(|found| mistake(locate(text, &found).unwrap_or(0), found.message))?;
-        Ok(plant)
+    }
+
+    fn checked(sources: &Sources, mut root: DeTable<'_>) -> Result<Self, PlantError> {
+        let plant = defaults::hand_down(&mut root)
+            .and_then(|()| Self::deserialize(Deserializer::from(Spanned::new(0..0, root))))
+            .map_err(|error| sources.explain(&error))?;
+        match plant.check() {
+            Ok(()) => Ok(plant),
+            Err(found) => Err(sources.mistake(locate(sources, &found).unwrap_or(0), found.message)),
+        }
     }
 }
 
@@ -106,9 +107,10 @@ pub(crate) fn explain(error: &toml::de::Error) -> String {
 }
 
 /// The offset of the mistaken key, or of its heading if the key is missing.
-fn locate(text: &str, mistake: &Mistake) -> Option<usize> {
-    let root = DeTable::parse(text).ok()?;
-    let (mut table, mut offset) = (root.get_ref(), 0);
+fn locate(sources: &Sources, mistake: &Mistake) -> Option<usize> {
+    let mut root = sources.parse().ok()?;
+    defaults::hand_down(&mut root).ok()?;
+    let (mut table, mut offset) = (&root, 0);
     for (heading, position) in mistake.section.headings() {
         let item = table.get(heading)?.get_ref().as_array()?.get(position)?;
         let DeValue::Table(inner) = item.get_ref() else { return None };

@@ -4,7 +4,10 @@
 
 mod advice;
 mod canonical;
+mod cell_rules;
 mod check;
+mod defaults;
+mod differences;
 mod draft;
 mod edition;
 mod file;
@@ -17,12 +20,14 @@ mod plant;
 pub mod revision;
 mod rule_changes;
 pub mod sheet;
+mod sources;
 mod stations;
 mod text;
 mod tls;
 mod values;
 
 pub use canonical::Fingerprint;
+pub use cell_rules::{CellRules, Ruling};
 pub use check::is_name;
 pub use draft::{Draft, READER_NOTE_INTERVAL};
 pub use edition::{Edition, Honoured, Part, Revoked};

@@ -36,6 +36,9 @@ pub struct Plant {
     pub secrets: Option<PathBuf>,
     /// A list that gives registers names, types and scales. It is joined like [`Self::keys`].
     pub tags: Option<PathBuf>,
+    /// Further files, relative to this one, whose nodes, cells and stations are among those below.
+    #[serde(skip_serializing)]
+    pub include: Vec<PathBuf>,
     /// Where the kernel filter that stops late writes is used.
     pub fence: FencePolicy,
     /// No longer used, since a node fits its threads to its load.
@@ -115,6 +118,7 @@ impl Default for Plant {
             keys: "keys".into(),
             secrets: None,
             tags: None,
+            include: Vec::new(),
             fence: FencePolicy::Auto,
             loops: None,
             flush_gap_us: None,

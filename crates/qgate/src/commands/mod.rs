@@ -7,6 +7,7 @@ mod bundle;
 mod completions;
 mod declare_lost;
 mod demo;
+mod diff;
 mod doctor;
 mod draft_rules;
 mod export;
@@ -36,6 +37,7 @@ pub(crate) enum Command {
     Bundle(bundle::Args),
     Run(run::Args),
     Status(status::Args),
+    Diff(diff::Args),
     Apply(apply::Args),
     Revisions(revisions::Args),
     Log(log::Args),
@@ -67,6 +69,7 @@ impl Command {
             Self::Bundle(args) => bundle::run(args),
             Self::Run(args) => run::run(args),
             Self::Status(args) => status::run(args),
+            Self::Diff(args) => diff::run(args),
             Self::Apply(args) => apply::run(args),
             Self::Revisions(args) => revisions::run(args),
             Self::Log(args) => log::run(args),

@@ -95,6 +95,6 @@ fn write(revision: &Revision, folder: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn printable(line: &str) -> String {
+pub(super) fn printable(line: &str) -> String {
     line.replace(|c: char| c.is_control() && c != '\t', "\u{fffd}")
 }

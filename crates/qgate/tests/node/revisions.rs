@@ -251,3 +251,54 @@ fn a_damaged_revision_is_fetched_again() {
         (headings.len() == 2).then_some(()).ok_or(format!("{headings:?}"))
     });
 }
+
+#[test]
+fn diff_says_what_a_change_does_and_which_writes_it_would_deny() {
+    let mut office = Office::start(with_laptop);
+    office.qgate("diff plant.toml").ends(0, "The nodes run these files.");
+    let mut laptop = office.rig.station_at(LAPTOP, 0, 0);
+    (1..=3).for_each(|value| laptop.set(value));
+    laptop.ask(&[6, 0, 7, 0, 1]);
+
+    office.rig.plant.stations = vec![listed("laptop", LAPTOP, &["*/* holding 5-9"])];
+    office.rig.plant.cells[0].controllers[0].max_connections = Some(2);
+    let gone = office.rig.plant.cells[0].controllers.remove(1).name;
+    office.save();
+    office.set_scale("10");
+    office.qgate("key replace-read plant.toml").succeeds();
+    let (cell, name) =
+        (&office.rig.plant.cells[0].name, &office.rig.plant.cells[0].controllers[0].name);
+    let expected = format!(
+        "Compared with the files on all nodes:
+  {cell}/{gone} is removed
+  {cell}/{name}: max_connections goes from unset to 2
+  laptop may no longer write */*
+  laptop may write */* holding 5-9
+  read.token is replaced
+  the tags lose the row setpoint,{name},0,0.1
+  the tags gain the row setpoint,{name},0,10
+  {cell}: laptop loses {name} holding 0, which it wrote 3 times in the last hour\n"
+    );
+    office.qgate("diff plant.toml").ends(1, &expected);
+    office.apply("narrower").succeeds();
+    office.qgate("diff plant.toml").succeeds();
+}
+
+#[test]
+fn included_files_and_defaults_travel_in_bundles_and_revisions() {
+    let office = Office::start(|_| {});
+    let hall =
+        |rules| format!("[[station]]\nname = 'laptop'\nhosts = ['{LAPTOP}']\nwrite = [{rules}]\n");
+    let top = "on_drop = 'exception'\ninclude = ['halls/h1.toml']\n";
+    let file = office.rig.plant_file();
+    fs::write(&file, top.to_owned() + &fs::read_to_string(&file).unwrap()).unwrap();
+    fs::create_dir(office.folder.join("halls")).unwrap();
+    fs::write(office.folder.join("halls/h1.toml"), hall("'*/*'")).unwrap();
+    (0..3).for_each(|node| office.hand_out(node));
+    office.await_events("laptop may write */*", 3);
+
+    fs::write(office.folder.join("halls/h1.toml"), hall("")).unwrap();
+    office.qgate("apply plant.toml --reason hall").succeeds();
+    assert!(is_denied(&office, 2));
+    office.qgate("revisions plant.toml 1").ends(0, "==> halls/h1.toml <==");
+}

@@ -97,7 +97,8 @@ impl Setup {
         let NodeKeys { tls, secret, access } = NodeKeys::load(&plant, &name)?;
         let known_keys = KnownKeys::admit(&options.data, &keys, &access)?;
         let mut edition = Edition::new(&plant, &keys, Some(&access));
-        edition.plant = Part::new(edition.plant.digest, [options.plant.clone()]);
+        let included = plant.include.iter().map(|name| options.plant.with_file_name(name));
+        edition.plant = Part::new(edition.plant.digest, included.chain([options.plant.clone()]));
         revision.iter().for_each(|it| edition.set_written(it.heading().time));
         let fingerprint =
             revision.as_ref().map_or_else(|| plant.fingerprint(), |it| Fingerprint(it.id().hash));

@@ -63,7 +63,11 @@ impl Bundle {
 
         // The file is copied with its comments, unless it points outside its own folder.
         let mut documents = Files::default();
-        if [&written.keys].into_iter().chain(&written.tags).all(|path| stays_inside(path)) {
+        let mut named = std::iter::once(&written.keys).chain(&written.tags).chain(&written.include);
+        if named.all(|path| stays_inside(path) && !path.ends_with(PLANT_FILE)) {
+            for name in &written.include {
+                documents.insert(name, read(&path.with_file_name(name))?);
+            }
             documents.insert(PLANT_FILE, read(path)?);
         } else {
             written.keys = KEYS.into();

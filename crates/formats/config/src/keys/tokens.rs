@@ -102,6 +102,11 @@ impl Tokens {
         self.list.iter()
     }
 
+    /// The same, without those that belong with `admin.token`.
+    pub fn personal(&self) -> impl Iterator<Item = &Token> {
+        self.iter().filter(|token| token.name != SHARED_ADMIN)
+    }
+
     /// Takes in every token and every revocation of `other`.
     pub(super) fn merge(&mut self, other: Self) {
         self.replaced.extend(other.replaced);
@@ -183,6 +188,12 @@ impl TokenSecret {
     fn derive(&self, purpose: &str) -> Option<[u8; 32]> {
         let seed = self.0.strip_prefix(ADMIN_PREFIX)?;
         Some(Sha256::digest(format!("qgate {purpose} {seed}")).into())
+    }
+}
+
+impl fmt::Display for TokenRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
     }
 }
 

@@ -192,14 +192,17 @@ pub(crate) fn by_cause(causes: Vec<(&str, String)>) -> String {
     let mut names = BTreeMap::<_, BTreeSet<_>>::new();
     causes.into_iter().for_each(|(name, cause)| _ = names.entry(cause).or_default().insert(name));
     let line = |(cause, names): (String, BTreeSet<&str>)| {
-        let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
-        let more = match names.len().saturating_sub(NAMES_SHOWN) {
-            0 => String::new(),
-            more => format!(" and {more} more"),
-        };
-        format!("\n  {shown}{more}: {}", cause.replace(char::is_control, " "))
+        format!("\n  {}: {}", abridged(&names), cause.replace(char::is_control, " "))
     };
     format!(":{}", String::from_iter(names.into_iter().map(line)))
+}
+
+pub(crate) fn abridged(names: &BTreeSet<&str>) -> String {
+    let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
+    match names.len().saturating_sub(NAMES_SHOWN) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
 }
 
 /// Shows only on a terminal.

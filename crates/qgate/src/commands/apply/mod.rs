@@ -14,7 +14,7 @@ use qgate_config::revision::{self, Files, Revision};
 use qgate_config::{Plant, PlantId};
 
 use self::delivery::Delivery;
-pub(super) use self::delivery::by_cause;
+pub(super) use self::delivery::{abridged, by_cause};
 
 /// Each node's answer, by its name.
 type Standings = BTreeMap<String, Result<Standing, ClientError>>;

@@ -1,0 +1,62 @@
+# Changing 1,140 machines with one command
+
+## The problem
+A model that tried 0.4.0 as a new user needed a home-made loop for one new rule: `init`, `bundle`, a copy and a reload for each machine.
+At 1,140 nodes the bundles were 1.3 million files and 5.4 GiB. A hall that the loop missed went on admitting a laptop that had been shut out, and nothing said who had changed what.
+
+## What a revision is
+It is the bundle without its secrets, signed. A node unpacks it into its data folder, and reads the plant from there as it would from `/etc/qgate`.
+
+| option | verdict |
+| --- | --- |
+| Keep the configuration in the cells' chains | 380 copies of 600 kB for each change, and a node could not learn its peers' keys from a chain that needs those keys. |
+| One more replicated log for the whole plant | It would order all changes, but some three machines would be master of the plant, and no change could be made without them. |
+| Have `apply` overwrite `/etc/qgate` | The service may not write there, several files can't be replaced at once, and a peer's copy would prove nothing. |
+| Sign only the difference | Smaller, but a node that missed one needs them all, and a new node needs the whole anyway. |
+| Sign all the files, and keep them in memory | Every reader of the key folder, such as search and export, would need a second way to read it. |
+| Sign all the files, and unpack them (kept) | Those readers don't change. Only the signed file is flushed, and the folder is made again at each start. |
+
+The header was JSON at first. That gave every crate that reads a plant file `serde_json`'s comparisons, which broke type inference in others' tests. It is TOML now.
+
+## Who may sign
+Deriving the key from `admin.token` would have needed no new secret. But commands show that token to every node, so any one machine could then sign for all.
+An administrator's secret is therefore hashed in two ways: one result is shown to nodes, and the other is the signing key.
+
+A node could have trusted whichever key came with the first `apply`, on the strength of the admin token. A node that was down for that would then have to trust a
+peer's word. So the key travels in the bundles, and a plant from 0.4.0 must hand those out once more.
+
+The revision that replaces an administrator's key must be signed by the old one, and brought with the old token. So `admin.signer` keeps its earlier secrets,
+and the client shows a node one after another.
+
+## One rule for taking a revision
+A node takes a revision if it *follows* the one that the node runs, and an administrator of the one that it runs has signed it.
+
+My first design followed the parent's hash alone. It needed three more mechanisms. A node had to keep revisions that it couldn't run, as stepping stones, and so needed a
+note of which one to start on. A machine with an old bundle could be stranded, if its peers had been replaced and lacked the revisions in between. And nothing could
+join two children of one parent. Listing every ancestor in the header ends all three, for 20 bytes a revision: a node skips straight to the newest.
+It walks through those in between only if it doesn't know the newest one's signer.
+
+That leaves one hole, which no design without a quorum closes. An administrator who has been revoked can still sign for a node that has yet to hear of it.
+The result is a rival, which `status` reports.
+
+## Two administrators at once
+Cells share no log, so nothing can order two changes for the whole plant. Each `apply` offers its revision to one node first, the first by name that answers. Two who
+reach the same nodes meet there, and one is turned away with nothing changed. Two who reach different nodes make rivals, and the next revision must name both.
+
+A second administrator's files are usually older than the plant. Merging plant files is for a person, so `apply` stops and asks for `--after`. Keys and tokens only grow,
+so they are merged without asking, but only from a revision that a line of known administrators leads to. Otherwise one machine could invent a revision, and have the
+next honest administrator sign its key in.
+
+## What failed in the tests
+- Retiring a node's key before it had its new secret passed the rehearsal, because the command no longer trusted that node enough to ask it. A node that proves an unknown key now stops `apply`.
+- A hall that had slept through a change of administrator refused the rehearsal, and so vetoed every later revision. Nodes that don't know the signer are left out of it.
+- The admin port closed every connection whenever any token changed, including the one that had brought the change. It now closes those whose own token has ended.
+
+## Settings that need a restart
+A reload refuses a file with another `deadline_ms`. Had a revision done so, it would have blocked every later revocation until all 1,140 nodes had restarted.
+So a node runs such a revision with its old values for those few settings, and says that it awaits a restart.
+
+## Fetching
+Peers already tell each other a fingerprint when a link comes up, and now it is the revision's hash. A node that hears another asks that peer's admin port, where the
+routes for `qgate revisions` already are. A node asks only peers with which it shares a cell. Asking any node would also mend a cell whose three nodes all missed a change,
+but `--hall` could then hold nothing back.
