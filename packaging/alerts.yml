@@ -179,6 +179,22 @@ groups:
           summary: "{{ $labels.node }} has no link to {{ $labels.peer }}"
           action: Check that both run, and the network between their peer ports.
 
+      - alert: QgatePeerLinkLossy
+        expr: rate(qgate_peer_packets_lost_total[15m]) > rate(qgate_peer_packets_total[15m]) / 2000
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} loses packets on the way to {{ $labels.peer }}"
+          action: Check the cables and switch ports between them. `qgate status` names the likely node.
+
+      - alert: QgatePeerUdpBlocked
+        expr: qgate_peer_udp_blocked == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} reaches {{ $labels.peer }} by TCP alone, so a lost packet costs writes"
+          action: Let UDP through to and from their peer ports.
+
       - alert: QgateNodeRecovering
         expr: sum by (node) (qgate_cell_recovering) > 0
         for: 15m

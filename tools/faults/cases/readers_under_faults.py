@@ -44,7 +44,7 @@ def cause(plant: Plant, fault: str, nodes: list[str]) -> None:
     if fault == "cut":
         # Only the peers lose it, so it goes on answering readers from its stale copy.
         ends = itertools.product(("saddr", "daddr"), hosts, ("sport", "dport"))
-        lose(*(f"ip {end} {host} tcp {port} 7400" for end, host, port in ends), on_loopback=True)
+        lose(*(f"ip {end} {host} th {port} 7400" for end, host, port in ends), on_loopback=True)
     time.sleep(FAULT_SECONDS)
     lose(on_loopback=True)
     for node in nodes:

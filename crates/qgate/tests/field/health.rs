@@ -13,7 +13,7 @@ use crate::rig::{CELL, Lan, NODES, PLANT_FILE, PORT, Rig, controller, eventually
 use crate::station::{connect, write_pdu};
 
 /// Waits until `status` has a problem whose title has `words`, and gives it and the exit code.
-fn await_problem(rig: &Rig, words: &str) -> (Value, Option<i32>) {
+pub(crate) fn await_problem(rig: &Rig, words: &str) -> (Value, Option<i32>) {
     eventually(words, || {
         let output = rig.qgate(&["status", PLANT_FILE, "--json"]);
         let status: Value = serde_json::from_slice(&output.stdout).ok()?;

@@ -11,6 +11,7 @@ mod health;
 mod names;
 mod networks;
 mod package;
+mod peer_links;
 mod recorder;
 mod rig;
 mod rollout;

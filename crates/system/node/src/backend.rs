@@ -85,7 +85,7 @@ impl AdminBackend {
         // Of the links to one peer, the worst is shown.
         all.peers
             .sort_by(|one, other| (&one.name, one.connected).cmp(&(&other.name, other.connected)));
-        all.peers.dedup_by(|one, other| one.name == other.name);
+        all.peers.dedup_by(|next, worst| worst.absorb(next));
         Ok(all)
     }
 

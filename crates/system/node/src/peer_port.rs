@@ -103,7 +103,8 @@ impl PeerPort {
         let (peer, purpose, stream) = accepted;
         match purpose {
             Purpose::Link { from: lane, to } => {
-                let channel = Box::new(PeerChannel::new(stream.conn.into(), stream.sock)?);
+                let timing = self.setup.current().timing();
+                let channel = Box::new(PeerChannel::new(stream.conn.into(), stream.sock, timing)?);
                 self.loops.get(to.index).send(Command::Connected { peer, lane, channel });
             }
             Purpose::History => {

@@ -37,5 +37,5 @@ pub use qgate_paths::Path;
 pub use report::{Activity, Recent, Report};
 pub use server::{NodeKeys, Reload, Server, StartError};
 pub use snapshot::{
-    CellSnapshot, ControllerSnapshot, Disk, FenceMode, LineState, PeerSnapshot, Snapshot,
+    CellSnapshot, ControllerSnapshot, Disk, FenceMode, LineState, Packets, PeerSnapshot, Snapshot,
 };

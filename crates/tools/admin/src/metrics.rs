@@ -65,6 +65,9 @@ fn of_node<'a>(m: &mut Scope<'_, 'a>, node: &'a Snapshot) {
         let mut m = m.with("peer", &peer.name);
         m.flag("peer_connected", "Whether the link to a peer is up.", peer.connected);
         m.flag("peer_plant_differs", "Whether it has another plant file.", peer.plant_differs);
+        m.flag("peer_udp_blocked", "Whether the link is up without UDP.", peer.udp_error.is_some());
+        m.counter("peer_packets_total", "Packets with data sent to it.", peer.packets.sent);
+        m.counter("peer_packets_lost_total", "Those that had to be sent again.", peer.packets.lost);
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use qgate_chain::DropReason;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellSnapshot, Histogram, Snapshot};
+use crate::{CellSnapshot, Histogram, Packets, Snapshot};
 
 /// How long one sample of activity covers.
 pub(crate) const SAMPLE_SPAN: Duration = Duration::from_secs(2);
@@ -25,6 +25,8 @@ pub struct Report {
     pub recent: BTreeMap<String, Recent>,
     /// Its flushes of the last minute.
     pub recent_flushes: Histogram,
+    /// Its packets of the last minute, by peer.
+    pub recent_packets: BTreeMap<String, Packets>,
     /// Its clock as it answered, in milliseconds of Unix time.
     pub time_ms: Option<u64>,
 }
@@ -137,6 +139,7 @@ pub(crate) struct Trends {
     cells: BTreeMap<String, Trend>,
     /// The totals at each sample of the last minute, newest first.
     flushes: VecDeque<Histogram>,
+    packets: VecDeque<BTreeMap<String, Packets>>,
     /// The node works off what piled up during a pause in the samples that follow it.
     spoilt_ahead: usize,
 }
@@ -172,6 +175,9 @@ impl Trends {
         }
         self.flushes.truncate(SAMPLES_PER_MINUTE);
         self.flushes.push_front(snapshot.flushes);
+        self.packets.truncate(SAMPLES_PER_MINUTE);
+        self.packets
+            .push_front(snapshot.peers.iter().map(|it| (it.name.clone(), it.packets)).collect());
     }
 
     /// A cell's samples, newest first.
@@ -189,10 +195,15 @@ impl Trends {
             (cell.name.clone(), Recent { latest, minute })
         });
         let minute_ago = self.flushes.get(SAMPLES_PER_MINUTE).copied().unwrap_or_default();
+        let recent_packets = snapshot.peers.iter().map(|peer| {
+            let earlier = self.packets.get(SAMPLES_PER_MINUTE).and_then(|all| all.get(&peer.name));
+            (peer.name.clone(), peer.packets.since(earlier.copied().unwrap_or_default()))
+        });
         Report {
             snapshot: snapshot.clone(),
             recent: recent.collect(),
             recent_flushes: snapshot.flushes.since(&minute_ago),
+            recent_packets: recent_packets.collect(),
             time_ms: UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64),
         }
     }

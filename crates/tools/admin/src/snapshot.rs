@@ -114,6 +114,47 @@ pub struct PeerSnapshot {
     pub plant_differs: bool,
     /// Why the link is down, if it is and that is known.
     pub error: Option<String>,
+    /// What this node has sent on the link since it started.
+    pub packets: Packets,
+    /// Why the link can't repair lost packets by UDP, if it's up and can't.
+    pub udp_error: Option<String>,
+}
+
+impl PeerSnapshot {
+    /// Takes in another link if it leads to the same node, and says whether it does.
+    pub fn absorb(&mut self, other: &Self) -> bool {
+        if self.name == other.name {
+            self.packets = self.packets + other.packets;
+            self.udp_error = self.udp_error.take().or_else(|| other.udp_error.clone());
+        }
+        self.name == other.name
+    }
+}
+
+/// The packets with data that one node has sent another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packets {
+    /// All of them.
+    pub sent: u64,
+    /// Those that had to be sent again.
+    pub lost: u64,
+}
+
+impl std::ops::Add for Packets {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { sent: self.sent + other.sent, lost: self.lost + other.lost }
+    }
+}
+
+impl Packets {
+    pub(crate) fn since(self, earlier: Self) -> Self {
+        Self {
+            sent: self.sent.saturating_sub(earlier.sent),
+            lost: self.lost.saturating_sub(earlier.lost),
+        }
+    }
 }
 
 /// A node's view of one cell.

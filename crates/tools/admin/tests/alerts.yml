@@ -13,6 +13,8 @@ tests:
       - { series: 'qgate_leader_changes_total{node="a",cell="c"}', values: 0x66 1x3 }
       - { series: 'qgate_fence_info{node="a",mode="on"}', values: 1x70 }
       - { series: 'qgate_disk_left_seconds{node="a"}', values: 9000000x70 }
+      - { series: 'qgate_peer_packets_total{node="a",peer="b"}', values: 0+12000x70 }
+      - { series: 'qgate_peer_packets_lost_total{node="a",peer="b"}', values: 0x66 40x3 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 70m, exp_samples: [] }
 
@@ -37,6 +39,9 @@ tests:
       - { series: 'qgate_disk_left_seconds{node="a"}', values: 3600x70 }
       - { series: 'qgate_peer_connected{node="a",peer="b"}', values: 0x70 }
       - { series: 'qgate_peer_plant_differs{node="a",peer="b"}', values: 1x70 }
+      - { series: 'qgate_peer_udp_blocked{node="a",peer="b"}', values: 1x70 }
+      - { series: 'qgate_peer_packets_total{node="a",peer="b"}', values: 0+12000x70 }
+      - { series: 'qgate_peer_packets_lost_total{node="a",peer="b"}', values: 0+12x70 }
       - { series: 'qgate_writes_total{node="a",cell="c"}', values: 0+6000x70 }
       - { series: 'qgate_writes_dropped_total{node="a",cell="c",reason="held"}', values: 0+60x70 }
       - { series: 'qgate_writes_in_doubt_total{node="a",cell="c"}', values: 0x66 1x3 }
@@ -50,7 +55,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{ labels: "{}", value: 24 }]
+        exp_samples: [{ labels: "{}", value: 26 }]
 
   - name: a retrofit, a slow controller, a resting cell and a live feed are no faults
     interval: 1m

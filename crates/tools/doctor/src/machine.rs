@@ -1,7 +1,7 @@
 //! The machine itself: its scheduler, its limits, its ports, its addresses and the fence.
 
 use std::io::ErrorKind;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -94,6 +94,13 @@ fn ports(node: &Node, controllers: &[&Controller]) -> Finding {
         };
         let detail = format!("can't listen on {address}: {error}; {cure}");
         return Finding::new(Verdict::Fail, "ports", detail);
+    }
+    let address = node.listen_address(node.peer_port);
+    if let Err(error) = UdpSocket::bind(address) {
+        let detail = format!(
+            "can't use {address} for UDP: {error}; free it, or a lost packet will cost writes"
+        );
+        return Finding::new(Verdict::Warn, "ports", detail);
     }
     Finding::new(Verdict::Pass, "ports", "all are free")
 }

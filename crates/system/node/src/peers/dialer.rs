@@ -88,6 +88,7 @@ fn dial(
     peer: &str,
     purpose: Purpose,
 ) -> Result<Box<PeerChannel>, HandshakeError> {
-    let stream = handshake::connect(&setup.current(), peer, purpose)?;
-    Ok(Box::new(PeerChannel::new(stream.conn.into(), stream.sock)?))
+    let setup = setup.current();
+    let stream = handshake::connect(&setup, peer, purpose)?;
+    Ok(Box::new(PeerChannel::new(stream.conn.into(), stream.sock, setup.timing())?))
 }

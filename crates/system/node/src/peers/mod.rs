@@ -19,8 +19,7 @@ use crate::command::LoopHandle;
 use crate::pings::Pings;
 use crate::placement::Lane;
 use crate::setup::{Setup, SharedSetup};
-use crate::source::EventSource;
-use crate::transport::PeerChannel;
+use crate::transport::{PeerChannel, SLOTS_PER_LINK};
 use crate::{Engine, clock};
 
 const READ_BYTES_MAX: usize = 64 << 10;
@@ -103,7 +102,7 @@ impl Peers {
         self.handle_loops(engine, peer, lane.count)?;
         let found = self.links.iter_mut().find(|(_, link)| link.name == peer && link.lane == lane);
         let Some((id, link)) = found else { return Ok(()) };
-        let registered = channel.register(&self.registry, EventSource::Peer(id.0).into());
+        let registered = channel.register(&self.registry, *id);
         link.handle_connected(clock::instant(), registered.map(|()| channel));
         link.apply(engine, &self.setup);
         Ok(())
@@ -116,8 +115,8 @@ impl Peers {
     }
 
     pub(crate) fn handle_event(&mut self, slot: usize, event: &Event) {
-        if let Some(link) = self.links.get_mut(&PeerId(slot)) {
-            link.handle_event(event);
+        if let Some(link) = self.links.get_mut(&PeerId(slot / SLOTS_PER_LINK)) {
+            link.handle_event(slot, event);
         }
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::event::Event;
-use qgate_admin::PeerSnapshot;
+use qgate_admin::{Packets, PeerSnapshot};
 use qgate_cell::{Instant, Now, PeerId};
 use qgate_config::Fingerprint;
 
@@ -43,6 +43,8 @@ pub(super) struct Peer {
     /// The plant file that the peer runs on.
     plant: Option<Fingerprint>,
     error: Option<String>,
+    /// Those of the connections before `current`.
+    earlier_packets: Packets,
     down_log: Throttle,
     /// The log says that the link is down, so it should also say when it's up.
     logged_down: bool,
@@ -61,6 +63,7 @@ impl Peer {
             remote: None,
             plant: None,
             error: None,
+            earlier_packets: Packets::default(),
             down_log: Throttle::default(),
             logged_down: true,
         }
@@ -74,6 +77,7 @@ impl Peer {
             Err(error) => return self.handle_unreachable(now, error.to_string()),
         };
         self.remote = channel.remote().ok().or(self.remote);
+        self.earlier_packets = self.packets();
         self.retired = self.current.replace(channel).map(|old| (old, now + RETIREMENT));
         (self.heard_at, self.error) = (now, None);
         if std::mem::take(&mut self.logged_down) {
@@ -89,10 +93,13 @@ impl Peer {
         self.error = Some(error);
     }
 
-    /// Both connections share a token, so an event may be meant for either.
-    pub(super) fn handle_event(&mut self, event: &Event) {
+    /// Both connections share their tokens, so an event may be meant for either.
+    pub(super) fn handle_event(&mut self, slot: usize, event: &Event) {
         let retired = self.retired.as_mut().map(|(channel, _)| channel);
-        self.current.iter_mut().chain(retired).for_each(|channel| channel.handle_event(event));
+        self.current
+            .iter_mut()
+            .chain(retired)
+            .for_each(|channel| channel.handle_event(slot, event));
     }
 
     /// Cuts off a key that is no longer trusted, and tells the peer which plant file this is.
@@ -102,7 +109,7 @@ impl Peer {
         let mut message = Vec::new();
         wire::put_plant(&mut message, setup.fingerprint);
         let result = match channel.is_trusted(&setup.tls, &self.name) {
-            true => channel.send(&message),
+            true => channel.send(clock::instant(), &message),
             false => Err(io::Error::other("the peer's key is no longer in the key folder")),
         };
         self.check(engine, result);
@@ -115,7 +122,7 @@ impl Peer {
         } else if let Some(channel) = &mut self.current {
             let mut message = Vec::new();
             wire::put_redial(&mut message);
-            let result = channel.send(&message);
+            let result = channel.send(clock::instant(), &message);
             self.check(engine, result);
         }
     }
@@ -163,15 +170,14 @@ impl Peer {
 
     /// Sends the engine's packets, if the connection has room for them.
     pub(super) fn write(&mut self, engine: &mut Engine, now: Now, out: &mut Vec<u8>) {
+        self.retired.take_if(|(channel, _)| channel.send(now.instant, &[]).is_err());
         let Some(channel) = &mut self.current else { return };
-        let result = channel.flush().and_then(|()| {
-            out.clear();
-            while channel.has_room()
-                && out.len() < SEND_BYTES_MAX
-                && wire::put_packet(out, |out| engine.poll_packet(now, self.id, out))
-            {}
-            if out.is_empty() { Ok(()) } else { channel.send(out) }
-        });
+        out.clear();
+        while channel.has_room()
+            && out.len() < SEND_BYTES_MAX
+            && wire::put_packet(out, |out| engine.poll_packet(now, self.id, out))
+        {}
+        let result = channel.send(now.instant, out);
         self.check(engine, result);
     }
 
@@ -185,11 +191,10 @@ impl Peer {
 
     /// When there is next something to read or send, as far as is known.
     pub(super) fn wake_at(&self, engine: &Engine) -> Instant {
-        match &self.current {
-            Some(channel) if channel.has_input() => Instant::default(),
-            Some(channel) if channel.has_room() => engine.packet_due_at(self.id),
-            _ => Instant::NEVER,
-        }
+        let Some(channel) = &self.current else { return Instant::NEVER };
+        let packet_at = channel.has_room().then(|| engine.packet_due_at(self.id));
+        let retired_at = self.retired.as_ref().map(|(channel, _)| channel.wake_at());
+        packet_at.into_iter().chain(retired_at).fold(channel.wake_at(), Instant::min)
     }
 
     pub(super) fn snapshot(&self, now: Instant, setup: &Setup) -> PeerSnapshot {
@@ -203,13 +208,24 @@ impl Peer {
             connected,
             plant_differs: connected && self.plant.is_some_and(|plant| plant != setup.fingerprint),
             error: (!connected).then(|| self.error.clone().unwrap_or_else(|| unexplained.into())),
+            packets: self.packets(),
+            udp_error: self
+                .current
+                .as_ref()
+                .filter(|_| connected)
+                .and_then(|it| it.datagram_error(now)),
         }
+    }
+
+    fn packets(&self) -> Packets {
+        self.earlier_packets + self.current.as_ref().map(|it| it.packets()).unwrap_or_default()
     }
 
     /// Gives up the current connection if `result` is an error.
     fn check(&mut self, engine: &mut Engine, result: io::Result<()>) {
         let Err(error) = result else { return };
         let now = clock::now();
+        self.earlier_packets = self.packets();
         (self.current, self.retired) = (None, None);
         engine.handle_link_down(now, self.id);
         self.handle_unreachable(now.instant, error.to_string());

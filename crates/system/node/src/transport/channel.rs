@@ -1,48 +1,45 @@
 //! An authenticated connection to a peer, once it belongs to an event loop.
 
-use std::io::{self, BufRead, Read, Write};
+use std::io::{self, BufRead, Write};
+use std::net::{SocketAddr, TcpStream};
 
-use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
+use mio::Registry;
+use qgate_admin::Packets;
+use qgate_cell::{Instant, PeerId, Timing};
 use qgate_config::Tls;
 
+use super::carrier::{Carrier, closed};
 use super::wire::{self, PeerMessage};
-
-/// How often one turn reads one connection.
-const READS_MAX: usize = 4;
 
 /// A connection whose handshake and greetings are over.
 pub(crate) struct PeerChannel {
-    socket: TcpStream,
+    carrier: Carrier,
     tls: rustls::Connection,
+    ciphertext: Vec<u8>,
     /// Decrypted bytes that don't yet make a whole message.
     incoming: Vec<u8>,
-    readable: bool,
-    writable: bool,
-    hung_up: bool,
 }
 
 impl PeerChannel {
+    /// On the side that listened, this waits until the dialer's loop has the connection.
     pub(crate) fn new(
         mut tls: rustls::Connection,
-        socket: std::net::TcpStream,
+        socket: TcpStream,
+        timing: Timing,
     ) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        super::timers::shorten(&socket);
         // The caller offers more only when all has been sent.
         tls.set_buffer_limit(None);
-        let socket = TcpStream::from_std(socket);
-        let incoming = Vec::new();
-        Ok(Self { socket, tls, incoming, readable: true, writable: true, hung_up: false })
+        let carrier = Carrier::new(socket, &tls, timing.beat())?;
+        Ok(Self { carrier, tls, ciphertext: Vec::new(), incoming: Vec::new() })
     }
 
-    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    pub(crate) fn register(&mut self, registry: &Registry, link: PeerId) -> io::Result<()> {
+        self.carrier.register(registry, link)
     }
 
     /// The address of the far end.
-    pub(crate) fn remote(&self) -> io::Result<std::net::SocketAddr> {
-        self.socket.peer_addr()
+    pub(crate) fn remote(&self) -> io::Result<SocketAddr> {
+        self.carrier.remote()
     }
 
     /// Whether the key that the far end proved is still `peer`'s.
@@ -50,14 +47,8 @@ impl PeerChannel {
         tls.peer_name(&self.tls) == Some(peer)
     }
 
-    pub(crate) fn handle_event(&mut self, event: &mio::event::Event) {
-        self.hung_up |= event.is_read_closed() || event.is_error();
-        self.readable |= event.is_readable() || self.hung_up;
-        self.writable |= event.is_writable();
-    }
-
-    pub(crate) fn has_input(&self) -> bool {
-        self.readable
+    pub(crate) fn handle_event(&mut self, slot: usize, event: &mio::event::Event) {
+        self.carrier.handle_event(slot, event);
     }
 
     /// Reads what has come, and hands each whole message to `take`. Any error ends the connection.
@@ -66,50 +57,51 @@ impl PeerChannel {
         scratch: &mut [u8],
         mut take: impl FnMut(PeerMessage<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
-        for _ in 0..READS_MAX {
-            if !self.readable {
-                break;
-            }
-            // rustls would read the socket in pieces of 4 KiB, and once more to find it empty.
-            let len = match self.socket.read(scratch) {
-                Ok(0) => return Err(closed()),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-                result => result?,
-            };
-            self.readable = len == scratch.len() || (self.hung_up && len > 0);
-            self.decrypt(&scratch[..len])?;
-            let mut rest = &self.incoming[..];
-            while let Some(message) = wire::take(&mut rest).map_err(io::Error::other)? {
-                take(message)?;
-            }
-            self.incoming.drain(..self.incoming.len() - rest.len());
+        if !self.carrier.has_input() {
+            return Ok(());
         }
-        Ok(())
+        self.ciphertext.clear();
+        let result = self.carrier.read(scratch, &mut self.ciphertext);
+        self.decrypt()?;
+        let mut rest = &self.incoming[..];
+        while let Some(message) = wire::take(&mut rest).map_err(io::Error::other)? {
+            take(message)?;
+        }
+        self.incoming.drain(..self.incoming.len() - rest.len());
+        result
     }
 
     /// Whether all that it was given has gone to the kernel.
     pub(crate) fn has_room(&self) -> bool {
-        !self.tls.wants_write()
+        self.carrier.has_room()
     }
 
-    /// Takes whole messages, and sends as much as the socket takes.
-    pub(crate) fn send(&mut self, messages: &[u8]) -> io::Result<()> {
+    /// Takes whole messages, or none, and sends all that is due as far as the sockets take it.
+    pub(crate) fn send(&mut self, now: Instant, messages: &[u8]) -> io::Result<()> {
         self.tls.writer().write_all(messages)?;
-        self.flush()
-    }
-
-    /// Sends more of what the socket didn't take.
-    pub(crate) fn flush(&mut self) -> io::Result<()> {
-        while self.writable && self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.socket) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.writable = false,
-                result => drop(result?),
-            }
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut self.carrier)?;
         }
-        Ok(())
+        self.carrier.send(now)
     }
 
-    fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+    /// When it next has something to read, or something of its own to send.
+    pub(crate) fn wake_at(&self) -> Instant {
+        self.carrier.wake_at()
+    }
+
+    /// What this end has sent and lost.
+    pub(crate) fn packets(&self) -> Packets {
+        self.carrier.packets()
+    }
+
+    /// Why lost packets can't be repaired by datagrams, if they can't.
+    pub(crate) fn datagram_error(&self, now: Instant) -> Option<String> {
+        self.carrier.datagram_error(now)
+    }
+
+    fn decrypt(&mut self) -> io::Result<()> {
+        let mut ciphertext = &self.ciphertext[..];
         loop {
             // This comes first, since the greeting's reader may have left plaintext behind.
             let state = self.tls.process_new_packets().map_err(io::Error::other)?;
@@ -130,8 +122,4 @@ impl PeerChannel {
             self.tls.read_tls(&mut ciphertext)?;
         }
     }
-}
-
-fn closed() -> io::Error {
-    io::Error::other("the peer closed the connection")
 }

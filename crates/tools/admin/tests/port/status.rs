@@ -92,7 +92,7 @@ fn a_node_that_is_cut_off_does_not_name_the_leader() {
 fn each_kind_of_trouble_is_named() {
     use Health::{Critical, Warning};
     type Fault = fn(&mut Snapshot);
-    let faults: [(Health, &str, Fault); 17] = [
+    let faults: [(Health, &str, Fault); 19] = [
         (Critical, "overtaken", |n| n.cells[0].status.counters.overtaken = 1),
         (Warning, "1 write acknowledged late", |n| n.cells[0].status.counters.late = 1),
         (Critical, "contradict", |n| n.cells[0].status.phase = Phase::Halted),
@@ -106,6 +106,10 @@ fn each_kind_of_trouble_is_named() {
         (Warning, "plant file differs", |n| n.plant_digest = "other".into()),
         (Warning, "declared lost", |n| n.cells[0].status.lost = Some("c".into())),
         (Warning, "no link", |n| n.peers[0].connected = false),
+        (Warning, "TCP alone: why", |n| n.peers[0].udp_error = Some("why".into())),
+        (Warning, "Packets lost", |n| {
+            n.peers[0].packets = qgate_admin::Packets { sent: 9000, lost: 90 }
+        }),
         (Warning, "far behind", |n| n.cells[0].status.lag[0].1 = 1 << 20),
         (Warning, "Flushes", |n| n.flushes.counts[12] = 1),
         (Warning, "1,200 writes dropped", |n| n.cells[0].status.counters.dropped[3] = 1200),

@@ -165,24 +165,4 @@ impl Found {
             }
         }
     }
-
-    /// A peer that doesn't answer us either is already listed. A moment's silence is not trouble,
-    /// so this goes by the connection.
-    pub(super) fn links(&mut self, views: &Views<'_>, node: &str, reports: &Reports) {
-        let broken = |node: &str| {
-            let peers = reports[node].iter().flat_map(|report| &report.snapshot.peers);
-            peers.filter(|peer| !peer.connected && views.of_node(&peer.name).is_some())
-        };
-        for peer in broken(node) {
-            let cause = peer.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
-            let title = format!("Running nodes have no link{cause}");
-            let advice = "Check the network at their peer ports, and their key folders.";
-            let problem = self.add(Warning, &title, advice).cell(&views.cell.name);
-            // A node that has lost both links is the one that is cut off.
-            let ends = [node, &peer.name].map(|end| (end, broken(end).count()));
-            let is_alone = |&(_, lost): &(&str, usize)| lost == 2;
-            let blamed = ends.iter().filter(|end| is_alone(end) || !ends.iter().any(is_alone));
-            problem.nodes.extend(blamed.map(|&(end, _)| end.to_owned()));
-        }
-    }
 }

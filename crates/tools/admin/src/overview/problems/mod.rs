@@ -4,6 +4,7 @@ mod addresses;
 mod cells;
 mod controllers;
 mod editions;
+mod links;
 mod nodes;
 mod writes;
 

@@ -1,0 +1,59 @@
+//! Trouble on the network between a cell's nodes.
+
+use super::Found;
+use crate::overview::Health::Warning;
+use crate::overview::{Reports, Views};
+use crate::{PeerSnapshot, Report};
+
+/// A link is lossy if it has lost this many packets in a minute, which is more than a short cut costs.
+const LOST_MIN: u64 = 50;
+/// They must also be at least one in this many.
+const SENT_PER_LOST_MAX: u64 = 2_000;
+
+/// The title and the advice for one kind of trouble, if a node's link to this peer has it.
+type Check = fn(&Report, &PeerSnapshot) -> Option<(String, &'static str)>;
+
+impl Found {
+    /// A peer that doesn't answer us either is already listed.
+    pub(super) fn links(&mut self, views: &Views<'_>, node: &str, reports: &Reports) {
+        for check in [broken as Check, lossy, without_udp] {
+            let troubled = |node: &str| {
+                reports[node].iter().flat_map(move |report| {
+                    let peers = report.snapshot.peers.iter();
+                    peers
+                        .filter(|peer| views.of_node(&peer.name).is_some())
+                        .filter_map(move |peer| Some((&peer.name, check(report, peer)?)))
+                })
+            };
+            for (peer, (title, advice)) in troubled(node) {
+                let problem = self.add(Warning, &title, advice).cell(&views.cell.name);
+                // A node that has the trouble on both of its links is its cause.
+                let ends = [node, peer].map(|end| (end, troubled(end).count()));
+                let has_both = |&(_, links): &(&str, usize)| links == 2;
+                let blamed = ends.iter().filter(|end| has_both(end) || !ends.iter().any(has_both));
+                problem.nodes.extend(blamed.map(|&(end, _)| end.to_owned()));
+            }
+        }
+    }
+}
+
+/// A moment's silence is not trouble, so this goes by the connection.
+fn broken(_: &Report, peer: &PeerSnapshot) -> Option<(String, &'static str)> {
+    let cause = peer.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
+    let advice = "Check the network at their peer ports, and their key folders.";
+    (!peer.connected).then(|| (format!("Running nodes have no link{cause}"), advice))
+}
+
+fn lossy(report: &Report, peer: &PeerSnapshot) -> Option<(String, &'static str)> {
+    let packets = report.recent_packets.get(&peer.name)?;
+    let advice = "Check the cables and switch ports between the nodes named here. If only one is \
+                  named, check its own.";
+    (packets.lost >= LOST_MIN.max(packets.sent / SENT_PER_LOST_MAX))
+        .then(|| ("Packets lost between nodes in the last minute".into(), advice))
+}
+
+fn without_udp(_: &Report, peer: &PeerSnapshot) -> Option<(String, &'static str)> {
+    let advice = "Let UDP through to and from their peer ports, as for TCP. They work without it, \
+                  but a lost packet then costs writes.";
+    Some((format!("Nodes are linked by TCP alone: {}", peer.udp_error.as_ref()?), advice))
+}
