@@ -11,14 +11,14 @@ In a search by that register, the console's row also shows only what was written
 A line is a repeat if the addresses that it writes keep their values. Its read counts only in a search by an address that it reads.
 
 ## Fix
-None. It is open. A search without `--changes`, or by the register, shows every such read.
+`--changes` shows every command of function 23, unless the search is for addresses that it only writes. The table and the console name its read.
 
 ## Test
-`a_read_by_function_23_is_among_the_changes_though_its_write_repeats` is marked as expected to fail.
+`a_read_by_function_23_is_among_the_changes_though_its_write_repeats` failed before the fix.
 
 ## Cost
-None.
+`feed --changes` passes on each cycle of a station that exchanges its data by function 23.
 
 ## Attempts
 The chain doesn't say whether such a read lay in `logged_reads`, since function 23 is logged wherever it reads. Showing every one would send a SIEM each cycle of a station that exchanges its data that way, which is what `--changes` is there to prevent.
-Today's plant file can't speak for older records. A fix needs a new flag in the record.
+Today's plant file can't speak for older records. We first waited for a new flag in the record. That would leave older records hidden, and a line too many misleads nobody.

@@ -150,10 +150,10 @@ async function onlyAConfirmedWriteIsGreen(page) {
     async ([path, key]) => (await fetch(path, { headers: { authorization: `Bearer ${key}` } })).text(),
     [`/api/log?cell=${cell}&unit=9&last=1`, key],
   );
-  const real = { ...JSON.parse(text), outcome: "forwarded", answer: "06", exception: undefined };
+  const real = { ...JSON.parse(text), outcome: "forwarded", answer: "06", exception: undefined, rejected: undefined };
   const edits = [
     { late_us: 1200 },
-    { exception: 2 },
+    { exception: 2, rejected: true },
     { answer: undefined, signed: false },
     { table: "holding", address: 4, values: [1, 2], old_values: [1, 7] },
   ];

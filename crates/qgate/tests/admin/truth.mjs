@@ -1,7 +1,7 @@
 // A quiet plant of two halls, whose pages must say no more than is known.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { appendFileSync } from "node:fs";
 import { browse, download, log, search, send, setting, signIn } from "./session.mjs";
 
@@ -14,13 +14,16 @@ await browse(async (page) => {
   await signIn(page, key);
   await page.locator("a.tile").first().waitFor();
   await aListOfWholePagesEndsWell(page);
+  await aLongListIsEasyToUse(page);
   await halfATagKeepsItsOldValue(page);
+  await anAnswerIsShownForWhatItSays(page);
   await aLinksOwnFilterIsShown(page);
   await aCellIsShownAsItIs(page);
   await aBadListOfTagsIsNamed(page);
   await aPausedPeerHoldsUpNoDownload(page);
   await aSilentCellIsUnknown(page);
   await aReleasePromisesNoLog(page);
+  await aReleaseWithoutAQuorumIsNoted(page);
 });
 
 /**
@@ -54,6 +57,53 @@ async function aListOfWholePagesEndsWell(page) {
 }
 
 /** @param {Page} page */
+async function aLongListIsEasyToUse(page) {
+  await search(page, { cell });
+  await page.getByLabel("Register").fill("40001");
+  await page.keyboard.press("Enter");
+  await page.locator("mark").first().waitFor();
+  assert.equal(await page.locator(":focus").getAttribute("name"), "register");
+
+  const more = page.getByRole("button", { name: "Show more" });
+  await more.click();
+  await more.waitFor({ state: "hidden" });
+  await page.locator("tbody a").last().click();
+  await page.locator(".title").waitFor();
+  await page.goBack();
+  await page.locator("tbody tr").nth(100).waitFor();
+
+  for (const width of [360, 768, 1024, 1280]) {
+    await page.setViewportSize({ width, height: 800 });
+    const hidden = await page.locator(".writes").evaluate((it) => it.scrollWidth - it.clientWidth);
+    assert.equal(hidden, 0, `columns are out of view at ${width} px`);
+  }
+
+  await page.getByRole("button", { name: "Search" }).click();
+  await more.waitFor();
+  await page.evaluate('sessionStorage.setItem("qgate key", "replaced")');
+  await more.click();
+  await signIn(page, key);
+}
+
+/** @param {Page} page */
+async function anAnswerIsShownForWhatItSays(page) {
+  await write(["170064000200c8000102" + "0007"]);
+  await search(page, { cell, register: "101" });
+  await page.locator("mark", { hasText: "then reads holding 100-101" }).first().waitFor();
+
+  // The plant's controllers give no such answers, so they are put into a true line.
+  const [line] = log(["--plant", plant, "--cell", cell, "--last", "1", "--format", "jsonl"]);
+  const plain = { ...line, answer: "00", exception: undefined, rejected: undefined, late_us: undefined };
+  const answers = [{ exception: 2, rejected: true }, { exception: 4 }, { odd_answer: "it confirmed 2000" }];
+  const lines = answers.map((it, n) => JSON.stringify({ ...plain, ...it, hash: `${n}` })).reverse();
+  await page.route("**/api/log", (route) => route.fulfill({ body: lines.join("\n") }), { times: 1 });
+  await search(page, { cell, register: "200" });
+  await page.getByText("it confirmed 2000").waitFor();
+  await page.getByText("exception 4, and it may have run").waitFor();
+  assert.deepEqual(await page.locator("td .badge.warning").allInnerTexts(), ["rejected", "forwarded", "forwarded"]);
+}
+
+/** @param {Page} page */
 async function halfATagKeepsItsOldValue(page) {
   await write(["100000000204" + "00010002", "0600010009"]);
   await search(page, { cell, tag: "total", show: "changes" });
@@ -70,7 +120,7 @@ async function aLinksOwnFilterIsShown(page) {
 async function aCellIsShownAsItIs(page) {
   await page.goto(`${url}#/cell/nowhere`);
   await page.getByText("This page can't be shown (this node knows no cell of that name)").waitFor();
-  await page.goto(`${url}#/cell/${cell}`);
+  await page.goto(`${url}#/cell/${cell.toUpperCase()}`);
   await page.getByText("Wait in ms, of 1000 to 4000 allowed").waitFor();
   await page.locator(".title .badge.ok", { hasText: "writable" }).waitFor();
 }
@@ -115,7 +165,16 @@ async function aReleasePromisesNoLog(page) {
   await page.locator(".title .badge", { hasText: "released" }).waitFor();
   await page.getByText("are never logged").waitFor();
   assert.equal(await page.getByText("once there is a quorum").count(), 0);
+}
 
-  process.kill(otherPids[0], "SIGKILL");
+/** @param {Page} page */
+async function aReleaseWithoutAQuorumIsNoted(page) {
+  const undo = () => spawnSync(setting.qgate, ["release", plant, "--cell", cell, "--undo"]).status;
+  for (let tries = 0; undo() !== 0; tries++) assert.ok(tries < 100, "the release never ends");
+  otherPids.forEach((pid) => process.kill(pid, "SIGKILL"));
+  const from = new Date().toJSON();
+  spawnSync(setting.qgate, ["release", plant, "--cell", cell]);
   await page.locator(".problem", { hasText: "may still serve stations" }).waitFor();
+  await search(page, { cell, from });
+  await page.locator(".note", { hasText: "writes may have passed the gate unlogged" }).waitFor();
 }

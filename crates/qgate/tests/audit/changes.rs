@@ -135,7 +135,10 @@ fn the_table_says_what_such_a_repeat_asked_and_was_told() {
     set(&mut bodies, 1, 100, CONFIRMED);
     set(&mut bodies, 1, 100, Outcome::Forwarded { waited_us: 5, answer });
     let table = folders(&bodies).site.qgate("log a --cell paint --changes").out;
-    assert!(table.contains("holding 40 = 100 → 100 (answer 0600280050)"), "{table}");
+    assert!(
+        table.contains("holding 40 = 100 → 100 (the controller confirmed holding 40 = 80)"),
+        "{table}"
+    );
 }
 
 /// The log doesn't say which ranges a read clears, and function 23 is logged wherever it reads.
@@ -161,9 +164,8 @@ fn what_function_23_reads_has_no_certain_value() {
     assert_eq!(Site::honest(&["a"], &bodies).qgate(words).json().len(), 3);
 }
 
-/// This is a known issue. The read may be in `logged_reads`, and have cleared its register.
+/// The read may be in `logged_reads`, and have cleared its register.
 #[test]
-#[should_panic(expected = "a read is left out")]
 fn a_read_by_function_23_is_among_the_changes_though_its_write_repeats() {
     let mut bodies = traffic(0);
     for count in [9, 4] {
@@ -227,4 +229,30 @@ fn a_vendor_s_own_value_leaves_a_coil_unknown() {
     assert_eq!(last([0xFF00, 1]), Some(json!(1)));
     assert_eq!(last([0xFF00, 0xFF00]), None);
     assert_eq!(last([0, 0]), None);
+}
+
+#[test]
+fn a_line_says_whether_an_answer_rejects_a_write_or_confirms_another() {
+    let (one, two): (&[u8], &[u8]) = (&[6, 0, 40, 19, 136], &[16, 0, 40, 0, 2, 4, 0, 1, 0, 2]);
+    let cases: [(_, &[u8], _, _); 6] = [
+        (one, &[0x86, 2], true, None),
+        (one, &[0x86, 4], false, None),
+        (one, &[0x86, 11], false, None),
+        (one, &[6, 0, 40, 7, 208], false, Some("the controller confirmed holding 40 = 2000")),
+        (two, &[16, 0, 40, 0, 1], false, Some("the controller confirmed 1 from holding 40 on")),
+        (two, &[16, 0, 40, 0, 2], false, None),
+    ];
+    let mut bodies = traffic(0);
+    for (pdu, answer, ..) in cases {
+        let end = Outcome::Forwarded { waited_us: 5, answer: Answer::Pdu(answer) };
+        settle(&mut bodies, command("oven", 0, pdu), end);
+    }
+    let site = Site::honest(&["a"], &bodies);
+    let (lines, table) = (site.qgate("log a --format jsonl").json(), site.qgate("log a").out);
+    assert_eq!(lines.len(), cases.len());
+    for ((line, row), (.., is_rejected, odd)) in lines.iter().zip(table.lines().skip(1)).zip(cases)
+    {
+        assert_eq!((line["rejected"] == true, line["odd_answer"].as_str()), (is_rejected, odd));
+        assert_eq!(row.contains("odd answer"), odd.is_some_and(|it| row.contains(it)), "{row}");
+    }
 }

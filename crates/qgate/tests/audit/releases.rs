@@ -102,3 +102,18 @@ fn an_export_tells_of_a_release_whose_notes_lie_outside_it() {
     assert_eq!(is_told("--start 0".into()), [false, true]);
     assert_eq!([5, 20, 70].map(|second| is_noted(&site, "export", second)), [false, true, false]);
 }
+
+#[test]
+fn a_release_is_noted_before_a_quorum_has_logged_it_unless_the_chain_shows_its_end() {
+    let mut bodies = begun();
+    forward(&mut bodies, 0, 10);
+    let site = Site::honest(&["a"], &bodies);
+    std::fs::write(site.path("a/released"), format!("{} paint\n", after(10 * SECOND).0)).unwrap();
+    assert_eq!([5, 15].map(|second| is_noted(&site, "a", second)), [false, true]);
+    site.qgate("log a --last 1").expect(0, "was released");
+    assert!(site.serve("log", "cell=paint&partial=true").unwrap().contains("was released"));
+
+    bodies.extend([note(Topic::Released, 10, 10), note(Topic::Resumed, 20, 10)]);
+    site.fill("a", &bodies, &[]);
+    assert!(!is_noted(&site, "a", 25));
+}

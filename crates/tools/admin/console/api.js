@@ -55,6 +55,13 @@ export function reason(error) {
   return isLate ? "this node isn't answering" : "the connection to this node failed";
 }
 
+let clockOffsetMs = 0;
+
+/** The time on the node's clock, to the second. The log's times go by that, and a screen's may be far off. */
+export function nodeTime() {
+  return Date.now() + clockOffsetMs;
+}
+
 /** Kept per tab and never in a cookie, so no other site can ride on it. */
 export const key = {
   get: () => sessionStorage.getItem(KEY_ITEM),
@@ -72,6 +79,7 @@ export async function get(path, signal, body) {
   if ((key.get()?.length ?? 0) > KEY_LENGTH_MAX) throw new Unauthorised("that is too long for a token");
   const authorization = `Bearer ${encodeURIComponent(key.get() ?? "")}`;
   const response = await fetch(path, { method: body ? "POST" : "GET", headers: { authorization }, body, signal });
+  clockOffsetMs = Date.parse(response.headers.get("date") ?? "") - Date.now() || 0;
   if (response.ok) return response;
   const why = (await response.text()).trim() || `this node answered with status ${response.status}`;
   if (response.status === 401) throw new Unauthorised(why);

@@ -1,10 +1,10 @@
 // Searches the log of one cell or of the whole plant.
 
-import { Explained, Unauthorised, get, reason } from "./api.js";
+import { Explained, Unauthorised, get, nodeTime, reason } from "./api.js";
 import { h, panel } from "./dom.js";
 import { clock, whole } from "./format.js";
 import { Matches } from "./matches.js";
-import { Notes, noteElement } from "./notes.js";
+import { Notes } from "./notes.js";
 import { searchForm, toQuery } from "./search-form.js";
 import { eventTable, writeTable } from "./writes.js";
 
@@ -40,8 +40,8 @@ export async function auditPage(main, search, names, signal) {
  * @param {AbortSignal} signal
  */
 async function results(search, names, status, signal) {
-  const began = clock(Date.now());
   const matches = new Matches(search, await names, signal);
+  const began = clock(nodeTime());
   const notes = new Notes(() => matches.allNotes());
   /** @param {any[]} found */
   const tableOf = (found) => (toQuery(search).get("events") === "true" ? eventTable(found) : writeTable(found, search));
@@ -49,8 +49,8 @@ async function results(search, names, status, signal) {
   table.classList.add("writes");
   const [list, actions] = [panel("", table), h("div", { class: "actions" }, download(search, signal))];
   let rows = 0;
-  const addPage = async () => {
-    for (const wanted = rows + PAGE_ROWS; rows < wanted && matches.hasMore(); ) {
+  const addPage = async (size = PAGE_ROWS) => {
+    for (const wanted = rows + size; rows < wanted && matches.hasMore(); ) {
       const reached = matches.reached();
       status.textContent = reached ? `Searching before ${reached.slice(0, 19).replace("T", " ")} UTC…` : "Searching…";
       status.hidden = false;
@@ -64,20 +64,22 @@ async function results(search, names, status, signal) {
     }
   };
   status.before(notes.element);
-  await addPage();
+  // The browser keeps this for a page that the user comes back to.
+  await addPage(history.state?.rows);
+  if (history.state && !signal.aborted) scrollTo(0, history.state.scrollY);
+  const remember = () => history.replaceState({ rows: Math.max(rows, PAGE_ROWS), scrollY }, "");
+  addEventListener("scrollend", remember, { signal });
 
   if (!rows) {
     status.replaceWith(notice(notes.isEmpty() ? "Nothing in the log matches." : "Nothing else matches."));
   } else if (matches.hasMore()) {
     const more = action("Show more", async () => {
-      const before = notes.texts();
+      notes.leaveTop();
       await addPage();
-      // The top of the page is out of sight by now.
-      const added = notes.texts().filter((text) => !before.includes(text));
-      more.parentElement?.before(...added.map(noteElement));
+      remember();
       more.hidden = !matches.hasMore();
     });
-    list.append(h("div", { class: "more" }, more));
+    list.append(notes.later, h("div", { class: "more" }, more));
   }
 }
 
@@ -93,7 +95,10 @@ function action(text, job) {
     if (button.ariaBusy) return;
     button.ariaBusy = "true";
     button.nextElementSibling?.remove();
-    await job().catch((error) => button.after(failure(error)));
+    await job().catch((error) => {
+      if (error instanceof Unauthorised) throw error;
+      button.after(failure(error));
+    });
     button.ariaBusy = null;
   });
   return button;

@@ -1,6 +1,6 @@
 // Signing in, choosing the page from the address, and keeping it live.
 
-import { Explained, Missing, Unauthorised, get, key, reason } from "./api.js";
+import { Explained, Missing, Unauthorised, get, key, nodeTime, reason } from "./api.js";
 import { auditPage } from "./audit.js";
 import { cellPage } from "./cell.js";
 import { h, patch } from "./dom.js";
@@ -28,6 +28,7 @@ async function show() {
   const [path, query] = location.hash.slice(2).split(/\?(.*)/);
   const [page, name] = path.split("/");
   const signedIn = key.get() !== null;
+  const focused = document.querySelector(".search :focus")?.id;
 
   patch(find("main"), h("main", {}));
   document.title = "qgate";
@@ -47,6 +48,7 @@ async function show() {
   try {
     if (page === "audit") {
       const searched = auditPage(find("main"), new URLSearchParams(query), names, signal);
+      if (focused) document.getElementById(focused)?.focus();
       await Promise.all([searched, keepLive("/health", null, signal)]);
     } else if (page === "cell") await keepLive(`/api/cell/${name}`, cellPage, signal);
     else await keepLive("/api/plant", plantPage, signal);
@@ -80,11 +82,11 @@ async function keepLive(path, render, signal) {
       if (!page) document.title = "Audit · qgate";
       else {
         patch(find("main"), page);
-        effect = `Not live. This is how it was at ${clock(Date.now())}`;
+        effect = `Not live. This is how it was at ${clock(nodeTime())}`;
       }
       find("#stale").hidden = true;
       // Without a page to refresh, nothing that is shown is live.
-      find("#link").textContent = page ? `Live at ${clock(Date.now())}` : "";
+      find("#link").textContent = page ? `Live at ${clock(nodeTime())}` : "";
     } catch (error) {
       if (signal.aborted || error instanceof Unauthorised || error instanceof Missing) throw error;
       warn(reason(error), effect);
@@ -124,4 +126,10 @@ find("#sign-in").addEventListener("submit", (event) => {
 });
 find("#sign-out").addEventListener("click", () => signOut(""));
 addEventListener("hashchange", show);
+// A button's job runs outside `show`.
+addEventListener("unhandledrejection", (event) => {
+  if (!(event.reason instanceof Unauthorised)) return;
+  event.preventDefault();
+  signOut(`Refused: ${event.reason.message}.`);
+});
 show();

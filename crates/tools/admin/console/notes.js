@@ -5,12 +5,16 @@ import { h } from "./dom.js";
 /** @typedef {{ note?: string, count?: number, cells?: string[] }} Line */
 
 /** @param {string} text */
-export function noteElement(text) {
+function noteElement(text) {
   return h("p", { class: "panel note", role: "status" }, text);
 }
 
 export class Notes {
   element = h("div", { class: "notes" });
+  /** For the end of a long list: the notes that came after its top had gone out of sight. */
+  later = h("div", { class: "notes" });
+  /** @type {?string[]} */
+  #seen = null;
   /** @type {Set<string>} */
   #plain = new Set();
   /** @type {string[]} */
@@ -52,12 +56,19 @@ export class Notes {
     this.#show();
   }
 
-  texts() {
+  /** Says that the reader has left the top of the list. */
+  leaveTop() {
+    this.#seen ??= this.#texts();
+  }
+
+  #texts() {
     return [...[...this.#plain].map((note) => `${note}.`), ...this.#counts];
   }
 
   #show() {
-    this.element.replaceChildren(...this.texts().map(noteElement));
+    const texts = this.#texts();
+    this.element.replaceChildren(...texts.map(noteElement));
+    this.later.replaceChildren(...texts.filter((text) => !(this.#seen ?? texts).includes(text)).map(noteElement));
   }
 }
 

@@ -135,7 +135,9 @@ export function nodeState({ state }) {
  * @param {(name: string) => HTMLElement} render
  */
 function names(list, render) {
-  const more = list.length > NAMES_SHOWN && h("em", {}, `and ${list.length - NAMES_SHOWN} more`);
+  const rest = list.slice(NAMES_SHOWN).map(render);
+  const summary = h("summary", {}, `and ${rest.length} more`);
+  const more = rest.length > 0 && h("details", {}, summary, h("div", { class: "names" }, rest));
   return h("div", { class: "names" }, list.slice(0, NAMES_SHOWN).map(render), more);
 }
 

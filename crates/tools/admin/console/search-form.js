@@ -23,13 +23,13 @@ const KINDS = {
 export function searchForm(search, names) {
   /** @type {(label: string, name: string, more: import("./dom.js").Attributes) => HTMLElement} */
   const input = (label, name, more) =>
-    h("label", {}, label, h("input", { name, value: search.get(name) ?? "", ...more }));
+    h("label", {}, label, h("input", { name, id: `by-${name}`, value: search.get(name) ?? "", ...more }));
   /** @type {(label: string, name: string, choices: Record<string, string>) => HTMLElement} */
   const select = (label, name, choices) => {
     const options = Object.entries(choices).map(([value, text]) =>
       h("option", { value, selected: value === search.get(name) }, text),
     );
-    return h("label", {}, label, h("select", { name }, options));
+    return h("label", {}, label, h("select", { name, id: `by-${name}` }, options));
   };
   /** @type {(label: string, name: string) => HTMLElement} */
   const time = (label, name) => {
@@ -52,7 +52,7 @@ export function searchForm(search, names) {
     select("Show", "show", Object.fromEntries(Object.entries(KINDS).map(([kind, [label]]) => [kind, label]))),
     time("From (UTC)", "from"),
     time("To (UTC)", "to"),
-    h("button", {}, "Search"),
+    h("button", { id: "search" }, "Search"),
   );
   // A link can ask for more than the form can show, and the rows obey it.
   const shown = new FormData(form);
@@ -77,8 +77,10 @@ export function searchForm(search, names) {
     event.preventDefault();
     const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
     const hash = `#/audit?${new URLSearchParams(fields.filter(([, value]) => value))}`;
-    if (location.hash === hash) dispatchEvent(new HashChangeEvent("hashchange"));
-    else location.hash = hash;
+    if (location.hash !== hash) return void (location.hash = hash);
+    // The same search begins again at its newest rows.
+    history.replaceState(null, "");
+    dispatchEvent(new HashChangeEvent("hashchange"));
   });
   return form;
 }

@@ -11,7 +11,7 @@ import { millis, whole } from "./format.js";
  *   address: ?number, values: number[], old_values?: (number | null)[], tags?: Tag[],
  *   and_mask?: number, or_mask?: number, reason?: string, waited_us?: number, answer?: string,
  *   exception?: number, late_us?: number, maybe_late_us?: number, overtaken?: boolean,
- *   early_ms?: number,
+ *   early_ms?: number, rejected?: boolean, odd_answer?: string, reads?: string,
  *   denied?: boolean }} Write
  * @typedef {Entry & { event: string, node: ?string, details: string }} CellEvent
  */
@@ -27,7 +27,7 @@ export function writeTable(writes, search) {
     ...place(write),
     write.station_name ? [write.station_name, h("small", {}, write.station)] : write.station,
     [write.controller, h("small", {}, `unit ${write.unit}`)],
-    h("div", { class: "values" }, command(write, search)),
+    h("div", { class: "values" }, command(write, search), !!write.reads && h("mark", {}, `then reads ${write.reads}`)),
     outcome(write),
     proof(write),
   ]);
@@ -66,12 +66,13 @@ function proof({ signed, hash }) {
  * Only a write that its controller confirmed in time is green.
  * @param {Write} write
  */
-function verdict({ outcome, answer, exception, late_us, maybe_late_us }) {
+function verdict({ outcome, answer, exception, rejected, odd_answer, late_us, maybe_late_us }) {
   if (late_us !== undefined) return badge("critical", "forwarded late");
   if (outcome === "in_doubt") return badge("critical", "in doubt");
   if (outcome === "dropped") return badge("warning", "dropped");
   if (outcome === "pending") return badge("plain", "pending");
-  if (exception !== undefined) return badge("warning", "rejected");
+  if (rejected) return badge("warning", "rejected");
+  if (exception !== undefined || odd_answer) return badge("warning", "forwarded");
   if (answer === undefined) return badge("warning", "no answer");
   return badge(maybe_late_us === undefined ? "ok" : "plain", "forwarded");
 }
@@ -82,7 +83,8 @@ function outcome(write) {
   const details = [
     write.reason?.replace("_", " "),
     write.denied && "against the rules",
-    exception !== undefined && `exception ${exception}`,
+    exception !== undefined && `exception ${exception}${write.rejected ? "" : ", and it may have run"}`,
+    write.odd_answer,
     waited_us !== undefined && `sent after ${millis(waited_us)}`,
     late_us !== undefined && `${millis(late_us)} past its deadline`,
     maybe_late_us !== undefined && `perhaps up to ${millis(maybe_late_us)} past its deadline`,

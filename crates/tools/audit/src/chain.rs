@@ -28,6 +28,8 @@ pub struct Chain {
     stated_values: Option<Arc<Values>>,
     /// What it says of releases and losses in its time, whose notes may lie outside it.
     stated_holes: Vec<Gap>,
+    /// Since when the node whose copy this is has released the cell, if it has.
+    pub(crate) released_since: Option<WallTime>,
     /// The runs after those or the segments: from the tail and the write-ahead log, or from an export.
     recent: Vec<Arc<Records>>,
     /// Heads that the snapshot doesn't hold.
@@ -64,6 +66,7 @@ impl Chain {
             packed: Vec::new(),
             stated_values: None,
             stated_holes: Vec::new(),
+            released_since: None,
             heads: Vec::new(),
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),

@@ -15,6 +15,7 @@ use crate::chain::Chain;
 use crate::error::{Error, at, unknown_name};
 use crate::export::{self, Export};
 use crate::location::Location;
+use crate::release_file::ReleaseFile;
 use crate::signers::Signers;
 use crate::tags::Tags;
 
@@ -158,7 +159,14 @@ impl Source {
 
     /// The chain of a cell that the plant file or a folder's listing named.
     pub(crate) fn chain_or_empty(&self, cell: &str) -> Result<Chain, Error> {
-        let chain = |snapshot| Chain::new(cell, self.to_string(), snapshot);
+        let folder = self.location.path().filter(|_| self.is_node_folder());
+        // A node doesn't start on a damaged file, and that is no reason to withhold its records.
+        let releases = folder.and_then(|folder| ReleaseFile::load(folder).ok());
+        let chain = |snapshot| {
+            let mut chain = Chain::new(cell, self.to_string(), snapshot);
+            chain.released_since = releases.as_ref().and_then(|it| it.open_since(cell));
+            chain
+        };
         Ok(match &self.contents {
             Contents::Archive => chain(Snapshot::of_archive(self.location.storage(cell))?),
             Contents::Export(export) => export.chain.clone(),

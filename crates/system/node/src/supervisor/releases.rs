@@ -4,25 +4,22 @@
 //! The cell goes on replicating, and the chain is told as soon as it can commit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_admin::{BackendError, ReleaseOrder};
+use qgate_audit::ReleaseFile;
 use qgate_audit::log::Utc;
 use qgate_cell::CellId;
 use qgate_chain::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Topic, WallTime};
-use qgate_durable as durable;
 
 use super::Supervisor;
 use super::drain::drain;
 use super::owed_notes::own_notes;
 use crate::{Engine, clock};
 
-const FILE: &str = "released";
-/// Begins the line of a cell in [`Releases::dormant`].
-const DORMANT: &str = "removed ";
 const REMINDER_GAP: Duration = Duration::from_secs(RELEASE_REMINDER_SECONDS as u64);
 /// How long the note that ends a release may take to commit.
 const COMMIT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -34,49 +31,21 @@ const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
 pub(crate) struct Releases {
-    path: PathBuf,
-    since: BTreeMap<String, WallTime>,
-    /// Those that have left the plant file, and whose chains say that this ended the release. It
-    /// holds again if they return, since no cable need have been moved back.
-    dormant: BTreeSet<String>,
+    file: ReleaseFile,
     reminded_at: Option<Instant>,
 }
 
 impl Releases {
     pub(crate) fn load(data: &Path) -> io::Result<Self> {
-        let path = data.join(FILE);
-        let damaged = || {
-            let cure = "delete it, and run `qgate release` again for each released cell";
-            io::Error::other(format!("{} is damaged; {cure}", path.display()))
-        };
-        let file = durable::if_present(durable::salvage(&path))?.unwrap_or_default();
-        let text = file.whole().and_then(|bytes| String::from_utf8(bytes).ok());
-        let text = text.ok_or_else(damaged)?;
-        let entry = |line: &str| {
-            let (micros, cell) = line.split_once(' ')?;
-            Some((cell.to_owned(), WallTime(micros.parse().ok()?)))
-        };
-        let dormant = text.lines().filter_map(|line| line.strip_prefix(DORMANT));
-        let dormant = dormant.map(String::from).collect();
-        let entries = text.lines().filter(|line| !line.starts_with(DORMANT));
-        let since = entries.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
-        Ok(Self { path, since, dormant, reminded_at: None })
+        Ok(Self { file: ReleaseFile::load(data)?, reminded_at: None })
     }
 
     pub(crate) fn contains(&self, cell: &str) -> bool {
-        self.since.contains_key(cell)
+        self.file.since.contains_key(cell)
     }
 
     pub(crate) fn since(&self, cell: &str) -> Option<WallTime> {
-        self.since.get(cell).copied()
-    }
-
-    fn save(&self) -> io::Result<()> {
-        let lines = self.since.iter().map(|(cell, since)| format!("{} {cell}\n", since.0));
-        let dormant = self.dormant.iter().map(|cell| format!("{DORMANT}{cell}\n"));
-        let text = String::from_iter(lines.chain(dormant));
-        durable::replace(&self.path, durable::ORDINARY, |file| file.write_all(text.as_bytes()))
-            .map(drop)
+        self.file.since.get(cell).copied()
     }
 }
 
@@ -96,7 +65,7 @@ pub(crate) fn remind(node: &mut Supervisor) {
     follow_removals(node);
     if node.releases.reminded_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
         node.releases.reminded_at = Some(Instant::now());
-        node.releases.since.iter().for_each(|(cell, &since)| note_release(node, cell, since));
+        node.releases.file.since.iter().for_each(|(cell, &since)| note_release(node, cell, since));
     }
 }
 
@@ -107,7 +76,7 @@ fn adopt_heard(node: &mut Supervisor) {
     let setup = node.setup();
     let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
     for (cell, &since) in cells.filter_map(|cell| Some((cell, heard.get(&CellId::of(cell))?))) {
-        node.releases.dormant.extend(setup.is_removed(cell).then(|| cell.clone()));
+        node.releases.file.dormant.extend(setup.is_removed(cell).then(|| cell.clone()));
         if let Err(error) = release(node, cell, since) {
             tracing::error!(%cell, "can't release the cell, as its peers have: {error}");
         }
@@ -117,8 +86,8 @@ fn adopt_heard(node: &mut Supervisor) {
 /// A removed cell has no gate that a write could pass, so its chain mustn't call it released for ever.
 fn follow_removals(node: &mut Supervisor) {
     let (setup, mut dormant) = (node.setup(), BTreeSet::new());
-    for (cell, &since) in &node.releases.since {
-        let was_dormant = node.releases.dormant.contains(cell);
+    for (cell, &since) in &node.releases.file.since {
+        let was_dormant = node.releases.file.dormant.contains(cell);
         if setup.is_removed(cell) {
             let text = format!("{ENDED_BY_REMOVAL} the release that began at {}", Utc(since));
             if was_dormant || commit_resumption(node, cell, text).is_ok() {
@@ -128,9 +97,9 @@ fn follow_removals(node: &mut Supervisor) {
             note_release(node, cell, since);
         }
     }
-    if dormant != node.releases.dormant {
-        node.releases.dormant = dormant;
-        if let Err(error) = node.releases.save() {
+    if dormant != node.releases.file.dormant {
+        node.releases.file.dormant = dormant;
+        if let Err(error) = node.releases.file.save() {
             tracing::warn!("can't store which released cells have been removed: {error}");
         }
     }
@@ -138,20 +107,20 @@ fn follow_removals(node: &mut Supervisor) {
 
 /// No order to undo reaches a node that the cell has left.
 fn forget_departed(node: &mut Supervisor) {
-    let (setup, before) = (node.setup(), node.releases.since.len());
+    let (setup, before) = (node.setup(), node.releases.file.since.len());
     let is_member = |cell: &str| setup.roster.placement(cell).is_some_and(|it| it.has(&setup.name));
-    node.releases.since.retain(|cell, _| is_member(cell));
-    if node.releases.since.len() < before
-        && let Err(error) = node.releases.save()
+    node.releases.file.since.retain(|cell, _| is_member(cell));
+    if node.releases.file.since.len() < before
+        && let Err(error) = node.releases.file.save()
     {
         tracing::warn!("can't forget the release of a cell that has left this node: {error}");
     }
 }
 
 fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), BackendError> {
-    let since = *node.releases.since.entry(cell.to_owned()).or_insert(since);
+    let since = *node.releases.file.since.entry(cell.to_owned()).or_insert(since);
     // A bad disk may be why the operator wants out, so the cell is given up all the same.
-    let saved = node.releases.save();
+    let saved = node.releases.file.save();
     // A station whose write has run unanswered would send it again, past the gate.
     if !drain(node, cell, Duration::ZERO, DRAIN_TIME_MAX, Engine::close_cell) {
         tracing::warn!(%cell, "releasing the cell with requests still in hand");
@@ -169,18 +138,18 @@ fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
     while node.releases.contains(cell) && !is_writable(node, cell) && Instant::now() < give_up_at {
         thread::sleep(COMMIT_CHECK_GAP);
     }
-    let Some(since) = node.releases.since.remove(cell) else { return Ok(()) };
+    let Some(since) = node.releases.file.since.remove(cell) else { return Ok(()) };
     let text = format!("an operator ended the release that began at {}", Utc(since));
     let ended = commit_resumption(node, cell, text)
-        .and_then(|()| node.releases.save().map_err(failed))
+        .and_then(|()| node.releases.file.save().map_err(failed))
         .and_then(|()| node.follow_releases().map_err(failed));
     match ended {
         Ok(()) => tracing::info!(%cell, "an operator ended the cell's release"),
         Err(_) => {
             // The other note may yet commit, and mustn't be the last word.
-            node.releases.since.insert(cell.to_owned(), since);
+            node.releases.file.since.insert(cell.to_owned(), since);
             note_release(node, cell, since);
-            node.releases.save().map_err(failed)?;
+            node.releases.file.save().map_err(failed)?;
         }
     }
     ended

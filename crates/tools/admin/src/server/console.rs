@@ -105,7 +105,9 @@ pub(super) async fn cell(
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
     let (survey, identity) = (shared.survey().await, shared.identity());
-    let cell = identity.plant.cell(&name).ok_or_else(Refusal::no_such_cell)?;
+    let cell = identity.plant.cells.iter().find(|cell| cell.name.eq_ignore_ascii_case(&name));
+    let cell = cell.ok_or_else(Refusal::no_such_cell)?;
+    let name = cell.name.clone();
     let Overview { cells, nodes, .. } = &survey.overview;
     let replicas = cell.nodes.each_ref().map(|node| {
         let report = survey.reports.get(node).and_then(|report| report.as_ref().ok());
@@ -142,7 +144,9 @@ pub(super) async fn cell(
 fn refused_per_second(survey: &Surveyed, only: Option<&str>) -> f64 {
     let cells =
         survey.overview.cells.iter().filter(|cell| only.is_none_or(|name| name == cell.name));
-    let recent = cells.filter(|cell| !cell.writable).flat_map(|cell| {
+    // None arrives at a released cell, so its last sample counts those from before.
+    let refusing = cells.filter(|cell| !cell.writable && cell.released_on.is_empty());
+    let recent = refusing.flat_map(|cell| {
         survey.reports.values().flatten().filter_map(|report| report.recent.get(&cell.name))
     });
     recent.map(|recent| recent.latest.writes).sum::<u64>() as f64 / SAMPLE_SPAN.as_secs_f64()

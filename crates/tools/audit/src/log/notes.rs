@@ -167,12 +167,13 @@ impl fmt::Display for Note {
             Gap::Released => write!(
                 f,
                 "the cell was released for some of this time, so writes may have passed the gate \
-                 unlogged. Its events say when"
+                 unlogged. Its events say when, once it has a quorum"
             ),
             Gap::Unanswered => write!(
                 f,
                 "no node answered to the end, so any of its records may be missing. Its nodes are \
-                 down or their copies are damaged, and a search of that cell alone says which"
+                 down or their copies are damaged, and a search of that cell alone says which. \
+                 Search again once they are back"
             ),
             Gap::Diverged => write!(f, "the chain is no longer the one that was read before"),
         }

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::{fmt, io};
 
 use qgate_chain::{Outcome, Write};
-use qgate_modbus::Span;
+use qgate_modbus::{Span, Table};
 use serde::Serialize;
+use serde_with::{As, DisplayFromStr};
 
 use super::command::{Command, TagValue};
 use super::names::Labels;
@@ -25,8 +26,9 @@ pub(crate) struct WriteLine<'a> {
     function: u8,
     pdu: String,
     /// What function 23 reads.
-    #[serde(skip)]
-    read: Option<Span>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "As::<Option<DisplayFromStr>>::serialize")]
+    reads: Option<Span>,
     outcome: &'static str,
     retry_of: Option<u64>,
     hash: Hex<32>,
@@ -55,6 +57,10 @@ pub(crate) struct WriteLine<'a> {
     answer: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     exception: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rejected: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    odd_answer: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     late_us: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -107,7 +113,7 @@ impl<'a> WriteLine<'a> {
             controller: write.controller,
             unit: write.unit,
             transaction: write.transaction,
-            read: Span::read_after_write(write.pdu),
+            reads: Span::read_after_write(write.pdu),
             function: write.pdu[0],
             pdu: hex::encode(write.pdu),
             outcome: resolution.outcome.as_ref().map_or("pending", Outcome::name),
@@ -127,6 +133,8 @@ impl<'a> WriteLine<'a> {
             waited_us,
             answer: resolution.answer(write.pdu).map(hex::encode),
             exception: resolution.exception(write.pdu).map(|exception| exception.0),
+            rejected: resolution.is_rejected(write.pdu).then_some(true),
+            odd_answer: resolution.odd_answer(write.pdu).map(answer_in_words),
             late_us: resolution.late.map(|late| late.late_us),
             overtaken: Some(resolution.may_be_overtaken())
                 .filter(|&it| it || resolution.late.is_some()),
@@ -150,6 +158,7 @@ impl<'a> WriteLine<'a> {
         let detail = match (self.reason, self.exception) {
             (Some(reason), _) => format!(": {reason}"),
             (_, Some(code)) => format!(": exception {code}"),
+            _ if self.odd_answer.is_some() => ": odd answer".into(),
             _ if self.waited_us.is_some() && self.answer.is_none() => ": no answer".into(),
             _ => String::new(),
         };
@@ -158,18 +167,13 @@ impl<'a> WriteLine<'a> {
         let mut command = match self.effect {
             Some(effect) => {
                 let command = Command { effect, old_values: self.old_values };
-                match self.read.filter(|read| asked.is_some_and(|asked| asked.overlaps(read))) {
-                    Some(read) => {
-                        format!("{}, then reads {read}", command.words(&self.tags, None, true))
-                    }
-                    None if self.has_unsigned_old_values => command.words(&self.tags, asked, true),
-                    // Only its answer can have kept it among the changes.
-                    None if command.is_repeat(asked) => {
-                        let answer = self.answer.as_deref().unwrap_or("unknown");
-                        format!("{} (answer {answer})", command.words(&self.tags, asked, true))
-                    }
-                    None => command.words(&self.tags, asked, false),
-                }
+                let asked = asked.filter(|it| self.reads.is_none_or(|read| !it.overlaps(&read)));
+                // Only its read or its answer can have kept a repeat among the changes.
+                let shows_repeats = self.reads.is_some()
+                    || self.has_unsigned_old_values
+                    || command.is_repeat(asked);
+                let read = self.reads.map(|read| format!(", then reads {read}"));
+                command.words(&self.tags, asked, shows_repeats) + &read.unwrap_or_default()
             }
             None => format!("function {}, PDU {}", self.function, self.pdu),
         };
@@ -235,8 +239,21 @@ impl<'a> WriteLine<'a> {
         let denied = self.denied.map(|_| "against the rules".to_owned());
         let unsigned = Some(self.unsigned.join(", ")).filter(|fields| !fields.is_empty());
         let unsigned = unsigned.map(|fields| format!("unsigned: {fields}"));
-        [denied, retry, late, order, early, unsigned].into_iter().flatten()
+        [self.odd_answer.clone(), denied, retry, late, order, early, unsigned].into_iter().flatten()
     }
+}
+
+fn answer_in_words(answer: &[u8]) -> String {
+    let words = match (answer, qgate_modbus::Write::decode(answer)) {
+        ([5 | 6, ..], Some(effect)) => Command { effect, old_values: None }.words(&[], None, true),
+        (&[function @ (15 | 16), a, b, c, d], _) => {
+            let table = if function == 15 { Table::Coils } else { Table::HoldingRegisters };
+            let [start, count] = [[a, b], [c, d]].map(u16::from_be_bytes);
+            format!("{count} from {} {start} on", table.name())
+        }
+        _ => return format!("the controller answered {}", hex::encode(answer)),
+    };
+    format!("the controller confirmed {words}")
 }
 
 fn row(out: &mut dyn io::Write, columns: [&dyn fmt::Display; 7]) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Gives writes their old values, and so tells those that change something.
 
 use qgate_chain::Record;
-use qgate_modbus::Exception;
+use qgate_modbus::Span;
 
 use super::earlier::Earlier;
 use super::item::{Entry, Gap};
@@ -9,7 +9,7 @@ use super::outcomes::Resolved;
 use super::pages::{Page, Pages};
 use super::request::Filter;
 use super::room::{Room, no_room};
-use super::values::{Value, Values, ends_old_values, is_usual, span_of};
+use super::values::{Value, Values, ends_old_values, span_of};
 use crate::error::Error;
 
 /// Follows a cell's values through consecutive pages.
@@ -133,12 +133,14 @@ pub(crate) fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
         return false;
     }
     let Some(pdu) = entry.write().map(|write| write.pdu) else { return false };
-    if filter.asks_about_read_of(pdu) {
+    // No record says whether that read lay in `logged_reads`, so it may have cleared a register.
+    if Span::read_after_write(pdu)
+        .is_some_and(|read| filter.span().is_none_or(|it| it.overlaps(&read)))
+    {
         return false;
     }
-    let answer = entry.resolution.answer(pdu).filter(|it| Exception::of_reply(it).is_none());
-    let effect =
-        qgate_modbus::Write::decode(pdu).filter(|_| answer.is_none_or(|it| is_usual(pdu, it)));
+    let is_usual = entry.resolution.odd_answer(pdu).is_none();
+    let effect = qgate_modbus::Write::decode(pdu).filter(|_| is_usual);
     let Some((effect, old_values)) = effect.zip(entry.old_values.as_ref()) else { return false };
     let is_asked = |address| filter.span().is_none_or(|span| span.contains(address));
     let mut pairs = (effect.span.start..=effect.span.last).zip(old_values);

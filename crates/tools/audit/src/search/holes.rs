@@ -22,13 +22,25 @@ pub(super) fn hole_in(record: &Record<'_>) -> Option<Gap> {
 ///
 /// Summaries have such notes only from format 4 on. The functions below find the earlier ones.
 pub(super) fn is_released_in(chain: &Chain, times: &Range<WallTime>, first: u64) -> bool {
+    releases_from(chain, first).overlap(times.start, times.end, first)
+}
+
+/// Whether the copy's node has had the cell released since before `end`, though the chain may not
+/// say so yet. A node that was away may only have missed the end of that release.
+pub(super) fn is_still_released(chain: &Chain, end: Option<WallTime>) -> bool {
+    chain.released_since.is_some_and(|since| {
+        end.is_none_or(|end| since < end) && releases_from(chain, 0).ended_at() < Some(since)
+    })
+}
+
+fn releases_from(chain: &Chain, first: u64) -> Releases {
     // Damage is an error only for a search that covers it.
     let summary = chain.last_summary().unwrap_or_default();
     let mut releases = summary.releases().cloned().unwrap_or_default();
     for run in chain.runs_with(summary.len().max(first), Releases::heeds).flatten() {
         run.iter().for_each(|linked| releases.apply(&linked.record(), linked.index));
     }
-    releases.overlap(times.start, times.end, first)
+    releases
 }
 
 /// Whether the cell was released at `start`. Such a cell logs little but hourly reminders, so one of

@@ -8,6 +8,7 @@ use qgate_modbus::Exception;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::tally::Tallies;
+use super::values::is_usual;
 use crate::signers::Hex;
 
 /// One step of a search.
@@ -239,7 +240,26 @@ impl Resolution {
             )
     }
 
-    /// The exception with which the controller rejected `request`.
+    /// Whether the controller said that it didn't carry out `request`. After any other exception,
+    /// it may have done so in whole or in part.
+    pub fn is_rejected(&self, request: &[u8]) -> bool {
+        const REJECTIONS: [Exception; 5] = [
+            Exception::ILLEGAL_FUNCTION,
+            Exception::ILLEGAL_ADDRESS,
+            Exception::ILLEGAL_VALUE,
+            Exception::BUSY,
+            Exception::GATEWAY_NO_PATH,
+        ];
+        self.exception(request).is_some_and(|it| REJECTIONS.contains(&it))
+    }
+
+    /// The answer, if it is neither an exception nor the one that Modbus prescribes.
+    pub fn odd_answer<'a>(&'a self, request: &'a [u8]) -> Option<&'a [u8]> {
+        let answer = self.answer(request).filter(|it| Exception::of_reply(it).is_none());
+        answer.filter(|answer| !is_usual(request, answer))
+    }
+
+    /// The exception with which the controller answered `request`.
     pub fn exception(&self, request: &[u8]) -> Option<Exception> {
         self.answer(request).and_then(Exception::of_reply)
     }

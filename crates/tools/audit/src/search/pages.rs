@@ -108,6 +108,9 @@ impl Pages {
     pub(super) fn holes_around(&self, records: &Range<u64>) -> Vec<Gap> {
         let chain = &self.resolver.chain;
         let mut gaps = chain.stated_holes().to_vec();
+        let end = self.request.times.as_ref().map(|times| times.end);
+        let reaches_now = self.request.kinds == Kinds::Writes && records.end >= chain.range().end;
+        gaps.extend((reaches_now && holes::is_still_released(chain, end)).then_some(Gap::Released));
         let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
             return gaps;
         };

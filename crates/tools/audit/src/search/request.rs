@@ -266,7 +266,7 @@ impl Filter {
     }
 
     /// Whether this is function 23 and reads an address asked about, which may clear that.
-    pub(super) fn asks_about_read_of(&self, pdu: &[u8]) -> bool {
+    fn asks_about_read_of(&self, pdu: &[u8]) -> bool {
         self.span().zip(Span::read_after_write(pdu)).is_some_and(|(span, it)| it.overlaps(&span))
     }
 

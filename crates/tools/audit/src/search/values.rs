@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use qgate_chain::{Names, Outcome, Record, Write};
-use qgate_modbus::{Exception, Span, Table};
+use qgate_modbus::{Span, Table};
 
 use super::holes::hole_in;
 use super::item::Resolution;
@@ -260,16 +260,7 @@ fn parts(span: Span) -> impl Iterator<Item = (u16, Span)> {
 }
 
 fn had_no_effect(write: &Write<'_>, resolution: &Resolution) -> bool {
-    // After any other exception, the write may have been carried out in whole or in part.
-    const REJECTIONS: [Exception; 5] = [
-        Exception::ILLEGAL_FUNCTION,
-        Exception::ILLEGAL_ADDRESS,
-        Exception::ILLEGAL_VALUE,
-        Exception::BUSY,
-        Exception::GATEWAY_NO_PATH,
-    ];
-    matches!(resolution.outcome, Some(Outcome::Dropped(_)))
-        || resolution.exception(write.pdu).is_some_and(|it| REJECTIONS.contains(&it))
+    matches!(resolution.outcome, Some(Outcome::Dropped(_))) || resolution.is_rejected(write.pdu)
 }
 
 /// Whether an answer is the one that the specification gives to a write that was carried out.

@@ -1,0 +1,61 @@
+//! The file in which a node keeps the cells that an operator has released.
+//!
+//! A release needs no quorum, so a search may find it here long before the chain has a note of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use qgate_chain::WallTime;
+use qgate_durable as durable;
+
+const FILE: &str = "released";
+/// Begins the line of a cell in [`ReleaseFile::dormant`].
+const DORMANT: &str = "removed ";
+
+/// The cells that an operator has released on one node.
+pub struct ReleaseFile {
+    path: PathBuf,
+    /// When each release began.
+    pub since: BTreeMap<String, WallTime>,
+    /// Those that have left the plant file, and whose chains say that this ended the release. It
+    /// holds again if they return, since no cable need have been moved back.
+    pub dormant: BTreeSet<String>,
+}
+
+impl ReleaseFile {
+    /// Reads that of the data folder `data`.
+    pub fn load(data: &Path) -> io::Result<Self> {
+        let path = data.join(FILE);
+        let damaged = || {
+            let cure = "delete it, and run `qgate release` again for each released cell";
+            io::Error::other(format!("{} is damaged; {cure}", path.display()))
+        };
+        let file = durable::if_present(durable::salvage(&path))?.unwrap_or_default();
+        let text = file.whole().and_then(|bytes| String::from_utf8(bytes).ok());
+        let text = text.ok_or_else(damaged)?;
+        let entry = |line: &str| {
+            let (micros, cell) = line.split_once(' ')?;
+            Some((cell.to_owned(), WallTime(micros.parse().ok()?)))
+        };
+        let dormant = text.lines().filter_map(|line| line.strip_prefix(DORMANT));
+        let dormant = dormant.map(String::from).collect();
+        let entries = text.lines().filter(|line| !line.starts_with(DORMANT));
+        let since = entries.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
+        Ok(Self { path, since, dormant })
+    }
+
+    /// Replaces the file, durably.
+    pub fn save(&self) -> io::Result<()> {
+        let lines = self.since.iter().map(|(cell, since)| format!("{} {cell}\n", since.0));
+        let dormant = self.dormant.iter().map(|cell| format!("{DORMANT}{cell}\n"));
+        let text = String::from_iter(lines.chain(dormant));
+        durable::replace(&self.path, durable::ORDINARY, |file| file.write_all(text.as_bytes()))
+            .map(drop)
+    }
+
+    /// Since when writes may have been passing the gate of `cell`, if they still may.
+    pub(crate) fn open_since(&self, cell: &str) -> Option<WallTime> {
+        self.since.get(cell).copied().filter(|_| !self.dormant.contains(cell))
+    }
+}
