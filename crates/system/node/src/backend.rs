@@ -120,6 +120,7 @@ impl Backend for AdminBackend {
             version: env!("CARGO_PKG_VERSION").into(),
             started_ms: self.started_ms,
             plant_digest: setup.edition.plant.digest.clone(),
+            roster_digest: Some(setup.roster.digest()),
             revision: setup.revision_id(),
             awaits_restart: setup.awaits_restart.map(Into::into),
             edition: setup.edition.clone(),

@@ -25,6 +25,8 @@ pub struct Snapshot {
     pub plant_digest: String,
     /// All the files that it runs on.
     pub edition: Edition,
+    /// Equal on nodes that have the same roster.
+    pub roster_digest: Option<String>,
     /// The revision that those files come from, if the plant has had any.
     pub revision: Option<RevisionId>,
     /// A setting of that revision which takes effect only with a restart.

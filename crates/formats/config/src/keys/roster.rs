@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::Permissions;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -20,7 +21,7 @@ use super::{Folder, KeyError, Marks, PUBLIC, Placement, PlantId, node};
 use crate::{Address, Cell, Plant};
 
 /// What is known of a plant beyond its file.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Roster {
     format: u16,
@@ -51,7 +52,7 @@ pub struct Roster {
 }
 
 /// A device as a controller of one cell.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Device {
     /// Where it is.
     pub address: Address,
@@ -189,6 +190,11 @@ impl Roster {
         roster.revision += 1;
         roster.save_in(&plant.keys, PlantId::load(plant)?)?;
         Ok(true)
+    }
+
+    /// Equal for equal rosters in one build of the program.
+    pub fn digest(&self) -> String {
+        format!("{:016x}", BuildHasherDefault::<DefaultHasher>::new().hash_one(self))
     }
 
     /// Every cell that the plant has had, with its place.

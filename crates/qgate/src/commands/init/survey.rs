@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use qgate_admin::{CellSnapshot, Client, ClientError, Snapshot};
+use qgate_admin::{CellSnapshot, Client, ClientError, Reports, Snapshot};
 use qgate_config::keys::{Device, Roster};
 use qgate_config::{Address, Plant};
 
@@ -21,7 +21,8 @@ pub(super) type Connect = fn(&Plant) -> Result<Client, ClientError>;
 /// One answer for each node that has a key. No other can have run.
 pub(super) struct Survey {
     answers: BTreeMap<String, Answer>,
-    rosters: Vec<(String, Roster)>,
+    /// Each with the nodes that have it.
+    rosters: Vec<(Vec<String>, Roster)>,
 }
 
 enum Answer {
@@ -60,9 +61,7 @@ impl Survey {
         }
         let links = reports.values().flatten().flat_map(|report| &report.snapshot.peers);
         let heard = Vec::from_iter(links.filter(|it| it.connected).map(|it| it.name.clone()));
-        let running = reports.iter().filter(|(_, report)| report.is_ok()).map(|(node, _)| &**node);
-        let rosters = client.rosters(running).into_iter();
-        let rosters = rosters.filter_map(|(node, roster)| Some((node, roster.ok()?))).collect();
+        let rosters = rosters(&client, &reports);
         let answers = reports.into_iter().map(|(node, report)| {
             let answer = match report {
                 Ok(report) => Answer::Running(Box::new(report.snapshot)),
@@ -88,9 +87,9 @@ impl Survey {
 
     /// Has `roster` take in where the nodes know the cells to be, and which have run.
     pub(super) fn teach(&self, roster: &mut Roster) {
-        for (node, theirs) in &self.rosters {
+        for (nodes, theirs) in &self.rosters {
             roster.learn_from(theirs.clone());
-            roster.hear(node, theirs);
+            nodes.iter().for_each(|node| roster.hear(node, theirs));
         }
         let cells = self.running().flat_map(|node| node.cells.iter().chain(&node.removed_cells));
         // A term is no evidence, since a damaged log raises that of every cell.
@@ -173,6 +172,28 @@ impl Survey {
         }
         Ok(())
     }
+}
+
+/// Fetches each different roster once. Those of 1,140 nodes would take some 200 MB.
+fn rosters(client: &Client, reports: &Reports) -> Vec<(Vec<String>, Roster)> {
+    let (mut alike, mut rosters) = (BTreeMap::<&str, Vec<String>>::new(), Vec::new());
+    for (node, report) in reports {
+        let Ok(report) = report else { continue };
+        let digest = report.snapshot.roster_digest.as_ref().unwrap_or(node);
+        alike.entry(digest).or_default().push(node.clone());
+    }
+    let mut groups = Vec::from_iter(alike.into_values());
+    for _ in 0..TRIES {
+        let mut answers = client.rosters(groups.iter().map(|nodes| &*nodes[0]));
+        for nodes in &mut groups {
+            match answers.remove(&nodes[0]) {
+                Some(Ok(roster)) => rosters.push((std::mem::take(nodes), roster)),
+                _ => _ = nodes.swap_remove(0),
+            }
+        }
+        groups.retain(|nodes| !nodes.is_empty());
+    }
+    rosters
 }
 
 /// Whether something takes connections at the last address of a node that has left the file.
