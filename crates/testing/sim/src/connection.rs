@@ -82,11 +82,11 @@ impl World {
             .into_iter()
             .filter(|&node| self.env.network.stations_reach(node, now))
             .filter_map(|node| self.machines[node].process.as_ref());
-        let process = running.find(|process| !process.leaving)?;
+        let process = running.find(|process| !process.host.leaving)?;
         let (caller, connection) = (process.caller, self.env.connections.len());
         let mut epoch = None;
         if let Some(controller) = floating {
-            epoch = Some(process.epochs[controller]?);
+            epoch = Some(process.host.epochs[controller]?);
             self.give(caller.process, Input::Accepted { connection, controller });
         }
         self.env.connections.push(Connection {

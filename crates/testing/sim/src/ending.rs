@@ -48,8 +48,8 @@ impl World {
         }
         for mut process in self.machines.into_iter().filter_map(|machine| machine.process) {
             process.record_counters(&mut self.env);
-            *process.engine.journal() = Journal::default();
-            let engine = process.engine;
+            *process.shard.engine.journal() = Journal::default();
+            let engine = process.shard.engine;
             let freed = allocation_counter::measure(|| drop(engine)).bytes_current.unsigned_abs();
             self.env.history.processes[process.caller.process].heap_bytes = Some(freed);
         }
@@ -115,7 +115,8 @@ impl World {
     fn agrees(&self) -> bool {
         let processes = || self.machines.iter().filter_map(|machine| machine.process.as_ref());
         let settled = |cell: usize| {
-            let chains = processes().map(|running| running.engine.applied(self.env.cell_ids[cell]));
+            let chains =
+                processes().map(|running| running.shard.engine.applied(self.env.cell_ids[cell]));
             let heads: Vec<_> =
                 chains.flatten().map(|chain| (chain.head(), chain.open().count())).collect();
             let nothing_pending =
@@ -123,7 +124,7 @@ impl World {
             heads.iter().all(|&head| head == (heads[0].0, 0))
                 && NODES.into_iter().all(nothing_pending)
         };
-        let at_rest = |running: &Process| running.is_flushed() && !running.leaving;
+        let at_rest = |running: &Process| running.is_flushed() && !running.host.leaving;
         let replied = |request: &Request| {
             let is_unread = !request.taken && self.env.connections[request.connection()].is_reset;
             !request.replies.is_empty() || is_unread || self.process(request.process).is_none()
@@ -139,7 +140,8 @@ impl World {
             cell.copies = NODES.map(|node| self.machines[node].disk.copy(id));
             cell.remembered.clear();
             for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
-                let (node, notes) = (process.caller.node, process.engine.journal().notes.iter());
+                let (node, notes) =
+                    (process.caller.node, process.shard.engine.journal().notes.iter());
                 let knows = notes.filter(|((cell, _), progress)| *cell == id && is_known(progress));
                 cell.remembered.extend(knows.map(|((_, write), _)| (node, *write)));
             }

@@ -22,7 +22,6 @@ mod env;
 mod fault;
 mod field;
 mod flushes;
-mod line;
 mod machine;
 mod moves;
 mod name;

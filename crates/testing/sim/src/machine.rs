@@ -124,12 +124,12 @@ impl Machine {
             let record = &mut env.history.processes[process.caller.process];
             (record.stop, record.stopped_at) = (Some(how), Some(env.now));
             process.record_counters(env);
-            self.notes = std::mem::take(&mut process.engine.journal().notes);
-            self.noted_eras = std::mem::take(&mut process.engine.journal().noted_eras);
-            self.disk.tear(&process.flushes.current.payload, &mut env.rng);
+            self.notes = std::mem::take(&mut process.shard.engine.journal().notes);
+            self.noted_eras = std::mem::take(&mut process.shard.engine.journal().noted_eras);
+            self.disk.tear(&process.host.flushes.current.payload, &mut env.rng);
             if was_leaving {
-                process.engine.remove_cell(env.cell_ids[0]);
-                self.parting = process.engine.take_parting(env.cell_ids[0], u64::MAX);
+                process.shard.engine.remove_cell(env.cell_ids[0]);
+                self.parting = process.shard.engine.take_parting(env.cell_ids[0], u64::MAX);
             }
             for socket in process.sockets() {
                 env.disconnect(socket, if how == Stop::PowerCut { KEEPALIVE } else { Time::ZERO });
@@ -148,7 +148,7 @@ impl Machine {
         if env.now < self.stalled_until {
             return env.after(ms(2), Action::Flushed { process: process.caller.process });
         }
-        let Flush { payload, batches } = process.flushes.finish(env, process.caller.process);
+        let Flush { payload, batches } = process.host.flushes.finish(env, process.caller.process);
         self.disk.flush(&payload);
         for (cell, record, body) in appended(&payload) {
             trace!(env, "{} flushed {}: {}", self.name, record.index, describe(body));

@@ -151,7 +151,8 @@ impl World {
     fn could_go_on_without(&self, old: NodeIndex, members: &Members) -> bool {
         let (now, cell) = (self.env.now, self.env.cell_ids[0]);
         others(old).into_iter().map(|stayer| &self.machines[stayer]).any(|machine| {
-            let logged = machine.process.as_ref().and_then(|it| it.engine.logged_members(cell));
+            let logged =
+                machine.process.as_ref().and_then(|it| it.shard.engine.logged_members(cell));
             let is_sound = machine.is_awake(now) && machine.stalled_until <= now;
             is_sound && logged.is_none_or(|it| it.0 != *members)
         })
@@ -164,7 +165,7 @@ impl World {
         let new = old.name.successor()?;
         others(node).into_iter().find_map(|stayer| {
             let machine = Some(&self.machines[stayer]).filter(|it| it.is_awake(self.env.now))?;
-            let engine = &machine.process.as_ref()?.engine;
+            let engine = &machine.process.as_ref()?.shard.engine;
             let (members, last) = engine.logged_members(cell)?;
             let is_next = members.since >= old.roster.since && members.nodes[node] == new.as_str();
             let is_committed = engine.members(cell) == Some(&members);
@@ -240,7 +241,7 @@ impl World {
         let Some(process) = host.process.as_ref().filter(|_| self.env.settings.cells == 1) else {
             return;
         };
-        let Some(members) = process.engine.members(self.env.cell_ids[0]) else { return };
+        let Some(members) = process.shard.engine.members(self.env.cell_ids[0]) else { return };
         // With altered packets, an engine can be told any names.
         let is_sound = members
             .nodes

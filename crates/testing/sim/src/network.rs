@@ -81,6 +81,11 @@ impl Network {
             .max(self.unplugged_until[to])
     }
 
+    /// From when on the sender's socket has room.
+    pub(crate) fn full_until(&self, from: NodeIndex, to: NodeIndex) -> Time {
+        self.links[from][to].full_until
+    }
+
     /// The earliest that a packet on this link can arrive.
     pub(crate) fn held_until(&self, from: NodeIndex, to: NodeIndex) -> Time {
         let cables = self.cable_stalled_until[from].max(self.cable_stalled_until[to]);

@@ -1,9 +1,8 @@
 //! A process's links to the other nodes.
 
-use qgate_cell::{CellId, Now, PACKET_BYTES_MAX, PeerId};
+use qgate_cell::{CellId, Instant, Now, PACKET_BYTES_MAX, PeerId};
 use qgate_chain::Members;
 
-use crate::clock::Time;
 use crate::env::Env;
 use crate::field::Caller;
 use crate::name::Name;
@@ -11,7 +10,11 @@ use crate::process::Engine;
 
 /// A link to a former member stays up, as it does between nodes that share another cell.
 #[derive(Default)]
-pub(crate) struct Peers(Vec<(Name, PeerId)>);
+pub(crate) struct Peers {
+    links: Vec<(Name, PeerId)>,
+    /// How many of them have had all their packets in this turn.
+    emptied: usize,
+}
 
 impl Peers {
     /// Connects to those of a cell's members that it has no link to, and returns them.
@@ -27,53 +30,52 @@ impl Peers {
         members: &Members,
         own: Name,
     ) -> Vec<Name> {
-        let known = self.0.len();
+        let known = self.links.len();
         for name in members.nodes.iter().filter_map(|name| Name::parse(name)) {
             if name != own && self.id_of(name).is_none() {
-                self.0.push((name, engine.add_peer(name.as_str())));
+                self.links.push((name, engine.add_peer(name.as_str())));
             }
         }
-        self.0[known..].iter().map(|link| link.0).collect()
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.0.len()
+        self.links[known..].iter().map(|link| link.0).collect()
     }
 
     pub(crate) fn id_of(&self, name: Name) -> Option<PeerId> {
-        self.0.iter().find(|link| link.0 == name).map(|link| link.1)
+        self.links.iter().find(|link| link.0 == name).map(|link| link.1)
     }
 
     pub(crate) fn name_of(&self, id: PeerId) -> Option<Name> {
-        self.0.iter().find(|link| link.1 == id).map(|link| link.0)
+        self.links.iter().find(|link| link.1 == id).map(|link| link.0)
     }
 
-    /// Sends a packet on one link if one is due and there is room, and returns its length.
+    /// Sends one packet, if one is due on a link that has room, and returns its length.
     pub(crate) fn send(
-        &self,
-        link: usize,
+        &mut self,
         env: &mut Env,
         engine: &mut Engine,
         from: Caller,
         now: Now,
     ) -> Option<usize> {
-        let ((to, id), mut packet) = (self.0[link], Vec::new());
-        let has_room = env.network.link(from.node, to.node).full_until <= env.now;
-        if !(has_room && engine.poll_packet(now, id, &mut packet)) {
-            return None;
+        let mut packet = Vec::new();
+        while let Some(&(to, id)) = self.links.get(self.emptied) {
+            let has_room = env.network.full_until(from.node, to.node) <= env.now;
+            if has_room && engine.poll_packet(now, id, &mut packet) {
+                let bytes = packet.len();
+                assert!(bytes <= PACKET_BYTES_MAX, "a packet has {bytes} bytes");
+                env.send_packet(from, to, packet);
+                return Some(bytes);
+            }
+            self.emptied += 1;
         }
-        let bytes = packet.len();
-        assert!(bytes <= PACKET_BYTES_MAX, "a packet has {bytes} bytes");
-        env.send_packet(from, to, packet);
-        Some(bytes)
+        self.emptied = 0;
+        None
     }
 
     /// When the next packet can be sent.
-    pub(crate) fn due(&self, env: &mut Env, engine: &Engine, from: Caller) -> Time {
-        let due = |&(to, id): &(Name, PeerId)| {
-            let room_at = env.network.link(from.node, to.node).full_until;
-            from.clock.when(engine.packet_due_at(id)).max(room_at)
+    pub(crate) fn due_at(&self, env: &Env, engine: &Engine, from: Caller) -> Instant {
+        let due_at = |&(to, id): &(Name, PeerId)| {
+            let room_at = env.network.full_until(from.node, to.node).max(env.now);
+            engine.packet_due_at(id).max(from.clock.read(room_at).instant)
         };
-        self.0.iter().map(due).min().unwrap_or(Time::MAX)
+        self.links.iter().map(due_at).min().unwrap_or(Instant::NEVER)
     }
 }

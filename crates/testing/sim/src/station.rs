@@ -353,7 +353,7 @@ impl World {
             self.env.after(self.env.settings.load.patience, Action::GiveUp { request: number });
         }
         self.env.history.requests.push(request);
-        self.process_mut(process)?.tickets.insert(ticket, number);
+        self.process_mut(process)?.host.tickets.insert(ticket, number);
         self.enqueue(connection, number);
         Some(number)
     }
@@ -361,7 +361,7 @@ impl World {
     /// A client can't tell apart two answers to one ticket, so it reconnects instead.
     fn can_carry(&self, ticket: Ticket) -> bool {
         let open = &self.env.connections[ticket.connection as usize];
-        let process = self.process(open.process).filter(|process| !process.leaving);
+        let process = self.process(open.process).filter(|process| !process.host.leaving);
         !open.is_reset && process.is_some_and(|process| !process.owes(ticket, &self.env.history))
     }
 }

@@ -119,7 +119,7 @@ impl World {
 
     /// A node's view of a cell, if the node is running.
     pub fn status(&self, node: NodeIndex, cell: usize) -> Option<CellStatus> {
-        self.machines[node].process.as_ref()?.engine.cell_status(self.env.cell_ids[cell])
+        self.machines[node].process.as_ref()?.shard.engine.cell_status(self.env.cell_ids[cell])
     }
 
     /// The leader that a cell has in the highest term known to any node.

@@ -52,6 +52,11 @@ impl<J: Journal> Engine<J> {
         self.review_all();
     }
 
+    /// Whether it guards any cell.
+    pub fn has_cells(&self) -> bool {
+        self.cells.iter().next().is_some()
+    }
+
     /// Whether stopping now would cost no write, outcome or answer.
     pub fn is_drained(&self) -> bool {
         let has_news = |link: &Link| link.liveness.is_alive() && link.is_urgent();

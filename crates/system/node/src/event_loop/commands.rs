@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
-use qgate_cell::{
-    CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now, Timing, WriteSource,
-};
+use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now, WriteSource};
 use qgate_chain::{Members, Topic};
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
@@ -15,11 +13,11 @@ use qgate_device::allows_further_connections;
 use qgate_fence::Fence;
 use qgate_paths::Path;
 
-use super::{EventLoop, Guarded};
+use super::{Guarded, Shard, System};
 use crate::command::{CellPlan, Command, LoopPlan, LoopSnapshot};
 use crate::stations::{PortPlan, StationCounts};
 use crate::throttle::Throttle;
-use crate::{clock, placement};
+use crate::{Engine, clock, placement};
 
 /// How long a node that is stopping waits for its handovers and its last answers.
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(3);
@@ -27,40 +25,45 @@ const HANDOVER_TIME_MAX: Duration = Duration::from_secs(3);
 /// take to find a cut.
 const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
 
-impl EventLoop {
-    pub(super) fn handle_command(&mut self, command: Command) -> io::Result<()> {
+impl System {
+    pub(super) fn handle_command(&mut self, shard: &mut Shard, command: Command) -> io::Result<()> {
         let now = clock::now();
         // An answer that can't be sent is one that the asker has stopped waiting for.
         match command {
             Command::Connected { peer, lane, channel } => {
-                self.peers.handle_connected(&mut self.engine, &peer, lane, channel)?;
+                self.peers.handle_connected(&mut shard.engine, &peer, lane, channel)?;
             }
             Command::PeerLoops { peer, count } => {
-                self.peers.handle_loops(&mut self.engine, &peer, count)?
+                self.peers.handle_loops(&mut shard.engine, &peer, count)?
             }
             Command::Unreachable { peer, error } => self.peers.handle_unreachable(&peer, error),
             Command::Apply(plan, done) => {
-                self.apply(now, plan)?;
-                self.engine.journal().flush_for(done);
+                self.apply(shard, now, plan)?;
+                shard.engine.journal().flush_for(done);
             }
             Command::Note(topic, text) => {
-                self.cells.keys().for_each(|&id| self.engine.handle_note(now, id, topic, &text));
+                self.cells.keys().for_each(|&id| shard.engine.handle_note(now, id, topic, &text));
             }
             Command::Paths(paths) => {
                 self.paths = paths;
-                self.report_paths(now);
+                self.report_paths(shard, now);
             }
-            Command::Snapshot(answer) => drop(answer.send(self.snapshot(now))),
-            Command::WithEngine(act) => act(&mut self.engine, now),
+            Command::Snapshot(answer) => drop(answer.send(self.snapshot(shard, now))),
+            Command::WithEngine(act) => act(&mut shard.engine, now),
             Command::Leave => {
-                self.engine.begin_leaving(now);
+                shard.begin_leaving(now);
                 self.leave_by = Some(now.instant + HANDOVER_TIME_MAX);
             }
         }
         Ok(())
     }
 
-    fn apply(&mut self, now: Now, LoopPlan { setup, mut cells }: LoopPlan) -> io::Result<()> {
+    fn apply(
+        &mut self,
+        shard: &mut Shard,
+        now: Now,
+        LoopPlan { setup, mut cells }: LoopPlan,
+    ) -> io::Result<()> {
         let mut removed = std::mem::take(&mut self.cells);
         let mut cells_on = HashMap::<&String, u32>::default();
         for node in setup.plant.cells.iter().flat_map(|cell| &cell.nodes) {
@@ -78,22 +81,22 @@ impl EventLoop {
             match restored.take() {
                 Some(restored) => {
                     let name = cell.name.clone();
-                    self.engine.add_cell(now, CellConfig { name, members, controllers }, restored);
+                    shard.engine.add_cell(now, CellConfig { name, members, controllers }, restored);
                 }
-                None => self.engine.set_controllers(id, controllers),
+                None => shard.engine.set_controllers(id, controllers),
             }
             let most_cells = cell.nodes.iter().map(|node| cells_on[node]).max();
-            self.engine.share_disk_among(id, most_cells.unwrap_or(1));
+            shard.engine.share_disk_among(id, most_cells.unwrap_or(1));
             if let Some(Placement { nodes, since, .. }) =
                 setup.roster.placement(&cell.name).cloned()
             {
-                self.engine.set_members(now, id, Members { nodes, since }, rank);
+                shard.engine.set_members(now, id, Members { nodes, since }, rank);
             }
-            self.engine.set_revision(now, id, setup.keys.revision());
-            self.engine.set_past(now, id, setup.past_of(&cell.name));
-            self.engine.set_released(now, id, *released_since);
+            shard.engine.set_revision(now, id, setup.keys.revision());
+            shard.engine.set_past(now, id, setup.past_of(&cell.name));
+            shard.engine.set_released(now, id, *released_since);
             for text in rule_notes {
-                self.engine.handle_note(now, id, Topic::RulesChanged, text);
+                shard.engine.handle_note(now, id, Topic::RulesChanged, text);
             }
             let changed = removed.remove(&id).is_some_and(|before| before.changed);
             let change_log = Throttle::default();
@@ -101,11 +104,11 @@ impl EventLoop {
             self.cells.insert(id, Guarded { cell, is_released, change_log, changed });
         }
 
-        let (mut controllers, mut ports) = (HashMap::default(), Vec::new());
+        let (mut controllers, mut ports) = (Vec::new(), Vec::new());
         for &CellPlan { ref cell, ref listeners, released_since, .. } in &cells {
             let is_released = released_since.is_some();
             for (settings, listeners) in cell.controllers.iter().zip(listeners) {
-                let controller = self.controller_id(cell, settings);
+                let controller = controller_id(&shard.engine, cell, settings);
                 controllers.extend((!is_released).then_some((controller, settings)));
                 ports.extend(listeners.iter().map(|listener| PortPlan {
                     listener: listener.clone(),
@@ -117,75 +120,74 @@ impl EventLoop {
                 }));
             }
         }
-        let deadlines = controllers.values().map(|it| setup.plant.deadline_of(it));
-        self.sleep_max = deadlines.min().map_or(Duration::MAX, |it| Timing::new(it).beat());
         self.stations.set_ports(ports)?;
-        self.addresses.set_cells(&mut self.engine, now, cells.iter().map(|plan| &plan.cell));
+        self.addresses.set_cells(&mut shard.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.
-        self.lines.set_controllers(&mut self.engine, &controllers);
-        self.report_paths(now);
-        removed.into_keys().for_each(|id| self.engine.remove_cell(id));
+        shard.set_lines(self, &controllers);
+        self.report_paths(shard, now);
+        removed.into_keys().for_each(|id| shard.engine.remove_cell(id));
 
-        self.peers.apply(&mut self.engine, setup)
+        self.peers.apply(&mut shard.engine, setup)
     }
 
-    fn report_paths(&mut self, now: Now) {
+    fn report_paths(&self, shard: &mut Shard, now: Now) {
         for &Guarded { ref cell, is_released, .. } in self.cells.values() {
             for settings in &cell.controllers {
-                let id = self.controller_id(cell, settings);
+                let id = controller_id(&shard.engine, cell, settings);
                 let is_cut = is_released || self.paths.to(settings) == Path::Cut;
-                self.engine.handle_path(now, id, is_cut);
+                shard.engine.handle_path(now, id, is_cut);
                 // It must leave the lead to a node that still serves the cell.
                 if is_released {
-                    self.engine.handle_reach(now, id, false);
+                    shard.engine.handle_reach(now, id, false);
                 }
             }
         }
     }
 
-    fn snapshot(&mut self, now: Now) -> LoopSnapshot {
+    fn snapshot(&self, shard: &mut Shard, now: Now) -> LoopSnapshot {
         let (mut cells, stations) = (Vec::new(), self.stations.counts());
         for (&id, &Guarded { ref cell, is_released, .. }) in &self.cells {
             cells.push(CellSnapshot {
                 name: cell.name.clone(),
-                status: self.engine.cell_status(id).expect("the engine has the cell"),
-                waits: self
+                status: shard.engine.cell_status(id).expect("the engine has the cell"),
+                waits: shard
                     .engine
                     .cell_key(id)
-                    .map(|key| self.engine.journal().waits(key))
+                    .map(|key| shard.engine.journal().waits(key))
                     .unwrap_or_default(),
                 released: is_released,
-                flushing_ms: self.engine.journal().flushing_for().as_millis() as u64,
+                flushing_ms: shard.engine.journal().flushing_for().as_millis() as u64,
                 signed: 0,
                 damage: Vec::new(),
                 awaited: Vec::new(),
                 is_past_unknown: false,
                 has_unread_archive: false,
-                addresses: self.addresses.statuses(&self.engine, &self.stations, id),
+                addresses: self.addresses.statuses(&shard.engine, &self.stations, id),
                 controllers: Vec::from_iter(
                     cell.controllers
                         .iter()
-                        .map(|settings| self.controller_snapshot(cell, settings, &stations)),
+                        .map(|settings| self.controller_snapshot(shard, cell, settings, &stations)),
                 ),
             });
         }
         let (leaving, peers) = (self.leave_by.is_some(), self.peers.snapshot(now.instant));
-        LoopSnapshot { leaving, flushes: self.engine.journal().flush_times(), peers, cells }
+        LoopSnapshot { leaving, flushes: shard.engine.journal().flush_times(), peers, cells }
     }
 
     fn controller_snapshot(
         &self,
+        shard: &Shard,
         cell: &Cell,
         settings: &Controller,
         stations: &HashMap<ControllerId, StationCounts>,
     ) -> ControllerSnapshot {
-        let id = self.controller_id(cell, settings);
-        let (report, stations) = (self.lines.report(id), stations[&id]);
+        let id = controller_id(&shard.engine, cell, settings);
+        let (report, stations) = (shard.line_report(clock::instant(), id), stations[&id]);
         ControllerSnapshot {
             name: settings.name.clone(),
             address: Some(settings.address.canonical()),
             port: Some(settings.port),
-            awaits_source: self.engine.write_source(id) == WriteSource::Pending,
+            awaits_source: shard.engine.write_source(id) == WriteSource::Pending,
             line: match report.state {
                 qgate_device::LineState::Idle => LineState::Idle,
                 qgate_device::LineState::Up => LineState::Up,
@@ -209,11 +211,11 @@ impl EventLoop {
             reported: stations.reported,
         }
     }
+}
 
-    fn controller_id(&self, cell: &Cell, controller: &Controller) -> ControllerId {
-        let id = self.engine.controller(CellId::of(&cell.name), &controller.name);
-        id.expect("the engine has been given the controller")
-    }
+fn controller_id(engine: &Engine, cell: &Cell, controller: &Controller) -> ControllerId {
+    let id = engine.controller(CellId::of(&cell.name), &controller.name);
+    id.expect("the engine has been given the controller")
 }
 
 fn engine_controller(

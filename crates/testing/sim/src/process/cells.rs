@@ -3,10 +3,9 @@
 use qgate_cell::{Restored, Tenure};
 use qgate_chain::{Members, Topic};
 
-use super::{Input, Process};
-use crate::env::{Action, Env};
+use super::{Input, Shard, System};
+use crate::env::Action;
 use crate::field::Caller;
-use crate::line::Line;
 use crate::settings::controller_name;
 
 /// The cells that a process has yet to guard.
@@ -17,15 +16,16 @@ pub(super) struct Unadded {
     pub(super) inputs: Vec<Input>,
 }
 
-impl Process {
-    pub(super) fn add_cells(&mut self, env: &mut Env) {
-        let Unadded { restored, roster, inputs } = self.unadded.take().expect("it's done once");
-        let (settings, engine, caller, now) =
-            (&env.settings, &mut self.engine, self.caller, self.now);
+impl System<'_> {
+    pub(super) fn add_cells(&mut self, shard: &mut Shard) {
+        let Unadded { restored, roster, inputs } =
+            self.host.unadded.take().expect("it's done once");
+        let (now, caller, env) = (self.read_clocks(), self.caller, &mut *self.env);
+        let (settings, engine) = (&env.settings, &mut shard.engine);
         for (cell, restored) in restored.into_iter().enumerate() {
             let id = engine.add_cell(now, settings.cell_config(cell, &roster.nodes), restored);
             engine.set_members(now, id, roster.clone(), rank(caller, cell));
-            self.peers.follow(engine, id, caller.name);
+            self.host.peers.follow(engine, id, caller.name);
             engine.set_addresses(now, id, settings.address_config(cell));
             engine.handle_note(now, id, Topic::Started, &format!("process {}", caller.process));
         }
@@ -44,11 +44,12 @@ impl Process {
         for number in 0..env.settings.controllers() {
             let cell = env.cell_ids[env.settings.cell_of(number)];
             let id = engine.controller(cell, &controller_name(number)).expect("it was configured");
-            self.lines.push(Line::new(env, id, number, caller));
-            engine.handle_new_line(id);
-            self.agenda.attend(number);
+            self.host.controllers.push(id);
         }
-        inputs.into_iter().for_each(|input| self.handle(env, input));
+        let settings = env.settings.line_settings();
+        let lines = Vec::from_iter(self.host.controllers.iter().map(|&id| (id, &settings)));
+        shard.set_lines(self, &lines);
+        inputs.into_iter().rev().for_each(|input| self.host.unread.push_front(input));
     }
 }
 

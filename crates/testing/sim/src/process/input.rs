@@ -3,12 +3,13 @@
 use qgate_cell::{CellId, DeclareError, Now, Parting, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
+use qgate_shard::Progress;
 
-use super::Process;
 use super::cells::rank;
 use super::cpu::Work;
+use super::{Engine, System};
 use crate::address::Shared;
-use crate::env::{Env, trace};
+use crate::env::trace;
 use crate::name::Name;
 use crate::settings::controller_name;
 
@@ -48,7 +49,12 @@ pub(super) enum Source {
 }
 
 impl Input {
-    pub(super) fn source(&self) -> Source {
+    /// Whether it must wait until the process has been given its cells.
+    pub(super) fn needs_cells(&self) -> bool {
+        !matches!(self, Self::AddCells | Self::Packet { .. } | Self::LinkDown { .. })
+    }
+
+    fn source(&self) -> Source {
         match self {
             Self::Request { .. } | Self::Line { .. } | Self::PingAnswered => Source::Readiness,
             Self::Flushed | Self::Sealed { .. } | Self::Installed { .. } => Source::Store,
@@ -67,103 +73,103 @@ impl Input {
     }
 }
 
-impl Process {
-    pub(super) fn handle(&mut self, env: &mut Env, input: Input) {
-        self.idle_turns = 0;
-        let (now, name) = (self.now, self.caller.name);
-        if let Some(unadded) = &mut self.unadded
-            && !matches!(input, Input::AddCells | Input::Packet { .. } | Input::LinkDown { .. })
-        {
-            return unadded.inputs.push(input);
-        }
+impl System<'_> {
+    /// The next of the inputs from `source` that had come when the kernel was last asked.
+    pub(super) fn next_input(&mut self, source: Source) -> Option<Input> {
+        let place = self.host.read.iter().position(|input| input.source() == source)?;
+        self.host.read.remove(place)
+    }
+
+    /// Hands that to the engine.
+    pub(super) fn take(&mut self, engine: &mut Engine, source: Source) -> Progress {
+        Progress::more_if(self.next_input(source).map(|it| self.handle(engine, it)).is_some())
+    }
+
+    pub(super) fn handle(&mut self, engine: &mut Engine, input: Input) {
+        let (now, name) = (self.read_clocks(), self.caller.name);
         match input {
-            Input::AddCells => self.add_cells(env),
-            Input::Request { number, arrival } => self.handle_readable(env, number, arrival),
-            Input::PingAnswered => self.reach.handle_heard(now.instant),
-            Input::Packet { from, bytes } => self.take_packet(env, from, &bytes),
+            Input::AddCells
+            | Input::Leave
+            | Input::Request { .. }
+            | Input::PingAnswered
+            | Input::Line { .. } => unreachable!("{input:?} is for the shard"),
+            Input::Packet { from, bytes } => self.take_packet(engine, from, &bytes),
             Input::LinkDown { peer } => {
-                self.peers
+                self.host
+                    .peers
                     .id_of(peer)
                     .into_iter()
-                    .for_each(|id| self.engine.handle_link_down(now, id));
-            }
-            Input::Line { controller, socket, is_ending } => {
-                self.handle_line_ready(controller, socket, is_ending);
-                self.work(env, Work::Receive);
+                    .for_each(|id| engine.handle_link_down(now, id));
             }
             Input::Standing { address, standing } => {
-                let cell = env.cell_ids[address.cell(&env.settings)];
-                self.engine.handle_standing(now, cell, address.ip(), standing);
+                let cell = self.env.cell_ids[address.cell(&self.env.settings)];
+                engine.handle_standing(now, cell, address.ip(), standing);
             }
             Input::Accepted { connection, controller } => {
-                let station = env.address_of(connection);
-                self.engine.handle_station(now, self.lines[controller].id, station, true);
+                let station = self.env.address_of(connection);
+                engine.handle_station(now, self.host.controllers[controller], station, true);
             }
-            Input::Flushed => self.engine.handle_flushed(now),
-            Input::Sealed { cell, len } => self.engine.handle_sealed(now, cell, len),
+            Input::Flushed => engine.handle_flushed(now),
+            Input::Sealed { cell, len } => engine.handle_sealed(now, cell, len),
             Input::Installed { cell, summary } => {
-                trace!(env, "{name} installs history of {} records", summary.len());
-                self.engine.handle_installed(now, cell, summary);
+                trace!(self.env, "{name} installs history of {} records", summary.len());
+                engine.handle_installed(now, cell, summary);
             }
             Input::Declare { lost, accepts_loss } => {
-                for cell in env.cell_ids.clone() {
+                for cell in self.env.cell_ids.clone() {
                     // This operator knows that no disk was swapped for an older copy.
-                    let check = self.engine.check_lost(cell, lost.as_str(), false);
+                    let check = engine.check_lost(cell, lost.as_str(), false);
                     let accepts = accepts_loss || matches!(check, Err(DeclareError::Unvouched(_)));
-                    let result = self.engine.declare_lost(now, cell, lost.as_str(), accepts);
+                    let result = engine.declare_lost(now, cell, lost.as_str(), accepts);
                     if accepts && result.is_ok() {
-                        self.record_loss(env, cell);
+                        self.record_loss(engine, cell);
                     }
-                    trace!(env, "{name} is told that {lost} is lost: {result:?}");
+                    trace!(self.env, "{name} is told that {lost} is lost: {result:?}");
                 }
             }
             Input::AcceptLoss => {
-                for cell in env.cell_ids.clone() {
-                    let result = self.engine.accept_loss(now, cell);
+                for cell in self.env.cell_ids.clone() {
+                    let result = engine.accept_loss(now, cell);
                     if result.is_ok() {
-                        self.record_loss(env, cell);
+                        self.record_loss(engine, cell);
                     }
-                    trace!(env, "{name} is told to accept a loss: {result:?}");
+                    trace!(self.env, "{name} is told to accept a loss: {result:?}");
                 }
             }
-            Input::Leave => {
-                self.leaving = true;
-                self.engine.begin_leaving(now);
-            }
             Input::LeaveCell => {
-                (self.leaving, self.is_leaving_cell) = (true, true);
-                self.engine.leave_cell(now, env.cell_ids[0]);
+                (self.host.leaving, self.host.is_leaving_cell) = (true, true);
+                engine.leave_cell(now, self.env.cell_ids[0]);
             }
             Input::Replace { old, new } => {
                 let result =
-                    self.engine.replace_member(now, env.cell_ids[0], old.as_str(), new.as_str());
-                trace!(env, "{name} is told to replace {old} by {new}: {result:?}");
+                    engine.replace_member(now, self.env.cell_ids[0], old.as_str(), new.as_str());
+                trace!(self.env, "{name} is told to replace {old} by {new}: {result:?}");
             }
             Input::Members(members) => {
-                self.engine.set_members(now, env.cell_ids[0], members, rank(self.caller, 0));
+                engine.set_members(now, self.env.cell_ids[0], members, rank(self.caller, 0));
             }
-            Input::Inherit(parting) => self.engine.inherit(now, env.cell_ids[0], parting),
+            Input::Inherit(parting) => engine.inherit(now, self.env.cell_ids[0], parting),
             Input::Reload { without } => {
-                for (number, &cell) in env.cell_ids.iter().enumerate() {
-                    let mut listed = env.settings.controller_configs(number);
+                for (number, &cell) in self.env.cell_ids.iter().enumerate() {
+                    let mut listed = self.env.settings.controller_configs(number);
                     listed.retain(|plc| without.map(controller_name).as_deref() != Some(&plc.name));
-                    self.engine.set_controllers(cell, listed);
+                    engine.set_controllers(cell, listed);
                     if without.is_none() {
-                        self.engine.set_addresses(now, cell, env.settings.address_config(number));
+                        engine.set_addresses(now, cell, self.env.settings.address_config(number));
                     }
                 }
             }
         }
     }
 
-    fn take_packet(&mut self, env: &mut Env, from: Name, bytes: &[u8]) {
-        let Some(peer) = self.peers.id_of(from) else { return };
-        if self.reach.handle_peer_heard(self.now.instant) {
-            (0..env.connections.len()).for_each(|open| self.reset_if_suspect(env, open));
+    fn take_packet(&mut self, engine: &mut Engine, from: Name, bytes: &[u8]) {
+        let Some(peer) = self.host.peers.id_of(from) else { return };
+        if self.host.reach.handle_peer_heard(self.read_clocks().instant) {
+            (0..self.env.connections.len()).for_each(|open| self.reset_if_suspect(open));
         }
-        self.work(env, Work::Packet(bytes.len()));
-        let result = self.engine.handle_packet(self.now, peer, bytes);
-        let (name, garbled) = (self.caller.name, env.settings.links.garbled > 0.0);
+        self.work(Work::Packet(bytes.len()));
+        let result = engine.handle_packet(self.read_clocks(), peer, bytes);
+        let (name, garbled) = (self.caller.name, self.env.settings.links.garbled > 0.0);
         assert!(result.is_ok() || garbled, "{name} refused a true packet: {result:?}");
     }
 }

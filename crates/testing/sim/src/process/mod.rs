@@ -1,27 +1,29 @@
-//! A node's process: a real engine, and the loop around it.
+//! A node's process: a real shard, and a model of all that it asks of its machine.
 
 mod cells;
 mod cpu;
 mod events;
 mod input;
-mod lines;
+mod io;
+mod line;
 mod stations;
-mod turn;
+mod steps;
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::ops::Range;
+use std::time::Duration;
 
 use qgate_backlog::NetworkContact;
-use qgate_cell::{CellId, Identity, Now, Phase, Reply, Restored, Ticket};
+use qgate_cell::{CellId, ControllerId, Identity, Now, Phase, Reply, Restored, Ticket};
 use qgate_chain::Members;
 use qgate_load::{Intake, Pace};
 
 use self::cells::Unadded;
 use self::cpu::Work;
 pub(crate) use self::input::Input;
-use self::lines::LineAgenda;
+use self::line::{LineSockets, Outbox};
 use self::stations::StationSocket;
-use self::turn::{Rest, WAKE_LATENCY};
+use self::steps::WAKE_LATENCY;
 use crate::clock::Time;
 use crate::disk::Journal;
 use crate::env::{Action, Env};
@@ -29,65 +31,83 @@ use crate::fault::Trap;
 use crate::field::Caller;
 use crate::flushes::Flushes;
 use crate::history::{Commit, History};
-use crate::line::Line;
 use crate::peers::Peers;
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
+type Shard = qgate_shard::Shard<Journal>;
 
 pub(crate) struct Process {
     pub(crate) caller: Caller,
-    pub(crate) engine: Engine,
-    unadded: Option<Unadded>,
-    /// The newest request under each ticket.
-    pub(crate) tickets: HashMap<Ticket, usize>,
-    pub(crate) flushes: Flushes,
-    /// Whether its journal has entries that no flush has taken yet.
-    has_open_batch: bool,
-    pub(crate) leaving: bool,
+    pub(crate) shard: Shard,
+    pub(crate) host: Host,
     pub(crate) trap: Option<Trap>,
     pub(crate) paused_until: Time,
-    /// When the loop next runs, unless it's paused.
+    /// The clocks at its last step.
+    last_ran: Now,
+    /// Whether that step sent a write.
+    has_sent_write: bool,
+    /// Whether it ended a turn.
+    is_between_turns: bool,
+    /// Whether its journal has entries that no flush has taken yet.
+    has_open_batch: bool,
+}
+
+/// What the kernel and the other threads hold for a process's shard.
+pub(crate) struct Host {
+    unadded: Option<Unadded>,
+    /// The engine's name for each controller.
+    controllers: Vec<ControllerId>,
+    pub(crate) flushes: Flushes,
+    pub(crate) leaving: bool,
+    /// Whether it's leaving one cell, rather than shutting down.
+    is_leaving_cell: bool,
+    /// The shard rests or sleeps until then.
     wake_at: Time,
+    /// Whether an input wakes it sooner.
+    is_asleep: bool,
+    /// For how long it last offered to wait.
+    timeout: Duration,
     /// Its last step keeps it busy until then.
     busy_until: Time,
-    /// When the turn began, and how soon the next may.
     turn_began: Time,
-    rests_until: Time,
-    rest: Rest,
-    pace: Pace,
+    idle_turns: u32,
+    /// What has come since the shard last asked for news.
+    unread: VecDeque<Input>,
+    /// What came before that, and is still to be taken.
+    read: VecDeque<Input>,
+    peers: Peers,
+    /// By controller.
+    lines: Vec<LineSockets>,
+    outbox: Outbox,
+    /// The length of each cell's chain, as last recorded.
+    committed: Vec<u64>,
+    /// The newest request under each ticket.
+    pub(crate) tickets: HashMap<Ticket, usize>,
     intake: Intake,
+    /// 1 while it reads the connections in line, and 2 while it reads those set aside.
+    reading: u8,
     /// By connection.
     sockets: HashMap<usize, StationSocket>,
     /// For each controller, the connections with unread input, each after its station.
     ports: Vec<BTreeSet<(usize, usize)>>,
     /// How many requests await their end.
     outstanding: usize,
-    idle_turns: u32,
-    /// Where its next step is in the turn.
-    place: usize,
-    /// Whether its last step sent a write.
-    has_sent_write: bool,
-    /// The clocks as last read, which a pause leaves stale.
-    now: Now,
-    /// In the sockets.
-    unread: VecDeque<Input>,
-    /// Read, but not yet handed to the engine.
-    read: VecDeque<Input>,
-    peers: Peers,
-    /// Whether it's leaving one cell, rather than shutting down.
-    is_leaving_cell: bool,
     reach: NetworkContact,
-    lines: Vec<Line>,
     /// The epoch in which each controller's floating address is served.
     pub(crate) epochs: Vec<Option<u64>>,
-    agenda: LineAgenda,
-    /// Whether a controller had a queue as the turn began.
-    serves_busy: bool,
-    /// The links that are still to be asked for a packet in this turn.
-    links_to_write: Range<usize>,
     /// What the stations get at the end of the turn, by request.
     replies: VecDeque<(usize, Reply)>,
-    committed: Vec<u64>,
+}
+
+/// All that a running shard can reach.
+struct System<'a> {
+    env: &'a mut Env,
+    caller: Caller,
+    host: &'a mut Host,
+    /// What the next look at the clocks shows, if a pause is to follow it.
+    stale: Cell<Option<Now>>,
+    /// The line whose sockets this step uses.
+    line: Option<usize>,
 }
 
 impl Process {
@@ -100,120 +120,153 @@ impl Process {
         roster: &Members,
     ) -> Self {
         let (settings, now) = (&env.settings, caller.clock.read(env.now));
-        let mut process = Self {
-            engine: Engine::new(now, identity, settings.timing, journal),
+        let engine = Engine::new(now, identity, settings.timing, journal);
+        let mut shard = Shard::new(now, engine, Pace::new(settings.timing.deadline));
+        let mut host = Host {
             unadded: Some(Unadded { restored, roster: roster.clone(), inputs: Vec::new() }),
-            lines: Vec::new(),
-            epochs: vec![None; settings.controllers()],
-            agenda: LineAgenda::default(),
-            serves_busy: false,
-            links_to_write: 0..0,
-            replies: VecDeque::new(),
+            lines: vec![[None; _]; settings.controllers()],
             committed: vec![0; settings.cells],
+            epochs: vec![None; settings.controllers()],
             reach: NetworkContact::new(now.instant),
-            tickets: HashMap::new(),
-            flushes: Flushes::default(),
-            has_open_batch: false,
-            leaving: false,
-            is_leaving_cell: false,
-            trap: None,
-            paused_until: Time::ZERO,
-            wake_at: env.now,
-            busy_until: Time::ZERO,
-            turn_began: env.now,
-            rests_until: env.now,
-            rest: Rest::Due,
-            pace: Pace::new(settings.timing.deadline),
             intake: Intake::new(now.instant, settings.timing.deadline),
-            sockets: HashMap::new(),
             ports: vec![BTreeSet::new(); settings.controllers()],
-            outstanding: 0,
-            idle_turns: 0,
-            place: 0,
-            has_sent_write: false,
-            unread: VecDeque::new(),
-            read: VecDeque::new(),
-            peers: Peers::default(),
-            caller,
-            now,
+            controllers: Default::default(),
+            flushes: Default::default(),
+            leaving: Default::default(),
+            is_leaving_cell: Default::default(),
+            wake_at: Default::default(),
+            is_asleep: Default::default(),
+            timeout: Default::default(),
+            busy_until: Default::default(),
+            turn_began: Default::default(),
+            idle_turns: Default::default(),
+            unread: Default::default(),
+            read: Default::default(),
+            peers: Default::default(),
+            outbox: Default::default(),
+            tickets: Default::default(),
+            reading: Default::default(),
+            sockets: Default::default(),
+            outstanding: Default::default(),
+            replies: Default::default(),
         };
         if settings.cells_added_after.is_zero() {
-            process.add_cells(env);
+            System::new(env, caller, &mut host).add_cells(&mut shard);
         } else {
-            process.peers.connect(&mut process.engine, roster, caller.name);
+            host.peers.connect(&mut shard.engine, roster, caller.name);
             let add = Action::Input { process: caller.process, input: Input::AddCells };
             env.after(settings.cells_added_after, add);
         }
-        process
+        Self {
+            caller,
+            shard,
+            host,
+            trap: None,
+            paused_until: Time::ZERO,
+            last_ran: now,
+            has_sent_write: false,
+            is_between_turns: false,
+            has_open_batch: false,
+        }
     }
 
     pub(crate) fn runs_at(&self) -> Time {
-        self.wake_at.max(self.paused_until).max(self.busy_until)
+        self.host.runs_at().max(self.paused_until)
     }
 
     pub(crate) fn give(&mut self, env: &mut Env, input: Input) {
-        self.unread.push_back(input);
-        self.wake_at = self.wake_at.min(self.rests_until.max(env.now) + env.about(WAKE_LATENCY));
+        self.host.unread.push_back(input);
+        if std::mem::take(&mut self.host.is_asleep) {
+            self.host.wake_at = self.host.wake_at.min(env.now + env.about(WAKE_LATENCY));
+        }
     }
 
     /// Whether a request under this ticket still waits for its reply.
     pub(crate) fn owes(&self, ticket: Ticket, history: &History) -> bool {
-        self.tickets.get(&ticket).is_some_and(|&number| history.requests[number].replies.is_empty())
+        self.host
+            .tickets
+            .get(&ticket)
+            .is_some_and(|&number| history.requests[number].replies.is_empty())
     }
 
     /// Whether it's leaving, and has nothing left in hand.
     pub(crate) fn is_drained(&mut self, env: &Env) -> bool {
-        self.leaving
-            && self.place == 0
-            && (!self.is_leaving_cell || self.engine.leave_cell(self.now, env.cell_ids[0]))
-            && self.engine.is_drained()
+        self.host.leaving
+            && self.is_between_turns
+            && (!self.host.is_leaving_cell
+                || self.shard.engine.leave_cell(self.last_ran, env.cell_ids[0]))
+            && self.shard.engine.is_drained()
     }
 
     /// Whether all that its engine has written is on the disk.
     pub(crate) fn is_flushed(&self) -> bool {
-        !self.has_open_batch && self.flushes.current.batches == 0
+        !self.has_open_batch && self.host.flushes.current.batches == 0
     }
 
     pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
-        self.lines.iter().flat_map(Line::sockets)
+        self.host.lines.iter().flatten().flatten().copied()
     }
 
     pub(crate) fn record_counters(&self, env: &mut Env) {
-        let views = env.cell_ids.iter().filter_map(|&cell| self.engine.cell_status(cell));
+        let views = env.cell_ids.iter().filter_map(|&cell| self.shard.engine.cell_status(cell));
         env.history.processes[self.caller.process].counters =
             views.map(|view| view.counters).collect();
     }
+}
 
-    fn work(&mut self, env: &Env, work: Work) {
-        if env.settings.cpu_cost > 0 {
-            self.busy_until = self.busy_until.max(env.now) + work.cost() * env.settings.cpu_cost;
+impl Host {
+    /// When the shard takes its next step, unless it's paused.
+    fn runs_at(&self) -> Time {
+        self.wake_at.max(self.busy_until)
+    }
+}
+
+impl<'a> System<'a> {
+    fn new(env: &'a mut Env, caller: Caller, host: &'a mut Host) -> Self {
+        Self { env, caller, host, stale: Cell::new(None), line: None }
+    }
+
+    fn read_clocks(&self) -> Now {
+        self.stale.take().unwrap_or_else(|| self.caller.clock.read(self.env.now))
+    }
+
+    fn note_unflushed(&mut self, journal: &Journal) {
+        let most = &mut self.env.history.processes[self.caller.process].unflushed_bytes_max;
+        *most = (journal.batch.len() + self.host.flushes.bytes()).max(*most);
+    }
+
+    fn work(&mut self, work: Work) {
+        if self.env.settings.cpu_cost > 0 {
+            self.host.busy_until =
+                self.host.busy_until.max(self.env.now) + work.cost() * self.env.settings.cpu_cost;
         }
     }
 
-    fn note_commits(&mut self, env: &mut Env) {
-        for (cell, known) in self.committed.iter_mut().enumerate() {
-            let Some(last) = self.engine.last_committed(env.cell_ids[cell]) else { continue };
+    fn note_commits(&mut self, engine: &Engine) {
+        for (cell, known) in self.host.committed.iter_mut().enumerate() {
+            let Some(last) = engine.last_committed(self.env.cell_ids[cell]) else { continue };
             assert!(last.index + 1 >= *known, "a commit was taken back");
             if std::mem::replace(known, last.index + 1) <= last.index {
-                let commit = Commit { at: env.now, node: self.caller.node, last };
-                env.history.cells[cell].commits.push(commit);
+                let commit = Commit { at: self.env.now, node: self.caller.node, last };
+                self.env.history.cells[cell].commits.push(commit);
             }
         }
     }
 
-    fn record_loss(&self, env: &mut Env, cell: CellId) {
-        let number = env.cell_number(cell);
-        env.history.cells[number].losses_accepted.push((self.caller.node, env.now..Time::MAX));
-        self.record_end_of_loss(env, cell);
+    fn record_loss(&mut self, engine: &Engine, cell: CellId) {
+        let number = self.env.cell_number(cell);
+        self.env.history.cells[number]
+            .losses_accepted
+            .push((self.caller.node, self.env.now..Time::MAX));
+        self.record_end_of_loss(engine, cell);
     }
 
-    fn record_end_of_loss(&self, env: &mut Env, cell: CellId) {
-        let number = env.cell_number(cell);
-        for (node, span) in &mut env.history.cells[number].losses_accepted {
-            let is_active =
-                || self.engine.cell_status(cell).is_some_and(|it| it.phase == Phase::Active);
+    fn record_end_of_loss(&mut self, engine: &Engine, cell: CellId) {
+        let number = self.env.cell_number(cell);
+        for (node, span) in &mut self.env.history.cells[number].losses_accepted {
+            let is_active = || engine.cell_status(cell).is_some_and(|it| it.phase == Phase::Active);
             if *node == self.caller.node && span.end == Time::MAX && is_active() {
-                span.end = env.now;
+                span.end = self.env.now;
             }
         }
     }

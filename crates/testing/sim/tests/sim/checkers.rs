@@ -408,6 +408,8 @@ fn poll_lost_on_a_healthy_cell() {
     breaks(Promise::RightReplies, |history| {
         let last = history.requests.iter().rposition(|it| !it.is_write).unwrap();
         *reply(history, last) = Reply::Silence;
+        // A write behind it could excuse that.
+        history.requests.truncate(last + 1);
     });
 }
 

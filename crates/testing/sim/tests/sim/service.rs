@@ -50,7 +50,7 @@ fn no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing() {
 #[test]
 fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
     let mut losses = Vec::new();
-    for (seed, node) in (0..).zip([A, B, C]) {
+    for (seed, node) in (0..24).zip([A, B, C].into_iter().cycle()) {
         let mut world = plant(Settings::default(), seed);
         let mut polls = Vec::new();
         for stall in (20..130).step_by(3).chain([450]) {

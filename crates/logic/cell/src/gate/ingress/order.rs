@@ -30,6 +30,8 @@ use crate::slab::{Handle, OpenPoll, Pending, Slab};
 
 /// What a write that passes a poll needs for its commit and its answer's way back.
 const PASSING_MARGIN: Duration = Duration::from_millis(15);
+/// What a write that has just committed, and the poll behind it, need at a prompt controller.
+const LOOK_AHEAD: Duration = Duration::from_millis(2);
 /// Past this many requests of one cell, a connection gets only its share of room for polls.
 const REQUESTS_MAX: usize = 1 << 13;
 /// Bounds the work for each answer. Only a station with ids has a deeper pipeline, and it needs no excuse.
@@ -51,6 +53,7 @@ pub(super) struct ConnectionOrder {
     /// Nor does it pass any before this, and by how much commits were last seen to be late.
     spares_until: Instant,
     commit_delay: Duration,
+    swept_at: Instant,
 }
 
 /// What may now happen to a request.
@@ -126,6 +129,7 @@ impl ConnectionOrder {
             spared: 0,
             spares_until,
             commit_delay,
+            swept_at: Instant::default(),
         }
     }
 
@@ -327,11 +331,13 @@ impl ConnectionOrder {
         has_leader: bool,
         sequence: u64,
     ) -> Option<Release> {
+        // A write passes a poll only in a sweep, which has just looked at the commits.
+        let sweep_at = now + Duration::from_nanos(u64::from(self.swept_at < now));
         while let Some(&id) = self.ready.first() {
             let at = self.place_of(id).expect("a listed connection is kept");
             let connection = &mut self.connections[at];
             let spared = if has_leader { self.spared } else { Turn::MAX };
-            let spared = (spared, self.spares_until);
+            let spared = (spared, self.spares_until.max(sweep_at));
             let release = connection.next(polls, now, spared, sequence, &mut self.due_at);
             if let Some(release) = release {
                 self.len -= usize::from(!matches!(release, Release::Poll(..)));
@@ -346,6 +352,7 @@ impl ConnectionOrder {
 
     /// Has [`Self::next`] look at all that may have run out of time.
     pub(super) fn sweep(&mut self, now: Instant) {
+        self.swept_at = now;
         if self.due_at <= now {
             self.due_at = Instant::NEVER;
             self.tidy(now);
@@ -465,6 +472,10 @@ impl ConnectionState {
                 Some(&(turn, _)) if !has_come(write.cutoff) => {
                     let is_free = self.released.first().is_none_or(|it| it.effect.turn > turn);
                     let is_spared = turn <= spared || turn < self.spared && is_free;
+                    if !is_free {
+                        // Only a sweep sees that the write ahead of the poll is slow to commit.
+                        has_come(write.patient_until - LOOK_AHEAD);
+                    }
                     if is_spared || !has_come(write.patient_until.max(spares_until)) {
                         return None;
                     }

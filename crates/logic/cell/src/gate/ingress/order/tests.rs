@@ -172,6 +172,7 @@ fn a_poll_that_a_write_has_passed_is_given_up_only_if_that_write_has_run() {
     for (has_run, expected) in [(true, vec![-2, 4]), (false, vec![2])] {
         let mut rig = Rig::with(&[WRITE, BLOCK, WRITE]);
         assert_eq!(rig.released(), [1]);
+        assert_eq!((rig.wait(), rig.released()), (25 * MS, vec![]));
         assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![3]));
         rig.end_write(100, false);
         assert_eq!(rig.released(), [0; 0]);
@@ -186,6 +187,7 @@ fn a_poll_that_a_write_has_passed_is_given_up_only_if_that_write_has_run() {
 fn a_poll_that_a_write_of_unknown_fate_has_passed_is_never_sent() {
     let mut rig = Rig::with(&[WRITE, BLOCK, WRITE]);
     assert_eq!(rig.released(), [1]);
+    assert_eq!((rig.wait(), rig.released()), (25 * MS, vec![]));
     assert_eq!((rig.wait(), rig.released()), (27 * MS, vec![3]));
     assert_eq!((rig.wait(), rig.released()), (45 * MS, vec![]));
     assert_eq!((rig.wait(), rig.released()), (1050 * MS, vec![-2]));

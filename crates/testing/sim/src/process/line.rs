@@ -1,6 +1,6 @@
-//! A process's line to one controller: the real [`qgate_device::Line`], on the sockets of [`tcp`].
+//! The sockets of a process's lines, which [`tcp`] models.
 //!
-//! What the line sends waits in an outbox until the process's next step, so that a pause or a crash
+//! What a line sends waits in an outbox until the process's next step, so that a pause or a crash
 //! can fall between the line's last look at the clock and the system call.
 //!
 //! [`tcp`]: crate::tcp
@@ -9,100 +9,47 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use qgate_cell::{ControllerId, Instant, Now};
+use qgate_cell::Instant;
 use qgate_chain::WriteRef;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
 use qgate_fence::slew_max;
 use qgate_modbus::{Access, Frame, classify};
 
-use crate::clock::{Clock, Time};
+use super::System;
+use super::cpu::Work;
+use crate::clock::Clock;
 use crate::env::{Env, trace};
-use crate::field::Caller;
-use crate::process::Engine;
 use crate::tcp::{Socket, State};
 
-pub(crate) struct Line {
-    pub(crate) id: ControllerId,
-    line: qgate_device::Line<Engine>,
-    table: SocketTable,
-    /// The records of the writes in the outbox, in order.
+/// The number of each open socket of a line, by its id.
+pub(super) type LineSockets = [Option<usize>; SocketId::COUNT_MAX];
+
+/// What a line has sent in the last step.
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// Each with the number of its socket.
+    frames: Vec<(usize, Vec<u8>)>,
+    /// The records of the writes among them, in order.
     writes: Vec<WriteRef>,
 }
 
-/// What a line needs of its process for one step.
-pub(crate) struct Step<'a> {
-    pub(crate) env: &'a mut Env,
-    pub(crate) engine: &'a mut Engine,
-    pub(crate) caller: Caller,
-    pub(crate) now: Now,
-}
-
-struct SocketTable {
-    controller: usize,
-    /// The number of each open socket, by its id.
-    open: [Option<usize>; SocketId::COUNT_MAX],
-    /// Frames, each with the number of its socket.
-    outbox: Vec<(usize, Vec<u8>)>,
-}
-
-struct ModelledSockets<'a> {
-    env: &'a mut Env,
-    caller: Caller,
-    table: &'a mut SocketTable,
-}
-
-impl Line {
-    pub(crate) fn new(env: &mut Env, id: ControllerId, controller: usize, caller: Caller) -> Self {
-        let settings = env.settings.line_settings();
-        let open = [None; SocketId::COUNT_MAX];
-        let mut table = SocketTable { controller, open, outbox: Vec::new() };
-        let sockets = &mut ModelledSockets { env, caller, table: &mut table };
-        Self { id, line: qgate_device::Line::new(id, settings, sockets), table, writes: Vec::new() }
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.line.is_full()
-    }
-
-    pub(crate) fn sockets(&self) -> impl Iterator<Item = usize> {
-        self.table.open.into_iter().flatten()
-    }
-
-    pub(crate) fn holds_write(&self) -> bool {
+impl Outbox {
+    pub(super) fn holds_write(&self) -> bool {
         !self.writes.is_empty()
     }
 
-    /// When the line is next to be driven.
-    pub(crate) fn due(&self, clock: &Clock) -> Time {
-        clock.when(self.line.wake_at())
+    pub(super) fn note_writes(&mut self, writes: &mut Vec<WriteRef>) {
+        self.writes.append(writes);
     }
 
-    pub(crate) fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
-        self.line.handle_ready(socket, is_ending);
-    }
-
-    /// Takes the answers that have come on the connection for writes.
-    pub(crate) fn receive(&mut self, Step { env, engine, caller, now }: Step<'_>) {
-        self.line.receive(
-            now,
-            &mut ModelledSockets { env, caller, table: &mut self.table },
-            engine,
-        );
-    }
-
-    /// Drives the line, and says whether it has left something in the outbox.
-    pub(crate) fn drive(&mut self, Step { env, engine, caller, now }: Step<'_>) -> bool {
-        self.line.set_write_source(engine.write_source(self.id));
-        self.line.drive(now, &mut ModelledSockets { env, caller, table: &mut self.table }, engine);
-        self.writes.append(&mut engine.journal().sending);
-        !self.table.outbox.is_empty()
-    }
-
-    /// Hands the outbox to the kernel.
-    pub(crate) fn send(&mut self, env: &mut Env, clock: &Clock) {
+    /// Hands it to the kernel, and says whether it held anything.
+    pub(super) fn send(&mut self, env: &mut Env, clock: &Clock) -> bool {
+        if self.frames.is_empty() {
+            return false;
+        }
         let mut writes = self.writes.drain(..);
-        for (socket, frame) in self.table.outbox.drain(..) {
+        for (socket, frame) in self.frames.drain(..) {
             let pdu = Frame::parse(&frame).ok().flatten().expect("the line sends whole frames").pdu;
             let write = (classify(pdu) != Ok(Access::Read)).then(|| writes.next()).flatten();
             if let Some(write) = write {
@@ -111,12 +58,23 @@ impl Line {
             env.field.sockets[socket].sent_at = Some(clock.read(env.now).instant);
             env.send_request(socket, write, &frame);
         }
+        true
     }
 }
 
-impl ModelledSockets<'_> {
+impl System<'_> {
+    fn controller(&self) -> usize {
+        self.line.expect("the shard has chosen a line")
+    }
+
+    fn slot(&mut self, id: SocketId) -> &mut Option<usize> {
+        let controller = self.controller();
+        &mut self.host.lines[controller][id.0]
+    }
+
     fn number(&self, id: SocketId) -> usize {
-        self.table.open[id.0].expect("a line uses only the sockets that it has dialled")
+        self.host.lines[self.controller()][id.0]
+            .expect("a line uses only the sockets that it has dialled")
     }
 
     fn socket(&self, id: SocketId) -> &Socket {
@@ -129,12 +87,12 @@ impl ModelledSockets<'_> {
     }
 
     fn bytes_in_outbox(&self, id: SocketId) -> u64 {
-        let own = self.table.outbox.iter().filter(|&&(socket, _)| socket == self.number(id));
+        let own = self.host.outbox.frames.iter().filter(|&&(socket, _)| socket == self.number(id));
         own.map(|(_, frame)| frame.len() as u64).sum()
     }
 }
 
-impl Sockets for ModelledSockets<'_> {
+impl Sockets for System<'_> {
     fn now(&self) -> Instant {
         self.caller.clock.read(self.env.now).instant
     }
@@ -143,11 +101,12 @@ impl Sockets for ModelledSockets<'_> {
 
     fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         let port = dial.source.map(|source| source.port());
-        let socket = self.env.connect(self.caller, self.table.controller, id, port, dial.is_ping);
+        let socket = self.env.connect(self.caller, self.controller(), id, port, dial.is_ping);
         self.env.field.sockets[socket].is_shared = dial.is_shared;
         let own = Ipv4Addr::UNSPECIFIED.into();
         let address = dial.source.filter(|_| dial.is_shared).map_or(own, |source| source.ip());
-        assert_eq!(self.table.open[id.0].replace(socket), None, "the socket was open");
+        assert_eq!(self.slot(id).replace(socket), None, "the socket was open");
+        self.work(Work::Dial);
         let settings = &self.env.settings;
         Ok(SocketPath {
             source: SocketAddr::new(address, self.socket(id).port),
@@ -187,7 +146,7 @@ impl Sockets for ModelledSockets<'_> {
         let mut rest = bytes;
         while let Ok(Some(frame)) = Frame::parse(rest) {
             let frame = rest.split_off(..frame.wire_len()).expect("the frame is in there");
-            self.table.outbox.push((self.number(id), frame.to_vec()));
+            self.host.outbox.frames.push((self.number(id), frame.to_vec()));
         }
         Ok(bytes.len() - rest.len())
     }
@@ -220,8 +179,9 @@ impl Sockets for ModelledSockets<'_> {
 
     fn close(&mut self, id: SocketId) {
         let socket = self.number(id);
-        self.table.open[id.0] = None;
-        self.table.outbox.retain(|&(other, _)| other != socket);
+        *self.slot(id) = None;
+        self.work(Work::Dial);
+        self.host.outbox.frames.retain(|&(other, _)| other != socket);
         self.env.disconnect(socket, Duration::ZERO);
     }
 

@@ -1,0 +1,85 @@
+//! One event loop's share of a node: an engine with some of the cells, their stations and their
+//! lines, and the turn that serves them all.
+//!
+//! A [`Shard`] has no I/O or clock of its own. It reaches its machine through [`Io`], which the
+//! node implements with system calls and the simulator with models, so both run the same turn.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `turn` | The stages of a turn, in their order |
+//! | `waiting` | The rest and the sleep between two turns |
+//! | `timers` | All that can end a sleep |
+//! | `lines` | Which controller's line is driven next |
+
+#![forbid(unsafe_code)]
+
+mod io;
+mod lines;
+mod timers;
+mod turn;
+mod waiting;
+
+use std::time::Duration;
+
+use qgate_cell::{ControllerId, Engine, Instant, Journal, Now};
+use qgate_config::Controller;
+use qgate_device::Report;
+use qgate_load::Pace;
+
+pub use self::io::{Io, Progress, Ready};
+use self::lines::Lines;
+pub use self::timers::Timer;
+pub use self::turn::Stage;
+use self::turn::Turn;
+use self::waiting::Waiting;
+
+/// An engine, and all that decides when it gets which input.
+pub struct Shard<J: Journal> {
+    /// Its owner gives it cells and orders, in [`Io::take_commands`] or between two turns.
+    pub engine: Engine<J>,
+    lines: Lines<J>,
+    pace: Pace,
+    turn: Turn,
+    waiting: Waiting,
+    sweep_at: Instant,
+    is_leaving: bool,
+}
+
+impl<J: Journal> Shard<J> {
+    /// A shard without lines.
+    pub fn new(now: Now, engine: Engine<J>, pace: Pace) -> Self {
+        Self {
+            engine,
+            lines: Lines::new(),
+            pace,
+            turn: Turn::default(),
+            waiting: Waiting::new(now),
+            sweep_at: now.instant,
+            is_leaving: false,
+        }
+    }
+
+    /// Keeps lines for exactly these controllers from now on. The engine must have them already,
+    /// and must still have the cells of those that go, which hand back what they have in flight.
+    pub fn set_lines(&mut self, io: &mut impl Io<J>, controllers: &[(ControllerId, &Controller)]) {
+        let beats = controllers.iter().map(|&(id, _)| self.engine.timing_of(id).beat());
+        self.waiting.sleep_max = beats.min().unwrap_or(Duration::MAX);
+        self.lines.set_controllers(io, &mut self.engine, controllers);
+    }
+
+    /// What a controller's line knows of its device.
+    pub fn line_report(&self, now: Instant, controller: ControllerId) -> Report {
+        self.lines.report(now, controller)
+    }
+
+    /// Hands over every cell. It takes no more requests, or it would never be rid of them.
+    pub fn begin_leaving(&mut self, now: Now) {
+        self.engine.begin_leaving(now);
+        self.is_leaving = true;
+    }
+
+    /// Whether it has begun to leave.
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+}

@@ -1,0 +1,204 @@
+//! One turn: everything in, then time, then everything out. All that a turn takes in shares one
+//! flush, one packet to each peer, and one send to each controller and each station.
+//!
+//! The turn is a table of stages, and each stage takes one or more steps. The node runs them in one
+//! go. The simulator runs them one at a time, so that a pause or a crash can fall between any two.
+
+use std::time::Duration;
+
+use qgate_cell::{Event, Instant, Journal, Now};
+use qgate_load::Gaps;
+
+use crate::{Io, Progress, Shard};
+
+/// How often the shard looks for what has no timer of its own.
+const SWEEP_GAP: Duration = Duration::from_millis(250);
+
+/// Commits and answers come first, and new requests last.
+const TURN: [Stage; 20] = [
+    Stage::Rest,
+    Stage::Sleep,
+    Stage::Wake,
+    Stage::ServeBusy,
+    Stage::Notices,
+    Stage::Commands,
+    Stage::ReadPeers,
+    Stage::Answers,
+    Stage::Requests,
+    Stage::Addresses,
+    Stage::Time,
+    Stage::Flush,
+    // A peer must get a leaving node's connections along with its word that it has left.
+    Stage::Events,
+    // Writes wait for the peers several times, and for a controller once.
+    Stage::WritePeers,
+    Stage::PollBusy,
+    Stage::Serve,
+    Stage::Events,
+    Stage::Replies,
+    Stage::Receipts,
+    Stage::KeepHouse,
+];
+
+/// One part of a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Ignores the sockets until the next turn is due, apart from those of long queues.
+    Rest,
+    /// Waits for news or a timer.
+    Sleep,
+    /// Tells the owner of each socket that has news.
+    Wake,
+    /// Drives the lines if a controller had a queue, which would otherwise stand idle.
+    ServeBusy,
+    /// Takes the store's notices.
+    Notices,
+    /// Takes other threads' commands.
+    Commands,
+    /// Takes the peers' packets.
+    ReadPeers,
+    /// Takes the controllers' answers to writes.
+    Answers,
+    /// Takes the stations' requests.
+    Requests,
+    /// Takes the news about addresses.
+    Addresses,
+    /// Sets the pace, and runs the timers.
+    Time,
+    /// Hands the store a batch.
+    Flush,
+    /// Acts on the engine's events.
+    Events,
+    /// Sends packets to the peers.
+    WritePeers,
+    /// Asks again which sockets have news, if a controller had a queue.
+    PollBusy,
+    /// Drives the lines.
+    Serve,
+    /// Sends replies to the stations.
+    Replies,
+    /// Tells the engine what became of those.
+    Receipts,
+    /// Pings, probes and sweeps.
+    KeepHouse,
+}
+
+/// What the steps of one turn pass on to each other.
+#[derive(Default)]
+pub(crate) struct Turn {
+    /// Where the next step is in [`TURN`].
+    place: usize,
+    began: Instant,
+    has_busy_controller: bool,
+    /// The time for which the timers ran.
+    now: Now,
+    gaps: Gaps,
+}
+
+impl Turn {
+    /// The next turn starts no earlier, unless this one leaves work undone.
+    pub(crate) fn rests_until(&self) -> Instant {
+        self.began + self.gaps.turn
+    }
+}
+
+impl<J: Journal> Shard<J> {
+    /// Waits until there is something to do, and then does one turn's worth.
+    pub fn turn<I: Io<J>>(&mut self, io: &mut I) -> Result<(), I::Error> {
+        while self.step(io)? == Progress::More {}
+        Ok(())
+    }
+
+    /// The stage that the next step belongs to.
+    pub fn stage(&self) -> Stage {
+        TURN[self.turn.place]
+    }
+
+    /// Takes the next step, and says whether it has ended the turn.
+    pub fn step<I: Io<J>>(&mut self, io: &mut I) -> Result<Progress, I::Error> {
+        if self.go_on(io, self.stage())? == Progress::More {
+            return Ok(Progress::More);
+        }
+        self.turn.place = (self.turn.place + 1) % TURN.len();
+        Ok(Progress::more_if(self.turn.place > 0))
+    }
+
+    fn go_on<I: Io<J>>(&mut self, io: &mut I, stage: Stage) -> Result<Progress, I::Error> {
+        match stage {
+            Stage::Rest => return self.rest(io),
+            Stage::Sleep => self.sleep(io)?,
+            Stage::Wake => self.wake(io),
+            Stage::ServeBusy | Stage::PollBusy if !self.turn.has_busy_controller => {}
+            Stage::ServeBusy | Stage::Serve => return Ok(self.lines.drive(io, &mut self.engine)),
+            Stage::Notices => return io.take_notices(&mut self.engine),
+            Stage::Commands => return io.take_commands(self),
+            Stage::ReadPeers => return Ok(io.read_peers(&mut self.engine).1),
+            Stage::Answers => return Ok(self.lines.receive(io, &mut self.engine)),
+            Stage::Requests if self.is_leaving => {}
+            Stage::Requests => return Ok(io.read_stations(&mut self.engine)),
+            Stage::Addresses => io.take_standings(&mut self.engine, io.now()),
+            Stage::Time => self.handle_time(io),
+            Stage::Flush => {
+                if let Some(urgency) = self.engine.poll_flush(self.turn.now) {
+                    io.flush(self.engine.journal(), urgency, self.turn.gaps.flush);
+                }
+            }
+            Stage::Events => self.handle_events(io),
+            Stage::WritePeers => return Ok(io.write_peers(&mut self.engine)),
+            Stage::PollBusy => self.poll_sockets(io)?,
+            Stage::Replies => return Ok(io.write_stations(&mut self.engine)),
+            Stage::Receipts => self.engine.handle_replies_sent(),
+            Stage::KeepHouse => self.keep_house(io),
+        }
+        Ok(Progress::Done)
+    }
+
+    fn wake(&mut self, io: &mut impl Io<J>) {
+        self.end_sleep(io);
+        qgate_tally::Step::Turn.count();
+        self.turn.began = io.instant();
+        self.turn.has_busy_controller = std::mem::take(&mut self.lines.longest_queue) > 0;
+    }
+
+    /// Fits the turn to how the cores are being used, and runs the timers.
+    fn handle_time(&mut self, io: &mut impl Io<J>) {
+        let now = io.now();
+        self.pace.handle_busy(now.instant, io.busy_stations());
+        self.pace.handle_cores(io.cores());
+        io.set_real_time(self.pace.is_real_time());
+        (self.turn.now, self.turn.gaps) = (now, self.pace.gaps(now.instant));
+        self.engine.set_poll_gap(self.turn.gaps.poll);
+
+        io.time_stations(now.instant, self.engine.timing());
+        self.engine.handle_time(now);
+        self.lines.handle_time(now.instant);
+    }
+
+    fn handle_events(&mut self, io: &mut impl Io<J>) {
+        self.prefetch_for_events(io);
+        while let Some(event) = self.engine.poll_event() {
+            match event {
+                Event::Attend(controller) => self.lines.attend(controller),
+                event => io.handle_event(&mut self.engine, event),
+            }
+        }
+    }
+
+    fn prefetch_for_events(&self, io: &impl Io<J>) {
+        for event in self.engine.peek_events() {
+            if let Event::Attend(controller) = *event {
+                self.lines.prefetch(io, controller);
+            }
+        }
+        io.prefetch_replies(&self.engine);
+    }
+
+    fn keep_house(&mut self, io: &mut impl Io<J>) {
+        let now = self.turn.now.instant;
+        io.watch_stations(now);
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_GAP;
+            io.sweep(&self.engine, now);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What a shard does between two turns: it rests, sleeps, and asks which sockets have news.
+
+use std::time::Duration;
+
+use qgate_cell::{Journal, Now};
+
+use crate::{Io, Progress, Ready, Shard};
+
+/// A rest is broken this often for a controller with a long queue. Most take one request at a time.
+const REST_STEP: Duration = Duration::from_micros(200);
+/// A shorter queue is gone after the next two turns.
+const LONG_QUEUE: usize = 4;
+
+pub(crate) struct Waiting {
+    /// Requests may be dated from before a sleep, so each is short beside every controller's deadline.
+    pub(crate) sleep_max: Duration,
+    rest: Rest,
+    /// The thread has given up its core since the last turn.
+    has_yielded: bool,
+    /// News has been taken that only the next turn will act on.
+    has_news: bool,
+    /// When the kernel was last asked for news.
+    asked_at: Now,
+    /// It has reported everything that happened before this.
+    quiet_at: Now,
+    ready: Vec<Ready>,
+}
+
+/// The next step of a rest.
+#[derive(Clone, Copy)]
+enum Rest {
+    Nap,
+    Poll,
+    Serve,
+}
+
+impl Waiting {
+    pub(crate) fn new(now: Now) -> Self {
+        Self {
+            sleep_max: Duration::MAX,
+            rest: Rest::Nap,
+            has_yielded: false,
+            has_news: false,
+            asked_at: now,
+            quiet_at: now,
+            ready: Vec::new(),
+        }
+    }
+}
+
+impl<J: Journal> Shard<J> {
+    /// Ignores the sockets until the next turn is due. Whoever sends to a resting shard doesn't pay
+    /// for waking it.
+    pub(crate) fn rest<I: Io<J>>(&mut self, io: &mut I) -> Result<Progress, I::Error> {
+        self.waiting.rest = match self.waiting.rest {
+            Rest::Nap if !self.waiting.has_yielded && self.is_behind(io) => {
+                return Ok(Progress::Done);
+            }
+            Rest::Nap => {
+                let left = self.turn.rests_until().since(io.instant());
+                self.waiting.has_yielded |= !left.is_zero();
+                if self.lines.longest_queue < LONG_QUEUE || left <= REST_STEP * 3 / 2 {
+                    io.rest(left);
+                    return Ok(Progress::Done);
+                }
+                io.rest(REST_STEP);
+                Rest::Poll
+            }
+            Rest::Poll => {
+                self.poll_sockets(io)?;
+                Rest::Serve
+            }
+            Rest::Serve => match self.lines.drive(io, &mut self.engine) {
+                Progress::More => Rest::Serve,
+                Progress::Done => Rest::Nap,
+            },
+        };
+        Ok(Progress::More)
+    }
+
+    /// Waits until there is something to do.
+    pub(crate) fn sleep<I: Io<J>>(&mut self, io: &mut I) -> Result<(), I::Error> {
+        let has_requests = !self.is_leaving && io.station_input().1;
+        let has_work = self.waiting.has_news || has_requests || self.is_behind(io);
+        let (now, mut timeout) = (io.now(), Duration::ZERO);
+        if !has_work {
+            timeout = self.next_timer(io).0.since(now.instant).min(self.waiting.sleep_max);
+        }
+        self.waiting.has_yielded |= !timeout.is_zero();
+        self.waiting.asked_at = now;
+        io.wait(timeout)
+    }
+
+    pub(crate) fn end_sleep(&mut self, io: &mut impl Io<J>) {
+        self.take_news(io);
+        self.pace.begin_turn(std::mem::take(&mut self.waiting.has_yielded));
+        self.waiting.has_news = false;
+    }
+
+    /// Hands out all the news that the kernel has.
+    pub(crate) fn poll_sockets<I: Io<J>>(&mut self, io: &mut I) -> Result<(), I::Error> {
+        self.waiting.asked_at = io.now();
+        io.wait(Duration::ZERO)?;
+        self.take_news(io);
+        Ok(())
+    }
+
+    /// Whether the last turn's budgets left work undone.
+    fn is_behind(&self, io: &impl Io<J>) -> bool {
+        self.lines.is_behind() || !self.is_leaving && io.station_input().0
+    }
+
+    fn take_news(&mut self, io: &mut impl Io<J>) {
+        let Waiting { ready, has_news, asked_at, quiet_at, .. } = &mut self.waiting;
+        *has_news |= io.take_news(ready);
+        for &news in ready.iter() {
+            match news {
+                Ready::Line { line, .. } => self.lines.prefetch_slot(io, line),
+            }
+        }
+        for news in ready.drain(..) {
+            match news {
+                Ready::Line { line, socket, is_ending } => {
+                    self.lines.handle_ready(line, socket, is_ending);
+                }
+            }
+        }
+        *quiet_at = *asked_at;
+    }
+}

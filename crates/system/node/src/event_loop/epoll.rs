@@ -1,0 +1,66 @@
+//! Asks the kernel which of an event loop's sockets have news.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+
+use super::{EVENTS_MAX, System};
+use crate::clock;
+use crate::lines::LineSockets;
+use crate::source::EventSource;
+
+impl System {
+    /// Gathers all the events that `epoll` has. If there are none, it waits for one for up to `sleep`.
+    pub(super) fn await_sockets(&mut self, sleep: Duration) -> io::Result<()> {
+        // The timeout of `epoll` has only whole milliseconds, so a shorter sleep takes a call of its own.
+        let mut timeout = Duration::from_millis(sleep.as_millis() as u64);
+        if timeout.is_zero() && !sleep.is_zero() {
+            let (epoll, timeout) = (self.poll.registry().as_fd(), sleep.try_into().ok());
+            match poll(&mut [PollFd::new(&epoll, PollFlags::IN)], timeout.as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        loop {
+            let now = clock::now();
+            match self.poll.poll(&mut self.events, Some(std::mem::take(&mut timeout))) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            let count = self.note_readiness();
+            self.has_events |= count > 0;
+            if count < EVENTS_MAX {
+                self.quiet_at = now;
+                return Ok(());
+            }
+        }
+    }
+
+    fn note_readiness(&mut self) -> usize {
+        for event in &self.events {
+            if let EventSource::Station(slot) = event.token().into() {
+                self.stations.prefetch_slot(slot);
+            }
+        }
+        for event in &self.events {
+            match event.token().into() {
+                EventSource::Wakeup => {}
+                EventSource::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
+                EventSource::Station(slot) => {
+                    self.stations.handle_event(slot, event, self.quiet_at)
+                }
+                EventSource::Peer(slot) => self.peers.handle_event(slot, event),
+                EventSource::Line(number) => self.news.push(LineSockets::news(number, event)),
+                EventSource::Ping(slot) => {
+                    if self.pings.is_answered(slot) {
+                        self.stations.handle_ping_answered(clock::instant());
+                    }
+                }
+            }
+        }
+        self.events.iter().count()
+    }
+}
