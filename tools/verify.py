@@ -25,14 +25,16 @@ import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-TERM, WRITE_1, WRITE_2, WRITE_3, OUTCOMES, NOTE = 1, 2, 7, 12, 3, 6
+OUTCOMES, NOTE, TERMS = 3, 6, (1, 15)
+WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
 LOSS_ACCEPTED = 8
-IN_DOUBT, DROPPED = 0, 1
+FORMATS = range(1, 6)
+IN_DOUBT, DROPPED, REPEAT, FIRST_RECEIPT = 0, 1, 6, 16
 SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = {1: 9, 13: 1} | dict.fromkeys((2, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14), 17)
+TIME_OFFSETS = dict.fromkeys((2, *range(4, 23)), 17) | {1: 9, 15: 9, 13: 1, 17: 1}
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
-PDU_HEADS, PDU_DATA, WHOLE = 16, 17, 18
+PDU_HEADS, PDU_DATA, WHOLE, ORDINAL, SETTLED, OTHERS = 16, 17, 18, 19, 21, 23
 
 
 class NotIntact(Exception):
@@ -125,16 +127,18 @@ class Reader:
 class Flow:
     kind: int
     incarnation: bytes
-    fixed: bytes
+    # The bytes between the time and the ordinal, and between that and the transaction id.
+    fixed: tuple[bytes, bytes]
+    ordinal: int | None
     transaction: int
 
 
 class Columns:
     """Rebuilds the bodies of one block."""
 
-    def __init__(self, packed: bytes) -> None:
+    def __init__(self, packed: bytes, width: int) -> None:
         plain = Reader(zstandard.decompress(packed))
-        lengths = [plain.unsigned(4) for _ in range(19)]
+        lengths = [plain.unsigned(4) if column < width else 0 for column in range(25)]
         self.columns = [Reader(plain.take(length)) for length in lengths]
         self.flows: list[Flow] = []
         self.sequences: dict[bytes, int] = {}
@@ -144,12 +148,12 @@ class Columns:
         op = self.number(OP)
         if op == 0:
             body = self.whole()
-            if body[0] in (WRITE_1, WRITE_2, WRITE_3):
+            if body[0] in WRITES:
                 self.start_flow(body)
             return body
         if op <= 2:
             count = 1 if op == 1 else self.number(CODE)
-            return bytes([OUTCOMES]) + b"".join(self.outcome() for _ in range(count))
+            return bytes([OUTCOMES]) + b"".join(self.statement() for _ in range(count))
         return self.write(self.flows[op - 3])
 
     def start_flow(self, body: bytes) -> None:
@@ -159,27 +163,47 @@ class Columns:
         start = fields.offset
         if fields.unsigned(1) & 2:  # flags, and then retry_of or early_ms
             fields.take(8 if body[0] == WRITE_1 else 4)
+        fields.take(4 if body[0] == WRITE_5 else 0)  # the session's number
+        before = fields.data[start : fields.offset]
+        ordinal = fields.unsigned(4) if body[0] == WRITE_5 else None
+        start = fields.offset
+        if body[0] == WRITE_5 and fields.unsigned(1) & 128:  # style, and then a certificate
+            fields.take(fields.unsigned(1))
+            fields.take(fields.unsigned(1))
         fields.take(6 if fields.unsigned(1) == 4 else 18)  # station
-        if body[0] == WRITE_3:
+        if body[0] in (WRITE_3, WRITE_5):
             fields.take(fields.unsigned(1))  # the station's name
         fields.take(fields.unsigned(1) + 1)  # controller and unit
-        fixed = fields.data[start : fields.offset]
-        self.flows.append(Flow(body[0], incarnation, fixed, fields.unsigned(2)))
+        fixed = before, fields.data[start : fields.offset]
+        self.flows.append(Flow(body[0], incarnation, fixed, ordinal, fields.unsigned(2)))
 
     def write(self, flow: Flow) -> bytes:
         sequence = (self.sequences[flow.incarnation] + self.number(SEQUENCE)) % 2**64
         self.sequences[flow.incarnation] = sequence
         self.time = (self.time + self.signed(TIME)) % 2**64
-        flow.transaction = (flow.transaction + self.number(TRANSACTION)) % 2**16
+        step, ordinal = self.number(TRANSACTION), b""
+        flow.transaction = (flow.transaction + step) % 2**16
+        if flow.ordinal is not None:
+            flow.ordinal = (flow.ordinal + (self.number(ORDINAL) or step + 1) - 1) % 2**32
+            ordinal = struct.pack(">I", flow.ordinal)
         length = self.number(LENGTH)
         pdu = self.columns[PDU_HEADS].take(min(length, 6))
         pdu += self.columns[PDU_DATA].take(length - len(pdu))
         start = struct.pack(">B8sQQ", flow.kind, flow.incarnation, sequence, self.time)
-        return start + flow.fixed + struct.pack(">H", flow.transaction) + pdu
+        return start + ordinal.join(flow.fixed) + struct.pack(">H", flow.transaction) + pdu
 
-    def outcome(self) -> bytes:
+    def statement(self) -> bytes:
+        code = self.number(CODE)
+        if code < 63:
+            return self.outcome(code)
+        index, others = (self.target + self.signed(SETTLED)) % 2**64, self.number(OTHERS)
+        if code == 63:
+            return struct.pack(">QBQ", index, REPEAT, (index - others) % 2**64)
+        return struct.pack(">QBI", index, FIRST_RECEIPT + code - 64, others)
+
+    def outcome(self, code: int) -> bytes:
         self.target = (self.target + self.signed(TARGET)) % 2**64
-        index, code = struct.pack(">Q", self.target), self.number(CODE)
+        index = struct.pack(">Q", self.target)
         if code >= 3:
             return index + (b"\0" if code == 3 else bytes([1, code - 4]))
         wait = self.number(WAIT)
@@ -216,6 +240,7 @@ def link(prev: bytes, body: bytes) -> bytes:
 
 
 def frames(data: bytes, kinds: bytes) -> Iterator[Reader]:
+    """The contents of the frames of these kinds. Each begins with its kind."""
     file = Reader(data)
     while file.offset < len(data):
         length, checksum = file.unsigned(4), file.unsigned(4)
@@ -223,7 +248,7 @@ def frames(data: bytes, kinds: bytes) -> Iterator[Reader]:
         if zlib.crc32(content) != checksum:
             raise NotIntact("a frame fails its checksum")
         if content[0] in kinds:
-            yield Reader(content[1:])
+            yield Reader(content)
 
 
 def parts(folder: Path, length: int) -> Iterator[bytes]:
@@ -245,22 +270,23 @@ def archived_blocks(folder: Path) -> Iterator[Reader]:
     segments = sorted(folder.glob("*.seg"))
     for path in segments:
         data = path.read_bytes()
-        if not data.startswith((b"qgateSG1", b"qgateSG2", b"qgateSG3", b"qgateSG4")):
+        if not data.startswith(tuple(b"qgateSG%d" % version for version in FORMATS)):
             raise NotIntact(f"{path.name} is not a segment")
-        yield from frames(data[8:], b"BDE")
+        yield from frames(data[8:], b"BDEF")
     # Each part begins with a longer copy of the block in which the one before ends.
     growing = parts(folder, len(segments) * SEGMENT_RECORDS)
-    yield from {b.data[:8]: b for part in growing for b in frames(part, b"BDE")}.values()
+    yield from {b.data[1:9]: b for part in growing for b in frames(part, b"BDEF")}.values()
 
 
 def archived_records(folder: Path) -> Iterator[Record]:
     length, head = 0, bytes(32)
     for block in archived_blocks(folder):
+        width = 25 if block.take(1) == b"F" else 19
         first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
         prev, last, checks = block.take(32), block.take(32), block.take(count)
         if (first, prev) != (length, head):
             raise NotIntact(f"record {length} doesn't follow from the one before")
-        columns = Columns(block.rest())
+        columns = Columns(block.rest(), width)
         for check in checks:
             body = columns.body()
             length, head = length + 1, link(head, body)
@@ -275,6 +301,7 @@ def archived_heads(folder: Path) -> Iterator[Head]:
     files = [path for path in sorted(folder.glob("*.heads")) if int(path.stem) < sealed]
     for data in chain((path.read_bytes() for path in files), parts(folder, sealed)):
         for head in frames(data, b"H"):
+            head.take(1)
             length, digest, signature = head.unsigned(8), head.take(32), head.take(64)
             yield Head(head.rest().decode(), length, digest, signature)
 
@@ -285,7 +312,7 @@ def busy_seconds(records: Iterable[Record]) -> int:
     clocks: dict[bytes, int] = {}
     seconds, passed = set[int](), 0
     for record in records:
-        if record.body[0] in (WRITE_1, WRITE_2, WRITE_3):
+        if record.body[0] in WRITES:
             waiting[record.index] = record.body[1:9], record.time() or 0
         for index, code, _ in outcomes(record.body) if record.body[0] == OUTCOMES else []:
             if code == IN_DOUBT or index not in waiting:
@@ -328,6 +355,9 @@ def outcomes(body: bytes) -> Iterator[tuple[int, int, int | None]]:
     fields = Reader(body[1:])
     while fields.offset < len(fields.data):
         index, code = fields.unsigned(8), fields.unsigned(1)
+        if code >= REPEAT:
+            fields.take(8 if code == REPEAT else 4)
+            continue
         fields.take(1 if code == DROPPED else 0)
         yield index, code, fields.unsigned(4) if code > DROPPED else None
         fields.take(fields.unsigned({3: 1, 5: 2}.get(code, 0)))
@@ -335,9 +365,9 @@ def outcomes(body: bytes) -> Iterator[tuple[int, int, int | None]]:
 
 def logged_by(record: Record, arrivals: dict[int, int | None]) -> int | None:
     """A moment by which all records before those in `arrivals` were logged, if this shows one."""
-    if record.body[0] == TERM:
+    if record.body[0] in TERMS:
         return record.time()
-    if record.body[0] in (WRITE_1, WRITE_2, WRITE_3):
+    if record.body[0] in WRITES:
         arrivals[record.index] = record.time()
     elif record.body[0] == OUTCOMES:
         for index, _, wait in outcomes(record.body):
@@ -407,7 +437,7 @@ def read_keys(folder: Path, cell: str) -> Signers:
 def check_export(path: Path, key_folder: Path | None) -> Proof:
     with path.open(encoding="utf-8-sig") as lines:
         manifest = json.loads(next(lines, ""))
-        if manifest["format"] not in [f"qgate export {version}" for version in (1, 2, 3, 4)]:
+        if manifest["format"] not in [f"qgate export {version}" for version in FORMATS]:
             raise NotIntact("this is not an export of a known version")
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
         plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})

@@ -70,6 +70,20 @@ impl<'a> Reader<'a> {
         str::from_utf8(self.counted()?).map_err(|_| DecodeError::Invalid("name"))
     }
 
+    /// UTF-8 to the end of the body.
+    pub(crate) fn text(&mut self) -> Result<&'a str, DecodeError> {
+        str::from_utf8(self.rest()).map_err(|_| DecodeError::Invalid("text"))
+    }
+
+    /// The one of `all` whose place the next byte gives.
+    pub(crate) fn one_of<T: Copy>(
+        &mut self,
+        all: &[T],
+        field: &'static str,
+    ) -> Result<T, DecodeError> {
+        all.get(usize::from(self.u8()?)).copied().ok_or(DecodeError::Invalid(field))
+    }
+
     pub(crate) fn host(&mut self) -> Result<IpAddr, DecodeError> {
         match self.u8()? {
             4 => self.array::<4>().map(IpAddr::from),

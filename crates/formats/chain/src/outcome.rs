@@ -59,11 +59,15 @@ pub enum DropReason {
     Duplicate = 9,
     /// Its time ran out behind a request that the controller had neither answered nor acknowledged.
     ControllerSilent = 10,
+    /// Its value lies outside its limits, or couldn't be held against them.
+    OutOfRange = 11,
+    /// Another request had long been open under its transaction id, so it ended its connection.
+    IdInUse = 12,
+    /// It repeated a write, whose answer it was given.
+    Replayed = 13,
+    /// The plant's revision changed while it was under way.
+    Revised = 14,
 }
-
-/// The list in an outcomes record: pairs of a write's index and its outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Outcomes<'a>(pub(crate) &'a [u8]);
 
 const IN_DOUBT: u8 = 0;
 const DROPPED: u8 = 1;
@@ -182,7 +186,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 15] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -194,6 +198,10 @@ impl DropReason {
         Self::AddressMoved,
         Self::Duplicate,
         Self::ControllerSilent,
+        Self::OutOfRange,
+        Self::IdInUse,
+        Self::Replayed,
+        Self::Revised,
     ];
 
     /// The word in logs and metrics.
@@ -210,6 +218,10 @@ impl DropReason {
             Self::AddressMoved => "address_moved",
             Self::Duplicate => "duplicate",
             Self::ControllerSilent => "controller_silent",
+            Self::OutOfRange => "out_of_range",
+            Self::IdInUse => "id_in_use",
+            Self::Replayed => "replayed",
+            Self::Revised => "revised",
         }
     }
 
@@ -218,56 +230,32 @@ impl DropReason {
         match self {
             Self::Denied | Self::AddressMoved | Self::Duplicate => 2,
             Self::ControllerSilent => 4,
+            Self::OutOfRange | Self::IdInUse | Self::Replayed | Self::Revised => 5,
             _ => 1,
         }
     }
 }
 
-impl<'a> Outcomes<'a> {
-    /// Checks a list made by [`Outcome::encode`].
-    pub fn parse(list: &'a [u8]) -> Result<Self, DecodeError> {
-        let mut reader = Reader(list);
-        while !reader.0.is_empty() {
-            decode_pair(&mut reader)?;
-        }
-        Ok(Self(list))
-    }
-}
-
-impl<'a> Iterator for Outcomes<'a> {
-    type Item = (u64, Outcome<&'a [u8]>);
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let mut reader = Reader(self.0);
-        // `parse` has checked the list, so the only error is its end.
-        let pair = decode_pair(&mut reader).ok()?;
-        self.0 = reader.0;
-        Some(pair)
-    }
-}
-
-fn decode_pair<'a>(reader: &mut Reader<'a>) -> Result<(u64, Outcome<&'a [u8]>), DecodeError> {
-    let index = reader.u64()?;
-    let outcome = match reader.u8()? {
-        IN_DOUBT => Outcome::InDoubt,
-        DROPPED => {
-            let reason = DropReason::ALL.get(usize::from(reader.u8()?));
-            Outcome::Dropped(*reason.ok_or(DecodeError::Invalid("drop reason"))?)
-        }
-        code @ (FORWARDED_ECHO | FORWARDED_PDU | FORWARDED_UNKNOWN | FORWARDED_LONG_PDU) => {
-            Outcome::Forwarded {
-                waited_us: reader.u32()?,
-                answer: match code {
-                    FORWARDED_ECHO => Answer::Echo,
-                    FORWARDED_PDU => Answer::Pdu(reader.counted()?),
-                    FORWARDED_LONG_PDU => {
-                        Answer::Pdu(reader.long(LONG_ANSWER_BYTES_MIN..=LONG_PDU_BYTES_MAX)?)
-                    }
-                    _ => Answer::Unknown,
-                },
+impl<'a> Outcome<&'a [u8]> {
+    #[inline]
+    pub(crate) fn decode(code: u8, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(match code {
+            IN_DOUBT => Self::InDoubt,
+            DROPPED => Self::Dropped(reader.one_of(&DropReason::ALL, "drop reason")?),
+            FORWARDED_ECHO | FORWARDED_PDU | FORWARDED_UNKNOWN | FORWARDED_LONG_PDU => {
+                Self::Forwarded {
+                    waited_us: reader.u32()?,
+                    answer: match code {
+                        FORWARDED_ECHO => Answer::Echo,
+                        FORWARDED_PDU => Answer::Pdu(reader.counted()?),
+                        FORWARDED_LONG_PDU => {
+                            Answer::Pdu(reader.long(LONG_ANSWER_BYTES_MIN..=LONG_PDU_BYTES_MAX)?)
+                        }
+                        _ => Answer::Unknown,
+                    },
+                }
             }
-        }
-        _ => return Err(DecodeError::Invalid("outcome")),
-    };
-    Ok((index, outcome))
+            _ => return Err(DecodeError::Invalid("outcome")),
+        })
+    }
 }

@@ -7,12 +7,15 @@ use crate::assignments::Names;
 use crate::bytes::{DecodeError, Reader, put_address, put_counted, put_host};
 use crate::fields::{Origin, WallTime, origin, put_head, time};
 use crate::kind::*;
-use crate::outcome::Outcomes;
+use crate::observed::Observed;
+use crate::passage::{Closed, Opened};
+use crate::people::{Act, Remark, Revision};
+use crate::statement::Outcomes;
 use crate::topic::Topic;
 use crate::write::{Write, WriteVersion};
 
 /// The newest record format. Each format has all the records of those before it.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 /// No body is longer.
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.
@@ -36,6 +39,8 @@ pub enum Record<'a> {
         time: WallTime,
         /// The node's name.
         leader: &'a str,
+        /// Bytes that nobody can guess, for the [`SaltPool`](crate::SaltPool). Format 5 has them.
+        seed: Option<[u8; 32]>,
     },
     /// A station's command.
     Write(Write<'a>),
@@ -142,6 +147,18 @@ pub enum Record<'a> {
         /// What has become of the names of the list before.
         names: Names,
     },
+    /// The cell runs another revision of the plant.
+    Revision(Revision<'a>),
+    /// An operator's order.
+    Act(Act<'a>),
+    /// A note from a person, a screen or a batch server.
+    Remark(Remark<'a>),
+    /// A connection in another protocol is to be passed.
+    Opened(Opened<'a>),
+    /// It has ended.
+    Closed(Closed),
+    /// A poll showed values that no logged write put there.
+    Observed(Observed<'a>),
 }
 
 /// What a reader can tell from a body's first byte, and so pass over a record without decoding it.
@@ -160,7 +177,7 @@ impl Category {
     #[inline]
     pub fn of(body: &[u8]) -> Self {
         match body[0] {
-            WRITE_V1 | WRITE_V2 | WRITE_V3 => Self::Write,
+            WRITE_V1 | WRITE_V2 | WRITE_V3 | WRITE_V5 => Self::Write,
             OUTCOMES => Self::Outcomes,
             _ => Self::Event,
         }
@@ -207,8 +224,15 @@ impl<'a> Record<'a> {
         let reader = &mut Reader(body);
         let record = match reader.u8()? {
             GENESIS => Self::Genesis { version: reader.u16()?, cell: reader.name()? },
-            TERM => Self::Term { term: reader.u64()?, time: time(reader)?, leader: reader.name()? },
-            kind @ (WRITE_V1 | WRITE_V2 | WRITE_V3) => Self::Write(Write::decode(kind, reader)?),
+            kind @ (TERM | TERM_V5) => Self::Term {
+                term: reader.u64()?,
+                time: time(reader)?,
+                seed: (kind == TERM_V5).then(|| reader.array()).transpose()?,
+                leader: reader.name()?,
+            },
+            kind @ (WRITE_V1 | WRITE_V2 | WRITE_V3 | WRITE_V5) => {
+                Self::Write(Write::decode(kind, reader)?)
+            }
             OUTCOMES => Self::Outcomes(Outcomes::parse(reader.rest())?),
             RESEND => Self::Resend {
                 origin: origin(reader)?,
@@ -225,11 +249,9 @@ impl<'a> Record<'a> {
             NOTE => Self::Note {
                 origin: origin(reader)?,
                 time: time(reader)?,
-                topic: *Topic::ALL
-                    .get(usize::from(reader.u8()?))
-                    .ok_or(DecodeError::Invalid("topic"))?,
+                topic: reader.one_of(&Topic::ALL, "topic")?,
                 node: reader.name()?,
-                text: str::from_utf8(reader.rest()).map_err(|_| DecodeError::Invalid("text"))?,
+                text: reader.text()?,
             },
             LATE => Self::Late {
                 origin: origin(reader)?,
@@ -259,8 +281,7 @@ impl<'a> Record<'a> {
                 origin: origin(reader)?,
                 time: time(reader)?,
                 is_exempt: reader.bool()?,
-                device: str::from_utf8(reader.rest())
-                    .map_err(|_| DecodeError::Invalid("device"))?,
+                device: reader.text()?,
             },
             LAYOUT => Self::Layout {
                 time: time(reader)?,
@@ -273,6 +294,12 @@ impl<'a> Record<'a> {
                     _ => return Err(DecodeError::Invalid("names")),
                 },
             },
+            REVISION => Self::Revision(Revision::decode(reader)?),
+            ACT => Self::Act(Act::decode(reader)?),
+            REMARK => Self::Remark(Remark::decode(reader)?),
+            OPENED => Self::Opened(Opened::decode(reader)?),
+            CLOSED => Self::Closed(Closed::decode(reader)?),
+            OBSERVED => Self::Observed(Observed::decode(reader)?),
             _ => return Err(DecodeError::Invalid("kind")),
         };
         if reader.0.is_empty() { Ok(record) } else { Err(DecodeError::Surplus) }
@@ -286,10 +313,11 @@ impl<'a> Record<'a> {
                 out.extend(version.to_be_bytes());
                 put_counted(out, cell.as_bytes());
             }
-            Self::Term { term, time, leader } => {
-                out.push(TERM);
+            Self::Term { term, time, leader, seed } => {
+                out.push(if seed.is_some() { TERM_V5 } else { TERM });
                 out.extend(term.to_be_bytes());
                 out.extend(time.0.to_be_bytes());
+                out.extend(seed.iter().flatten());
                 put_counted(out, leader.as_bytes());
             }
             Self::Write(write) => write.encode(out),
@@ -345,6 +373,12 @@ impl<'a> Record<'a> {
                 out.extend(deadline_us.to_be_bytes());
                 out.push(names as u8);
             }
+            Self::Revision(revision) => revision.encode(out),
+            Self::Act(act) => act.encode(out),
+            Self::Remark(remark) => remark.encode(out),
+            Self::Opened(opened) => opened.encode(out),
+            Self::Closed(closed) => closed.encode(out),
+            Self::Observed(observed) => observed.encode(out),
         }
     }
 
@@ -352,7 +386,15 @@ impl<'a> Record<'a> {
     pub fn version(&self) -> u16 {
         match *self {
             // It tells a chain that no earlier release has ever kept.
-            Self::Genesis { version: 4.., .. } => 4,
+            Self::Genesis { version: version @ 4.., .. } => version.min(FORMAT_VERSION),
+            Self::Term { seed: Some(_), .. }
+            | Self::Write(Write { session: Some(_), .. })
+            | Self::Revision(_)
+            | Self::Act(_)
+            | Self::Remark(_)
+            | Self::Opened(_)
+            | Self::Closed(_)
+            | Self::Observed(_) => 5,
             Self::Genesis { .. }
             | Self::Term { .. }
             | Self::Write(Write { version: WriteVersion::V1 { .. }, .. })
@@ -364,7 +406,7 @@ impl<'a> Record<'a> {
             Self::Layout { .. } | Self::MaybeLate { .. } => 4,
             Self::Note { topic, .. } => topic.version(),
             Self::Outcomes(outcomes) => {
-                outcomes.map(|(_, outcome)| outcome.version()).fold(1, u16::max)
+                outcomes.statements().map(|statement| statement.version()).fold(1, u16::max)
             }
         }
     }
@@ -392,6 +434,12 @@ impl<'a> Record<'a> {
             Self::Members { .. } => "members",
             Self::Exemption { .. } => "exemption",
             Self::Layout { .. } => "layout",
+            Self::Revision(_) => "revision",
+            Self::Act(_) => "act",
+            Self::Remark(_) => "remark",
+            Self::Opened(_) => "opened",
+            Self::Closed(_) => "closed",
+            Self::Observed(_) => "observed",
         }
     }
 
@@ -406,10 +454,17 @@ impl<'a> Record<'a> {
             | Self::MaybeLate { origin, .. }
             | Self::Address { origin, .. }
             | Self::Exemption { origin, .. }
-            | Self::Members { origin, .. } => Some(origin),
-            Self::Genesis { .. } | Self::Term { .. } | Self::Outcomes(_) | Self::Layout { .. } => {
-                None
-            }
+            | Self::Members { origin, .. }
+            | Self::Act(Act { origin, .. })
+            | Self::Remark(Remark { origin, .. })
+            | Self::Opened(Opened { origin, .. })
+            | Self::Closed(Closed { origin, .. })
+            | Self::Observed(Observed { origin, .. }) => Some(origin),
+            Self::Genesis { .. }
+            | Self::Term { .. }
+            | Self::Outcomes(_)
+            | Self::Layout { .. }
+            | Self::Revision(_) => None,
         }
     }
 
@@ -426,7 +481,13 @@ impl<'a> Record<'a> {
             | Self::Address { time, .. }
             | Self::Exemption { time, .. }
             | Self::Layout { time, .. }
-            | Self::Members { time, .. } => Some(time),
+            | Self::Members { time, .. }
+            | Self::Revision(Revision { time, .. })
+            | Self::Act(Act { time, .. })
+            | Self::Remark(Remark { time, .. })
+            | Self::Opened(Opened { time, .. })
+            | Self::Closed(Closed { time, .. })
+            | Self::Observed(Observed { time, .. }) => Some(time),
             Self::Genesis { .. } | Self::Outcomes(_) => None,
         }
     }

@@ -9,10 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Layout, Members};
 use crate::bytes::Reader;
 use crate::fields::Origin;
+use crate::leaf::SaltPool;
 use crate::link::{Hash, WriteRef};
-use crate::outcome::Outcomes;
+use crate::passage::Passage;
+use crate::people::RevisionMark;
 use crate::record::Record;
 use crate::releases::Releases;
+use crate::standing::Standing;
+use crate::statement::Outcomes;
 use crate::unread::{Unread, UnreadWrites};
 use crate::write::Write;
 
@@ -62,11 +66,19 @@ pub struct Summary {
     /// Present from the chain's first record of format 4 on.
     #[serde(skip)]
     releases: Option<Box<Releases>>,
+    /// Present from the chain's first record of format 5 on.
+    #[serde(skip)]
+    standing: Option<Box<Standing>>,
 }
 
 impl Summary {
     /// Folds in the next record, whose link is `hash`.
     pub fn apply(&mut self, record: &Record<'_>, hash: Hash) {
+        if self.standing.is_none() && record.version() > 4 {
+            self.assignments.get_or_insert_default();
+            self.enter_format_4(matches!(record, Record::Genesis { .. }));
+            self.standing = Some(Box::default());
+        }
         match *record {
             Record::Term { term, .. } => self.term = term,
             Record::Write(ref write) => self.open_write(write, hash),
@@ -92,12 +104,9 @@ impl Summary {
                 needed.dedup();
                 needed.push(Layout { digest, deadline_us, since: self.len });
                 self.layouts = needed.into();
-                if self.releases.is_none() {
-                    self.unread.note_unknown_past();
-                }
-                self.releases.get_or_insert_default();
+                self.enter_format_4(false);
             }
-            Record::Genesis { .. } if record.version() > 3 => self.releases = Some(Box::default()),
+            Record::Genesis { .. } if record.version() > 3 => self.enter_format_4(true),
             Record::Note { .. } => {
                 self.releases.iter_mut().for_each(|it| it.apply(record, self.len))
             }
@@ -106,13 +115,16 @@ impl Summary {
         if self.assignments.is_some() || record.version() > 1 {
             self.assignments.get_or_insert_default().apply(record, self.len);
         }
+        if let Some(standing) = &mut self.standing {
+            standing.apply(record, self.len);
+        }
         self.advance(record.origin(), hash);
     }
 
     /// The same for a body that is known to be valid.
     pub fn apply_valid(&mut self, body: &[u8], hash: Hash) {
         match Origin::of_write(body) {
-            Some(origin) if self.version() > 1 => {
+            Some(origin) if self.standing.is_some() => {
                 let write = Write::decode(body[0], &mut Reader(&body[1..]));
                 self.open_write(&write.expect("the body is valid"), hash);
                 self.advance(Some(origin), hash);
@@ -148,6 +160,7 @@ impl Summary {
     pub fn version(&self) -> u16 {
         match self.assignments {
             None => 1,
+            Some(_) if self.standing.is_some() => 5,
             Some(_) if self.releases.is_some() => 4,
             Some(_) if self.exemptions.is_empty() => 2,
             Some(_) => 3,
@@ -179,6 +192,26 @@ impl Summary {
         self.releases.as_deref()
     }
 
+    /// The revision of the plant that the cell runs, if any record has named one.
+    pub fn revision(&self) -> Option<RevisionMark> {
+        self.standing.as_ref()?.revision
+    }
+
+    /// The passed connections whose ends aren't logged yet, in chain order.
+    pub fn passages(&self) -> &[Passage] {
+        self.standing.as_ref().map_or(&[], |standing| &standing.passages)
+    }
+
+    /// The pool for the leaves of the last record. Formats before 5 had none.
+    pub fn salts(&self) -> Option<SaltPool> {
+        Some(self.standing.as_ref()?.salts)
+    }
+
+    /// Whether the chain began before format 4, and has yet to get a layout.
+    pub fn lacks_first_layout(&self) -> bool {
+        self.layouts.is_empty() && (self.releases.is_none() || self.unread.follows_unknown_past())
+    }
+
     /// The layout of the open write at `index`, or of the next write. Formats before 4 had none.
     pub fn layout_at(&self, index: u64) -> Option<Layout> {
         self.layouts.iter().rfind(|layout| layout.since < index).copied()
@@ -203,6 +236,9 @@ impl Summary {
         if let Some(releases) = &self.releases {
             put(&(&self.layouts, &self.unread, releases), out);
         }
+        if let Some(standing) = &self.standing {
+            put(standing, out);
+        }
     }
 
     /// Takes a summary in the format `version` off the front of `bytes`.
@@ -212,7 +248,7 @@ impl Summary {
         let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match version {
             1 => {}
-            2..=4 => {
+            2..=5 => {
                 let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
                 (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
@@ -225,6 +261,10 @@ impl Summary {
             let ((layouts, unread, releases), after) = postcard::take_from_bytes(rest).ok()?;
             (summary.layouts, summary.unread) = (layouts, unread);
             (summary.releases, rest) = (Some(releases), after);
+        }
+        if version > 4 {
+            let (standing, after) = postcard::take_from_bytes(rest).ok()?;
+            (summary.standing, rest) = (Some(standing), after);
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)
@@ -272,6 +312,13 @@ impl Summary {
         self.resent.binary_search(&index).is_ok()
     }
 
+    fn enter_format_4(&mut self, is_at_genesis: bool) {
+        if self.releases.is_none() && !is_at_genesis {
+            self.unread.note_unknown_past();
+        }
+        self.releases.get_or_insert_default();
+    }
+
     fn open_write(&mut self, record: &Write<'_>, hash: Hash) {
         let write = WriteRef { index: self.len, tag: hash.tag() };
         self.open.push_back(write);
@@ -283,6 +330,9 @@ impl Summary {
     fn advance(&mut self, origin: Option<Origin>, hash: Hash) {
         if let Some(origin) = origin {
             self.note_origin(origin);
+        }
+        if let Some(standing) = &mut self.standing {
+            standing.salts.add_link(hash);
         }
         (self.len, self.head) = (self.len + 1, hash);
     }

@@ -27,11 +27,15 @@ pub enum Topic {
     Released = 10,
     /// An operator ended that.
     Resumed = 11,
+    /// A node refused tokens. The text counts them.
+    SignInRefused = 12,
+    /// The archive was pruned. The text begins with the index of the first record that it keeps.
+    Pruned = 13,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -44,6 +48,8 @@ impl Topic {
         Self::Reader,
         Self::Released,
         Self::Resumed,
+        Self::SignInRefused,
+        Self::Pruned,
     ];
 
     /// The word in logs.
@@ -61,12 +67,15 @@ impl Topic {
             Self::Reader => "reader",
             Self::Released => "released",
             Self::Resumed => "resumed",
+            Self::SignInRefused => "sign_in_refused",
+            Self::Pruned => "pruned",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
+            Self::SignInRefused | Self::Pruned => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,
             Self::RulesChanged | Self::LossAccepted => 2,
             _ => 1,

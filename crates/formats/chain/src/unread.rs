@@ -83,6 +83,10 @@ impl UnreadWrites {
         self.known = Some(Vec::new());
     }
 
+    pub(crate) fn follows_unknown_past(&self) -> bool {
+        self.known.is_some()
+    }
+
     pub(crate) fn has_unknown_past(&self, controller: &str) -> bool {
         self.known.as_ref().is_some_and(|it| it.binary_search(&digest(controller)).is_err())
     }

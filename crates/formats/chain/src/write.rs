@@ -5,7 +5,8 @@ use std::num::{NonZeroU32, NonZeroU64};
 
 use crate::bytes::{DecodeError, Reader, put_address, put_counted};
 use crate::fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime, origin, put_head, time};
-use crate::kind::{WRITE_V1, WRITE_V2, WRITE_V3};
+use crate::kind::{WRITE_V1, WRITE_V2, WRITE_V3, WRITE_V5};
+use crate::session::{Certificate, IdStyle, Session, Transport};
 
 /// A station's command to a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +17,8 @@ pub struct Write<'a> {
     pub time: WallTime,
     /// What is known about resends, which differs between the record formats.
     pub version: WriteVersion,
+    /// Its place on its connection. Writes have one from format 5 on.
+    pub session: Option<Session<'a>>,
     /// Where it came from.
     pub station: SocketAddr,
     /// The stations that had this host at the time, with commas between them. It has at most 255
@@ -41,7 +44,7 @@ pub enum WriteVersion {
         /// Whether the request before it on the same connection had another transaction id.
         ids_advance: bool,
     },
-    /// Formats 2 and 3, in which readers work out from the chain which attempt a write repeats.
+    /// Later formats, in which readers work out from the chain which attempt a write repeats.
     V2 {
         /// Whether its transaction id differed from that of the first request on its connection.
         resendable: bool,
@@ -58,6 +61,9 @@ const FLAG_RETRY: u8 = 2;
 const FLAG_RESENDABLE: u8 = 1;
 const FLAG_EARLY: u8 = 2;
 const FLAG_DENIED: u8 = 4;
+/// These two share a byte with the [`IdStyle`].
+const FLAG_UDP: u8 = 0x40;
+const FLAG_CERTIFICATE: u8 = 0x80;
 
 impl WriteVersion {
     /// The first attempt that the record itself names. A format 2 record names none.
@@ -98,9 +104,9 @@ impl WriteVersion {
     }
 
     fn decode(kind: u8, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let known = FLAG_RESENDABLE | FLAG_EARLY | if kind == WRITE_V3 { FLAG_DENIED } else { 0 };
+        let known = FLAG_RESENDABLE | FLAG_EARLY | flag(kind != WRITE_V2, FLAG_DENIED);
         match (kind, reader.u8()?) {
-            (WRITE_V2 | WRITE_V3, flags) if flags & !known == 0 => {
+            (WRITE_V2 | WRITE_V3 | WRITE_V5, flags) if flags & !known == 0 => {
                 let early_ms = match flags & FLAG_EARLY {
                     0 => 0,
                     _ => NonZeroU32::new(reader.u32()?)
@@ -124,7 +130,6 @@ impl WriteVersion {
     }
 
     fn encode(self, out: &mut Vec<u8>) {
-        let flag = |is_set, flag| if is_set { flag } else { 0 };
         match self {
             Self::V1 { retry_of, ids_advance } => {
                 out.push(
@@ -156,9 +161,10 @@ impl<'a> Write<'a> {
             origin: origin(reader)?,
             time: time(reader)?,
             version: WriteVersion::decode(kind, reader)?,
+            session: (kind == WRITE_V5).then(|| decode_session(reader)).transpose()?,
             station: reader.address()?,
             station_name: match kind {
-                WRITE_V3 => str::from_utf8(reader.counted()?)
+                WRITE_V3 | WRITE_V5 => str::from_utf8(reader.counted()?)
                     .map_err(|_| DecodeError::Invalid("station name"))?,
                 _ => "",
             },
@@ -178,6 +184,7 @@ impl<'a> Write<'a> {
     pub(crate) fn kind(&self) -> u8 {
         match self.version {
             WriteVersion::V1 { .. } => WRITE_V1,
+            WriteVersion::V2 { .. } if self.session.is_some() => WRITE_V5,
             WriteVersion::V2 { denied: false, .. } if self.station_name.is_empty() => WRITE_V2,
             WriteVersion::V2 { .. } => WRITE_V3,
         }
@@ -187,8 +194,12 @@ impl<'a> Write<'a> {
         let kind = self.kind();
         put_head(out, kind, self.origin, self.time);
         self.version.encode(out);
+        if let Some(session) = &self.session {
+            assert_eq!(kind, WRITE_V5, "format 1 has no sessions");
+            encode_session(session, out);
+        }
         put_address(out, self.station);
-        if kind == WRITE_V3 {
+        if let WRITE_V3 | WRITE_V5 = kind {
             put_counted(out, self.station_name.as_bytes());
         }
         put_counted(out, self.controller.as_bytes());
@@ -196,4 +207,36 @@ impl<'a> Write<'a> {
         out.extend(self.transaction.to_be_bytes());
         out.extend_from_slice(self.pdu);
     }
+}
+
+fn decode_session<'a>(reader: &mut Reader<'a>) -> Result<Session<'a>, DecodeError> {
+    let (number, ordinal, style) = (reader.u32()?, reader.u32()?, reader.u8()?);
+    let ids = IdStyle::ALL.get(usize::from(style & !(FLAG_UDP | FLAG_CERTIFICATE)));
+    Ok(Session {
+        number,
+        ordinal,
+        ids: *ids.ok_or(DecodeError::Invalid("style of ids"))?,
+        transport: if style & FLAG_UDP == 0 { Transport::Tcp } else { Transport::Udp },
+        certificate: match style & FLAG_CERTIFICATE {
+            0 => None,
+            _ => Some(Certificate { name: reader.name()?, role: reader.name()? }),
+        },
+    })
+}
+
+fn encode_session(session: &Session<'_>, out: &mut Vec<u8>) {
+    let Session { number, ordinal, ids, transport, certificate } = *session;
+    out.extend(number.to_be_bytes());
+    out.extend(ordinal.to_be_bytes());
+    let flags =
+        flag(transport == Transport::Udp, FLAG_UDP) | flag(certificate.is_some(), FLAG_CERTIFICATE);
+    out.push(ids as u8 | flags);
+    if let Some(Certificate { name, role }) = certificate {
+        put_counted(out, name.as_bytes());
+        put_counted(out, role.as_bytes());
+    }
+}
+
+fn flag(is_set: bool, flag: u8) -> u8 {
+    if is_set { flag } else { 0 }
 }

@@ -1,8 +1,11 @@
 //! What a summary remembers, and that it stays small.
 
+use std::collections::HashSet;
+
 use qgate_chain::{
-    Answer, DropReason, Names, Origin, Outcome, Outcomes, Record, Summary, WallTime, Write,
-    WriteRef, WriteVersion,
+    Answer, CloseCause, Closed, DropReason, Hash, Leaf, Names, Opened, Origin, Outcome, Outcomes,
+    Receipt, Receipts, Record, Revision, Statement, Summary, Transport, WallTime, Write, WriteRef,
+    WriteVersion,
 };
 
 fn apply(summary: &mut Summary, record: &Record<'_>) -> WriteRef {
@@ -16,6 +19,7 @@ fn write(summary: &mut Summary, incarnation: u64, sequence: u64) -> WriteRef {
         origin: Origin { incarnation, sequence },
         time: WallTime(0),
         version: WriteVersion::V1 { retry_of: None, ids_advance: false },
+        session: None,
         station_name: "",
         station: "127.0.0.1:1".parse().unwrap(),
         controller: "oven",
@@ -109,4 +113,83 @@ fn the_newest_resent_writes_are_remembered_across_storage() {
     let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
     assert_eq!(stored, *summary);
     assert_eq!([0, 3_997, 3_998].map(|index| stored.is_resent(index)), [false, false, true]);
+}
+
+fn seeded_term(seed: u8) -> Record<'static> {
+    Record::Term { term: 1, time: WallTime(0), seed: Some([seed; 32]), leader: "a" }
+}
+
+#[test]
+fn the_revision_and_the_open_connections_are_remembered_across_storage() {
+    let summary = &mut Summary::default();
+    let (origin, time) = (Origin { incarnation: 9, sequence: 1 }, WallTime(0));
+    let (hash, parent) = (Hash([7; 32]), Hash::ZERO);
+    apply(summary, &seeded_term(1));
+    apply(
+        summary,
+        &Record::Revision(Revision { time, number: 3, hash, parent, person: "", reason: "" }),
+    );
+    let opened = Record::Opened(Opened {
+        origin,
+        time,
+        transport: Transport::Tcp,
+        is_outbound: false,
+        remote: "127.0.0.1:1".parse().unwrap(),
+        port: 80,
+        remote_name: "",
+        controller: "oven",
+    });
+    let [of, open] = [(); 2].map(|()| apply(summary, &opened).index);
+    let cause = CloseCause::Idle;
+    let closed =
+        Closed { origin, time, of, cause, bytes_to_controller: 0, bytes_from_controller: 0 };
+    apply(summary, &Record::Closed(closed));
+
+    let mut bytes = Vec::new();
+    summary.encode(&mut bytes);
+    let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
+    assert_eq!((stored.version(), &stored), (5, &*summary));
+    assert_eq!(stored.revision().map(|it| (it.number, it.hash, it.since)), Some((3, hash, 1)));
+    assert!(stored.passages().iter().map(|it| (it.index, it.incarnation)).eq([(open, 9)]));
+}
+
+#[test]
+fn a_chain_that_goes_from_format_3_to_5_still_has_an_unknown_past() {
+    for (version, is_unknown) in [(3, true), (4, false), (5, false)] {
+        let summary = &mut Summary::default();
+        apply(summary, &Record::Genesis { version, cell: "paint" });
+        apply(summary, &seeded_term(1));
+        assert_eq!(summary.version(), 5);
+        assert_eq!(
+            [summary.has_unknown_past("oven"), summary.lacks_first_layout()],
+            [is_unknown; 2]
+        );
+    }
+}
+
+/// The leaves of an outcomes record, after a term with this seed and a write with this sequence.
+fn leaves_after(seed: u8, sequence: u64) -> Vec<Leaf> {
+    let (summary, mut list) = (&mut Summary::default(), Vec::new());
+    // The other links are fixed, as if the leaves' holder knew them.
+    summary.apply(&seeded_term(seed), Hash::ZERO);
+    write(summary, 1, sequence);
+    <Outcome>::InDoubt.encode(1, &mut list);
+    Statement::Receipts(Receipts { receipt: Receipt::Closed, first: 2, others: 0b10 })
+        .encode(&mut list);
+    let record = Record::Outcomes(Outcomes::parse(&list).unwrap());
+    summary.apply(&record, Hash::ZERO);
+    summary.salts().unwrap().leaves(2, &record.to_body()).collect()
+}
+
+#[test]
+fn each_leaf_speaks_of_one_write_under_a_salt_that_takes_every_seed_and_link() {
+    let leaves = leaves_after(1, 1);
+    let bodies =
+        ["03000000000000000100", "0300000000000000021200000000", "0300000000000000041200000000"];
+    assert_eq!(Vec::from_iter(leaves.iter().map(|it| hex::encode(&it.body))), bodies);
+
+    let all = [leaves, leaves_after(2, 1), leaves_after(1, 2)].concat();
+    let hashes = HashSet::<_>::from_iter(all.iter().map(Leaf::hash));
+    let salts = HashSet::<_>::from_iter(all.iter().map(|it| it.salt));
+    assert_eq!([hashes.len(), salts.len()], [9; 2]);
 }

@@ -73,14 +73,14 @@ impl Block {
     pub fn skim(&self, mut visit: impl FnMut(&Record<'_>)) -> bool {
         let (_, checks, packed) = Header::split(&self.bytes).expect("it has a header");
         (1..=FORMAT_VERSION).any(|version| Fields(&self.bytes).frame(kind_of(version)).is_some())
-            && columns::unpack(packed, checks.len(), &mut visit).is_some()
+            && columns::unpack(packed, self.width(), checks.len(), &mut visit).is_some()
     }
 
     /// Rebuilds the records, recomputes every link, and checks all that the block claims.
     pub fn decode(&self) -> Result<Records, Damage> {
         let (header, checks, packed) = Header::split(&self.bytes).expect("it has a header");
         let mut records = Records::new(header.records.start, header.prev);
-        let scope = columns::unpack(packed, checks.len(), &mut records);
+        let scope = columns::unpack(packed, self.width(), checks.len(), &mut records);
         // One byte of each hash can't prove anything, but it shows where the trouble starts.
         let changed =
             records.iter().zip(checks).find(|(linked, check)| linked.hash.0[0] != **check);
@@ -102,6 +102,10 @@ impl Block {
         };
         Err(flaw.within(header.records))
     }
+
+    fn width(&self) -> usize {
+        columns::width(self.bytes[PREFIX_BYTES])
+    }
 }
 
 /// A block is marked with the newest format among its records.
@@ -109,7 +113,8 @@ fn kind_of(version: u16) -> Kind {
     match version {
         0 | 1 => Kind::Block,
         2 => Kind::Block2,
-        _ => Kind::Block3,
+        3 | 4 => Kind::Block3,
+        _ => Kind::Block5,
     }
 }
 
@@ -136,14 +141,15 @@ impl<'a> BlockBuilder<'a> {
         let (header, count) = (self.header, self.checks.len());
         assert!((1..=BLOCK_RECORDS).contains(&(count as u64)));
         let mut bytes = Vec::new();
-        frame::put(&mut bytes, kind_of(self.version), |out| {
+        let kind = kind_of(self.version);
+        frame::put(&mut bytes, kind, |out| {
             out.extend(header.records.start.to_be_bytes());
             out.extend((count as u32).to_be_bytes());
             header.scope.put(out);
             out.extend(header.prev.0);
             out.extend(header.head.0);
             out.extend(self.checks);
-            columns::compress(&self.packer, out);
+            columns::compress(&self.packer, columns::width(kind as u8), out);
         });
         Block { bytes, header }
     }
@@ -176,7 +182,7 @@ impl Scope {
         match *record {
             Record::Outcomes(outcomes) => {
                 self.settles_from =
-                    outcomes.map(|(index, _)| index).fold(self.settles_from, u64::min);
+                    outcomes.statements().map(|it| it.write()).fold(self.settles_from, u64::min);
             }
             Record::Late { of, .. } | Record::MaybeLate { of, .. } => {
                 self.settles_from = self.settles_from.min(of)

@@ -1,19 +1,19 @@
 //! Records as columns of small differences, which compress far better than whole bodies.
 //!
 //! A block's first write on each connection is stored whole and starts a *flow*. Later writes name
-//! their flow and store only what differs: sequence, time, transaction id and PDU.
+//! their flow and store only what differs: sequence, time, transaction id, ordinal and PDU.
 
 use std::cell::RefCell;
 use std::io::Write as _;
 
 use foldhash::HashMap;
 use qgate_chain::{
-    Answer, BODY_BYTES_MAX, DropReason, LONG_PDU_BYTES_MAX, Origin, Outcome, Outcomes, Record,
-    WallTime, Write, WriteVersion,
+    Answer, BODY_BYTES_MAX, DropReason, LONG_PDU_BYTES_MAX, Origin, Outcome, Outcomes, Receipt,
+    Receipts, Record, Session, Statement, WallTime, Write, WriteVersion,
 };
 use zstd::zstd_safe::{CCtx, CParameter, DCtx};
 
-use crate::frame::{FRAME_BYTES_MAX, Fields};
+use crate::frame::{FRAME_BYTES_MAX, Fields, Kind};
 use crate::records::Records;
 
 /// What a search must know to pass over some records unread.
@@ -23,21 +23,28 @@ pub struct Scope {
     pub earliest: WallTime,
     /// No record has a later time.
     pub latest: WallTime,
-    /// No outcome or late mark is about a write with a lower index.
+    /// No outcome, receipt or late mark is about a write with a lower index.
     pub settles_from: u64,
 }
 
-/// Compresses what `packer` has taken.
-pub(crate) fn compress(packer: &Packer<'_>, out: &mut Vec<u8>) {
-    let lengths = packer.columns.iter().flat_map(|column| (column.len() as u32).to_be_bytes());
+/// How many columns a block has whose frame is of this kind.
+pub(crate) fn width(kind: u8) -> usize {
+    if kind == Kind::Block5 as u8 { COLUMNS } else { COLUMNS_BEFORE_5 }
+}
+
+/// Compresses what `packer` has taken, which lies in its first `width` columns.
+pub(crate) fn compress(packer: &Packer<'_>, width: usize, out: &mut Vec<u8>) {
+    let (columns, unused) = packer.columns.split_at(width);
+    assert!(unused.iter().all(Vec::is_empty), "only records of format 5 use the last columns");
+    let lengths = columns.iter().flat_map(|column| (column.len() as u32).to_be_bytes());
     let lengths: Vec<u8> = lengths.collect();
-    let len = lengths.len() + packer.columns.iter().map(Vec::len).sum::<usize>();
+    let len = lengths.len() + columns.iter().map(Vec::len).sum::<usize>();
     let compress = |context: &mut CCtx<'static>| {
         let mut encoder = zstd::Encoder::with_context(out, context);
         encoder.set_parameter(CParameter::CompressionLevel(ZSTD_LEVEL))?;
         encoder.set_pledged_src_size(Some(len as u64))?;
         encoder.write_all(&lengths)?;
-        for column in &packer.columns {
+        for column in columns {
             encoder.write_all(column)?;
             if column.len() >= OWN_TABLE_BYTES_MIN {
                 encoder.flush()?;
@@ -72,15 +79,20 @@ impl<F: FnMut(&Record<'_>)> Sink for F {
 }
 
 /// Adds `count` packed records to `records`, or as many as it can before returning `None`.
-pub(crate) fn unpack(packed: &[u8], count: usize, records: &mut impl Sink) -> Option<Scope> {
+pub(crate) fn unpack(
+    packed: &[u8],
+    width: usize,
+    count: usize,
+    records: &mut impl Sink,
+) -> Option<Scope> {
     let len = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
     let len = usize::try_from(len).ok().filter(|&len| len <= FRAME_BYTES_MAX)?;
     let mut plain = Vec::with_capacity(len);
     DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut plain, packed)).ok()?;
     let mut plain = Fields(&plain);
-    let mut lengths = Fields(plain.bytes(4 * COLUMNS)?);
+    let mut lengths = Fields(plain.bytes(4 * width)?);
     let mut unpacker = Unpacker::default();
-    for column in &mut unpacker.columns {
+    for column in &mut unpacker.columns[..width] {
         *column = Fields(plain.bytes(lengths.u32()? as usize)?);
     }
     records.reserve(count, len + count * RECORD_GROWTH_BYTES);
@@ -114,12 +126,16 @@ enum Numbers {
     Target = 10,
     Code = 12,
     Wait = 14,
+    Ordinal = 19,
+    Settled = 21,
+    Others = 23,
 }
 
 const PDU_HEADS: usize = 16;
 const PDU_DATA: usize = 17;
 const WHOLE: usize = 18;
-const COLUMNS: usize = 19;
+const COLUMNS_BEFORE_5: usize = 19;
+const COLUMNS: usize = 25;
 
 /// Function, address, count and byte count, which repeat more than the values behind them.
 const PDU_HEAD_BYTES: usize = 6;
@@ -134,6 +150,11 @@ const CODE_PDU: u64 = 1;
 const CODE_UNKNOWN: u64 = 2;
 const CODE_IN_DOUBT: u64 = 3;
 const CODE_FIRST_DROP: u64 = 4;
+const CODE_REPEAT: u64 = 63;
+const CODE_FIRST_RECEIPT: u64 = 64;
+
+/// An ordinal has risen as the transaction id has. Any other number is one more than its step.
+const ORDINAL_AS_TRANSACTION: u64 = 0;
 
 /// What both sides remember, and take differences from.
 #[derive(Default)]
@@ -167,7 +188,8 @@ pub(crate) struct Packer<'a> {
 }
 
 /// All of a write that a flow doesn't store again.
-type FlowKey<'a> = (u64, WriteVersion, std::net::SocketAddr, Option<&'a str>, &'a str, u8);
+type FlowKey<'a> =
+    (u64, WriteVersion, Option<Session<'a>>, std::net::SocketAddr, Option<&'a str>, &'a str, u8);
 
 impl<'a> Packer<'a> {
     pub(crate) fn record(&mut self, record: Record<'a>, body: &[u8]) {
@@ -177,7 +199,9 @@ impl<'a> Packer<'a> {
                 let Write { origin, version, station, station_name, controller, unit, .. } = write;
                 // `memcmp` takes a slow path for the dangling pointer of an empty string.
                 let station_name = Some(station_name).filter(|name| !name.is_empty());
-                let key = (origin.incarnation, version, station, station_name, controller, unit);
+                let session = write.session.map(|session| Session { ordinal: 0, ..session });
+                let key =
+                    (origin.incarnation, version, session, station, station_name, controller, unit);
                 let unused = self.context.flows.len();
                 let flow = *self.flow_numbers.entry(key).or_insert(unused);
                 if flow != unused {
@@ -197,7 +221,13 @@ impl<'a> Packer<'a> {
         self.number(Numbers::Op, OP_FIRST_FLOW + flow as u64);
         self.number(Numbers::Sequence, write.origin.sequence.wrapping_sub(last_sequence));
         self.signed(Numbers::Time, write.time.0.wrapping_sub(self.context.time.0));
-        self.number(Numbers::Transaction, write.transaction.wrapping_sub(last.transaction).into());
+        let transaction_step = u64::from(write.transaction.wrapping_sub(last.transaction));
+        self.number(Numbers::Transaction, transaction_step);
+        if let Some((session, last)) = write.session.zip(last.session) {
+            let step = u64::from(session.ordinal.wrapping_sub(last.ordinal));
+            let number = if step == transaction_step { ORDINAL_AS_TRANSACTION } else { step + 1 };
+            self.number(Numbers::Ordinal, number);
+        }
         self.number(Numbers::Length, write.pdu.len() as u64);
         let (head, data) = write.pdu.split_at(write.pdu.len().min(PDU_HEAD_BYTES));
         self.columns[PDU_HEADS].extend_from_slice(head);
@@ -208,33 +238,51 @@ impl<'a> Packer<'a> {
     }
 
     fn outcomes(&mut self, outcomes: Outcomes<'_>) {
-        match outcomes.count() {
+        match outcomes.statements().count() {
             1 => self.number(Numbers::Op, OP_ONE_OUTCOME),
             count => {
                 self.number(Numbers::Op, OP_OUTCOMES);
                 self.number(Numbers::Code, count as u64);
             }
         }
-        for (target, outcome) in outcomes {
-            self.signed(Numbers::Target, target.wrapping_sub(self.context.target).cast_signed());
-            self.context.target = target;
-            let code = match outcome {
-                Outcome::InDoubt => CODE_IN_DOUBT,
-                Outcome::Dropped(reason) => CODE_FIRST_DROP + reason as u64,
-                Outcome::Forwarded { waited_us, answer } => {
-                    self.number(Numbers::Wait, waited_us.into());
-                    match answer {
-                        Answer::Echo => CODE_ECHO,
-                        Answer::Unknown => CODE_UNKNOWN,
-                        Answer::Pdu(pdu) => {
-                            self.whole(pdu);
-                            CODE_PDU
-                        }
+        for statement in outcomes.statements() {
+            // These leave the last target alone, so that outcomes still step on by ones.
+            let distance = statement.write().wrapping_sub(self.context.target).cast_signed();
+            match statement {
+                Statement::Outcome(target, outcome) => self.outcome(target, outcome),
+                Statement::Repeat { write, of } => {
+                    self.number(Numbers::Code, CODE_REPEAT);
+                    self.signed(Numbers::Settled, distance);
+                    self.number(Numbers::Others, write.wrapping_sub(of));
+                }
+                Statement::Receipts(Receipts { receipt, others, .. }) => {
+                    self.number(Numbers::Code, CODE_FIRST_RECEIPT + receipt as u64);
+                    self.signed(Numbers::Settled, distance);
+                    self.number(Numbers::Others, others.into());
+                }
+            }
+        }
+    }
+
+    fn outcome(&mut self, target: u64, outcome: Outcome<&[u8]>) {
+        self.signed(Numbers::Target, target.wrapping_sub(self.context.target).cast_signed());
+        self.context.target = target;
+        let code = match outcome {
+            Outcome::InDoubt => CODE_IN_DOUBT,
+            Outcome::Dropped(reason) => CODE_FIRST_DROP + reason as u64,
+            Outcome::Forwarded { waited_us, answer } => {
+                self.number(Numbers::Wait, waited_us.into());
+                match answer {
+                    Answer::Echo => CODE_ECHO,
+                    Answer::Unknown => CODE_UNKNOWN,
+                    Answer::Pdu(pdu) => {
+                        self.whole(pdu);
+                        CODE_PDU
                     }
                 }
-            };
-            self.number(Numbers::Code, code);
-        }
+            }
+        };
+        self.number(Numbers::Code, code);
     }
 
     fn whole(&mut self, bytes: &[u8]) {
@@ -291,7 +339,12 @@ impl<'a> Unpacker<'a> {
         let sequence_step = self.number(Numbers::Sequence)?;
         let time_step = self.signed(Numbers::Time)?;
         let transaction_step = u16::try_from(self.number(Numbers::Transaction)?).ok()?;
-        let pdu_bytes_max = self.context.flows.get(flow)?.0.version.pdu_bytes_max();
+        let (last, _) = self.context.flows.get(flow)?;
+        let pdu_bytes_max = last.version.pdu_bytes_max();
+        let ordinal_step = match last.session {
+            Some(_) => self.ordinal_step(transaction_step)?,
+            None => 0,
+        };
         let len = self.length().filter(|len| (1..=pdu_bytes_max).contains(len))?;
         let head = self.columns[PDU_HEADS].bytes(len.min(PDU_HEAD_BYTES))?;
         self.scratch.clear();
@@ -304,6 +357,9 @@ impl<'a> Unpacker<'a> {
         origin.sequence = origin.sequence.wrapping_add(sequence_step);
         time.0 = time.0.wrapping_add(time_step);
         last.transaction = last.transaction.wrapping_add(transaction_step);
+        if let Some(session) = &mut last.session {
+            session.ordinal = session.ordinal.wrapping_add(ordinal_step);
+        }
         let write =
             Record::Write(Write { origin: *origin, time: *time, pdu: &self.scratch, ..*last });
         self.scope.include(&write);
@@ -311,12 +367,17 @@ impl<'a> Unpacker<'a> {
         Some(())
     }
 
+    fn ordinal_step(&mut self, transaction_step: u16) -> Option<u32> {
+        match self.number(Numbers::Ordinal)? {
+            ORDINAL_AS_TRANSACTION => Some(transaction_step.into()),
+            number => u32::try_from(number - 1).ok(),
+        }
+    }
+
     fn outcomes(&mut self, count: u64, records: &mut impl Sink) -> Option<()> {
         self.scratch.clear();
         for _ in 0..count {
-            let step = self.signed(Numbers::Target)?;
-            self.context.target = self.context.target.wrapping_add_signed(step);
-            self.outcome()?.encode(self.context.target, &mut self.scratch);
+            self.statement()?.encode(&mut self.scratch);
             if self.scratch.len() >= BODY_BYTES_MAX {
                 return None;
             }
@@ -327,8 +388,28 @@ impl<'a> Unpacker<'a> {
         Some(())
     }
 
-    fn outcome(&mut self) -> Option<Outcome<&'a [u8]>> {
-        let answer = match self.number(Numbers::Code)? {
+    fn statement(&mut self) -> Option<Statement<'a>> {
+        let code = self.number(Numbers::Code)?;
+        if code < CODE_REPEAT {
+            let step = self.signed(Numbers::Target)?;
+            self.context.target = self.context.target.wrapping_add_signed(step);
+            return Some(Statement::Outcome(self.context.target, self.outcome(code)?));
+        }
+        let write = self.context.target.wrapping_add_signed(self.signed(Numbers::Settled)?);
+        let others = self.number(Numbers::Others)?;
+        if code == CODE_REPEAT {
+            return Some(Statement::Repeat { write, of: write.wrapping_sub(others) });
+        }
+        let receipt = *Receipt::ALL.get(usize::try_from(code - CODE_FIRST_RECEIPT).ok()?)?;
+        Some(Statement::Receipts(Receipts {
+            receipt,
+            first: write,
+            others: others.try_into().ok()?,
+        }))
+    }
+
+    fn outcome(&mut self, code: u64) -> Option<Outcome<&'a [u8]>> {
+        let answer = match code {
             CODE_ECHO => Answer::Echo,
             CODE_UNKNOWN => Answer::Unknown,
             CODE_PDU => Answer::Pdu(self.whole().filter(|pdu| pdu.len() <= LONG_PDU_BYTES_MAX)?),

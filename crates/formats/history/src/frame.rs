@@ -15,8 +15,10 @@ pub(crate) enum Kind {
     Block = b'B',
     /// A block whose newest format is 2.
     Block2 = b'D',
-    /// A block with a record of format 3 or later.
+    /// A block whose newest format is 3 or 4.
     Block3 = b'E',
+    /// A block with a record of format 5, which has more columns.
+    Block5 = b'F',
     /// The summary in a tail of version 1.
     OldCheckpoint = b'C',
     Checkpoint = b'K',

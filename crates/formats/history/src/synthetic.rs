@@ -46,7 +46,7 @@ impl Traffic {
             doubt: None,
         };
         traffic.push(Record::Genesis { version: 1, cell });
-        traffic.push(Record::Term { term: 1, time: START, leader: "a" });
+        traffic.push(Record::Term { term: 1, time: START, seed: None, leader: "a" });
         traffic
     }
 
@@ -70,6 +70,7 @@ impl Traffic {
             origin: self.origins[node],
             time,
             version: WriteVersion::V1 { retry_of: None, ids_advance: true },
+            session: None,
             station_name: "",
             station: SocketAddr::from(([10, 1, 7, 20 + node as u8], 50_000 + connection as u16)),
             controller: CONTROLLERS[connection / 3],

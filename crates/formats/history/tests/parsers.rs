@@ -11,7 +11,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use qgate_chain::{
-    Answer, DropReason, Hash, Origin, Outcome, Outcomes, Record, WallTime, Write, WriteVersion,
+    Answer, Certificate, DropReason, Hash, IdStyle, Origin, Outcome, Outcomes, Receipt, Receipts,
+    Record, Session, Statement, WallTime, Write, WriteVersion,
 };
 use qgate_history::synthetic::Traffic;
 use qgate_history::{Block, FileName, Flaw, Folder, History, Records, Snapshot};
@@ -145,7 +146,7 @@ fn edited(mut bytes: Vec<u8>, edits: &[Edit]) -> Vec<u8> {
 
 fn body() -> impl Strategy<Value = Vec<u8>> {
     let term = any::<(u64, i64)>().prop_map(|(term, time)| {
-        Record::Term { term, time: WallTime(time), leader: "a" }.to_body()
+        Record::Term { term, time: WallTime(time), seed: None, leader: "a" }.to_body()
     });
     prop_oneof![4 => write(), 3 => outcomes(), 1 => term]
 }
@@ -168,6 +169,16 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
                         denied: variant == 3,
                     },
                 },
+                session: (variant > 1 && time % 4 != 0).then(|| {
+                    // It may rise with the transaction id, or by any other step.
+                    let ordinal = if time % 3 == 0 { sequence as u32 } else { transaction.into() };
+                    let certificate =
+                        (incarnation == 0).then_some(Certificate { name: "hmi", role: "" });
+                    Session {
+                        certificate,
+                        ..Session::new(pdu.len() as u32 % 2, ordinal, IdStyle::Changing)
+                    }
+                }),
                 station_name: if variant > 1 && transaction % 2 == 0 { "batch" } else { "" },
                 station: station.parse::<SocketAddr>().unwrap(),
                 controller: "oven",
@@ -189,9 +200,19 @@ fn outcomes() -> impl Strategy<Value = Vec<u8>> {
         (any::<u32>(), answer)
             .prop_map(|(waited_us, answer)| Outcome::Forwarded { waited_us, answer }),
     ];
-    vec((any::<u64>(), outcome), 0..5).prop_map(|outcomes| {
+    vec((any::<[u64; 2]>(), outcome), 0..5).prop_map(|statements| {
         let mut list = Vec::new();
-        outcomes.iter().for_each(|(index, outcome)| outcome.encode(*index, &mut list));
+        for ([write, number], outcome) in statements {
+            let statement = match (number >> 32) as usize % 16 {
+                kind @ 0..4 => {
+                    let (receipt, others) = (Receipt::ALL[kind], number as u32);
+                    Statement::Receipts(Receipts { receipt, first: write, others })
+                }
+                4 => Statement::Repeat { write, of: number },
+                _ => Statement::Outcome(write, outcome.borrowed()),
+            };
+            statement.encode(&mut list);
+        }
         Record::Outcomes(Outcomes::parse(&list).unwrap()).to_body()
     })
 }

@@ -46,7 +46,9 @@ fn a_name_is_found_in_any_case_and_a_wrong_one_is_an_error() {
 #[test]
 fn writes_that_were_only_counted_are_noted_in_any_part_of_their_time() {
     let mut bodies = traffic(0);
-    bodies.push(Record::Term { term: 2, time: after(60 * SECOND), leader: "b" }.to_body());
+    bodies.push(
+        Record::Term { term: 2, time: after(60 * SECOND), seed: None, leader: "b" }.to_body(),
+    );
     // The count ends a backlog of older records, which fills its block.
     pad(&mut bodies, 3 * 4096 - 1);
     let (time, until) = (after(10 * SECOND), after(50 * SECOND));

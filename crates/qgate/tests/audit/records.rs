@@ -24,6 +24,7 @@ pub(crate) fn command<'a>(controller: &'a str, after_us: i64, pdu: &'a [u8]) -> 
         origin: ORIGIN,
         time: after(after_us),
         version: WriteVersion::V2 { resendable: true, early_ms: 0, denied: false },
+        session: None,
         station_name: "",
         station: "10.0.0.7:50122".parse().unwrap(),
         controller,

@@ -235,7 +235,7 @@ impl Consensus {
             self.propose_record(host, &Record::Genesis { version, cell });
         }
         let (term, leader) = (self.term(), &host.identity.name.clone());
-        self.propose_record(host, &Record::Term { term, time: now.wall, leader });
+        self.propose_record(host, &Record::Term { term, time: now.wall, seed: None, leader });
         self.timeouts = 0;
         self.changes.push_back(Change::Elected);
     }

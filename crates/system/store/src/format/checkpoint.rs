@@ -21,7 +21,8 @@ use super::state::CellLog;
 ///
 /// Version 2 may hold records of format 2, which a reader of version 1 would take for damage.
 /// Version 3 gives each batch sectors of its own. Version 4 has what the engine keeps outside the chain.
-pub const FORMAT_VERSION: u16 = 4;
+/// Version 5 may hold records of format 5.
+pub const FORMAT_VERSION: u16 = 5;
 
 const MAGIC: &[u8; 8] = b"qgatelog";
 

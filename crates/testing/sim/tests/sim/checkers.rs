@@ -292,7 +292,10 @@ fn duplicate_whose_twin_is_over_a_deadline_away_with_no_fault() {
         twin.replies[0].0 += gap;
         history.requests.push(twin);
         if has_handover {
-            append(history, Record::Term { term: 2, time: WallTime(0), leader: "b" }.to_body());
+            append(
+                history,
+                Record::Term { term: 2, time: WallTime(0), seed: None, leader: "b" }.to_body(),
+            );
             let cell = &mut history.cells[0];
             let last = WriteRef { index: cell.chain().len() as u64, tag: 0 };
             cell.commits.push(Commit { at: arrived + ms(100), node: B, last });
@@ -569,7 +572,7 @@ fn prompt_devices_write_that_was_a_little_late_has_no_mark() {
 fn lead_that_swings_with_no_fault() {
     breaks(Promise::SteadyLeader, |history| {
         for (term, leader) in (2..).zip(["b", "a", "b"]) {
-            append(history, Record::Term { term, time: WallTime(0), leader }.to_body());
+            append(history, Record::Term { term, time: WallTime(0), seed: None, leader }.to_body());
         }
         let cell = &mut history.cells[0];
         let mut last = *cell.commits.last().unwrap();
@@ -605,7 +608,7 @@ fn poll_gets_anothers_answer_on_a_line_without_ids() {
         if has_new_leader {
             append(
                 &mut history,
-                Record::Term { term: 2, time: WallTime(0), leader: "b" }.to_body(),
+                Record::Term { term: 2, time: WallTime(0), seed: None, leader: "b" }.to_body(),
             );
             let cell = &mut history.cells[0];
             let last = WriteRef { index: cell.chain().len() as u64, tag: 0 };

@@ -22,7 +22,8 @@ use crate::signers::{HeadLine, Signers};
 use crate::tags::{ListedTag, Tags};
 
 /// Every format that can be read. The last is written.
-const FORMATS: [&str; 4] = ["qgate export 1", "qgate export 2", "qgate export 3", "qgate export 4"];
+const FORMATS: [&str; 5] =
+    ["qgate export 1", "qgate export 2", "qgate export 3", "qgate export 4", "qgate export 5"];
 /// What the first line's `released` and `lost` stand for.
 const HOLES: [Gap; 2] = [Gap::Released, Gap::Lost];
 /// The first line has all of a cell's tags.

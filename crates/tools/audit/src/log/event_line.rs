@@ -2,7 +2,9 @@
 
 use std::{fmt, io};
 
-use qgate_chain::{Names, Outcome, Outcomes, Record};
+use qgate_chain::{
+    Act, CloseCause, Closed, Names, Observed, Opened, Outcome, Outcomes, Record, Remark, Revision,
+};
 use serde::Serialize;
 
 use super::text::{Utc, csv_row, printable, spreadsheet_text};
@@ -17,12 +19,27 @@ pub(crate) struct EventLine<'a> {
     pub(crate) event: &'static str,
     node: Option<&'a str>,
     details: String,
+    #[serde(flatten)]
+    author: Option<Author<'a>>,
     /// The writes that it is about.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     writes: Vec<u64>,
     hash: Hex<32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
+}
+
+/// Who is behind an event, and why.
+#[derive(Default, Serialize)]
+struct Author<'a> {
+    by: &'a str,
+    reason: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revision: Option<u64>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    user: &'a str,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    lot: &'a str,
 }
 
 impl<'a> EventLine<'a> {
@@ -60,6 +77,17 @@ impl<'a> EventLine<'a> {
                     if names == Names::Changed { ", whose names may have changed" } else { "" };
                 (None, format!("controllers {digest:016x}, {deadline}{names}"))
             }
+            Record::Revision(Revision { number, hash, person, reason, .. }) => {
+                (None, format!("revision {number} ({hash:?}) by {person}: {reason}"))
+            }
+            Record::Act(Act { action, node, person, subject, reason, .. }) => {
+                let order = format!("{} {subject}", action.name());
+                (Some(node), format!("{person} ordered {}: {reason}", order.trim_end()))
+            }
+            Record::Remark(it) => (None, remark(&it)),
+            Record::Opened(it) => (None, opened(&it)),
+            Record::Closed(it) => (None, closed(&it)),
+            Record::Observed(it) => (None, observed(&it)),
             Record::Outcomes(outcomes) => (None, amendments(outcomes, &entry.amended)),
             Record::Write(_) => unreachable!("a write is not an event"),
         };
@@ -79,6 +107,7 @@ impl<'a> EventLine<'a> {
             event,
             node,
             details,
+            author: Author::of(&record),
             writes,
             hash: *hash,
             signed: *signed,
@@ -100,6 +129,55 @@ impl<'a> EventLine<'a> {
         let (cell, hash) = (spreadsheet_text(self.cell), hex::encode_prefixed(self.hash.0));
         csv_row(out, &(cell, self.index, self.time, self.event, node, details, hash))
     }
+}
+
+impl<'a> Author<'a> {
+    fn of(record: &Record<'a>) -> Option<Self> {
+        let none = Self::default();
+        match *record {
+            Record::Revision(Revision { number, person: by, reason, .. }) => {
+                Some(Self { by, reason, revision: Some(number), ..none })
+            }
+            Record::Act(Act { person: by, reason, .. }) => Some(Self { by, reason, ..none }),
+            Record::Remark(Remark { person: by, user, lot, text: reason, .. }) => {
+                Some(Self { by, reason, user, lot, ..none })
+            }
+            _ => None,
+        }
+    }
+}
+
+fn remark(&Remark { ends_lot, person, user, lot, text, .. }: &Remark<'_>) -> String {
+    let part =
+        |words, name: &str| if name.is_empty() { String::new() } else { [words, name].concat() };
+    let lot = part(if ends_lot { " ends lot " } else { " on lot " }, lot);
+    format!("{person}{}{lot}: {text}", part(" for ", user))
+}
+
+fn opened(it: &Opened<'_>) -> String {
+    let mut ends = [
+        format!("{} {}", it.remote_name, it.remote),
+        format!("{} port {}", it.controller, it.port),
+    ];
+    ends.rotate_left(it.is_outbound.into());
+    format!("{} from {} to {}", it.transport.name(), ends[0].trim(), ends[1].trim())
+}
+
+fn closed(it: &Closed) -> String {
+    let Closed { of, cause, bytes_to_controller: sent, bytes_from_controller: received, .. } = it;
+    let counts = match cause {
+        CloseCause::NodeLost => String::new(),
+        _ => format!(", after {sent} bytes to the controller and {received} from it"),
+    };
+    format!("the connection of record {of} ended ({}){counts}", cause.name())
+}
+
+fn observed(it: &Observed<'_>) -> String {
+    let Observed { controller, unit, address, .. } = it;
+    let table = if it.are_coils { "coil" } else { "holding" };
+    let [seen, expected] = [it.seen, it.expected]
+        .map(|all| Vec::from_iter(all.iter().copied().map(u16::from_be_bytes)));
+    format!("{controller} unit {unit} {table} {address} held {seen:?} in place of {expected:?}")
 }
 
 fn amendments(outcomes: Outcomes<'_>, amended: &[u64]) -> String {

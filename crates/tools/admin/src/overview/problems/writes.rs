@@ -117,5 +117,21 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "it may have resent a write that was carried out",
             "Look for the earlier write with the same id in the log, to see whether the command ran.",
         ),
+        DropReason::Replayed => (
+            "it resent a write, and got that write's answer",
+            "The command ran once. Its station had missed the first answer in a fault.",
+        ),
+        DropReason::OutOfRange => (
+            "its value is outside its limits",
+            "Find the station with `qgate log --plant PLANT --reason out_of_range`.",
+        ),
+        DropReason::IdInUse => (
+            "an unanswered request had its transaction id",
+            "The station gave up a request and used its id again. Give the station a longer timeout.",
+        ),
+        DropReason::Revised => (
+            "the plant's revision changed under it",
+            "If it goes on, look for a node that lacks the newest revision.",
+        ),
     }
 }

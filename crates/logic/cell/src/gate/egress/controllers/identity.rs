@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::{FORMAT_VERSION, Hash, Layout, Names, Record};
+use qgate_chain::{Hash, Layout, Names, Record, Summary};
 use qgate_consensus::{Consensus, micros};
 
 use super::{Controller, Controllers};
@@ -114,7 +114,7 @@ impl Controllers {
 
     /// Gives a chain of an earlier release its first layout now, so that any later rename shows.
     pub(crate) fn log_first_layout(&self, host: &mut Host, consensus: &mut Consensus) {
-        if consensus.tip().is_some_and(|tip| tip.version() < FORMAT_VERSION)
+        if consensus.tip().is_some_and(Summary::lacks_first_layout)
             && consensus.is_open_in(consensus.term())
             && self.slots.iter().any(|known| known.place.is_some())
         {

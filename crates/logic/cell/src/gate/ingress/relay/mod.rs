@@ -13,7 +13,7 @@ mod waking;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Origin, Record, WallTime, Write, WriteVersion};
+use qgate_chain::{DropReason, IdStyle, Origin, Record, Session, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
 use qgate_prefetch::{prefetch, prefetch_all};
 use qgate_types::{Pdu, Ticket};
@@ -490,10 +490,17 @@ pub(super) fn keep_write(
     let Request { ticket, station, station_name, denied, arrival, early_ms, pdu, .. } = *request;
     let (Ticket { unit, transaction, .. }, time) = (ticket, arrival.wall);
     let resendable = transaction != request.first_transaction;
+    let style = match request.counted {
+        _ if !resendable => IdStyle::Opening,
+        _ if request.reuses_ids => IdStyle::Reused,
+        ..COUNTED_MIN => IdStyle::Changing,
+        _ => IdStyle::Counting,
+    };
     let write = Write {
         origin: host.origin(0),
         time,
         version: WriteVersion::V2 { resendable, early_ms, denied },
+        session: Some(Session::new(ticket.connection as u32, request.earlier, style)),
         station,
         station_name,
         controller: &controller.name,

@@ -506,6 +506,7 @@ mod tests {
             origin: Origin { incarnation: 1, sequence },
             time: WallTime(0),
             version: WriteVersion::V2 { resendable: true, early_ms: 0, denied: false },
+            session: None,
             station_name: "",
             station: ([10, 0, 0, 1], 1).into(),
             controller: "oven",

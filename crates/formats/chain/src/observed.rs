@@ -1,0 +1,54 @@
+//! The record of a value that changed behind the gate's back.
+
+use crate::bytes::{DecodeError, Reader, put_counted};
+use crate::fields::{Origin, WallTime, origin, put_head, time};
+use crate::kind::OBSERVED;
+
+/// A poll showed values that no logged write put there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Observed<'a> {
+    /// The node's id for this record.
+    pub origin: Origin,
+    /// When the poll was answered.
+    pub time: WallTime,
+    /// When the addresses were last known to hold what was `expected`.
+    pub since: WallTime,
+    /// The controller's name.
+    pub controller: &'a str,
+    /// The Modbus unit id.
+    pub unit: u8,
+    /// Whether the addresses are those of coils, and not of holding registers.
+    pub are_coils: bool,
+    /// The first address.
+    pub address: u16,
+    /// What each address from there on should have held, as a big-endian number. A coil's is 0 or 1.
+    pub expected: &'a [[u8; 2]],
+    /// What each of them held. It's as long as `expected`, and not empty.
+    pub seen: &'a [[u8; 2]],
+}
+
+impl<'a> Observed<'a> {
+    pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let (origin, time, since) = (origin(reader)?, time(reader)?, time(reader)?);
+        let (controller, unit) = (reader.name()?, reader.u8()?);
+        let (are_coils, address) = (reader.bool()?, reader.u16()?);
+        let (expected, seen) = match reader.rest().as_chunks() {
+            (values @ [_, ..], []) if values.len().is_multiple_of(2) => {
+                values.split_at(values.len() / 2)
+            }
+            _ => return Err(DecodeError::Invalid("list of values")),
+        };
+        Ok(Self { origin, time, since, controller, unit, are_coils, address, expected, seen })
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        assert!(self.expected.len() == self.seen.len() && !self.seen.is_empty());
+        put_head(out, OBSERVED, self.origin, self.time);
+        out.extend(self.since.0.to_be_bytes());
+        put_counted(out, self.controller.as_bytes());
+        out.extend([self.unit, self.are_coils.into()]);
+        out.extend(self.address.to_be_bytes());
+        out.extend_from_slice(self.expected.as_flattened());
+        out.extend_from_slice(self.seen.as_flattened());
+    }
+}

@@ -1,0 +1,147 @@
+//! The records of a connection in another protocol, which the gate passes without reading it.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::{DecodeError, Reader, put_address, put_counted};
+use crate::fields::{Origin, WallTime, origin, put_head, time};
+use crate::kind::{CLOSED, OPENED};
+use crate::session::Transport;
+
+/// A connection is to be passed. Its first byte waits for this record's commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opened<'a> {
+    /// The id given by the node that carries it.
+    pub origin: Origin,
+    /// When it arrived there.
+    pub time: WallTime,
+    /// What it speaks.
+    pub transport: Transport,
+    /// Whether the controller opened it, and not the remote end.
+    pub is_outbound: bool,
+    /// The end that isn't the controller.
+    pub remote: SocketAddr,
+    /// The controller's port.
+    pub port: u16,
+    /// What the plant file calls the remote host, in at most 255 bytes.
+    pub remote_name: &'a str,
+    /// The controller's name.
+    pub controller: &'a str,
+}
+
+/// A passed connection has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Closed {
+    /// The node's id for this record.
+    pub origin: Origin,
+    /// It had ended by then.
+    pub time: WallTime,
+    /// The index of its [`Opened`] record.
+    pub of: u64,
+    /// What ended it.
+    pub cause: CloseCause,
+    /// How many bytes the controller was sent.
+    pub bytes_to_controller: u64,
+    /// How many it sent.
+    pub bytes_from_controller: u64,
+}
+
+/// What ended a passed connection. The numbers are part of the record format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CloseCause {
+    /// The remote end closed, reset or refused it.
+    Remote = 0,
+    /// The controller did.
+    Controller = 1,
+    /// It carried nothing for too long.
+    Idle = 2,
+    /// The cell lost its quorum.
+    NoQuorum = 3,
+    /// The rules allow it no longer.
+    Denied = 4,
+    /// Its node stopped serving the controller.
+    Stopped = 5,
+    /// Its node was lost. Another logs this, and the counts are unknown and zero.
+    NodeLost = 6,
+}
+
+/// What a [`Summary`](crate::Summary) keeps of a connection that has no [`Closed`] record yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Passage {
+    /// The index of its [`Opened`] record.
+    pub index: u64,
+    /// The process that carries it.
+    pub incarnation: u64,
+}
+
+impl CloseCause {
+    /// Every cause, in the order of its number.
+    pub const ALL: [Self; 7] = [
+        Self::Remote,
+        Self::Controller,
+        Self::Idle,
+        Self::NoQuorum,
+        Self::Denied,
+        Self::Stopped,
+        Self::NodeLost,
+    ];
+
+    /// The word in logs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Remote => "remote",
+            Self::Controller => "controller",
+            Self::Idle => "idle",
+            Self::NoQuorum => "no_quorum",
+            Self::Denied => "denied",
+            Self::Stopped => "stopped",
+            Self::NodeLost => "node_lost",
+        }
+    }
+}
+
+impl<'a> Opened<'a> {
+    pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            origin: origin(reader)?,
+            time: time(reader)?,
+            transport: reader.one_of(&Transport::ALL, "transport")?,
+            is_outbound: reader.bool()?,
+            remote: reader.address()?,
+            port: reader.u16()?,
+            remote_name: reader.name()?,
+            controller: reader.name()?,
+        })
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        put_head(out, OPENED, self.origin, self.time);
+        out.extend([self.transport as u8, self.is_outbound.into()]);
+        put_address(out, self.remote);
+        out.extend(self.port.to_be_bytes());
+        put_counted(out, self.remote_name.as_bytes());
+        put_counted(out, self.controller.as_bytes());
+    }
+}
+
+impl Closed {
+    pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            origin: origin(reader)?,
+            time: time(reader)?,
+            of: reader.u64()?,
+            cause: reader.one_of(&CloseCause::ALL, "cause")?,
+            bytes_to_controller: reader.u64()?,
+            bytes_from_controller: reader.u64()?,
+        })
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        put_head(out, CLOSED, self.origin, self.time);
+        out.extend(self.of.to_be_bytes());
+        out.push(self.cause as u8);
+        out.extend(self.bytes_to_controller.to_be_bytes());
+        out.extend(self.bytes_from_controller.to_be_bytes());
+    }
+}

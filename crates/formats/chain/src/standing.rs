@@ -1,0 +1,37 @@
+//! The part of a [`Summary`](crate::Summary) that came with record format 5.
+
+use serde::{Deserialize, Serialize};
+
+use crate::leaf::SaltPool;
+use crate::passage::{Closed, Opened, Passage};
+use crate::people::{Revision, RevisionMark};
+use crate::record::Record;
+
+/// More connections than a cell's nodes pass at a time. Beyond this, the oldest is forgotten.
+const PASSAGES_MAX: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub(crate) salts: SaltPool,
+    pub(crate) revision: Option<RevisionMark>,
+    /// In chain order.
+    pub(crate) passages: Vec<Passage>,
+}
+
+impl Standing {
+    /// Folds in the record at `index`.
+    pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
+        match *record {
+            Record::Term { seed: Some(seed), .. } => self.salts.add_seed(&seed),
+            Record::Revision(Revision { number, hash, .. }) => {
+                self.revision = Some(RevisionMark { number, hash, since: index });
+            }
+            Record::Opened(Opened { origin, .. }) => {
+                self.passages.push(Passage { index, incarnation: origin.incarnation });
+                self.passages.drain(..self.passages.len().saturating_sub(PASSAGES_MAX));
+            }
+            Record::Closed(Closed { of, .. }) => self.passages.retain(|open| open.index != of),
+            _ => {}
+        }
+    }
+}
