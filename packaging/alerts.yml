@@ -68,6 +68,14 @@ groups:
           summary: "{{ $labels.node }} has no path to {{ $value }} controllers that its peers reach"
           action: Check its cable and routes to the controllers' network.
 
+      - alert: QgatePathLosesPackets
+        expr: count by (node) (sum without (kind) (increase(qgate_controller_lost_packets_total[5m])) > 10)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The network loses packets between {{ $labels.node }} and {{ $value }} controllers"
+          action: Run qgate status, which names them. Check the cables, ports and switches that they share.
+
       # A retrofit has no use for an address until a cable is moved, nor has a released cell.
       - record: qgate:address_awaited
         expr: >

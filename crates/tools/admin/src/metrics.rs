@@ -146,6 +146,14 @@ fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
     m.counter("controller_timeouts_total", "Requests that it didn't answer.", controller.timeouts);
     let help = "Answers that were malformed or matched no request.";
     m.counter("controller_bad_answers_total", help, controller.bad_answers);
+    let help = "Requests and answers that the network lost between it and this node.";
+    for (kind, count) in
+        [("request", controller.lost_requests), ("answer", controller.lost_answers)]
+    {
+        m.with("kind", kind).counter("controller_lost_packets_total", help, count);
+    }
+    let help = "Packets sent to it to find or repair a loss.";
+    m.counter("controller_repair_packets_total", help, controller.repair_packets);
     m.gauge("station_connections", "Open connections of stations.", controller.stations as f64);
     m.counter("malformed_frames_total", "Malformed frames from stations.", controller.malformed);
     m.counter("polls_denied_total", "Polls from hosts of no station.", controller.polls_denied);

@@ -70,6 +70,8 @@ pub struct Activity {
     pub polls_denied: u64,
     /// Requests that the rules forbid, which `rules = "report"` let through.
     pub reported: u64,
+    /// Requests and answers that the network lost between a node and a controller.
+    pub lost_packets: u64,
     /// Samples whose counts a pause of the node has spoilt.
     pub paused: u64,
     /// The waits of forwarded writes.
@@ -102,6 +104,11 @@ impl Activity {
             malformed: cell.controllers.iter().map(|controller| controller.malformed).sum(),
             polls_denied: cell.controllers.iter().map(|it| it.polls_denied).sum(),
             reported: cell.controllers.iter().map(|it| it.reported).sum(),
+            lost_packets: cell
+                .controllers
+                .iter()
+                .map(|it| it.lost_requests + it.lost_answers)
+                .sum(),
             paused: 0,
             waits: cell.waits,
         }
@@ -121,6 +128,7 @@ impl Activity {
             malformed: op(self.malformed, other.malformed),
             polls_denied: op(self.polls_denied, other.polls_denied),
             reported: op(self.reported, other.reported),
+            lost_packets: op(self.lost_packets, other.lost_packets),
             paused: op(self.paused, other.paused),
             waits: self.waits.combine(&other.waits, op),
         }

@@ -235,6 +235,12 @@ pub struct ControllerSnapshot {
     pub timeouts: u64,
     /// Answers that were malformed, or matched no request.
     pub bad_answers: u64,
+    /// Requests that the network lost on their way to it.
+    pub lost_requests: u64,
+    /// Answers that the network lost on their way back.
+    pub lost_answers: u64,
+    /// Packets that this node sent it to find or repair a loss.
+    pub repair_packets: u64,
     /// Station connections that are open now.
     pub stations: u64,
     /// Malformed frames from stations.

@@ -121,3 +121,13 @@ tests:
         exp_samples:
           - { labels: '{node="b",part="tokens"}', value: 1 }
           - { labels: '{node="c",part="tokens"}', value: 1 }
+
+  - name: a path that keeps losing packets is named, and one that was cut once is not
+    interval: 1m
+    input_series:
+      - { series: 'qgate_controller_lost_packets_total{node="a",controller="oven",kind="answer"}', values: 0+5x20 }
+      - { series: 'qgate_controller_lost_packets_total{node="b",controller="oven",kind="request"}', values: 0x16 2x3 }
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{node="a"}', value: 1 }]

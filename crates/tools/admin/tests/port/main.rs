@@ -2,6 +2,7 @@
 
 mod access;
 mod commands;
+mod losses;
 mod metrics;
 mod prometheus;
 mod rig;

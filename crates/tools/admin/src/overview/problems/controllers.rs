@@ -2,8 +2,12 @@
 
 use super::{Found, Problem};
 use crate::overview::Health::{Critical, Warning};
+use crate::overview::Reports;
 use crate::overview::views::{Delivery, Outage, Views};
-use crate::{ControllerSnapshot, LineState};
+use crate::{CellSnapshot, ControllerSnapshot, LineState};
+
+/// A single cut loses a packet or two for each of a cell's controllers.
+const LOST_PER_MINUTE_MAX: u64 = 2;
 
 impl Found {
     pub(super) fn controllers(&mut self, views: &Views<'_>) {
@@ -58,6 +62,26 @@ impl Found {
                 let title = format!("Controller misbehaving: {diagnosis}");
                 self.add(Warning, &title, advice).controller(views, name);
             }
+        }
+    }
+
+    pub(super) fn lossy_way(
+        &mut self,
+        views: &Views<'_>,
+        node: &str,
+        view: &CellSnapshot,
+        reports: &Reports,
+    ) {
+        let recent = reports.get(node).and_then(|it| it.as_ref().ok()?.recent.get(&view.name));
+        let most = LOST_PER_MINUTE_MAX * view.controllers.len() as u64;
+        if recent.is_none_or(|it| it.minute.lost_packets <= most) {
+            return;
+        }
+        for lossy in view.controllers.iter().filter(|it| it.lost_requests + it.lost_answers > 0) {
+            let title = "The network loses packets between nodes and their controllers";
+            let advice = "The nodes repair most of that. Check the cables, ports and switches that \
+                          these have in common, before you change any controller's settings.";
+            self.add(Warning, title, advice).controller(views, &lossy.name).node(node);
         }
     }
 

@@ -77,6 +77,7 @@ pub(super) fn find(
         for &(node, view) in &views.by_node {
             found.replica(node, view);
             found.links(views, node, reports);
+            found.lossy_way(views, node, view, reports);
         }
         for node in views.absentees(reports) {
             let advice = "The cell has no spare, so stop none of its other nodes. Run `qgate init \
