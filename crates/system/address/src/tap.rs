@@ -80,7 +80,8 @@ impl Tap {
         let segment = match self.peer.ip() {
             IpAddr::V4(peer) => {
                 let ip = Ipv4Slice::from_slice(packet).ok()?;
-                (ip.header().source_addr() == peer).then_some(ip.payload().payload)?
+                let ends = (ip.header().source_addr(), ip.header().destination_addr().into());
+                (ends == (peer, self.own.ip())).then_some(ip.payload().payload)?
             }
             IpAddr::V6(_) => packet,
         };

@@ -102,8 +102,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let is_plain = self.flights.iter().all(|it| device.link.answers_plainly(it.job.is_write()));
         // The missing bytes may be an earlier request's answer. Without ids, this one's would then
         // go to the next.
-        if self.silences > 0 || self.codec != Codec::Ids && (!is_plain || device.debts.awaits_any())
-        {
+        let may_owe = self.silences > 0 || self.sequels.awaits_any();
+        if may_owe || self.codec != Codec::Ids && (!is_plain || device.debts.awaits_any()) {
             return;
         }
         let counted = self.flights.iter().filter_map(|it| it.trail.answered_by).max();

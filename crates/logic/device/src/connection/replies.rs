@@ -237,7 +237,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         {
             device.probe.demand();
         }
-        if reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual) {
+        if reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual)
+            || Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE)
+        {
             device.link.note_oddity();
         }
         let took = now.since(flight.sent_at);

@@ -27,6 +27,10 @@ struct Request {
 }
 
 impl Sequels {
+    pub(super) fn awaits_any(&self) -> bool {
+        self.requests.iter().next().is_some()
+    }
+
     /// Whether a sequel in Modbus TCP may begin with these bytes.
     pub(super) fn may_begin(&self, bytes: &[u8]) -> bool {
         let has_id = |id: [u8; 2]| id.iter().zip(bytes).all(|(own, other)| own == other);
@@ -77,7 +81,7 @@ impl Sequels {
 
     /// The same for RTU bytes that are not the reply to the request in flight.
     pub(super) fn take_noise<Q: RequestSource>(&mut self, step: &mut Step<'_, Q>, bytes: &[u8]) {
-        if self.requests.iter().next().is_some() && step.device.codec() == Codec::Rtu {
+        if self.awaits_any() && step.device.codec() == Codec::Rtu {
             self.strays.push(bytes);
             while let Some((unit, pdu)) = self.strays.pop(true, |_| true) {
                 self.take(step, Frame { transaction: 0, unit, pdu: &pdu });

@@ -60,7 +60,8 @@ impl Link {
         self.lossy_for = self.lossy_for.saturating_sub(1);
     }
 
-    /// Notes an answer that came in pieces, out of order or too long, or bytes that were no answer.
+    /// Notes an answer that came in pieces or out of order, was too long or promised another, or
+    /// bytes that were no answer.
     pub(crate) fn note_oddity(&mut self) {
         self.habits.iter_mut().for_each(|habit| habit.plain_after = PLAIN_AGAIN);
     }

@@ -70,9 +70,9 @@ fn run(seed: u64) {
     assert!((20..200).contains(&answered), "seed {seed}: {answered} answers prove nothing");
 }
 
-const TIMEOUT_MS: u32 = 60;
+pub(super) const TIMEOUT_MS: u32 = 60;
 
-async fn misbehave(peer: &mut Peer, request: &Received, has_ids: bool, rng: &mut Rng) {
+pub(super) async fn misbehave(peer: &mut Peer, request: &Received, has_ids: bool, rng: &mut Rng) {
     let answer = answer_to(&request.pdu);
     let frame = peer.frame(request, &answer);
     let cut = rng.usize(1..frame.len());

@@ -47,6 +47,8 @@ pub(super) struct Link {
 
 struct Connection {
     is_established: bool,
+    /// The device has ended it, in whatever way.
+    is_reset: bool,
     node: Tcp,
     device: Tcp,
     to_device: Vec<Packet>,
@@ -96,7 +98,8 @@ impl Link {
             it.node.input(&packet);
         }
         it.device.written.reserve(4096);
-        _ = self.far_end.receive(now(), socket, &mut it.device.written);
+        let sent = self.far_end.receive(now(), socket, &mut it.device.written);
+        it.is_reset |= sent.map_or_else(|it| it.kind() != ErrorKind::WouldBlock, |len| len == 0);
         for packet in [None].into_iter().chain(it.to_device.drain(..).map(Some)) {
             packet.inspect(|packet| it.device.input(packet));
             while let Some(packet) = it.device.output(true) {
@@ -106,8 +109,8 @@ impl Link {
         }
         let bytes = it.device.read(usize::MAX);
         bytes.windows(5).for_each(|pdu| _ = self.arrivals.entry(pdu.to_vec()).or_insert(now()));
-        self.far_end.send(now(), socket, &bytes).unwrap();
-        let has_news = is_heard || it.node.received > received;
+        _ = self.far_end.send(now(), socket, &bytes);
+        let has_news = is_heard || it.is_reset || it.node.received > received;
         self.transmit(socket);
         has_news
     }
@@ -148,6 +151,7 @@ impl Sockets for Link {
     fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
         let connection = Connection {
             is_established: !(self.loses)(if dial.is_ping { Kind::Ping } else { Kind::Handshake }),
+            is_reset: false,
             node: Tcp::new(LINUX),
             device: Tcp::new(self.stack),
             to_device: Vec::new(),
@@ -189,7 +193,11 @@ impl Sockets for Link {
     fn receive(&mut self, _: Instant, socket: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
         let bytes = self.get_mut(socket).node.read(input.capacity() - input.len());
         input.extend(&bytes);
-        if bytes.is_empty() { Err(ErrorKind::WouldBlock.into()) } else { Ok(bytes.len()) }
+        match bytes.len() {
+            0 if self.open[&socket.0].is_reset => Err(ErrorKind::ConnectionReset.into()),
+            0 => Err(ErrorKind::WouldBlock.into()),
+            len => Ok(len),
+        }
     }
 
     fn acknowledge(&mut self, socket: SocketId) -> io::Result<()> {

@@ -1,5 +1,6 @@
-//! Lost packets. The tests here lose chosen ones, and those in `floods` lose many.
+//! Lost packets. The tests here lose chosen ones, and those in `floods` and `chaos` lose many.
 
+mod chaos;
 mod floods;
 mod link;
 mod tcp;
@@ -222,4 +223,23 @@ fn a_deposed_leader_sends_nothing_beside_its_kernel_and_nor_does_an_unprivileged
         rig.lose(&[Kind::Request, Kind::Answer]);
         assert_eq!((rig.read(1), rig.report().losses), (Fate::Answered, Losses::default()));
     }
+}
+
+#[test]
+fn a_lost_answer_that_follows_exception_5_is_not_taken_for_the_next_request_s() {
+    let device = Device::on_request(async |peer, request| {
+        if request.unit == 2 {
+            peer.answer_with(&request, &[0x83, 5]);
+            let next = peer.request().await.unwrap();
+            peer.answer(&request);
+            sleep(30 * MS).await;
+            return peer.answer(&next);
+        }
+        peer.answer(&request);
+    });
+    let mut rig = Rig::warm(&device, LINUX, |_| {});
+    assert_eq!(rig.read(2), Fate::AnsweredWith(vec![0x83, 5]));
+    rig.lose(&[Kind::Answer]);
+    let poll = rig.queue_poll(1, 1);
+    assert_eq!((rig.fate(&poll), device.log.receipts(&poll).len()), (Fate::Answered, 1));
 }
