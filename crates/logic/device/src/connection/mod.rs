@@ -179,8 +179,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let takes_room = |flight: &&Flight<Q>| !flight.is_broadcast || self.codec == Codec::Rtu;
         // The device is done with a request whose answer is on its way.
         let answered = self.flights.iter().filter(|it| !it.trail.is_open()).count();
-        // Only the latest request's echo is recognised.
-        let spare = if device.adapter.echoes { 0 } else { answered.min(HELD_BACK_MAX) };
+        let spare = if self.codec == Codec::Ids { answered.min(HELD_BACK_MAX) } else { 0 };
         (limit + spare).saturating_sub(self.flights.iter().filter(takes_room).count())
     }
 
