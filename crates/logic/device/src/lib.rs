@@ -42,6 +42,3 @@ pub use pollers::allows_further_connections;
 pub use sockets::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
 pub use source::{RequestSource, Sendable};
 pub use stream::Void;
-
-/// Whether a line frees itself after a lost answer by a new connection, and not by filler.
-const RECONNECTS: bool = true;

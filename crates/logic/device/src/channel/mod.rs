@@ -32,8 +32,6 @@ pub(crate) struct Channel<Q: RequestSource> {
     /// The device ended the last connection before it had served anything.
     was_turned_away: bool,
     batch: Vec<Job<Q>>,
-    /// Reads for the next connection.
-    repeats: std::collections::VecDeque<Job<Q>>,
 }
 
 /// What a channel is to do.
@@ -55,7 +53,6 @@ impl<Q: RequestSource> Channel<Q> {
             unknown_source: None,
             was_turned_away: false,
             batch: Vec::new(),
-            repeats: Default::default(),
         }
     }
 
@@ -243,12 +240,7 @@ impl<Q: RequestSource> Channel<Q> {
         if std::mem::take(&mut self.is_superseded) {
             return Ok(Some(Ending::Retired));
         }
-        connection.repeats.append(&mut self.repeats);
         connection.repair(step)?;
-        if connection.is_spent {
-            self.repeats.append(&mut connection.repeats);
-            return Ok(Some(Ending::Retired));
-        }
         connection.handle_time(step)?;
         let now = step.instant();
         if has_worked(connection, now) {

@@ -150,9 +150,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             || now >= for_any && (holds_back_others || backlog.writes + backlog.polls > 0)
             || now >= for_none;
         // A firewall may have stopped the last filler.
-        is_due
-            && !self.stream.awaits_filler()
-            && !(crate::RECONNECTS && self.flights.iter().any(|it| it.trail.is_open()))
+        is_due && !self.stream.awaits_filler()
     }
 
     /// Whether a read may be asked again. One that a write has followed must not see that write.
@@ -175,25 +173,18 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// Closes the gap up to `end`, and ends the requests whose answers lay there.
     fn give_up(&mut self, step: &mut Step<'_, Q>, end: u64) -> Result<(), Trouble> {
-        while let Some(flight) =
-            self.flights.pop_front_if(|it| it.trail.answered_by == Some(end) || crate::RECONNECTS)
-        {
+        while let Some(flight) = self.flights.pop_front_if(|it| it.trail.answered_by == Some(end)) {
             if !flight.job.is_write() && self.can_repeat(step.device) {
                 self.repeats.push_back(flight.job);
                 continue;
             }
-            if flight.job.is_write() && !crate::RECONNECTS {
+            if flight.job.is_write() {
                 self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
             }
             flight.finish_arrived(step, None);
         }
         self.repeat_rounds +=
             u8::from(!self.repeats.is_empty() && self.repeat_rounds < REPEATS_MAX);
-        if crate::RECONNECTS {
-            self.is_spent = true;
-            self.inquiry = None;
-            return Ok(());
-        }
         self.input.clear();
         (self.padding, self.short_reply_at, self.active_at) = (0, Instant::NEVER, step.instant());
         step.device.shapes.forget_replies();

@@ -100,8 +100,7 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
     /// Reads to send again, and how often there have been some since the last answer.
-    pub(crate) repeats: VecDeque<Job<Q>>,
-    pub(crate) is_spent: bool,
+    repeats: VecDeque<Job<Q>>,
     repeat_rounds: u8,
     sequels: Sequels,
 }
@@ -151,7 +150,6 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             inquiry: None,
             repeats: VecDeque::new(),
             repeat_rounds: 0,
-            is_spent: false,
             sequels: Sequels::default(),
         }
     }
