@@ -154,7 +154,7 @@ fn run(stack: Stack, quirk: Quirk, loss: Loss, seed: u64) -> Score {
     // After a timeout, the line no longer counts a request.
     assert!(
         most_in_hand.get() <= max_in_flight || rig.report().timeouts > 0,
-        "{stack:?} {quirk:?}"
+        "{stack:?} {quirk:?} had too many requests in hand"
     );
     score
 }
