@@ -37,6 +37,8 @@ pub(crate) enum Message<'a> {
     },
     /// The sender has dropped a proposed write, whose record isn't committed yet.
     Withdrawn { sequence: u64 },
+    /// The network has lost the answer to the write at `index`, and the sender won't wait for it.
+    AnswerLost { sequence: u64, index: u64 },
     /// Asks the leader to read from a controller.
     Poll(#[serde(borrow)] RelayedPoll<'a>),
     /// The end of a poll.

@@ -42,6 +42,8 @@ pub trait RequestSource {
     /// Nor does any other need these two.
     fn handle_sequel(&mut self, _: Now, _: Self::Key, _: RequestId, _: &[u8]) {}
     fn handle_vain_probe(&mut self, _: Now, _: Self::Key, _: Duration) {}
+    /// Only a queue that knows a station's resend needs this.
+    fn handle_lost_answer(&mut self, _: Now, _: &Self::Permit) {}
     /// Only a queue that shares polls needs this.
     fn handle_answer_time(&mut self, _: Self::Key, _: Duration) {}
 }
@@ -95,6 +97,10 @@ impl<J: Journal> RequestSource for Engine<J> {
 
     fn handle_unacknowledged(&mut self, now: Now, permit: &Permit) {
         self.handle_unacknowledged(now, permit);
+    }
+
+    fn handle_lost_answer(&mut self, now: Now, permit: &Permit) {
+        self.handle_lost_answer(now, permit);
     }
 
     fn handle_late(&mut self, now: Now, key: ControllerId, permit: &Permit, late_by: Duration) {

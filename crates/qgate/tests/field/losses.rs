@@ -6,12 +6,13 @@ use std::process::Stdio;
 use std::thread;
 
 use qgate_netlab::Host;
+use serde_json::Value;
 
 use crate::addresses::SOURCE;
 use crate::clients::{assert_logged, compile, libmodbus_station};
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, receive, send};
 use crate::rig::{Lan, PLANT_FILE, PORT, Process, Rig, eventually};
-use crate::station::{Station, Verdict, write_pdu};
+use crate::station::{Station, Verdict, connect, write_pdu};
 
 /// One packet in 20 at random, and 4 in a row of every 61.
 const LOSSES: [&str; 2] = ["numgen random mod 20 < 1", "numgen inc mod 61 < 4"];
@@ -20,10 +21,8 @@ const LOSSES: [&str; 2] = ["numgen random mod 20 < 1", "numgen inc mod 61 < 4"];
 #[ignore = "needs root, nft, libmodbus and a C compiler"]
 fn a_linux_controller_gets_each_write_once_through_a_lossy_cable() {
     for has_source in [true, false] {
-        let (mut rig, plc) = (rig(has_source), Host::new());
-        plc.plug("wire", &rig.lan().floor, "plc");
-        plc.sh("ip addr add 10.0.0.10/24 dev wire");
-        let recorder = plc.run(|| Recorder::on(device()));
+        let mut rig = rig(has_source);
+        let (recorder, _plc) = linux_controller(&rig);
         let station = |rig: &Rig| Station::reconnecting(rig.gate(0, PORT), 0);
         let confirmed = suffer_losses(&mut rig, station);
         let writes = recorder.received().into_iter().filter(|(_, _, pdu)| pdu[0] == 6);
@@ -51,6 +50,63 @@ fn an_lwip_controller_gets_each_write_once_and_reads_it_back_through_a_lossy_cab
     }
 }
 
+#[test]
+#[ignore = "needs root and nft"]
+fn the_retry_of_a_write_whose_answer_the_gate_gave_up_does_not_run() {
+    let mut rig = rig(true);
+    let (recorder, _plc) = linux_controller(&rig);
+    start(&mut rig);
+    for node in 0..3 {
+        let register = 0xd05e + node as u16;
+        // The answer to that write never gets through, however often it's sent.
+        lose(&rig, &format!("tcp sport 502 @ih,64,16 {register}"));
+        let mut station = rig.lan().floor.run(|| connect(rig.gate(node, PORT)));
+        let [first, dose, last] =
+            [(1, 0), (2, register), (3, 0)].map(|(id, register)| (id, 1, write_pdu(register, id)));
+        let is_dose = |write: &&Value| write["pdu"] == hex::encode(&dose.2);
+        let outcomes = |count: usize| {
+            eventually("the log has the outcome", || {
+                let all = rig.writes(node);
+                let known = all.iter().filter(is_dose).filter_map(|it| it["outcome"].as_str());
+                let known = Vec::from_iter(known.filter(|&it| it != "pending").map(String::from));
+                (known.len() == count).then_some(known)
+            })
+        };
+        send(&mut station, &first).unwrap();
+        assert_eq!(receive(&mut station).unwrap(), first);
+        send(&mut station, &dose).unwrap();
+        assert_eq!(outcomes(1), ["forwarded"]);
+        send(&mut station, &dose).unwrap();
+        assert_eq!(outcomes(2), ["forwarded", "dropped"]);
+        send(&mut station, &last).unwrap();
+        assert_eq!(receive(&mut station).unwrap(), last);
+        assert_eq!(recorder.received().iter().filter(|it| it.2 == dose.2).count(), 1);
+    }
+}
+
+fn linux_controller(rig: &Rig) -> (Recorder, Host) {
+    let plc = Host::new();
+    plc.plug("wire", &rig.lan().floor, "plc");
+    plc.sh("ip addr add 10.0.0.10/24 dev wire");
+    (plc.run(|| Recorder::on(device())), plc)
+}
+
+fn start(rig: &mut Rig) {
+    rig.lan().floor.sh("ip link set plc up master switch");
+    rig.start_all();
+}
+
+/// Has the controller's cable lose only the packets that an nftables expression picks.
+fn lose(rig: &Rig, expression: &str) {
+    rig.lan().floor.sh(&format!(
+        "nft 'flush ruleset; table bridge cable {{ chain both_ways {{
+            type filter hook forward priority 0
+            ip saddr 10.0.0.10 {expression} drop
+            ip daddr 10.0.0.10 {expression} drop
+        }}; }}'"
+    ));
+}
+
 fn device() -> SocketAddr {
     ([10, 0, 0, 10], 502).into()
 }
@@ -62,24 +118,17 @@ fn rig(has_source: bool) -> Rig {
 }
 
 /// Returns the values that were confirmed to the station.
-fn suffer_losses(rig: &mut Rig, start: impl Fn(&Rig) -> Station + Sync) -> Vec<u16> {
-    rig.lan().floor.sh("ip link set plc up master switch");
-    rig.start_all();
+fn suffer_losses(rig: &mut Rig, station: impl Fn(&Rig) -> Station + Sync) -> Vec<u16> {
+    start(rig);
     let (rig, floor) = (&*rig, &rig.lan().floor);
-    let station = floor.run(|| start(rig));
+    let station = floor.run(|| station(rig));
     station.wait_until_working();
     for loss in LOSSES {
-        floor.sh(&format!(
-            "nft 'flush ruleset; table bridge cable {{ chain both_ways {{
-                type filter hook forward priority 0
-                ip saddr 10.0.0.10 {loss} drop
-                ip daddr 10.0.0.10 {loss} drop
-            }}; }}'"
-        ));
+        lose(rig, loss);
         let enough = station.count(Verdict::Ok) + 150;
         eventually("writes get through, and status names the cause", || {
             let status = || String::from_utf8(rig.qgate(&["status", PLANT_FILE]).stdout).unwrap();
-            (station.count(Verdict::Ok) >= enough && status().contains("loses packets"))
+            (station.count(Verdict::Ok) >= enough && status().contains("Packets lost"))
                 .then_some(())
         });
     }

@@ -106,6 +106,13 @@ impl<J: Journal> Engine<J> {
         self.traffic(now, cell, |it, host| it.gate.egress.handle_unacknowledged(host, permit));
     }
 
+    /// Reports that the line is about to give up a write's answer, which a direct connection would
+    /// still have got. The station's retry is then a resend, and no new command.
+    pub fn handle_lost_answer(&mut self, now: Now, permit: &Permit) {
+        let cell = permit.controller.cell.number;
+        self.traffic(now, cell, |it, host| it.gate.egress.handle_lost_answer(host, permit));
+    }
+
     /// Takes back a poll, with the answer's PDU if one came.
     pub fn handle_poll_result(&mut self, now: Now, poll: Poll, answer: Option<&[u8]>) {
         self.traffic(now, poll.controller.cell.number, |replica, host| {

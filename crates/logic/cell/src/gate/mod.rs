@@ -112,6 +112,7 @@ impl Gate {
             }
             Message::WriteReply { .. }
             | Message::Withdrawn { .. }
+            | Message::AnswerLost { .. }
             | Message::PollReply { .. }
             | Message::Sequel { .. } => {
                 ingress.handle_reply(host, message);

@@ -178,7 +178,8 @@ impl<Q: RequestSource> DeviceConnection<Q> {
                 self.repeats.push_back(flight.job);
                 continue;
             }
-            if flight.job.is_write() {
+            if let Job::Write(permit, _) = &flight.job {
+                step.queue.handle_lost_answer(step.now, permit);
                 self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
             }
             flight.finish_arrived(step, None);

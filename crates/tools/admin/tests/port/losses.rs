@@ -13,6 +13,6 @@ fn a_lossy_way_is_named_by_its_two_ends_and_a_single_cut_is_not() {
     };
     assert!(problems_after(2).is_empty());
     let [problem] = &problems_after(30)[..] else { panic!("there should be one problem") };
-    assert!(problem.title.contains("loses packets") && problem.controllers.len() == 1);
+    assert!(problem.title.contains("Packets lost") && problem.controllers.len() == 1);
     assert_eq!(Vec::from_iter(&problem.nodes), ["b"]);
 }

@@ -13,6 +13,7 @@ use super::marks::mark_in;
 use crate::dispatch::{Permit, Supersedes};
 use crate::gate::addresses::Source;
 use crate::host::Host;
+use crate::wire::Message;
 use crate::wire::{Transit, UnansweredWrite};
 
 impl Egress {
@@ -24,6 +25,11 @@ impl Egress {
         host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
         host.advance_soon();
         self.untold.restart(PEERS);
+    }
+
+    pub(crate) fn handle_lost_answer(&self, host: &mut Host, permit: &Permit) {
+        let (sequence, index) = (permit.requester.origin.sequence, permit.write.index);
+        host.reply(self.cell, permit.requester, &Message::AnswerLost { sequence, index });
     }
 
     pub(crate) fn handle_handshake(

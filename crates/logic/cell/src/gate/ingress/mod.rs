@@ -168,6 +168,10 @@ impl Ingress {
                 self.relay.end_write(host, sequence, write.map(|it| it.index), outcome);
             }
             Message::Withdrawn { sequence } => self.relay.withdraw(sequence),
+            Message::AnswerLost { sequence, index } => {
+                self.relay.owe_answer(host.instant(), sequence, index);
+                host.advance_soon();
+            }
             Message::Sequel { .. } => {}
             Message::PollReply { route, connection, turn, answer, worked_us } => {
                 // The same server's answer to an earlier copy must not pass the polls ahead of it.

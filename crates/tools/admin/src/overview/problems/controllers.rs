@@ -78,7 +78,7 @@ impl Found {
             return;
         }
         for lossy in view.controllers.iter().filter(|it| it.lost_requests + it.lost_answers > 0) {
-            let title = "The network loses packets between nodes and their controllers";
+            let title = "Packets lost between nodes and controllers in the last minute";
             let advice = "The nodes repair most of that. Check the cables, ports and switches that \
                           these have in common, before you change any controller's settings.";
             self.add(Warning, title, advice).controller(views, &lossy.name).node(node);
