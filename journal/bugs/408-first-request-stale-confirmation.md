@@ -10,17 +10,16 @@ A cut of 0.55 s caught the answer to a fixed-id station's first write. Its secon
 `Connection::lacks_ids` is false after one request, so the connection isn't reset.
 
 ## Fix
-A connection that has sent nothing but id 0 lacks ids from its first request on, as the rule for late answers already had it.
+A connection lacks ids until it has changed its id, by [the one rule for ids](../one-id.md). A first fix covered only id 0.
 
 ## Test
-`a_first_id_of_zero_is_no_id` fails without the fix and passes with it. So does the finder's script.
-The bug stays open for a fixed id other than 0, and the case `first_write_keeps_old_confirmation` is expected to fail.
+The case `first_write_keeps_old_confirmation` and `a_connection_lacks_ids_until_it_has_changed_its_id` fail without the fix and pass with it.
 
 ## Cost
-A client that counts from 0 has to connect again if a cut of 300 ms catches its first answer.
+Any client has to connect again if a cut of 300 ms catches its first answer. It loses that confirmation, and its retry gets silence.
 
 ## Attempts
 A station whose fixed id is 1 has sent the very bytes of a counting client when the node must decide, and its second request can come after the old answer has left. Each way to close that breaks something else.
 
-- Resetting on every first request was the first fix of bug 371. It cost clients that connect for each job their confirmations, and their retries ran twice. They are far more common.
+- Resetting on every first request was the first fix of bug 371. It cost clients that connect for each job their confirmations, and their retries ran twice. A node now lists an answer that its reset discards, so the retry no longer runs.
 - Running the second write, as release 0.3.0 does, would make the confirmation true. But it would also run a command that the station has given up, which is bug 90. That was not built.

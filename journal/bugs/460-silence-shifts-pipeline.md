@@ -10,14 +10,14 @@ A station kept two polls of a slow device open under id 0. After a stop, a kill 
 The older poll had been held up for 300 ms and got silence, and the younger was answered.
 
 ## Fix
-A request that ends without a reply has the open ones behind it kept back, if they have its id and its unit.
+A request that ends without a reply ends its pipeline and its connection, by [the rule for one id](../one-id.md).
 
 ## Test
-`a_request_that_gets_silence_takes_the_rest_of_its_pipeline_with_it` fails without the fix and passes with it. So does the finder's script.
+`a_missing_reply_ends_its_pipeline_once_those_ahead_have_left`.
 
 ## Cost
-Such a station times out once, even at a planned stop, which release 0.3.0 rode out. A pipeline that mixes units, or asks unit 0, is not covered.
+A batch under one id loses the answers behind a dead unit. That is the specified behaviour, since nothing shows whether a station goes by unit or by order.
 
 ## Attempts
-Covering all units would cost a station that tells replies apart by their unit every answer behind a dead one.
-The first version looked only at the newest request's unit, and another model found that this hit a batch which ends with the dead unit. `a_dead_unit_s_silence_spares_the_other_units_of_its_batch` shows that, and is marked as expected to fail. Sparing any mix of units mended it, but gave [wrong answers](475-mixed-units-shift-a-pipeline.md), and was undone.
+The first fix kept the connection, and kept back the replies behind the gap if the newest request had its unit. That hit a batch which ends with a dead unit, and missed other mixes of units.
+Sparing any mix gave [wrong answers](475-mixed-units-shift-a-pipeline.md), and was undone.

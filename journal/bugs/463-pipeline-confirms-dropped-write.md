@@ -10,16 +10,14 @@ With no fault, a station kept two writes open under id 0. The second was dropped
 The fix of bug 460 keeps back only the requests that are open as one gets silence. This one came afterwards, in the room that the first's reply had made.
 
 ## Fix
-While a pipeline of one unit has lost its newest request and has room, the requests that come within 100 ms get no answer. Its station then times out.
+A pipeline under one id that loses a reply is closed, by [the rule for one id](../one-id.md).
 
 ## Test
-`a_request_that_promptly_fills_a_pipeline_with_a_gap_gets_no_reply` covers the rule, and the finder's script fails without the fix and passes with it.
-The bug stays open for a station that waits longer before it fills the room, and the case `pipeline_confirms_dropped_write` is expected to fail.
-The first rule took unit 0 for a broadcast. It now does so only with `broadcast_unit_0`, and `unit_0_confirms_dropped_write` fails without that and passes with it.
+The cases `pipeline_confirms_dropped_write` and `unit_0_confirms_dropped_write`, and `a_missing_reply_ends_its_pipeline_once_those_ahead_have_left`.
 
 ## Cost
-The third write runs and is not confirmed, so a retry of it runs again.
-A fixed-id station that broadcasts without `broadcast_unit_0` can lose the answer to a poll that follows within 100 ms.
+Such a station has to connect again after each drop that gets silence.
 
 ## Attempts
+The first fix kept back the answers to requests that filled the room within 100 ms. It missed a station that waited longer or asked several units, and the third write ran unconfirmed.
 Without the limit of 100 ms, a station that sends in batches would lose the first answer after its timeout, and take the second for it. On the wire, that request is the same as a late one that fills the room.

@@ -10,13 +10,10 @@ With `on_drop = "exception"` and no fault, a station with id 0 sent a slow write
 This is from reading. A refusal is sent at once, whatever is still open ahead of it under the same id.
 
 ## Fix
-None. It is open.
+Any reply waits for those ahead of it under its id, by [the rule for one id](../one-id.md). That also keeps a write's answer from passing an earlier poll's.
 
 ## Test
-The case `exception_overtakes_answer` is expected to fail.
+The case `exception_overtakes_answer`, and `under_one_id_a_reply_waits_for_those_ahead_of_it`.
 
 ## Cost
 None.
-
-## Attempts
-None was made. It was found after the last change to the product. Such a refusal could wait for the replies ahead, or become silence.

@@ -13,7 +13,7 @@ from ..modbus import Device, read, receive, usual_answer, write
 from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 479
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 SLOW, REFUSAL = read(5), bytes([0x86, 10])
 
 

@@ -12,7 +12,7 @@ from ..modbus import Station
 from ..plant import PORT
 
 BUG = 408
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -8,7 +8,7 @@ from ..case import Expect
 from ..pipelines import judge_pipeline
 
 BUG = 463
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Origin, WallTime};
+use qgate_chain::{DropReason, IdStyle, Origin, WallTime};
 use qgate_consensus::Instant;
 use qgate_modbus::Span;
 use qgate_types::{Pdu, Reply, Ticket};
@@ -54,11 +54,9 @@ pub(crate) struct Pending {
     pub(crate) time: WallTime,
     /// The length of a write's PDU, with which its body ends.
     pub(crate) pdu_len: u16,
-    pub(crate) ids: Ids,
+    pub(crate) style: IdStyle,
     /// How many requests came before it on its connection.
     pub(crate) earlier: u32,
-    /// Whether its id differed from that of the last of them.
-    pub(crate) is_counted: bool,
     pub(crate) is_broadcast: bool,
     /// The id that it has from an earlier process, which refused it.
     pub(crate) inherited: Option<Box<Origin>>,
@@ -66,15 +64,9 @@ pub(crate) struct Pending {
     pub(crate) is_silent: bool,
 }
 
-/// What its connection's transaction ids show of a write.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Ids {
-    /// It has the id that opened the connection, so a repeat of it never gets its answer.
-    Opening,
-    /// Its station may use that id again in a new command.
-    Unproved,
-    /// Its station has long counted on, so a repeat of it is always a resend.
-    Counting,
+/// Whether a write has the id that opened its connection, so that a repeat never gets its answer.
+pub(crate) fn has_opening_id(style: IdStyle) -> bool {
+    matches!(style, IdStyle::Rtu | IdStyle::Opening)
 }
 
 /// What screening has left open about a write that goes on to the leader.
@@ -149,9 +141,8 @@ impl Pending {
             late_at: LateAt::NEVER,
             time: WallTime(0),
             pdu_len: 0,
-            ids: Ids::Opening,
+            style: IdStyle::Opening,
             earlier: 0,
-            is_counted: false,
             is_broadcast: false,
             inherited: None,
             is_silent: false,

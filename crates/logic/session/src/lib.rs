@@ -7,18 +7,22 @@
 //!    as [`Session::wants_read`]. Each whole request is handed to the caller.
 //! 2. End each request that was taken with [`Session::handle_reply`], and call
 //!    [`Session::send_soon`] unless its reply may wait for others.
-//! 3. Call [`Session::write`] if [`Session::must_send`], and drain [`Session::poll_kept_back`].
-//! 4. Close the socket once [`Session::is_finished`].
+//! 3. Call [`Session::write`] if [`Session::must_send`].
+//! 4. Call [`Session::sweep`] a few times a second, and [`Session::close`] once [`Session::is_finished`].
+//!
+//! After each of those steps, drain [`Session::kept_back`] and [`Session::deliveries`].
 
 #![forbid(unsafe_code)]
 
+mod deliveries;
 mod freshness;
+mod ids;
 mod input;
 mod presence;
-mod repeats;
+mod replies;
+mod ring;
 mod session;
 mod socket;
-mod tries;
 
 pub use freshness::Freshness;
 pub use input::{BadFraming, ReadError, Scratch};

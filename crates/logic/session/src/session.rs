@@ -4,14 +4,15 @@ use std::io;
 use std::time::Duration;
 
 use qgate_backlog::{PathWatch, Round};
-use qgate_chain::DropReason;
-use qgate_modbus::{Dialect, Exception, Frame};
-use qgate_types::{IdleConnection, Instant, Now, Reply, Ticket};
+use qgate_chain::{DropReason, IdStyle};
+use qgate_modbus::{Dialect, Exception, Frame, Span};
+use qgate_types::{Delivery, Instant, Now, Pdu, Reply, Snapshot, Ticket};
+use serde::{Deserialize, Serialize};
 
 use crate::input::{Dated, Framing, Input};
 use crate::presence::Presence;
-use crate::repeats::Repeats;
-use crate::tries::{Told, Tries, digest};
+use crate::replies::Replies;
+use crate::ring::{Entered, Incoming, Ring, Told, digest};
 use crate::{Freshness, ReadError, Scratch, Socket, TcpState};
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -19,6 +20,8 @@ use crate::{Freshness, ReadError, Scratch, Socket, TcpState};
 pub const OUTSTANDING_MAX: usize = 768;
 /// Enough for a socket's usual buffer, and an end if the station goes on sending.
 const DRAINING_READS_MAX: usize = 256;
+/// Nodes share no clock, so each snapshot is taken at this time. Nothing older than a second matters.
+const SAVED_AT: Instant = Instant(1_000_000_000);
 
 /// One station's connection.
 pub struct Session {
@@ -30,18 +33,10 @@ pub struct Session {
     presence: Presence,
     /// When a request last came.
     active_at: Instant,
-    ids: Ids,
+    replies: Replies,
     /// Requests that await their end.
     outstanding: usize,
     has_written: bool,
-    unsent: Vec<u8>,
-    /// The request whose reply was last added to that.
-    replied: Option<Ticket>,
-    /// Whether `unsent` is to leave now. Answers to polls may be gathering in it instead.
-    must_send: bool,
-    /// How many bytes the socket has taken.
-    sent: u64,
-    kept_back: Vec<Ticket>,
 }
 
 /// What the plant file says of a session's controller.
@@ -72,14 +67,12 @@ pub struct Arrived<'a> {
     pub came_at: Instant,
     /// By how much the record's time may be too late, if that is enough to mislead a search.
     pub early_ms: u32,
-    /// How many frames came before it on its connection.
-    pub earlier: u32,
-    /// The transaction id of the first.
-    pub first_transaction: u16,
-    /// The length of the run of ids that it ends.
-    pub counted: u32,
-    /// Its station has lately used an id again.
-    pub reuses_ids: bool,
+    /// What its connection's ids show of it.
+    pub style: IdStyle,
+    /// Set if it will get no reply. A write must then only be logged, as dropped for this reason.
+    pub barred: Option<DropReason>,
+    /// News of earlier writes, which must go ahead of it.
+    pub deliveries: &'a [(Ticket, Delivery)],
 }
 
 /// What the caller has done with a request.
@@ -93,19 +86,15 @@ pub enum Taken {
     Refused(Option<Exception>),
 }
 
-#[derive(Default)]
-struct Ids {
-    /// How many frames have come, and the transaction id of the first.
-    frames: u32,
-    first_transaction: u16,
-    /// The newest id, and the run of ids that it ends.
-    count: Option<(u16, u32)>,
-    /// The id and the unit of the newest frame.
-    newest: (u16, u8),
-    /// It has had requests to several units open at once.
-    mixes_units: bool,
-    repeats: Repeats,
-    tries: Tries,
+/// The contents of a [`Snapshot`].
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    framing: Option<Framing>,
+    /// On a clock that reads [`SAVED_AT`].
+    ring: Ring,
+    has_written: bool,
+    /// For how long the station has not been shown to be in reach.
+    silence: Duration,
 }
 
 impl Session {
@@ -119,14 +108,9 @@ impl Session {
             input: Input::new(empty_at),
             presence: Presence::new(empty_at.instant),
             active_at: empty_at.instant,
-            ids: Ids::default(),
+            replies: Replies::default(),
             outstanding: 0,
             has_written: false,
-            unsent: Vec::new(),
-            replied: None,
-            must_send: false,
-            sent: 0,
-            kept_back: Vec::new(),
         }
     }
 
@@ -153,7 +137,8 @@ impl Session {
 
     /// Whether it has input, and has kept up with its replies well enough to be given more.
     pub fn wants_read(&self) -> bool {
-        self.input.is_readable() && self.outstanding < OUTSTANDING_MAX && !self.must_send
+        let owed = self.outstanding + self.replies.waiting();
+        self.input.is_readable() && owed < OUTSTANDING_MAX && !self.must_send()
     }
 
     /// Reads once, and hands each whole request to `take`. An error ends the input.
@@ -164,29 +149,42 @@ impl Session {
         scratch: &mut Scratch,
         mut take: impl FnMut(Arrived<'_>) -> Taken,
     ) -> Result<(), ReadError> {
-        let mut refusals = Vec::new();
-        let result = self.input.read(now, (socket, scratch), &self.settings, |_, dated| {
-            let has_open = self.outstanding > 0;
-            let arrived = self.ids.note(self.id, dated, has_open, !self.unsent.is_empty());
-            match take(arrived) {
-                Taken::Refused(it) => refusals.extend(it.map(|it| (arrived.ticket, it))),
-                taken => {
-                    self.outstanding += 1;
-                    self.has_written |= taken == Taken::Write;
+        let Self { input, replies, settings, .. } = self;
+        let mut has_looked = false;
+        let result = input.read(now, (socket, scratch), settings, |socket, dated| {
+            let Dated { frame: Frame { transaction, unit, pdu }, framing, at, came_at, early_ms } =
+                dated;
+            let digest = digest(unit, pdu);
+            if !has_looked && replies.deliveries.is_urgent_for(digest) {
+                has_looked = true;
+                replies.deliveries.look(socket);
+            }
+            let Entered { number, style, barred } = replies.ring.handle_frame(&Incoming {
+                id: (framing == Framing::Mbap).then_some(transaction),
+                digest,
+                came: at.instant..=came_at,
+                is_broadcast: unit == 0 && settings.broadcasts && Span::read_by(pdu).is_none(),
+            });
+            let ticket =
+                Ticket { connection: self.id, number, transaction, unit, function: pdu[0] };
+            let deliveries = &replies.deliveries.verdicts;
+            let taken =
+                take(Arrived { ticket, pdu, at, came_at, early_ms, style, barred, deliveries });
+            replies.deliveries.verdicts.clear();
+            match taken {
+                Taken::Poll => self.outstanding += 1,
+                Taken::Write => {
+                    (self.outstanding, self.has_written) = (self.outstanding + 1, true);
+                    replies.deliveries.handle_write(ticket, digest, at.instant);
                 }
+                Taken::Refused(Some(exception)) if settings.tells_of_drops => {
+                    replies.push(now.instant, ticket, Told::Refusal, refusal(exception, ticket));
+                    replies.send_soon();
+                }
+                Taken::Refused(_) => replies.ring.handle_silence(ticket),
             }
         });
-        for (ticket, exception) in refusals {
-            if self.settings.tells_of_drops {
-                self.push_reply(
-                    now.instant,
-                    ticket,
-                    Told::Refusal,
-                    &exception.reply_to(ticket.function),
-                );
-                self.send_soon();
-            }
-        }
+        self.mind_hang_up(socket);
         if let Some(last_byte) = result.inspect_err(|_| self.input.end())? {
             self.active_at = now.instant;
             self.presence.handle_heard(last_byte);
@@ -220,96 +218,81 @@ impl Session {
         self.input.end();
     }
 
-    /// Ends the input if a frame has stayed unfinished for too long.
-    pub fn check_partial_frame(&mut self, now: Instant) -> Result<(), ReadError> {
+    /// Judges the answers that have left, and ends the input if a frame has stayed unfinished for
+    /// too long.
+    pub fn sweep(&mut self, now: Instant, socket: &mut impl Socket) -> Result<(), ReadError> {
+        self.replies.deliveries.look(socket);
+        self.replies.shrink();
         self.input.check_partial_frame(now)
     }
 
     /// Takes the end of a request.
     pub fn handle_reply(&mut self, now: Instant, ticket: Ticket, reply: Reply) {
         self.outstanding -= 1;
-        let refusal = match reply {
-            Reply::Dropped(DropReason::Denied) => Exception::ILLEGAL_FUNCTION,
-            _ => Exception::GATEWAY_NO_PATH,
-        };
-        let refusal = refusal.reply_to(ticket.function);
-        let pdu = match &reply {
-            Reply::Answer(pdu) => Some((Told::Answer, &pdu[..])),
-            Reply::Dropped(_) if self.settings.tells_of_drops => {
-                Some((Told::Refusal, &refusal[..]))
+        match reply {
+            // A station that has sent its FIN still gets it, in case it only half closed.
+            Reply::Answer(pdu) => self.replies.push(now, ticket, Told::Answer, pdu),
+            Reply::Dropped(reason) if self.settings.tells_of_drops => {
+                let exception = match reason {
+                    DropReason::Denied => Exception::ILLEGAL_FUNCTION,
+                    _ => Exception::GATEWAY_NO_PATH,
+                };
+                self.replies.push(now, ticket, Told::Refusal, refusal(exception, ticket));
             }
-            Reply::Dropped(_) | Reply::Silence => None,
-        };
-        if let Some((told, pdu)) = pdu {
-            // A station that has sent its FIN still gets the answer, in case it only half closed.
-            let later = self.ids.later_than(ticket);
-            if !self.push_reply(now, ticket, told, pdu) && !self.ids.tries.has_answered(later) {
-                self.kept_back.push(ticket);
-            }
-        } else if ticket.unit != 0 || !self.settings.broadcasts {
-            self.handle_silence(now, ticket);
+            Reply::Dropped(_) | Reply::Silence => self.replies.handle_silence(ticket),
         }
     }
 
     /// Takes a second answer to a request that has had its reply. It leaves unless the station
     /// could take it for a later request's.
     pub fn handle_sequel(&mut self, ticket: Ticket, pdu: &[u8]) {
-        let (Ticket { transaction, unit, .. }, later) = (ticket, self.ids.later_than(ticket));
-        if let Some(framing) = self.input.framing.filter(|_| later == 0 || !self.lacks_ids()) {
-            framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
-            self.send_soon();
-        }
+        self.replies.push(self.active_at, ticket, Told::Sequel, pdu.into());
+        self.send_soon();
     }
 
     /// Has its replies so far leave with the next [`Self::write`].
     pub fn send_soon(&mut self) {
-        self.must_send = !self.unsent.is_empty();
+        self.replies.send_soon();
     }
 
-    /// Whether it has bytes that are to leave now.
+    /// Whether it has replies that are to leave now.
     pub fn must_send(&self) -> bool {
-        self.must_send
+        self.replies.must_send
     }
 
     /// Sends as much as the socket takes, in one call.
     pub fn write(&mut self, socket: &mut impl Socket) -> io::Result<()> {
-        if self.unsent.is_empty() {
-            return Ok(());
-        }
-        if self.is_reply_given_up(socket) {
-            (self.unsent, self.must_send) = (Vec::new(), false);
-            self.ids.tries.take_back();
-            self.replied.inspect(|it| self.ids.repeats.handle_kept_back(it.transaction));
-            self.kept_back.extend(self.replied);
-            return Ok(());
-        }
-        if self.input.framing == Some(Framing::Rtu) {
-            self.input.handle_rtu_reply(socket.instant());
-        }
-        let sent = match socket.send(&self.unsent) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-            result => result?,
-        };
-        self.unsent.drain(..sent);
-        self.sent += sent as u64;
-        self.unsent.shrink_to(4096);
-        self.must_send = !self.unsent.is_empty();
-        Ok(())
+        self.replies.write(socket, &mut self.input)
     }
 
-    /// A request whose reply was not sent, because its station had stopped waiting.
-    pub fn poll_kept_back(&mut self) -> Option<Ticket> {
-        self.kept_back.pop()
+    /// Gives its last verdicts, before the socket is closed.
+    pub fn close(&mut self, socket: &mut impl Socket) {
+        match self.input.hung_up {
+            true => self.mind_hang_up(socket),
+            false => self.replies.deliveries.look(socket),
+        }
+        self.replies.close();
     }
 
-    /// How many bytes of replies it holds.
+    /// Takes the requests whose answers it will not send, because their station may have stopped waiting.
+    pub fn kept_back(&mut self) -> impl Iterator<Item = Ticket> {
+        self.replies.kept_back.drain(..)
+    }
+
+    /// Takes what has become of its writes' answers. Each [`Taken::Write`] gets exactly one verdict,
+    /// here or in [`Arrived::deliveries`].
+    pub fn deliveries(&mut self) -> impl Iterator<Item = (Ticket, Delivery)> {
+        self.replies.deliveries.verdicts.drain(..)
+    }
+
+    /// How many bytes of replies it holds, apart from those that wait for an earlier one.
     pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len()
+        self.replies.unsent_bytes()
     }
 
     /// How many bytes the socket has taken.
     pub fn sent_bytes(&self) -> u64 {
-        self.sent
+        self.replies.sent
     }
 
     /// How many requests await their end.
@@ -339,7 +322,9 @@ impl Session {
 
     /// Whether nothing is left to read, to wait for or to send.
     pub fn is_finished(&self) -> bool {
-        self.has_ended() && self.outstanding == 0 && self.unsent.is_empty()
+        // The answers ahead of a break must first arrive, or a reset could destroy them.
+        let is_over = self.replies.ring.is_over() && !self.replies.deliveries.has_sent();
+        (is_over || self.has_ended() && self.outstanding == 0) && self.replies.is_empty()
     }
 
     /// Whether neither end has begun to close it. The kernel may know more than the caller has said.
@@ -353,12 +338,14 @@ impl Session {
         socket.state().is_established && (!self.lacks_ids() || self.input.unread(socket).is_empty())
     }
 
-    /// Whether it speaks RTU, or its next request may have the id of an earlier one.
+    /// Whether its newest request, retries aside, had no [id of its own](IdStyle::has_ids).
     pub fn lacks_ids(&self) -> bool {
-        // Few clients count from 0, and a first request can show no more.
-        self.input.framing != Some(Framing::Mbap)
-            || self.ids.repeats.reuses_ids()
-            || self.ids.first_transaction == 0 && self.ids.count == Some((0, 0))
+        !self.replies.ring.ids.are_usable
+    }
+
+    /// Whether it must close, because the replies under one of its ids can't keep their order.
+    pub fn is_broken(&self) -> bool {
+        self.replies.ring.is_broken()
     }
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.
@@ -374,6 +361,7 @@ impl Session {
     /// Ends a round, if it is being probed.
     pub fn look(&mut self, now: Instant, socket: &mut impl Socket) -> Option<Round> {
         let state = self.freshness.is_probed().then(|| socket.state())?;
+        self.replies.deliveries.handle_state(socket, &state);
         self.freshness.look(now, &state)
     }
 
@@ -391,154 +379,48 @@ impl Session {
     pub fn is_idle(&self, socket: &mut impl Socket) -> bool {
         self.outstanding == 0
             && !self.input.has_partial_frame()
-            && self.unsent.is_empty()
+            && self.replies.is_empty()
+            && !self.is_broken()
             && !self.freshness.is_in_doubt()
             && self.is_open(socket)
             && socket.unacknowledged() == 0
     }
 
-    /// Adds what its requests have shown to the kernel's description.
-    pub fn describe(&mut self, socket: &mut impl Socket, idle: IdleConnection) -> IdleConnection {
-        IdleConnection {
-            requests: self.ids.frames,
-            first_transaction: self.ids.first_transaction,
-            count: self.ids.count,
-            has_reused_id: self.ids.repeats.has_reused,
-            is_rtu: self.input.framing.map(|framing| framing == Framing::Rtu),
-            silence: self.presence.silence(socket.instant(), socket),
-            ..idle
-        }
+    /// All that an [idle](Self::is_idle) session knows.
+    pub fn snapshot(&mut self, socket: &mut impl Socket) -> Snapshot {
+        let now = socket.instant();
+        let saved = Saved {
+            framing: self.input.framing,
+            ring: self.replies.ring.moved(now, SAVED_AT),
+            has_written: self.has_written,
+            silence: self.presence.silence(now, socket),
+        };
+        self.replies.deliveries.look(socket);
+        Snapshot(postcard::to_stdvec(&saved).expect("it holds only numbers and lists").into())
     }
 
-    /// Takes that over from another node.
-    pub fn resume(&mut self, now: Instant, idle: &IdleConnection) {
-        let ids = &mut self.ids;
-        (ids.frames, ids.first_transaction) = (idle.requests, idle.first_transaction);
-        (ids.count, ids.repeats.has_reused) = (idle.count, idle.has_reused_id);
-        self.presence = Presence::resumed(now - idle.silence);
-        self.input.framing =
-            idle.is_rtu.map(|is_rtu| if is_rtu { Framing::Rtu } else { Framing::Mbap });
+    /// Carries on from another node's snapshot, before the first read.
+    pub fn resume(&mut self, now: Instant, snapshot: &Snapshot) -> io::Result<()> {
+        let saved: Saved = postcard::from_bytes(&snapshot.0).map_err(io::Error::other)?;
+        (self.input.framing, self.has_written) = (saved.framing, saved.has_written);
+        self.replies.ring = saved.ring.moved(SAVED_AT, now);
+        self.presence = Presence::resumed(now - saved.silence);
+        Ok(())
     }
 
     /// Starts loading what a reply uses beyond the session itself.
     pub fn prefetch_for_reply(&self) {
-        qgate_prefetch::prefetch_end(&self.unsent);
+        self.replies.prefetch();
     }
 
-    /// Adds a reply to what is unsent, and says whether it did.
-    ///
-    /// An RTU station takes any reply for that of its newest request, and so gets no other.
-    fn push_reply(&mut self, now: Instant, ticket: Ticket, told: Told, pdu: &[u8]) -> bool {
-        let framing = self.input.framing.expect("a request has come");
-        let (later, Ids { tries, repeats, .. }) = (self.ids.later_than(ticket), &mut self.ids);
-        let is_awaited = |later| match framing {
-            Framing::Mbap => !repeats.was_given_up(ticket.transaction, later),
-            Framing::Rtu => later == 0,
-        };
-        let is_added = tries.admit(later, told, is_awaited);
-        if is_added {
-            self.replied = Some(ticket);
-            repeats.handle_reply(ticket.transaction, later);
-            repeats.mind_gap(ticket.transaction, || now);
-            let Ticket { transaction, unit, .. } = ticket;
-            framing.encode(Frame { transaction, unit, pdu }, &mut self.unsent);
-            // Nothing more is read until it has left, so only the socket can hold a newer request.
-            self.must_send |= framing == Framing::Rtu;
+    fn mind_hang_up(&mut self, socket: &mut impl Socket) {
+        if self.input.hung_up {
+            self.replies.deliveries.look(socket);
+            self.replies.deliveries.handle_hung_up(socket.instant());
         }
-        is_added
-    }
-
-    /// Notes that a request gets no reply. A pipeline that goes by order would take the next for it.
-    fn handle_silence(&mut self, now: Instant, ticket: Ticket) {
-        let (Ticket { transaction, unit, .. }, later) = (ticket, self.ids.later_than(ticket));
-        let ids = &mut self.ids;
-        // A station that asks several units may go by those.
-        if self.input.framing == Some(Framing::Mbap)
-            && !ids.tries.is_retried(later)
-            && ids.newest == (transaction, unit)
-            && !ids.repeats.was_given_up(transaction, later)
-        {
-            if later > 0 {
-                ids.repeats.handle_kept_back(transaction);
-            } else if !ids.mixes_units {
-                ids.repeats.handle_lost(transaction);
-                ids.repeats.mind_gap(transaction, || now);
-            }
-        }
-    }
-
-    /// Whether a request that lies unread shows that nobody awaits the reply which is about to leave.
-    fn is_reply_given_up(&mut self, socket: &mut impl Socket) -> bool {
-        if self.input.framing == Some(Framing::Rtu) {
-            return !self.input.unread(socket).is_empty();
-        }
-        // Only a whole frame can be left out.
-        let Ok(Some(reply)) = Frame::parse_long(&self.unsent) else { return false };
-        if reply.wire_len() != self.unsent.len()
-            || !self.ids.repeats.would_give_up(reply.transaction, socket.instant())
-        {
-            return false;
-        }
-        let unread = self.input.unread(socket);
-        let mut rests = std::iter::successors(Some(&unread[..]), |rest| {
-            Some(&rest[Frame::parse(rest).ok()??.wire_len()..])
-        });
-        rests.any(|rest| rest.starts_with(&reply.transaction.to_be_bytes()))
-            && !self.ids.tries.answers(&unread)
     }
 }
 
-impl Ids {
-    /// How many requests have followed this one.
-    fn later_than(&self, ticket: Ticket) -> u16 {
-        (self.frames as u16).wrapping_sub(ticket.number).wrapping_sub(1)
-    }
-
-    fn note<'a>(
-        &mut self,
-        connection: u64,
-        Dated { frame, framing, at, came_at, early_ms }: Dated<'a>,
-        has_open: bool,
-        has_unsent: bool,
-    ) -> Arrived<'a> {
-        let (Frame { transaction, unit, pdu }, earlier) = (frame, self.frames);
-        if earlier == 0 {
-            self.first_transaction = transaction;
-        }
-        // Past its greatest value, the count goes on in its low half.
-        self.frames = earlier.checked_add(1).unwrap_or(u32::MAX << 16);
-        let counted = match self.count {
-            Some((last, run)) if last.wrapping_add(1) == transaction => run.saturating_add(1),
-            // A counter of one byte comes round to 0, and its run must stay under 256.
-            Some((last, _)) => u32::from(![last, 0].contains(&transaction)),
-            None => 0,
-        };
-        self.count = Some((transaction, counted));
-        self.mixes_units |= has_open && self.newest.1 != unit;
-        self.newest = (transaction, unit);
-        let has_own_id = framing == Framing::Mbap && (earlier == 0 || counted > 0);
-        let is_after_timeout = self.repeats.would_give_up(transaction, came_at);
-        // In a pipeline, other requests lie between the tries of one.
-        let is_try = self.tries.handle_request(frame, has_own_id, is_after_timeout)
-            || is_after_timeout && self.repeats.is_unanswered(transaction, digest(frame));
-        let is_behind = !is_try && (has_open || has_unsent);
-        let is_reused = self.repeats.handle_request(transaction, at.instant..=came_at, is_behind);
-        self.repeats.note_digest(digest(frame));
-        // Clients that count also keep the id for a retry.
-        if !is_try {
-            self.repeats.note_command(is_reused);
-        }
-        let number = earlier as u16;
-        Arrived {
-            ticket: Ticket { connection, number, transaction, unit, function: pdu[0] },
-            pdu,
-            at,
-            came_at,
-            early_ms,
-            earlier,
-            first_transaction: self.first_transaction,
-            counted,
-            reuses_ids: self.repeats.reuses_ids(),
-        }
-    }
+fn refusal(exception: Exception, ticket: Ticket) -> Pdu {
+    Pdu::from_slice(&exception.reply_to(ticket.function))
 }

@@ -4,7 +4,6 @@
 //! reports its [`Standing`].
 
 use std::net::{IpAddr, SocketAddr};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +79,7 @@ pub enum Tenure {
 }
 
 /// All that another node needs to carry on a station's connection that has nothing in flight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdleConnection {
     /// Its far end.
     pub station: SocketAddr,
@@ -96,19 +95,13 @@ pub struct IdleConnection {
     pub timestamp: Option<u32>,
     /// Whether they use selective acknowledgements.
     pub has_sack: bool,
-    /// How many requests it has carried.
-    pub requests: u32,
-    /// The transaction id of the first.
-    pub first_transaction: u16,
-    /// That of the last, with the length of the run of counted ids that it ends.
-    pub count: Option<(u16, u32)>,
-    /// Whether it had used that id before.
-    pub has_reused_id: bool,
-    /// Whether they are RTU frames, once the first has shown that.
-    pub is_rtu: Option<bool>,
-    /// For how long its station has not been heard.
-    pub silence: Duration,
+    /// What its requests have shown.
+    pub session: Snapshot,
 }
+
+/// The state of a station's session, which only another session can read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot(pub Box<[u8]>);
 
 /// Where a controller's writes must come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

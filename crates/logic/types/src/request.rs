@@ -8,6 +8,9 @@ use smallvec::SmallVec;
 /// No station's timeout is shorter.
 pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
+/// How long the gate may hold up a reply. Common clients give up after 500 ms.
+pub const DELAY_MAX: Duration = Duration::from_millis(300);
+
 /// A PDU, which needs no allocation unless it has more than about twenty registers.
 pub type Pdu = SmallVec<[u8; 48]>;
 
@@ -17,8 +20,8 @@ pub struct Ticket {
     /// The station's connection, never used for another in this process. The requests of one
     /// connection take effect in the order in which they were handed in.
     pub connection: u64,
-    /// How many requests came before it on that connection, modulo 65,536.
-    pub number: u16,
+    /// How many requests came before it on that connection, modulo 2³².
+    pub number: u32,
     /// The station's transaction id.
     pub transaction: u16,
     /// The unit id.
@@ -36,4 +39,15 @@ pub enum Reply {
     Dropped(DropReason),
     /// No answer came in time. A write may or may not have been carried out.
     Silence,
+}
+
+/// What has become of a write's answer, as its station's connection saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Delivery {
+    /// The station's TCP took it within [`DELAY_MAX`] of the write's [`Reply`].
+    Delivered,
+    /// The station closed within [`TIMEOUT_MIN`] of the write or of its answer, so it didn't time out.
+    Closed,
+    /// There was none, or the station may have gone without it.
+    Undelivered,
 }

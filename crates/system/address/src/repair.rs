@@ -61,12 +61,7 @@ pub fn park(socket: impl AsFd, info: &libc::tcp_info) -> io::Result<(Parked, Idl
             scales: has(SCALES).then_some(scales),
             timestamp: has(TIMESTAMPS).then_some(timestamp),
             has_sack: has(SACK),
-            requests: 0,
-            first_transaction: 0,
-            count: None,
-            has_reused_id: false,
-            is_rtu: None,
-            silence: std::time::Duration::ZERO,
+            session: Default::default(),
         };
         // Only now is it certain that the numbers cover no request that lies unread here.
         if has_input(&socket) { Err(io::ErrorKind::ResourceBusy.into()) } else { Ok(connection) }

@@ -23,6 +23,11 @@ impl<J: Journal> Engine<J> {
         self.handle_request(now, Access::Forbidden(DropReason::Denied), &request);
     }
 
+    /// Takes a write that its connection will not answer. It's logged or counted in the same way.
+    pub fn handle_barred(&mut self, now: Now, request: Request<'_>, reason: DropReason) {
+        self.handle_request(now, Access::Forbidden(reason), &request);
+    }
+
     /// Says how many cells the busiest of a cell's nodes guards, which sets that share.
     pub fn share_disk_among(&mut self, cell: CellId, cells: u32) {
         self.traffic_by_id(self.host.now, cell, |it, _| it.gate.ingress.share_disk_among(cells));

@@ -6,12 +6,9 @@
 use std::time::Duration;
 
 use qgate_consensus::{Instant, Timing};
-pub use qgate_types::TIMEOUT_MIN;
+use qgate_types::DELAY_MAX;
 
 use super::Request;
-
-/// How long the gate may hold up a reply. Common clients give up after 500 ms.
-pub(crate) const DELAY_MAX: Duration = Duration::from_millis(300);
 
 /// From when a request's reply is kept back.
 #[derive(Clone, Copy)]
@@ -21,11 +18,8 @@ impl LateAt {
     pub(crate) const NEVER: Self = Self(Instant::NEVER);
 
     pub(crate) fn of(request: &Request<'_>, timing: &Timing) -> Self {
-        let id = request.ticket.transaction;
-        // A retry has counted nothing, but keeps the id of its first try.
-        let has_changed_id = request.counted > 0 || ![0, request.first_transaction].contains(&id);
-        match (request.earlier, id) {
-            (1.., _) if has_changed_id && !request.reuses_ids => Self::NEVER,
+        match (request.earlier, request.ticket.transaction) {
+            _ if request.style.has_ids() => Self::NEVER,
             // Only its next request will show whether it has ids. Most clients do, and one that
             // connects for each write must not lose the answer to a write that was in time.
             (0, 1..) => Self(request.came_at + DELAY_MAX.max(timing.deadline)),
@@ -59,35 +53,5 @@ impl Request<'_> {
     /// Whether its station could take a refusal that left now for the reply to a later request.
     pub fn is_too_late_to_refuse(&self, now: Instant, timing: &Timing) -> bool {
         LateAt::of(self, timing).has_come(now)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use qgate_types::Ticket;
-
-    #[test]
-    fn a_retry_is_spared_like_its_first_try() {
-        let is_spared = |first_transaction, reuses_ids| {
-            let request = Request {
-                ticket: Ticket { connection: 0, number: 2, transaction: 7, unit: 1, function: 3 },
-                controller: Default::default(),
-                station: ([10, 0, 0, 1], 1).into(),
-                station_name: "",
-                denied: false,
-                arrival: Default::default(),
-                came_at: Instant(0),
-                early_ms: 0,
-                earlier: 2,
-                first_transaction,
-                counted: 0,
-                reuses_ids,
-                epoch: None,
-                pdu: &[3],
-            };
-            !LateAt::of(&request, &Timing::new(DELAY_MAX)).is_set()
-        };
-        assert!(is_spared(6, false) && !is_spared(6, true) && !is_spared(7, false));
     }
 }

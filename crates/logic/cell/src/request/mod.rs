@@ -5,13 +5,14 @@ mod late;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use qgate_chain::DropReason;
+use qgate_chain::{DropReason, IdStyle};
 use qgate_consensus::{CellId, CellKey, Instant, Now, PeerId};
+pub(crate) use qgate_types::DELAY_MAX;
+pub use qgate_types::TIMEOUT_MIN;
 use qgate_types::{Claim, IdleConnection, Pdu, Reply, Ticket};
 use smallvec::SmallVec;
 
-pub use self::late::TIMEOUT_MIN;
-pub(crate) use self::late::{DELAY_MAX, LateAt};
+pub(crate) use self::late::LateAt;
 use crate::config::{ControllerConfig, ControllerId};
 
 /// A station's well-formed request.
@@ -35,13 +36,8 @@ pub struct Request<'a> {
     pub early_ms: u32,
     /// How many requests came before it on its connection.
     pub earlier: u32,
-    /// The transaction id of the first request on its connection.
-    pub first_transaction: u16,
-    /// The length of the run of transaction ids that ends with it, each one higher than the last.
-    /// A connection's first id, one that repeats the last, and a jump to 0 count for nothing.
-    pub counted: u32,
-    /// Its station has lately used an id again, as one does that has an id for each of its messages.
-    pub reuses_ids: bool,
+    /// What its connection's ids show of it.
+    pub style: IdStyle,
     /// If it came by a floating address, the epoch of the last [`Event::Serve`] for that.
     pub epoch: Option<u64>,
     /// The PDU, which isn't empty.

@@ -62,10 +62,8 @@ impl Hall {
             came_at: self.now.instant,
             early_ms: 0,
             earlier: 1,
-            first_transaction: 0,
             // The connections of a flood have long counted their ids on.
-            counted: u32::MAX,
-            reuses_ids: false,
+            style: qgate_chain::IdStyle::Counting,
             epoch: None,
             pdu,
         };

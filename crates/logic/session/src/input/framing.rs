@@ -14,7 +14,7 @@ use qgate_modbus::{
     Access, Dialect, Frame, FramingError, HEADER_LEN, Length, classify, function, rtu,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Framing {
     /// Modbus TCP, or something that its parser will refuse.
     Mbap,

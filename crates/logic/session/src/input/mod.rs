@@ -150,8 +150,8 @@ impl Input {
         self.kept.as_ref().map_or(Instant::NEVER, |it| it.whole_at)
     }
 
-    /// Notes that a reply leaves for an RTU station.
-    pub(crate) fn handle_rtu_reply(&mut self, now: Instant) {
+    /// Notes that a reply leaves, which may set free the stray bytes behind an RTU request.
+    pub(crate) fn handle_reply(&mut self, now: Instant) {
         self.padding.handle_reply(now);
     }
 

@@ -1,22 +1,47 @@
 //! What a connection's transaction ids show.
 
-use std::time::Duration;
-
+use qgate_chain::IdStyle::{self, Changing, Counting, Opening, Reused, Rtu};
 use qgate_session::Settings;
-use qgate_types::IdleConnection;
+use qgate_types::{Reply, Snapshot};
 
-use crate::rig::{Rig, SETTINGS, command};
+use crate::rig::{Rig, SETTINGS, command, rtu};
 
-fn lacks_ids(ids: &[u16]) -> bool {
+fn styles<const N: usize>(ids: [u16; N]) -> [IdStyle; N] {
     let mut rig = Rig::new(SETTINGS);
-    ids.iter().for_each(|&id| _ = rig.exchange(&command(id, 0)));
-    rig.session.lacks_ids()
+    ids.map(|id| {
+        let style = rig.exchange(&command(id, 0)).arrived.style;
+        assert_eq!(rig.session.lacks_ids(), !style.has_ids());
+        style
+    })
 }
 
 #[test]
-fn a_station_with_an_id_for_each_message_lacks_ids_unlike_one_that_counts() {
-    assert_eq!([&[0][..], &[1, 1], &[1, 1, 2], &[1, 2, 1]].map(lacks_ids), [true; 4]);
-    assert_eq!([&[1][..], &[0, 1], &[1, 2, 3], &[1, 1, 2, 3]].map(lacks_ids), [false; 4]);
+fn a_connection_lacks_ids_until_it_has_changed_its_id() {
+    assert_eq!(styles([1, 1, 1]), [Opening; 3]);
+    assert_eq!(styles([0, 1, 2]), [Opening, Changing, Changing]);
+    assert_eq!(styles([900, 17, 5]), [Opening, Changing, Changing]);
+    let mut rig = Rig::rtu();
+    assert!(rig.ask(&rtu(1, &[6, 0, 1, 0, 1])).arrived.style == Rtu && rig.session.lacks_ids());
+}
+
+#[test]
+fn a_station_with_an_id_for_each_message_is_told_from_one_that_counts() {
+    assert_eq!(styles([1, 2, 3, 1, 2, 3]), [Opening, Changing, Changing, Opening, Reused, Reused]);
+    assert_eq!(styles([1, 1, 2, 3]), [Opening, Opening, Reused, Changing]);
+}
+
+#[test]
+fn only_256_steps_of_one_make_a_count() {
+    for (period, step, last) in [
+        (16, 1, Reused),
+        (17, 1, Changing),
+        (256, 1, Changing),
+        (9999, 2, Changing),
+        (9999, 1, Counting),
+    ] {
+        let styles = styles::<1000>(std::array::from_fn(|it| it as u16 % period * step));
+        assert_eq!((styles[999], styles.contains(&Counting)), (last, last == Counting));
+    }
 }
 
 #[test]
@@ -33,36 +58,54 @@ fn a_retry_shows_nothing_new_of_a_station_s_ids() {
 }
 
 #[test]
-fn only_a_repeated_id_counts_as_no_step_and_only_steps_of_one_make_a_run() {
-    let mut rig = Rig::new(SETTINGS);
-    let counts = [10, 12, 14, 15, 15].map(|id| rig.ask(&command(id, 1)).arrived.counted);
-    assert_eq!(counts, [0, 1, 1, 2, 0]);
+fn no_retry_in_a_pipeline_ends_a_count() {
+    for ending in [None, Some(Reply::Silence), Some(Reply::Answer([6][..].into()))] {
+        let mut rig = Rig::new(SETTINGS);
+        (1..300).for_each(|id| _ = rig.exchange(&command(id, 0)));
+        let window = Vec::from_iter((300..310).map(|id| rig.ask(&command(id, 1))));
+        // One that has crossed its answer can't be told from a new command.
+        let style = if matches!(ending, Some(Reply::Answer(_))) { Reused } else { Counting };
+        ending.into_iter().for_each(|it| _ = rig.end(&window[2], it));
+        rig.wait(250);
+        let styles = [302, 310].map(|id| rig.exchange(&command(id, 1)).arrived.style);
+        assert_eq!(styles, [style, Counting]);
+    }
+}
+
+fn handed_over(mut old: Rig) -> Rig {
+    let mut new = Rig::new(Settings { takes_rtu: true, ..SETTINGS });
+    new.wait(1_000_000);
+    assert!(old.session.is_idle(&mut old.wire));
+    new.session.resume(new.wire.now, &old.session.snapshot(&mut old.wire)).unwrap();
+    new
 }
 
 #[test]
 fn a_connection_that_is_handed_over_keeps_what_its_ids_have_shown_and_its_framing() {
-    let [mut old, mut new] = [(); 2].map(|()| Rig::new(Settings { takes_rtu: true, ..SETTINGS }));
-    old.exchange(&command(1, 1));
-    let idle = IdleConnection {
-        station: ([10, 0, 0, 1], 1).into(),
-        sequences: [0; 2],
-        segment_max: 0,
-        windows: [0; 5],
-        scales: None,
-        timestamp: None,
-        has_sack: false,
-        requests: 0,
-        first_transaction: 0,
-        count: None,
-        has_reused_id: false,
-        is_rtu: None,
-        silence: Duration::ZERO,
-    };
-    new.session.resume(new.wire.now, &old.session.describe(&mut old.wire, idle));
+    let mut old = Rig::new(SETTINGS);
+    (0x0b00..0x0c03).for_each(|id| _ = old.exchange(&command(id, 1)));
+    let mut new = handed_over(old);
     // Its first eight bytes are also an RTU read of unit 12.
     let it = new.ask(&[12, 3, 0, 0, 0, 6, 0xc4, 0xd5, 0, 0, 0, 1]).arrived;
+    assert_eq!((it.ticket.transaction, it.ticket.number, it.style), (0x0c03, 0x103, Counting));
     assert_eq!(
-        (it.ticket.transaction, it.earlier, it.first_transaction, it.counted),
-        (0x0c03, 1, 1, 1)
+        [0x0c00, 0x0b00].map(|id| new.ask(&command(id, 2)).arrived.style),
+        [Reused, Opening]
     );
+}
+
+#[test]
+fn it_also_keeps_that_it_goes_by_order() {
+    let mut old = Rig::new(SETTINGS);
+    old.ask_all([&command(0, 1), &command(0, 2)]).iter().for_each(|it| _ = old.answer(it));
+    let mut new = handed_over(old);
+    let next = new.ask(&command(0, 3));
+    new.end(&next, Reply::Silence);
+    assert!(new.session.is_finished());
+}
+
+#[test]
+fn a_damaged_snapshot_is_refused() {
+    let mut rig = Rig::new(SETTINGS);
+    assert!(rig.session.resume(rig.wire.now, &Snapshot([9].into())).is_err());
 }

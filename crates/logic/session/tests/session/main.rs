@@ -1,6 +1,8 @@
 //! Drives sessions with real bytes, on a socket and a clock that the tests control.
 
+mod deliveries;
 mod frames;
 mod ids;
+mod pairing;
 mod replies;
 mod rig;

@@ -1,6 +1,8 @@
 //! Which replies a station gets.
 
-use qgate_session::Settings;
+use qgate_chain::DropReason;
+use qgate_modbus::Exception;
+use qgate_session::{Settings, Taken};
 use qgate_types::Reply;
 
 use crate::rig::{DROPPED, Rig, SETTINGS, Seen, command, mbap, poll, rtu};
@@ -86,31 +88,136 @@ fn an_rtu_reply_is_not_sent_once_a_newer_request_lies_unread() {
 }
 
 #[test]
-fn the_last_answer_of_a_pipeline_that_a_pause_has_held_up_is_not_sent_in_the_first_s_place() {
-    let mut rig = Rig::new(SETTINGS);
-    rig.pause(150);
-    let both = rig.ask_all([&command(7, 1), &command(7, 2)]);
-    assert!(both.iter().all(|it| rig.answer(it).is_empty()));
-    rig.wait(150);
-    rig.exchange(&command(7, 3));
-}
-
-#[test]
-fn a_request_that_gets_silence_takes_the_rest_of_its_pipeline_with_it() {
-    for (id, unit, is_answered) in [(7, 1, false), (6, 1, true), (7, 2, true)] {
+fn a_retry_in_a_pipeline_is_answered() {
+    for is_dropped_first in [true, false] {
         let mut rig = Rig::new(SETTINGS);
-        let [first, second] = rig.ask_all([&mbap(id, unit, &[6, 0, 0, 0, 1]), &command(7, 2)]);
-        rig.end(&first, Reply::Silence);
-        assert_eq!(rig.answer(&second).is_empty(), !is_answered);
+        rig.exchange(&poll(1, 0));
+        let mut firsts = Vec::from_iter((2..100).map(|id| rig.ask(&command(id, 1))));
+        if is_dropped_first {
+            firsts.drain(..).for_each(|it| _ = rig.end(&it, DROPPED));
+        }
+        rig.wait(250);
+        let retries = Vec::from_iter((2..100).map(|id| (id, rig.ask(&command(id, 1)))));
+        firsts.iter().for_each(|it| _ = rig.end(it, DROPPED));
+        retries.iter().for_each(|(id, it)| assert_eq!(rig.answer(it), command(*id, 1)));
     }
 }
 
-/// This is a known issue, bug 460.
 #[test]
-#[should_panic(expected = "the live unit's answer was kept back")]
-fn a_dead_unit_s_silence_spares_the_other_units_of_its_batch() {
-    let (mut rig, dead) = (Rig::new(SETTINGS), mbap(7, 9, &[6, 0, 0, 0, 1]));
-    let [first, live, _] = rig.ask_all([&dead, &command(7, 2), &dead]);
-    rig.end(&first, Reply::Silence);
-    assert!(!rig.answer(&live).is_empty(), "the live unit's answer was kept back");
+fn a_retry_that_lay_unread_as_its_answer_left_is_not_run() {
+    let (mut rig, first) = retried(Some(6));
+    assert_eq!(rig.answer(&first), command(7, 1));
+    assert_eq!(rig.ask(&[]).arrived.barred, Some(DropReason::Duplicate));
+    rig.exchange(&command(8, 1));
+}
+
+#[test]
+fn under_one_id_a_reply_waits_for_those_ahead_of_it() {
+    for (ending, pdu) in [(DROPPED, &[0x86, 10][..]), (Reply::Answer([6][..].into()), &[6])] {
+        let mut rig = Rig::new(Settings { tells_of_drops: true, ..SETTINGS });
+        let [first, second, write, other] =
+            rig.ask_all([&poll(0, 1), &poll(0, 2), &command(0, 3), &poll(1, 4)]);
+        assert!(rig.end(&write, ending).is_empty());
+        assert_eq!(rig.answer(&other), poll(1, 4));
+        assert_eq!(rig.answer(&first), poll(0, 1));
+        assert_eq!(rig.answer(&second), [poll(0, 2), mbap(0, 1, pdu)].concat());
+        assert_eq!(rig.session.kept_back().count(), 0);
+    }
+}
+
+#[test]
+fn a_refusal_at_the_door_keeps_its_place_and_the_connection() {
+    let mut rig = Rig::new(Settings { tells_of_drops: true, ..SETTINGS });
+    let first = rig.ask(&poll(0, 1));
+    rig.send(&command(0, 2));
+    rig.read_with(|_| Taken::Refused(Some(Exception::GATEWAY_NO_PATH)));
+    assert!(rig.flush().is_empty());
+    assert_eq!(rig.answer(&first), [poll(0, 1), mbap(0, 1, &[0x86, 10])].concat());
+    rig.exchange(&command(0, 3));
+}
+
+#[test]
+fn a_missing_reply_ends_its_pipeline_once_those_ahead_have_left() {
+    for unit in [1, 9] {
+        let mut rig = Rig::new(SETTINGS);
+        let [ahead, dead, behind] =
+            rig.ask_all([&poll(7, 1), &mbap(7, unit, &[3, 0, 2, 0, 1]), &command(7, 3)]);
+        assert!(rig.answer(&behind).is_empty() && rig.end(&dead, Reply::Silence).is_empty());
+        assert_eq!(Vec::from_iter(rig.session.kept_back()), [behind.arrived.ticket]);
+        assert_eq!(rig.ask(&command(7, 4)).arrived.barred, Some(DropReason::IdInUse));
+        assert!(!rig.session.is_finished());
+        assert_eq!(rig.answer(&ahead), poll(7, 1));
+        assert!(rig.session.is_finished());
+    }
+}
+
+#[test]
+fn a_write_right_behind_a_request_that_got_silence_is_not_run() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.send(&[poll(0, 1), command(0, 2)].concat());
+    let seen = rig.read_with(|_| Taken::Refused(None));
+    assert_eq!(seen[1].arrived.barred, Some(DropReason::IdInUse));
+    assert!(rig.session.is_finished());
+}
+
+#[test]
+fn a_station_that_waits_for_each_answer_sees_only_a_timeout_for_a_drop() {
+    let mut rig = Rig::new(SETTINGS);
+    for value in 0..3 {
+        let dropped = rig.ask(&command(0, value));
+        rig.end(&dropped, DROPPED);
+        rig.wait(500);
+        rig.exchange(&command(0, 1));
+    }
+}
+
+#[test]
+fn another_request_under_an_id_that_may_have_been_given_up_ends_the_connection() {
+    for is_hidden_by_a_pause in [true, false] {
+        let mut rig = Rig::new(SETTINGS);
+        let [first, second] = if is_hidden_by_a_pause {
+            rig.pause(150);
+            rig.ask_all([&command(7, 1), &command(7, 2)])
+        } else {
+            [1, 2].map(|value| (rig.wait(150), rig.ask(&command(7, value))).1)
+        };
+        assert_eq!(second.arrived.barred, Some(DropReason::IdInUse));
+        assert!(rig.answer(&first).is_empty() && rig.session.is_finished());
+    }
+}
+
+#[test]
+fn a_slow_pipeline_goes_on_for_as_long_as_each_request_takes_an_answered_one_s_place() {
+    let mut rig = Rig::new(SETTINGS);
+    let mut open = Vec::from(rig.ask_all([&poll(0, 0), &poll(0, 1)]));
+    for register in 0..12 {
+        rig.wait(250);
+        assert_eq!(rig.answer(&open.remove(0)), poll(0, register));
+        rig.wait(150);
+        open.push(rig.ask(&poll(0, register + 2)));
+    }
+    rig.wait(150);
+    assert!(rig.ask(&poll(0, 99)).arrived.barred.is_some());
+}
+
+#[test]
+fn a_broadcast_leaves_no_gap() {
+    let mut rig = Rig::new(Settings { broadcasts: true, ..SETTINGS });
+    for _ in 0..2 {
+        let [broadcast, next] = rig.ask_all([&mbap(0, 0, &[6, 0, 0, 0, 1]), &poll(0, 1)]);
+        rig.end(&broadcast, Reply::Silence);
+        assert_eq!(rig.answer(&next), poll(0, 1));
+    }
+}
+
+#[test]
+fn a_second_answer_leaves_unless_a_later_request_has_its_id() {
+    for (next_id, is_read) in [(7, true), (7, false), (8, true), (8, false)] {
+        let mut rig = Rig::new(SETTINGS);
+        let first = rig.exchange(&command(7, 1));
+        rig.send(&poll(next_id, 1));
+        assert!(!is_read || rig.read().len() == 1);
+        rig.session.handle_sequel(first.arrived.ticket, &first.pdu);
+        assert_eq!(rig.flush() == command(7, 1), next_id != 7);
+    }
 }

@@ -8,7 +8,7 @@ use qgate_modbus::{Dialect, Frame};
 use qgate_session::{
     Arrived, Position, Received, Scratch, Session, Settings, Socket, Taken, TcpState,
 };
-use qgate_types::{Instant, Now, Reply};
+use qgate_types::{Delivery, Instant, Now, Reply, Ticket};
 
 pub(crate) const MS: Duration = Duration::from_millis(1);
 pub(crate) const DROPPED: Reply = Reply::Dropped(DropReason::Late);
@@ -36,7 +36,11 @@ pub(crate) struct Wire {
     /// What the station has been sent, until a test takes it.
     pub(crate) sent: Vec<u8>,
     pub(crate) is_full: bool,
+    /// Nothing that is sent is acknowledged.
+    pub(crate) is_cut: bool,
     pub(crate) state: TcpState,
+    /// How often that has been asked for.
+    pub(crate) looks: u32,
 }
 
 /// A request that the session has handed on.
@@ -44,6 +48,7 @@ pub(crate) struct Wire {
 pub(crate) struct Seen {
     pub(crate) arrived: Arrived<'static>,
     pub(crate) pdu: Vec<u8>,
+    pub(crate) deliveries: Vec<(Ticket, Delivery)>,
 }
 
 impl Rig {
@@ -91,7 +96,12 @@ impl Rig {
         let (now, mut seen) = (both_clocks(self.wire.now), Vec::new());
         self.session.handle_readable(both_clocks(self.wire.quiet_at), false);
         let take = |it: Arrived<'_>| {
-            seen.push(Seen { pdu: it.pdu.to_vec(), arrived: Arrived { pdu: &[], ..it } });
+            let (pdu, deliveries) = (it.pdu.to_vec(), it.deliveries.to_vec());
+            seen.push(Seen {
+                pdu,
+                deliveries,
+                arrived: Arrived { pdu: &[], deliveries: &[], ..it },
+            });
             judge(&it)
         };
         if !self.session.has_ended() {
@@ -167,12 +177,14 @@ impl Socket for Wire {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         self.sent.extend(bytes);
+        self.state.bytes_acknowledged += if self.is_cut { 0 } else { bytes.len() as u64 };
         Ok(bytes.len())
     }
 
     fn acknowledge(&mut self) {}
 
     fn state(&mut self) -> TcpState {
+        self.looks += 1;
         self.state
     }
 

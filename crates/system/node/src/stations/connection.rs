@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use mio::net::TcpStream;
 use qgate_address::Parked;
 use qgate_backlog::STATION_SILENCE_MAX;
-use qgate_cell::{IdleConnection, Instant, Leaving, Now};
+use qgate_cell::{IdleConnection, Instant, Leaving, Now, Ticket};
 use qgate_device_io::tcp_info;
 use qgate_load::Admission;
 use qgate_session::{Session, Settings, Socket};
@@ -37,6 +37,8 @@ pub(super) struct Connection {
     /// It has a place in the queue of sockets to write.
     pub(super) queued_to_write: bool,
     pub(super) is_reset: bool,
+    /// A read or a send has failed.
+    pub(super) is_lost: bool,
     pub(super) admission: Admission,
     pub(super) session: Session,
     /// Set once it's another node's to carry on.
@@ -75,6 +77,7 @@ impl Connection {
             queued_to_read: false,
             queued_to_write: false,
             is_reset: false,
+            is_lost: false,
             admission: Admission::default(),
             session: Session::new(now, id, settings, &state, empty_at),
             parked: None,
@@ -98,6 +101,12 @@ impl Connection {
         self.answers.push_back((end, answer));
     }
 
+    /// Takes back one of them, which has waited for an earlier reply in vain.
+    pub(super) fn take_answer(&mut self, ticket: Ticket) -> Option<Leaving> {
+        let place = self.answers.iter().position(|it| it.1.ticket == ticket)?;
+        self.answers.remove(place).map(|it| it.1)
+    }
+
     /// Those of them that its station's TCP has not acknowledged.
     pub(super) fn unacknowledged_answers(&mut self) -> impl Iterator<Item = Leaving> {
         let acknowledged = self.session.sent_bytes().saturating_sub(self.socket.unacknowledged());
@@ -117,7 +126,7 @@ impl Connection {
             is_idle.then(|| qgate_address::park(stream, &tcp_info(stream)))?.ok()?;
         self.parked = Some(parked);
         self.session.end_input();
-        Some(self.session.describe(&mut self.socket, idle))
+        Some(IdleConnection { session: self.session.snapshot(&mut self.socket), ..idle })
     }
 
     pub(super) fn is_parked(&self) -> bool {

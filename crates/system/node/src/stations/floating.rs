@@ -57,7 +57,8 @@ impl Stations {
         let socket = qgate_address::adopt(address, idle)?;
         set_connection_options(&socket)?;
         if let Some(slot) = self.admit(port, (socket.into(), idle.station), now)? {
-            self.connections[slot].session.resume(clock::instant(), idle);
+            let resumed = self.connections[slot].session.resume(clock::instant(), &idle.session);
+            resumed.inspect_err(|_| self.close(slot))?;
         }
         Ok(())
     }

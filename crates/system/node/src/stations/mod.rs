@@ -15,6 +15,7 @@ mod socket;
 mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -66,6 +67,8 @@ pub(crate) struct Stations {
     changes: VecDeque<StationChange>,
     /// How many writes lay unread in connections that were closed, until the engine has been told.
     unread_writes: Vec<(ControllerId, u64)>,
+    /// Likewise, the stations that have written and are gone.
+    departures: Vec<(ControllerId, SocketAddr)>,
     reach: NetworkContact,
     paths: Paths,
     scratch: Scratch,
@@ -74,6 +77,7 @@ pub(crate) struct Stations {
     crowding_log: Throttle,
     reset_log: Throttle,
     doubt_log: Throttle,
+    order_log: Throttle,
 }
 
 /// What the stations of one controller have done.
@@ -106,6 +110,7 @@ impl Stations {
             unsent_bytes: 0,
             changes: VecDeque::new(),
             unread_writes: Vec::new(),
+            departures: Vec::new(),
             reach: NetworkContact::new(clock::instant()),
             paths: Paths::default(),
             scratch: Scratch::default(),
@@ -113,6 +118,7 @@ impl Stations {
             crowding_log: Throttle::default(),
             reset_log: Throttle::default(),
             doubt_log: Throttle::default(),
+            order_log: Throttle::default(),
         }
     }
 
@@ -189,7 +195,6 @@ impl Stations {
         self.unsent_bytes -= session.unsent_bytes();
         session.handle_reply(self.now, ticket, reply.clone());
         self.unsent_bytes += session.unsent_bytes();
-        self.kept_back.extend(std::iter::from_fn(|| session.poll_kept_back()));
         if !may_gather {
             session.send_soon();
         }
@@ -212,12 +217,13 @@ impl Stations {
             self.unsent_bytes -= connection.session.unsent_bytes();
             let result = connection.session.write(&mut connection.socket);
             self.unsent_bytes += connection.session.unsent_bytes();
-            self.kept_back.extend(std::iter::from_fn(|| connection.session.poll_kept_back()));
             let hoards =
                 connection.session.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
+            connection.is_lost |= result.is_err();
             if result.is_err() || hoards || connection.is_finished() {
                 self.close(slot);
             } else {
+                self.collect(slot);
                 self.schedule_read(slot);
             }
         }
@@ -251,10 +257,11 @@ impl Stations {
         self.return_room(now);
         let mut ended = Vec::new();
         for (slot, connection) in &mut self.connections {
-            if let Err(error) = connection.session.check_partial_frame(now) {
+            if let Err(error) = connection.session.sweep(now, &mut connection.socket) {
                 self.ports[connection.port].count_unreadable(now, connection.station, error);
-                ended.push(slot);
             }
+            connection.session.deliveries().for_each(drop);
+            ended.extend(connection.is_finished().then_some(slot));
         }
         ended.into_iter().for_each(|slot| self.schedule(slot));
         self.intake.shrink();
@@ -295,9 +302,34 @@ impl Stations {
         }
     }
 
+    /// Takes what a session has to say of its answers.
+    fn collect(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        connection.session.deliveries().for_each(drop);
+        for ticket in Vec::from_iter(connection.session.kept_back()) {
+            match connection.take_answer(ticket) {
+                Some(answer) => self.discarded.push((answer, false)),
+                None => self.kept_back.push(ticket),
+            }
+        }
+    }
+
     fn close(&mut self, slot: usize) {
         self.count_unread(slot);
+        let Connection { session, socket, .. } = &mut self.connections[slot];
+        session.close(socket);
+        self.collect(slot);
         let mut connection = self.connections.remove(slot);
+        let Connection { ref session, station, port, is_lost, is_reset, .. } = connection;
+        if session.has_written() && (session.has_hung_up() || is_lost || is_reset) {
+            self.departures.push((self.ports[port].plan.controller, station));
+        }
+        if session.is_broken()
+            && let Some(count) = self.order_log.admit(self.now)
+        {
+            let cure = "give each request a new id, or wait for longer than timeout_ms";
+            tracing::warn!(%station, count, "closed a connection that reused an open id; {cure}");
+        }
         // After this node's own cut, a station's farewell may come before the reset is due.
         let was_cut = connection.is_reset
             || !connection.is_local && self.reach.is_suspect(connection.opened_at);

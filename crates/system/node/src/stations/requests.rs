@@ -40,6 +40,9 @@ impl Stations {
         for (controller, writes) in std::mem::take(&mut self.unread_writes) {
             engine.handle_overload(now, controller, writes, 0);
         }
+        for (controller, station) in self.departures.drain(..) {
+            engine.handle_station_left(now, controller, station);
+        }
         let stop_at = now.instant + ACCEPTING_TIME_MAX;
         for _ in 0..self.to_accept.len() {
             let Some(slot) = self.to_accept.pop_front_if(|_| now.instant < stop_at) else { break };
@@ -116,11 +119,10 @@ impl Stations {
             || connection.session.was_left_behind(&mut connection.socket);
         let path = connection.path.map(|path| self.paths.watch(path));
         let doubt_at = path.map_or(Instant::NEVER, |it| connection.session.freshness.doubt_at(it));
-        let mut has_doubted = false;
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
         let (mut admitted, mut age, mut has_backlog) = (0, Duration::ZERO, false);
-        let (mut shed_writes, mut shed_polls) = (0, 0);
+        let (mut shed_writes, mut shed_polls, mut has_doubted) = (0, 0, false);
 
         let source = (controller, epoch, station, identity.name.as_str());
         let take = |arrived: Arrived<'_>| {
@@ -130,25 +132,32 @@ impl Stations {
             // The request may have arrived after `now` was read.
             let now = clock::later(now, at);
             let kind = port.judge(now.instant, station, &identity, &arrived);
-            if matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite))
-                && (is_in_doubt || now.instant >= doubt_at)
-            {
+            let is_write = matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite));
+            if is_write && (is_in_doubt || now.instant >= doubt_at) {
                 // Its deadline may have passed in the station's TCP.
                 (request.arrival.instant, has_doubted) = (at.instant - timing.deadline, true);
             }
             age = now.instant.since(arrived.came_at);
             let refusal = match kind {
-                Ok(RequestKind::Poll) if !admission.admit_poll(reading, &timing, at.instant) => {
+                Ok(RequestKind::Poll)
+                    if arrived.barred.is_some()
+                        || !admission.admit_poll(reading, &timing, at.instant) =>
+                {
                     shed_polls += 1;
                     return Taken::Refused(None);
                 }
-                Ok(RequestKind::Write | RequestKind::ReportedWrite) if is_suspect => {
+                _ if is_write && is_suspect => {
                     has_backlog = true;
                     shed_writes += 1;
                     return Taken::Refused(None);
                 }
-                Ok(RequestKind::Write | RequestKind::ReportedWrite)
-                    if !admission.admit_write(
+                _ if is_write && let Some(reason) = arrived.barred => {
+                    engine.handle_barred(now, request, reason);
+                    admitted += 1;
+                    return Taken::Write;
+                }
+                _ if is_write
+                    && !admission.admit_write(
                         now.instant,
                         reading,
                         &timing,
@@ -197,7 +206,10 @@ impl Stations {
         }
         match result {
             _ if has_backlog => self.reset(now.instant, slot),
-            Err(ReadError::Io(_)) => self.close(slot),
+            Err(ReadError::Io(_)) => {
+                connection.is_lost = true;
+                self.close(slot);
+            }
             Err(error) => port.count_unreadable(now.instant, station, error),
             Ok(()) => {}
         }
@@ -208,17 +220,7 @@ fn request_of<'a>(
     arrived: &Arrived<'a>,
     (controller, epoch, station, station_name): (ControllerId, Option<u64>, SocketAddr, &'a str),
 ) -> Request<'a> {
-    let Arrived {
-        ticket,
-        pdu,
-        at,
-        came_at,
-        early_ms,
-        earlier,
-        first_transaction,
-        counted,
-        reuses_ids,
-    } = *arrived;
+    let Arrived { ticket, pdu, at, came_at, early_ms, style, .. } = *arrived;
     Request {
         ticket,
         controller,
@@ -228,10 +230,8 @@ fn request_of<'a>(
         arrival: at,
         came_at,
         early_ms,
-        earlier,
-        first_transaction,
-        counted,
-        reuses_ids,
+        earlier: ticket.number,
+        style,
         epoch,
         pdu,
     }

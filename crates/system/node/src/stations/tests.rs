@@ -89,7 +89,7 @@ fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
 fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() {
     let (_poll, mut node, address) = listening_node();
     let mut station = std::net::TcpStream::connect(address).unwrap();
-    station.write_all(&[0, 1, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1].repeat(5)).unwrap();
+    (0..5).for_each(|id| station.write_all(&[0, id, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1]).unwrap());
     node.handle_port_event(0, clock::now());
     node.accept(0, clock::now());
     let connection = &mut node.connections[0];
@@ -102,8 +102,13 @@ fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() 
     }
     node.busy = 1;
     let (id, timing) = (connection.id, Timing { poll_gap: DEADLINE, ..Timing::new(DEADLINE) });
-    let ticket =
-        |transaction| Ticket { connection: id, number: 0, transaction, unit: 1, function: 3 };
+    let ticket = |transaction: u16| Ticket {
+        connection: id,
+        number: transaction.into(),
+        transaction,
+        unit: 1,
+        function: 3,
+    };
     let reading = node.intake.next(Instant(0));
     let admission = &mut node.connections[0].admission;
     assert!(admission.admit_write(Instant(0), reading.unwrap(), &timing, ticket(2), Instant(0)));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qgate_cell::{Now, Reply, Request, Ticket};
 use qgate_chain::DropReason;
+use qgate_chain::IdStyle;
 use qgate_load::{Admission, Reading};
 
 use super::cpu::Work;
@@ -161,9 +162,12 @@ impl System<'_> {
             came_at: arrival.instant,
             early_ms: 0,
             earlier: sent.earlier,
-            first_transaction: sent.first_transaction,
-            counted: sent.counted,
-            reuses_ids: sent.reuses_id,
+            style: match sent.counted {
+                _ if sent.ticket.transaction == sent.first_transaction => IdStyle::Opening,
+                _ if sent.reuses_id => IdStyle::Reused,
+                ..256 => IdStyle::Changing,
+                _ => IdStyle::Counting,
+            },
             epoch: sent.epoch,
             pdu: &sent.pdu,
         };

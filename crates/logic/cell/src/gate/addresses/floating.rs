@@ -126,8 +126,9 @@ impl Floating {
     }
 
     pub(super) fn handle_idle(&mut self, now: Instant, peer: PeerIndex, idle: IdleConnection) {
-        let known = self.peers[peer].stations.get_mut(&idle.station);
-        known.into_iter().for_each(|it| *it = Some((now, Box::new(idle))));
+        if let Some(known) = self.peers[peer].stations.get_mut(&idle.station) {
+            *known = Some((now, Box::new(idle)));
+        }
     }
 
     pub(super) fn handle_own_station(

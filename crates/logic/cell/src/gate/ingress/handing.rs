@@ -174,7 +174,7 @@ impl Ingress {
         let now = host.instant();
         while let Some((index, write)) = self.relay.next_orphan(host, log) {
             self.resends.list_own(now, log, index, Handing::Unknown);
-            if let Some(ticket) = write.ticket.filter(|_| write.is_counted) {
+            if let Some(ticket) = write.ticket.filter(|_| write.style.has_ids()) {
                 self.resends.expect_retry(now, ticket, write.pdu(), write.earlier);
             }
         }

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use qgate_chain::IdStyle;
 use qgate_consensus::Now;
 
 use super::*;
@@ -66,9 +67,7 @@ impl Rig {
             came_at: Instant(0),
             early_ms: 0,
             earlier: 1,
-            first_transaction: 0,
-            counted: 0,
-            reuses_ids: self.reuses_ids,
+            style: if self.reuses_ids { IdStyle::Reused } else { IdStyle::Changing },
             epoch: None,
             pdu,
         };

@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::Origin;
+use qgate_chain::{IdStyle, Origin};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
 use qgate_types::{Pdu, Reply, Ticket};
 
@@ -17,7 +17,7 @@ use super::waking::Entrance;
 use crate::gate::route::Route;
 use crate::host::Host;
 use crate::request::{Event, LateAt, Leaving, Offer, Offered, TIMEOUT_MIN};
-use crate::slab::{Ids, Pending};
+use crate::slab::{Pending, has_opening_id};
 use crate::wire::{Condition, Handing};
 
 /// How many writes are remembered as owed, for peers that were away when they were told.
@@ -28,7 +28,7 @@ const OWED_MAX: usize = 1024;
 pub(super) struct Ending {
     pub(super) sequence: u64,
     pub(super) ticket: Ticket,
-    pub(super) ids: Ids,
+    pub(super) style: IdStyle,
     is_broadcast: bool,
     pub(super) arrival: Instant,
     pub(super) reply_by: Instant,
@@ -42,11 +42,11 @@ pub(super) struct Ending {
 impl Ending {
     /// That of a write whose station still waits.
     pub(super) fn of(sequence: u64, write: &Pending, waited: Option<Duration>) -> Option<Self> {
-        let (Pending { ids, reply_by, .. }, arrival) = (write, write.record.deadline.arrival);
+        let (Pending { style, reply_by, .. }, arrival) = (write, write.record.deadline.arrival);
         Some(Self {
             sequence,
             ticket: write.ticket?,
-            ids: *ids,
+            style: *style,
             is_broadcast: write.is_broadcast,
             arrival,
             reply_by: *reply_by,
@@ -83,7 +83,8 @@ impl Relay {
             && ending.arrival > self.rerouted_at;
         let is_behind = |it: &HeldAnswer| it.ending.ticket.connection == ending.ticket.connection;
         let is_doubted = ending.is_doubted(host, self.out_of_touch_at(host));
-        if is_doubted || ending.ids == Ids::Unproved && !is_own || self.held.iter().any(is_behind) {
+        let is_unproved = matches!(ending.style, IdStyle::Reused | IdStyle::Changing);
+        if is_doubted || is_unproved && !is_own || self.held.iter().any(is_behind) {
             self.held.push(HeldAnswer { ending, index, answer, is_asked: false, is_doubted });
         } else {
             self.hand_over(host, ending, answer);
@@ -130,7 +131,7 @@ impl Relay {
         // A broadcast never gets an answer, so it is over once it has been forwarded.
         let is_over = ending.is_broadcast && ending.waited.is_some();
         // Its station misses nothing then, and one that reuses its ids means each repeat as new.
-        if self.was_disturbed(host, ending.arrival) && !(is_over && ending.ids == Ids::Opening) {
+        if self.was_disturbed(host, ending.arrival) && !(is_over && has_opening_id(ending.style)) {
             match ending.index.or_else(|| self.index_of(ending.sequence)).filter(|_| !is_over) {
                 Some(index) => self.owe_answer(host.instant(), ending.sequence, index),
                 None => self.owe(host.instant(), ending.sequence),
@@ -315,13 +316,14 @@ impl Relay {
     }
 
     fn hand_over(&mut self, host: &mut Host, ending: Ending, answer: Pdu) {
-        let (Ending { sequence, ticket, ids, arrival, waited, .. }, now) = (ending, host.instant());
+        let (Ending { sequence, ticket, style, arrival, waited, .. }, now) =
+            (ending, host.instant());
         let age = now.since(arrival);
         if ending.late_at.has_come(now) {
             return self.keep_back(host, ending);
         }
         self.ended.push(((ticket.connection, sequence), true));
-        if ids == Ids::Counting
+        if style == IdStyle::Counting
             && age > host.timing.deadline
             && self.was_disturbed(host, ending.arrival)
         {
@@ -331,9 +333,9 @@ impl Relay {
         let may_have_left = age >= TIMEOUT_MIN && self.was_disturbed(host, arrival);
         // Its station's next command may have the same bytes. A leader's haste would shift its beats.
         self.is_report_urgent |=
-            ids == Ids::Opening && !matches!(self.route, Route::Leader { peer: None, .. });
+            has_opening_id(style) && !matches!(self.route, Route::Leader { peer: None, .. });
         let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
-        let subject = Offered::Write { sequence, index, is_counting: ids == Ids::Counting };
+        let subject = Offered::Write { sequence, index, is_counting: style == IdStyle::Counting };
         let event = if may_have_left {
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject, arrival }))
         } else {

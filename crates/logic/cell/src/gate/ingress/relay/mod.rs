@@ -13,7 +13,7 @@ mod waking;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, IdStyle, Origin, Record, Session, WallTime, Write, WriteVersion};
+use qgate_chain::{DropReason, Origin, Record, Session, WallTime, Write, WriteVersion};
 use qgate_consensus::{CellKey, Fifo, InlineFifo, Instant};
 use qgate_prefetch::{prefetch, prefetch_all};
 use qgate_types::{Pdu, Ticket};
@@ -29,15 +29,13 @@ use crate::gate::route::Route;
 use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Event, LateAt, Request};
-use crate::slab::{Awaits, Body, Deadline, Doubt, Handle, Ids, Outgoing, Pending, Slab};
+use crate::slab::{Awaits, Body, Deadline, Doubt, Handle, Outgoing, Pending, Slab, has_opening_id};
 use crate::wire::{Condition, Handing};
 
 /// Writes of one cell that a node keeps at a time.
 const PENDING_MAX: usize = 1 << 14;
 /// Expired writes of one cell that a node keeps for a quorum to return. It only counts the rest.
 const EXPIRED_MAX: usize = 1024;
-/// A client that has counted its ids on this far has neither fixed ids nor a counter of one byte.
-const COUNTED_MIN: u32 = 256;
 
 pub(in crate::gate) struct Relay {
     cell: CellKey,
@@ -489,13 +487,7 @@ pub(super) fn keep_write(
 ) -> Handle<Pending> {
     let Request { ticket, station, station_name, denied, arrival, early_ms, pdu, .. } = *request;
     let (Ticket { unit, transaction, .. }, time) = (ticket, arrival.wall);
-    let resendable = transaction != request.first_transaction;
-    let style = match request.counted {
-        _ if !resendable => IdStyle::Opening,
-        _ if request.reuses_ids => IdStyle::Reused,
-        ..COUNTED_MIN => IdStyle::Changing,
-        _ => IdStyle::Counting,
-    };
+    let (style, resendable) = (request.style, !has_opening_id(request.style));
     let write = Write {
         origin: host.origin(0),
         time,
@@ -525,14 +517,9 @@ pub(super) fn keep_write(
         late_at: LateAt::of(request, &controller.timing()),
         time,
         pdu_len: pdu.len() as u16,
-        ids: match request.counted {
-            _ if !resendable => Ids::Opening,
-            ..COUNTED_MIN => Ids::Unproved,
-            _ => Ids::Counting,
-        },
+        style,
         earlier: request.earlier,
         is_broadcast: unit == 0 && controller.broadcast_unit_0,
-        is_counted: request.counted > 0,
         is_silent,
         inherited: None,
     })

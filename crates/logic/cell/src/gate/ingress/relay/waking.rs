@@ -4,6 +4,7 @@
 //! the answer, which would then count as given. A move that was committed without this node is in
 //! both peers' logs, so the answer waits until this node's chain is as long as either of those.
 
+use qgate_chain::IdStyle;
 use qgate_consensus::{Consensus, Instant, PEERS};
 use qgate_types::Reply;
 
@@ -11,7 +12,6 @@ use super::Relay;
 use super::answers::Ending;
 use crate::host::Host;
 use crate::request::Event;
-use crate::slab::Ids;
 use crate::wire::Message;
 
 /// The floating address by which a write came.
@@ -36,7 +36,7 @@ impl Ending {
         let may_have_moved =
             |it: Entrance| it.held_at <= at && it.held_at + host.timing.cutoff() <= host.instant();
         // A station that has long counted on can be given the answer twice.
-        self.ids != Ids::Counting && self.entrance.is_some_and(may_have_moved)
+        self.style != IdStyle::Counting && self.entrance.is_some_and(may_have_moved)
     }
 }
 

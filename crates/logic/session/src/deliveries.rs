@@ -1,0 +1,138 @@
+//! Says once for each write whether its station has had the answer.
+//!
+//! The only evidence is TCP's acknowledgement. A further request is none, since a station whose
+//! replies are being lost may go on sending. The kernel's counts are read for the probes anyway, and
+//! one reading judges every answer so far.
+
+use qgate_types::{DELAY_MAX, Delivery, Fifo, Instant, TIMEOUT_MIN, Ticket};
+
+use crate::{Socket, TcpState};
+
+/// With this many answers to judge, the next read asks the kernel. That bounds the search for a repeat.
+const SENT_MAX: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Deliveries {
+    /// The writes whose answers have not left.
+    awaited: Fifo<Awaited>,
+    sent: Fifo<Sent>,
+    /// How many segments the kernel had repeated at the last look.
+    repeats: u32,
+    has_hung_up: bool,
+    /// Until the caller takes them.
+    pub(crate) verdicts: Vec<(Ticket, Delivery)>,
+}
+
+struct Awaited {
+    ticket: Ticket,
+    digest: u64,
+    came_from: Instant,
+}
+
+struct Sent {
+    ticket: Ticket,
+    digest: u64,
+    /// A count of the connection's bytes that ends with the answer.
+    end: u64,
+    /// When the session got the answer.
+    answered_at: Instant,
+    /// The kernel had repeated at least this many segments before it left.
+    repeats: u32,
+}
+
+impl Deliveries {
+    pub(crate) fn handle_write(&mut self, ticket: Ticket, digest: u64, came_from: Instant) {
+        self.awaited.push_back(Awaited { ticket, digest, came_from });
+    }
+
+    /// Notes that a request, which may be a write, gets no answer.
+    pub(crate) fn handle_unanswered(&mut self, ticket: Ticket) {
+        if self.take(ticket).is_some() {
+            self.verdicts.push((ticket, Delivery::Undelivered));
+        }
+    }
+
+    /// Notes that its answer leaves `now`, and takes the connection's bytes up to `end`.
+    pub(crate) fn handle_sent(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        answered_at: Instant,
+        end: u64,
+    ) {
+        if now.since(answered_at) >= DELAY_MAX {
+            self.handle_unanswered(ticket);
+        } else if let Some(Awaited { digest, .. }) = self.take(ticket) {
+            self.sent.push_back(Sent { ticket, digest, end, answered_at, repeats: self.repeats });
+        }
+    }
+
+    /// Whether an answer that has left awaits its verdict.
+    pub(crate) fn has_sent(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    /// Whether to ask the kernel before a frame with this digest goes on, which would pass for a retry.
+    pub(crate) fn is_urgent_for(&self, digest: u64) -> bool {
+        self.sent.len() >= SENT_MAX || self.sent.iter().any(|it| it.digest == digest)
+    }
+
+    /// Asks the kernel, if any answer awaits its verdict.
+    pub(crate) fn look(&mut self, socket: &mut impl Socket) {
+        if self.has_sent() {
+            let state = socket.state();
+            self.handle_state(socket, &state);
+        }
+    }
+
+    /// Takes the counts that the kernel has just given.
+    pub(crate) fn handle_state(&mut self, socket: &mut impl Socket, state: &TcpState) {
+        self.repeats = state.repeats;
+        let Some(now) = self.has_sent().then(|| socket.instant()) else { return };
+        while let Some(it) = self.sent.front() {
+            let due = it.answered_at + DELAY_MAX;
+            // What was never repeated arrived at once, however late this node looks.
+            let was_prompt = it.repeats == state.repeats || now - state.since_acknowledged < due;
+            let delivery = match it.end <= state.bytes_acknowledged {
+                true if was_prompt => Delivery::Delivered,
+                false if now < due => return,
+                _ => Delivery::Undelivered,
+            };
+            self.verdicts.push((it.ticket, delivery));
+            self.sent.pop_front();
+        }
+    }
+
+    /// Notes that the station had closed by `now`. One that does so promptly has not timed out.
+    pub(crate) fn handle_hung_up(&mut self, now: Instant) {
+        // An answer that leaves after this can't be why it closed.
+        if std::mem::replace(&mut self.has_hung_up, true) {
+            return;
+        }
+        let mut stays = |ticket, since| {
+            let is_prompt = now.since(since) < TIMEOUT_MIN;
+            self.verdicts.extend(is_prompt.then_some((ticket, Delivery::Closed)));
+            !is_prompt
+        };
+        self.sent.retain(|it| stays(it.ticket, it.answered_at));
+        self.awaited.retain(|it| stays(it.ticket, it.came_from));
+    }
+
+    /// Gives up on all that are left.
+    pub(crate) fn close(&mut self) {
+        let sent = self.sent.drain(..).map(|it| it.ticket);
+        let all = sent.chain(self.awaited.drain(..).map(|it| it.ticket));
+        self.verdicts.extend(all.map(|it| (it, Delivery::Undelivered)));
+    }
+
+    /// Gives back the room that a flood took.
+    pub(crate) fn shrink(&mut self) {
+        self.awaited.shrink();
+        self.sent.shrink();
+    }
+
+    fn take(&mut self, ticket: Ticket) -> Option<Awaited> {
+        let place = self.awaited.iter().position(|it| it.ticket.number == ticket.number)?;
+        self.awaited.remove(place)
+    }
+}

@@ -1,0 +1,63 @@
+//! The one rule for whether a station can tell its replies apart by their transaction ids.
+
+use qgate_chain::IdStyle;
+use serde::{Deserialize, Serialize};
+
+/// An id that comes again within this many requests is reused. That is enough for a station that
+/// has an id for each message in its table.
+pub(crate) const RECENT: u32 = 16;
+/// A client that has counted its ids on this far has neither fixed ids nor a counter of one byte.
+const COUNTED_MIN: u32 = 256;
+
+/// What a connection's ids have shown. Retries show nothing, and never come here.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ids {
+    opening: Option<u16>,
+    last: u16,
+    /// How many steps of one have led to `last`.
+    run: u32,
+    /// The newest request's id was a recent one.
+    has_reused: bool,
+    /// The newest request had an id of its own.
+    pub(crate) are_usable: bool,
+}
+
+/// What a request has in common with a recent one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shares {
+    Nothing,
+    Id,
+    /// It may be a retry that has crossed its answer, so it doesn't break a run.
+    IdAndBytes,
+}
+
+impl Ids {
+    /// Whether this id would be the next of a count.
+    pub(crate) fn is_next(&self, id: u16) -> bool {
+        self.opening.is_some() && id == self.last.wrapping_add(1)
+    }
+
+    pub(crate) fn is_new(&self) -> bool {
+        self.opening.is_none()
+    }
+
+    /// Takes the id of a Modbus TCP request.
+    pub(crate) fn handle_request(&mut self, id: u16, shares: Shares) -> IdStyle {
+        if self.is_next(id) {
+            (self.last, self.run) = (id, self.run.saturating_add(1));
+        } else if shares != Shares::IdAndBytes {
+            (self.last, self.run) = (id, 0);
+        }
+        let had_reused = std::mem::replace(&mut self.has_reused, shares != Shares::Nothing);
+        let style = match self.run {
+            _ if *self.opening.get_or_insert(id) == id => IdStyle::Opening,
+            _ if self.has_reused => IdStyle::Reused,
+            // The first write among a table's polls has an id that is yet to come again.
+            ..RECENT if had_reused => IdStyle::Reused,
+            ..COUNTED_MIN => IdStyle::Changing,
+            _ => IdStyle::Counting,
+        };
+        self.are_usable = style.has_ids();
+        style
+    }
+}

@@ -1,0 +1,153 @@
+//! Takes a connection's replies from the ends of their requests to its socket.
+//!
+//! A reply is framed only as it leaves. Until then a further request can still take it back.
+
+use std::io;
+
+use qgate_modbus::{Frame, HEADER_LEN};
+use qgate_types::{Instant, Pdu, Ticket};
+
+use crate::Socket;
+use crate::deliveries::Deliveries;
+use crate::input::{Framing, Input};
+use crate::ring::{Fate, Ring, Told, Unread, digest};
+
+#[derive(Default)]
+pub(crate) struct Replies {
+    pub(crate) ring: Ring,
+    pub(crate) deliveries: Deliveries,
+    ready: Vec<Ready>,
+    /// About how many bytes those have that have come since the last write.
+    ready_bytes: usize,
+    /// What the socket has yet to take.
+    unsent: Vec<u8>,
+    /// How many bytes it has taken.
+    pub(crate) sent: u64,
+    /// Whether replies are to leave now. Answers to polls may be gathering instead.
+    pub(crate) must_send: bool,
+    pub(crate) kept_back: Vec<Ticket>,
+}
+
+struct Ready {
+    ticket: Ticket,
+    told: Told,
+    pdu: Pdu,
+    at: Instant,
+}
+
+impl Replies {
+    pub(crate) fn push(&mut self, now: Instant, ticket: Ticket, told: Told, pdu: Pdu) {
+        self.ready_bytes += HEADER_LEN + pdu.len();
+        self.ready.push(Ready { ticket, told, pdu, at: now });
+    }
+
+    pub(crate) fn handle_silence(&mut self, ticket: Ticket) {
+        self.ring.handle_silence(ticket);
+        self.deliveries.handle_unanswered(ticket);
+    }
+
+    pub(crate) fn send_soon(&mut self) {
+        self.must_send = !self.is_empty();
+    }
+
+    /// Sends the replies whose turn has come, as far as the socket takes them in one call.
+    pub(crate) fn write(&mut self, socket: &mut impl Socket, input: &mut Input) -> io::Result<()> {
+        if !self.ready.is_empty() {
+            self.release(socket, input);
+        }
+        if !self.unsent.is_empty() {
+            let sent = match socket.send(&self.unsent) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+                result => result?,
+            };
+            self.unsent.drain(..sent);
+            self.sent += sent as u64;
+        }
+        self.must_send = !self.unsent.is_empty();
+        Ok(())
+    }
+
+    /// Gives up on all that has not left.
+    pub(crate) fn close(&mut self) {
+        let answers = self.ready.drain(..).filter(|it| it.told == Told::Answer);
+        self.kept_back.extend(answers.map(|it| it.ticket));
+        self.deliveries.close();
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.ready.is_empty() && self.unsent.is_empty()
+    }
+
+    /// How many replies have yet to be framed.
+    pub(crate) fn waiting(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub(crate) fn unsent_bytes(&self) -> usize {
+        self.ready_bytes + self.unsent.len()
+    }
+
+    /// Gives back the room that a flood took.
+    pub(crate) fn shrink(&mut self) {
+        self.ready.shrink_to(32);
+        self.unsent.shrink_to(4096);
+        self.ring.shrink();
+        self.deliveries.shrink();
+    }
+
+    pub(crate) fn prefetch(&self) {
+        qgate_prefetch::prefetch_end(&self.ready);
+        qgate_prefetch::prefetch_end(&self.unsent);
+        self.ring.prefetch();
+    }
+
+    fn release(&mut self, socket: &mut impl Socket, input: &mut Input) {
+        let (now, framing) = (socket.instant(), input.framing.expect("a request has come"));
+        let Self { ring, deliveries, ready, unsent, kept_back, .. } = self;
+        let mut unread = None;
+        if ring.goes_by_order() {
+            ready.sort_by_key(|it| std::cmp::Reverse(ring.age(it.ticket.number)));
+        }
+        ready.retain(|&Ready { ticket, told, ref pdu, at }| {
+            let Ticket { transaction, unit, .. } = ticket;
+            let look = |digest| {
+                let bytes = unread.get_or_insert_with(|| input.unread(socket));
+                find_unread(framing, bytes, transaction, digest)
+            };
+            let fate = ring.handle_reply(now, (ticket, told), look);
+            if fate == Fate::Leaves {
+                framing.encode(Frame { transaction, unit, pdu }, unsent);
+                input.handle_reply(now);
+            }
+            match (fate, told) {
+                (Fate::Waits, _) => return true,
+                (Fate::Leaves, Told::Answer) => {
+                    deliveries.handle_sent(now, ticket, at, self.sent + unsent.len() as u64);
+                    return false;
+                }
+                (Fate::KeptBack, Told::Answer) => kept_back.push(ticket),
+                _ => {}
+            }
+            deliveries.handle_unanswered(ticket);
+            false
+        });
+        self.ready_bytes = 0;
+    }
+}
+
+/// What `bytes` hold under an id, compared with a request of the `wanted` digest.
+fn find_unread(framing: Framing, mut bytes: &[u8], id: u16, wanted: u64) -> Unread {
+    let mut unread = Unread::default();
+    if framing == Framing::Rtu {
+        return Unread { has_other: !bytes.is_empty(), ..unread };
+    }
+    while let Ok(Some(frame)) = Frame::parse(bytes) {
+        if frame.transaction == id {
+            let is_equal = digest(frame.unit, frame.pdu) == wanted;
+            unread.equal += u16::from(is_equal);
+            unread.has_other |= !is_equal;
+        }
+        bytes = &bytes[frame.wire_len()..];
+    }
+    Unread { has_partial: bytes.starts_with(&id.to_be_bytes()), ..unread }
+}

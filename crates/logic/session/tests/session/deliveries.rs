@@ -1,0 +1,105 @@
+//! What a session says of each write's answer.
+
+use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
+
+use crate::rig::{DROPPED, MS, Rig, SETTINGS, both_clocks, command, poll};
+
+fn verdicts(rig: &mut Rig) -> Vec<Delivery> {
+    rig.session.deliveries().map(|it| it.1).collect()
+}
+
+fn sweep(rig: &mut Rig) -> Vec<Delivery> {
+    rig.session.sweep(rig.wire.now, &mut rig.wire).unwrap();
+    verdicts(rig)
+}
+
+fn hang_up(rig: &mut Rig) {
+    rig.wire.state.is_established = false;
+    rig.session.handle_readable(both_clocks(rig.wire.now), true);
+    rig.read();
+}
+
+fn cut_off() -> Rig {
+    let mut rig = Rig::new(SETTINGS);
+    rig.wire.is_cut = true;
+    rig
+}
+
+#[test]
+fn one_look_at_the_socket_judges_many_writes_and_polls_need_none() {
+    let mut rig = Rig::new(SETTINGS);
+    (0..20).for_each(|id| _ = rig.exchange(&poll(id, 1)));
+    assert_eq!((sweep(&mut rig), rig.wire.looks), (vec![], 0));
+    (20..40).for_each(|id| _ = rig.exchange(&command(id.into(), id)));
+    assert_eq!((sweep(&mut rig), rig.wire.looks), (vec![Delivered; 20], 1));
+}
+
+#[test]
+fn a_write_s_verdict_goes_ahead_of_its_repeat_under_any_id() {
+    for id in [1, 2] {
+        let mut rig = Rig::new(SETTINGS);
+        let first = rig.exchange(&command(1, 1));
+        assert_eq!(rig.ask(&command(id, 1)).deliveries, [(first.arrived.ticket, Delivered)]);
+    }
+}
+
+#[test]
+fn further_requests_prove_nothing_while_the_answers_are_lost() {
+    let mut rig = cut_off();
+    assert!((1..4).all(|id| rig.exchange(&command(id, 1)).deliveries.is_empty()));
+    assert_eq!(sweep(&mut rig), []);
+    rig.wait(300);
+    assert_eq!(sweep(&mut rig), [Undelivered; 3]);
+}
+
+#[test]
+fn a_late_look_goes_by_when_the_answer_was_taken() {
+    for (repeats, taken_after_ms, delivery) in
+        [(0, 900, Delivered), (1, 220, Delivered), (2, 650, Undelivered)]
+    {
+        let mut rig = Rig::new(SETTINGS);
+        rig.exchange(&command(1, 1));
+        rig.pause(1000);
+        (rig.wire.state.repeats, rig.wire.state.since_acknowledged) =
+            (repeats, (1000 - taken_after_ms) * MS);
+        assert_eq!(sweep(&mut rig), [delivery]);
+    }
+}
+
+#[test]
+fn a_write_that_gets_no_answer_is_not_delivered() {
+    let mut rig = Rig::new(SETTINGS);
+    let [dropped, behind] = rig.ask_all([&command(0, 1), &command(0, 2)]);
+    rig.end(&dropped, DROPPED);
+    rig.answer(&behind);
+    assert_eq!(verdicts(&mut rig), [Undelivered; 2]);
+}
+
+#[test]
+fn a_close_settles_a_write_only_if_it_promptly_follows_the_request_or_its_answer() {
+    for (ms, delivery) in [(99, Closed), (100, Undelivered)] {
+        for is_answered in [true, false] {
+            let mut rig = cut_off();
+            let write = rig.ask(&command(1, 1));
+            if is_answered {
+                rig.wait(700);
+                rig.answer(&write);
+            }
+            rig.wait(ms);
+            hang_up(&mut rig);
+            rig.session.close(&mut rig.wire);
+            assert_eq!(verdicts(&mut rig), [delivery]);
+        }
+    }
+}
+
+#[test]
+fn a_close_that_came_before_a_slow_answer_does_not_settle_it() {
+    let mut rig = cut_off();
+    let write = rig.ask(&command(1, 1));
+    rig.wait(500);
+    hang_up(&mut rig);
+    rig.answer(&write);
+    rig.session.close(&mut rig.wire);
+    assert_eq!(verdicts(&mut rig), [Undelivered]);
+}
