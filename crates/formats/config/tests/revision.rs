@@ -6,7 +6,7 @@ use qgate_config::revision::{BYTES_MAX, Files, Revision, RevisionError};
 fn sign(earlier: &[Revision], path: &str, reason: &str) -> Result<Revision, RevisionError> {
     let mut files = Files::default();
     files.insert(path, *b"\xff\n\nany bytes");
-    Revision::sign(PlantId([1; 16]), earlier, files, ("ann", &[2; 32].into()), reason)
+    Revision::sign(PlantId([1; 16]), (earlier, &[]), files, ("ann", &[2; 32].into()), reason)
 }
 
 #[test]

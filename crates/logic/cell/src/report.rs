@@ -4,6 +4,8 @@ use qgate_chain::DropReason;
 use qgate_consensus::Phase;
 use serde::{Deserialize, Serialize};
 
+use crate::RevisionRef;
+
 /// One node's view of one cell.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellStatus {
@@ -37,6 +39,12 @@ pub struct CellStatus {
     pub waits_on_copies: bool,
     /// The controllers that this node failed to reach in the last minute.
     pub unreached: Vec<String>,
+    /// The last revision of the plant that this node knows the chain to have.
+    #[serde(default)]
+    pub revision: Option<RevisionRef>,
+    /// One whose rules this node lacks, and would need in order to lead.
+    #[serde(default)]
+    pub wanted_revision: Option<RevisionRef>,
     /// What has happened here since the process started.
     pub counters: Counters,
 }

@@ -115,6 +115,8 @@ pub(crate) struct Listing {
     /// Rises with each change that `qgate init` makes to the plant.
     pub(crate) revision: u64,
     pub(crate) addresses: Vec<[u8; 6]>,
+    /// The signed revision that the sender has on its disk, and runs.
+    pub(crate) runs: Option<crate::RevisionRef>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

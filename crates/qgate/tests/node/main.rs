@@ -21,3 +21,4 @@ mod revisions;
 mod rig;
 mod rules;
 mod stations;
+mod switching;

@@ -101,7 +101,7 @@ fn a_bad_revision_is_refused_with_its_cause() {
         files
     };
     let sign = |id, parent: &Revision, files: Files, signer| {
-        Revision::sign(id, std::slice::from_ref(parent), files, signer, "test").unwrap()
+        Revision::sign(id, (std::slice::from_ref(parent), &[]), files, signer, "test").unwrap()
     };
     let (admin, stranger) = (("admin", &valid), [7; 32].into());
     let outside =

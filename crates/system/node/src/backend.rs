@@ -14,7 +14,7 @@ use qgate_audit::Source;
 use qgate_cell::CellId;
 use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
-use qgate_config::revision::Shelf;
+use qgate_config::revision::{Revision, Shelf};
 use qgate_fence::Mode;
 use qgate_priority::Mutex;
 use qgate_priority::channel::{Receiver, Sender, channel};
@@ -25,6 +25,7 @@ use crate::event_loop::Surroundings;
 use crate::fitness;
 use crate::loops::Loops;
 use crate::order::Order;
+use crate::{Engine, revisions};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover, and the end of a release for a commit.
@@ -223,6 +224,13 @@ impl Backend for AdminBackend {
 
     fn consider(&self, offer: Offer) -> Result<Taken, BackendError> {
         self.order(OFFER_TIME_MAX, |answer| Order::Consider(offer, answer))
+    }
+
+    fn consult(&self, revision: Arc<Revision>) -> Result<(), BackendError> {
+        let (setup, plant) =
+            (self.surroundings.setup.current(), Arc::new(revision.plant().map_err(refused)?));
+        revisions::give(&self.loops, &setup, (&revision, &plant), Engine::consult_revision);
+        Ok(())
     }
 
     fn has_heard_of_other_files(&self) -> bool {

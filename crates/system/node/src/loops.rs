@@ -59,15 +59,18 @@ impl Loops {
         self.iter().map(|handle| handle.ask(&command)).collect()
     }
 
-    /// Gives each loop its part of `plan`, and waits until all run it.
-    pub(crate) fn apply(&self, LoopPlan { setup, mut cells }: LoopPlan) {
+    /// Gives each loop its part of `plan`, has `follow` send what must come next, and waits
+    /// until all run the plan.
+    pub(crate) fn apply(&self, LoopPlan { setup, mut cells }: LoopPlan, follow: impl FnOnce()) {
         let ask = |index| {
             let own =
                 cells.extract_if(.., |it| Lane::of(&it.cell.name, self.count()).index == index);
             let plan = LoopPlan { setup: setup.clone(), cells: own.collect() };
             self.get(index).ask(|done| Command::Apply(plan, done))
         };
+        let answers = Vec::from_iter((0..self.count()).map(ask));
+        follow();
         // A loop that hangs up instead has failed, and says so itself.
-        Vec::from_iter((0..self.count()).map(ask)).iter().for_each(|done| _ = done.recv());
+        answers.iter().for_each(|done| _ = done.recv());
     }
 }

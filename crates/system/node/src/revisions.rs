@@ -1,11 +1,23 @@
-//! Which revision a node starts on, and which one its key folder offers it.
+//! Which revision a node starts on, and what its cells make of one.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use qgate_config::revision::{Revision, RevisionError, Shelf};
-use qgate_config::{Plant, PlantId};
+use qgate_cell::{CellId, CellRevision, Now, RevisionRef, Verdict};
+use qgate_chain::{Hash, WallTime, Write};
+use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId, Shelf};
+use qgate_config::{CellRules, Plant, PlantId};
 
-use crate::Error;
+use crate::loops::Loops;
+use crate::setup::Setup;
+use crate::{Engine, Error};
+
+/// A revision as one cell's engine sees it.
+struct ForCell {
+    revision: Arc<Revision>,
+    heading: Heading,
+    rules: CellRules,
+}
 
 /// The newest revision that the node has run, or a later one from the `given` plant's key folder.
 pub(crate) fn at_start(given: &Plant, data: &Path) -> Result<Option<Revision>, Error> {
@@ -39,4 +51,41 @@ pub(crate) fn in_key_folder(
         None => {}
     }
     Ok(Some(brought))
+}
+
+/// Gives a `revision`, whose file is `plant`, to each cell of `setup` by one of the engine's methods.
+pub(crate) fn give(
+    loops: &Loops,
+    setup: &Setup,
+    (revision, plant): (&Arc<Revision>, &Arc<Plant>),
+    method: fn(&mut Engine, Now, CellId, Box<dyn CellRevision>),
+) {
+    for cell in setup.plant.cells_of(&setup.name).map(|cell| &cell.name) {
+        let (id, rules) = (CellId::of(cell), CellRules::new(plant.clone(), cell));
+        let given =
+            Box::new(ForCell { revision: revision.clone(), heading: revision.heading(), rules });
+        loops.of(cell).with_engine(move |engine, now| method(engine, now, id, given));
+    }
+}
+
+impl CellRevision for ForCell {
+    fn record(&self, time: WallTime) -> qgate_chain::Revision<'_> {
+        let Heading { id, by: person, reason, .. } = &self.heading;
+        let (hash, parent) = (Hash(id.hash), Hash(self.revision.parent()));
+        qgate_chain::Revision { time, number: id.number, hash, parent, person, reason }
+    }
+
+    fn follows(&self, RevisionRef { number, hash }: RevisionRef) -> bool {
+        self.revision.follows(&RevisionId { number, hash: hash.0 })
+    }
+
+    fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict) {
+        let ruling = self.rules.judge(write.station.ip(), write.controller, write.unit, write.pdu);
+        let verdict = match (ruling.is_allowed, ruling.is_denied()) {
+            (true, _) => Verdict::Allowed,
+            (false, false) => Verdict::Reported,
+            (false, true) => Verdict::Denied,
+        };
+        (ruling.station, verdict)
+    }
 }

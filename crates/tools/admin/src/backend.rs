@@ -1,5 +1,6 @@
 //! What the admin port needs from its node.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -40,6 +41,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Checks a revision, and unless it's a rehearsal keeps it and runs it.
     fn consider(&self, offer: Offer) -> Result<Taken, BackendError>;
+
+    /// Lets the node's cells judge writes by a revision that their chains name.
+    fn consult(&self, revision: Arc<Revision>) -> Result<(), BackendError>;
 
     /// Whether a peer has said since the last call that it runs on other files. This never blocks.
     fn has_heard_of_other_files(&self) -> bool;
@@ -97,6 +101,8 @@ pub struct Standing {
     pub revision: Option<RevisionId>,
     /// The keys that may sign the next.
     pub signers: Vec<PublicKey>,
+    /// The last one in the chain of each of its cells.
+    pub chains: BTreeMap<String, Option<RevisionId>>,
 }
 
 /// Why a node didn't do as it was asked.

@@ -125,23 +125,25 @@ impl Revision {
     /// Its name in a key folder.
     pub(crate) const FILE: &str = "revision";
 
-    /// Makes the revision that takes the place of all of `earlier`, the first of which is its parent.
+    /// Makes the revision that takes the place of all of `earlier`, the first of which is its parent,
+    /// and of the `lost` ones, of which only their ids are left.
     pub fn sign(
         plant: PlantId,
-        earlier: &[Self],
+        (earlier, lost): (&[Self], &[RevisionId]),
         files: Files,
         (by, key): (&str, &SigningKey),
         reason: &str,
     ) -> Result<Self, RevisionError> {
         check_reason(reason)?;
-        let lineage = |it: &Self| [it.header.follows.clone(), vec![mark(&it.hash)]].concat();
-        let mut follows = Vec::from_iter(earlier.iter().flat_map(lineage));
+        let ids = earlier.iter().map(Self::id).chain(lost.iter().copied());
+        let mut follows = Vec::from_iter(ids.clone().map(|id| mark(&id.hash)));
+        follows.extend(earlier.iter().flat_map(|it| it.header.follows.clone()));
         follows.sort();
         follows.dedup();
         let header = Header {
             format: FORMAT,
             plant: plant.0,
-            number: earlier.iter().map(|it| it.header.number).max().unwrap_or(0).saturating_add(1),
+            number: ids.map(|id| id.number).max().unwrap_or(0).saturating_add(1),
             parent: earlier.first().map(|it| it.hash).unwrap_or_default(),
             time: Timestamp::from_second(Timestamp::now().as_second()).expect("it's the present"),
             by: by.to_owned(),

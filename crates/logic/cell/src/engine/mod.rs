@@ -1,6 +1,7 @@
 //! The engine: routes each input to its cell, and keeps the time for all of them.
 
 mod addresses;
+mod administration;
 mod cells;
 mod controllers;
 mod membership;

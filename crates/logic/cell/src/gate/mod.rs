@@ -10,6 +10,7 @@ mod addresses;
 mod egress;
 mod ingress;
 mod proposals;
+pub(crate) mod revisions;
 mod route;
 mod untold;
 
@@ -24,6 +25,7 @@ use self::addresses::Addresses;
 pub(crate) use self::egress::Controllers;
 use self::egress::Egress;
 use self::ingress::{Ingress, Local};
+use self::revisions::Revisions;
 pub(crate) use self::route::Route;
 use crate::config::ControllerConfig;
 use crate::host::{Host, Input, Sequel};
@@ -36,6 +38,7 @@ pub(crate) struct Gate {
     pub(crate) ingress: Ingress,
     pub(crate) egress: Egress,
     pub(crate) addresses: Addresses,
+    pub(crate) revisions: Revisions,
     cell: CellKey,
     /// How many committed records have been acted on.
     applied: u64,
@@ -52,6 +55,7 @@ impl Gate {
             ingress: Ingress::new(cell, now, first_sequence),
             egress: Egress::new(cell, controllers),
             addresses: Addresses::new(cell),
+            revisions: Revisions::default(),
             cell,
             applied: 0,
         }

@@ -21,7 +21,7 @@ impl Gate {
         let Proposal {
             term,
             condition,
-            deadline,
+            mut deadline,
             arrival,
             delay_max,
             unseen_from,
@@ -31,6 +31,14 @@ impl Gate {
             body,
         } = proposal;
         let record = Record::decode(body)?;
+        let corrected = match &record {
+            Record::Write(write) => self.revisions.judge(consensus, write, &mut deadline),
+            _ => None,
+        };
+        let (record, body) = match &corrected {
+            Some(body) => (Record::decode(body)?, &body[..]),
+            None => (record, body),
+        };
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
         match record {

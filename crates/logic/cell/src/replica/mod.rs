@@ -163,6 +163,7 @@ impl Replica {
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.announce(host);
         self.gate.controllers().log_first_layout(host, &mut self.consensus);
+        self.gate.revisions.advance(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
         if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {
@@ -350,6 +351,7 @@ impl Replica {
             }
             Message::Listing(listing) => {
                 self.disturb(host);
+                self.gate.revisions.hear(peer, listing.runs);
                 self.gate.controllers_mut().handle_listing(peer, listing);
             }
             _ => return self.gate.handle_message(host, &mut self.consensus, peer, message),
@@ -375,8 +377,12 @@ impl Replica {
     /// Notes how new the files are that gave the cell its controllers, and tells the peers.
     pub(crate) fn set_revision(&mut self, host: &mut Host, revision: u64) {
         self.gate.controllers_mut().set_revision(revision);
+        self.post_listing(host);
+    }
+
+    pub(crate) fn post_listing(&self, host: &mut Host) {
         for peer in PEERS.into_iter().filter(|&peer| self.told[peer].is_some()) {
-            if let Some(listing) = self.gate.controllers().listing() {
+            if let Some(listing) = self.gate.controllers().listing(self.gate.revisions.own()) {
                 let link = host.link_mut(self.consensus.peer_id(peer));
                 link.post(self.key, &Message::Listing(listing));
             }
@@ -423,7 +429,7 @@ impl Replica {
             && let Some(status) = self.untold_status(host, peer)
         {
             if self.told[peer].replace(status).is_none()
-                && let Some(listing) = self.gate.controllers().listing()
+                && let Some(listing) = self.gate.controllers().listing(self.gate.revisions.own())
             {
                 wire::put_message(out, self.key, &Message::Listing(listing));
             }
@@ -483,7 +489,7 @@ impl Replica {
         }
         let follower = |peer| {
             let link = host.link(self.consensus.peer_id(peer));
-            Some(Follower {
+            self.gate.revisions.has_rules(&self.consensus, peer).then_some(Follower {
                 health: self.consensus.possible_successor(host, peer)?,
                 link_is_steady: link.liveness.is_steady(host.instant()),
                 third_is_alive: self.consensus.is_alive(host, third(peer)),
@@ -510,7 +516,10 @@ impl Replica {
             load: self.load,
         };
         self.gate.controllers_mut().are_winding_down = situation.must_wind_down();
-        if let Some(successor) = placement::preferred_leader(&situation) {
+        let preferred = placement::preferred_leader(&situation);
+        let must_yield = self.gate.revisions.lacks_rules(&self.consensus);
+        let any = || PEERS.into_iter().find(|&it| must_yield && situation.followers[it].is_some());
+        if let Some(successor) = preferred.or_else(any) {
             // The successor would otherwise hold the controllers for writes that are over.
             self.gate.egress.drop_unreachable_writes(host, &self.consensus);
             self.gate.egress.log_outcomes(host, &mut self.consensus);

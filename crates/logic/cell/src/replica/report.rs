@@ -4,6 +4,7 @@ use qgate_consensus::{Fitness, Instant, PEERS, Phase, third};
 
 use super::Replica;
 use crate::gate::Route;
+use crate::gate::revisions;
 use crate::host::Host;
 use crate::report::{CellStatus, Counters};
 
@@ -43,6 +44,8 @@ impl Replica {
                 .map(Into::into)
                 .collect(),
             waits_on_copies: consensus.waits_on_copies(host),
+            revision: revisions::last_in(self.consensus.log().applied()),
+            wanted_revision: self.gate.revisions.wanted(&self.consensus),
             unreached: self.gate.controllers().unreached_names(host.instant()),
             counters: Counters { terms_led, handovers, ..self.gate.counters() },
         }

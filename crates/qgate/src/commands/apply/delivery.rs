@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -14,6 +16,9 @@ use super::Standings;
 
 /// How many nodes are named for one cause.
 const NAMES_SHOWN: usize = 30;
+/// How long the cells get to log the revision. An election may come first.
+const SWITCH_TIME_MAX: Duration = Duration::from_secs(10);
+const SWITCH_CHECK_GAP: Duration = Duration::from_millis(50);
 
 pub(super) struct Delivery<'a> {
     plant: &'a Plant,
@@ -65,6 +70,7 @@ impl<'a> Delivery<'a> {
         self.standings = self.client.standings();
         self.bridge_gaps();
         self.offer_to(&self.awaited());
+        self.await_chains();
         Ok(if self.report() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
@@ -135,6 +141,32 @@ impl<'a> Delivery<'a> {
         Some(())
     }
 
+    fn await_chains(&mut self) {
+        let started = Instant::now();
+        while let nodes = BTreeSet::from_iter(self.unswitched().into_iter().map(|(_, node)| node))
+            && !nodes.is_empty()
+            && started.elapsed() < SWITCH_TIME_MAX
+        {
+            thread::sleep(SWITCH_CHECK_GAP);
+            let answers = self.client.standings_of(nodes.into_iter());
+            self.standings.extend(answers.into_iter().filter(|(_, answer)| answer.is_ok()));
+        }
+    }
+
+    /// The cells whose chains lack the revision although two of their nodes run it, with those nodes.
+    fn unswitched(&self) -> Vec<(&str, &'a str)> {
+        let (id, mut views) = (self.revision.id(), BTreeMap::<&str, Vec<_>>::new());
+        for (&node, _) in self.answers.iter().filter(|(_, answer)| answer.is_ok()) {
+            for (cell, last) in self.standings[node].iter().flat_map(|it| &it.chains) {
+                let has_it = last.is_some_and(|last| last == id || last.number > id.number);
+                views.entry(cell).or_default().push((node, has_it));
+            }
+        }
+        views.retain(|_, views| views.len() > 1 && views.iter().all(|&(_, has_it)| !has_it));
+        let pairs = |(cell, views): (_, Vec<(_, _)>)| views.into_iter().map(move |it| (cell, it.0));
+        views.into_iter().flat_map(pairs).collect()
+    }
+
     /// The targets that aren't known to run the revision, each with the cause.
     fn lacking(&self) -> Vec<(&'a str, String)> {
         let cause = |node: &str| match (self.answers.get(node), self.standings.get(node)) {
@@ -161,6 +193,14 @@ impl<'a> Delivery<'a> {
                 "These nodes lack it",
                 lacking,
                 "A node fetches it once it hears a peer that has it. For any other, run this again.",
+            ),
+            (
+                "These cells have yet to change over",
+                self.unswitched()
+                    .into_iter()
+                    .map(|it| (it.0, "the chain lacks it".into()))
+                    .collect(),
+                "A cell does so before its next write. `qgate status` says what it is waiting for.",
             ),
             (
                 "Another administrator has changed these nodes meanwhile",

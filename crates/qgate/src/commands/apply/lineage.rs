@@ -1,6 +1,6 @@
 //! Finds the revisions whose place a new one must take, so that it undoes nobody's change unseen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use anyhow::{Context, bail};
@@ -55,6 +55,24 @@ pub(super) fn take_in(
     let mut heads = Vec::from_iter(news.into_iter().chain(base.map(|base| (base, true))));
     heads.sort_by_key(|(revision, is_genuine)| (*is_genuine, revision.id().number));
     Ok(heads.into_iter().rev().map(|(revision, _)| revision).collect())
+}
+
+/// The revisions that some chain goes by, and that nobody has, as after a restore from old backups.
+pub(super) fn lost(
+    standings: &Standings,
+    earlier: &[Revision],
+    seen: &[String],
+) -> anyhow::Result<Vec<RevisionId>> {
+    let in_chains = standings.values().flatten().flat_map(|node| node.chains.values().flatten());
+    let lost = BTreeSet::from_iter(in_chains.filter(|id| !earlier.iter().any(|it| it.covers(id))));
+    if let Some(id) = lost.iter().find(|id| !seen.contains(&id.to_string())) {
+        bail!(
+            "nothing changed: a chain goes by revision {id}, which no node that answers runs. Look \
+             again: `qgate log --plant PLANT --events` shows who made it. If it is lost, check that \
+             your files have its changes and revocations, and run this command again with --after {id}"
+        );
+    }
+    Ok(lost.into_iter().copied().collect())
 }
 
 /// What a revision's plant file and tags say.

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use qgate_admin::{Client, ClientError, Standing};
 use qgate_config::keys::{self, Bundle, TokenSecret, Tokens};
-use qgate_config::revision::{self, Files, Revision};
+use qgate_config::revision::{self, Files, Revision, RevisionId};
 use qgate_config::{Plant, PlantId};
 
 use self::delivery::Delivery;
@@ -50,17 +50,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
     let standings = client.standings();
     let earlier = lineage::take_in(&plant, &client, &standings, &args.after)?;
+    let lost = lineage::lost(&standings, &earlier, &args.after)?;
     // It holds a connection to each node, and lacks the keys that have just been taken in.
     drop(client);
 
     super::init::update_roster(&plant)?;
     let files = Bundle::gather(&args.plant)?.files();
     let revision = match &earlier[..] {
-        [newest] if *newest.files() == files => {
+        [newest] if *newest.files() == files && lost.is_empty() => {
             println!("The files are those of {}", newest.heading());
             newest.clone()
         }
-        _ => sign(&plant, &standings, &earlier, files, &args.reason)?,
+        _ => sign(&plant, &standings, (&earlier, &lost), files, &args.reason)?,
     };
     let is_new = earlier.iter().all(|it| it.id() != revision.id());
     let mut delivery = Delivery::new(&plant, revision, &targets, standings)?;
@@ -87,7 +88,7 @@ fn nodes_of<'a>(plant: &'a Plant, hall: Option<&str>) -> anyhow::Result<BTreeSet
 fn sign(
     plant: &Plant,
     standings: &Standings,
-    earlier: &[Revision],
+    (earlier, lost): (&[Revision], &[RevisionId]),
     files: Files,
     reason: &str,
 ) -> anyhow::Result<Revision> {
@@ -104,7 +105,7 @@ fn sign(
         };
         if is_trusted {
             let id = PlantId::load(plant)?;
-            return Ok(Revision::sign(id, earlier, files, (&token.name, &key), reason)?);
+            return Ok(Revision::sign(id, (earlier, lost), files, (&token.name, &key), reason)?);
         }
     }
     match earlier.first() {

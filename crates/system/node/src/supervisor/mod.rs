@@ -38,7 +38,7 @@ use crate::order::Order;
 use crate::rule_notes::{NotedRules, topic_of};
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener, Room};
-use crate::{Error, Options, path_checks, peer_port, roster};
+use crate::{Engine, Error, Options, path_checks, peer_port, revisions, roster};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
@@ -338,7 +338,12 @@ impl Supervisor {
         let take_notes =
             |it: &mut CellPlan| (it.cell.name.clone(), std::mem::take(&mut it.rule_notes));
         let notes = Vec::from_iter(plan.cells.iter_mut().map(take_notes));
-        self.loops.apply(plan);
+        let new = plan.setup.clone();
+        self.loops.apply(plan, || {
+            if let Some(revision) = &new.revision {
+                revisions::give(&self.loops, &new, (revision, &new.file), Engine::run_revision);
+            }
+        });
         for (cell, texts) in notes.into_iter().filter(|(_, texts)| !texts.is_empty()) {
             let id = CellId::of(&cell);
             self.loops.of(&cell).with_engine(move |engine, now| {

@@ -18,7 +18,15 @@ const LIFE_CHECK_GAP: Duration = Duration::from_secs(2);
 impl Client {
     /// Asks all nodes at once which revision they run.
     pub fn standings(&self) -> BTreeMap<String, Result<Standing, ClientError>> {
-        self.get_all("/api/node/standing")
+        self.standings_of(self.plant.nodes.iter().map(|node| &*node.name))
+    }
+
+    /// The same for some `nodes`.
+    pub fn standings_of<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a str>,
+    ) -> BTreeMap<String, Result<Standing, ClientError>> {
+        self.runtime.block_on(self.dialer.get_all(nodes, "/api/node/standing"))
     }
 
     /// The revisions that `node` has run, oldest first.

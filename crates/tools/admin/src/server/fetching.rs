@@ -1,6 +1,6 @@
 //! Fetches from its peers the revisions that a node has missed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use qgate_config::revision::RevisionId;
 use tokio::time::{Instant, sleep};
 
 use super::monitor::call;
+use super::revisions::id_of;
 use super::shared::Shared;
-use crate::{BackendError, ClientError, Offer, Standing};
+use crate::{BackendError, ClientError, Offer, Snapshot, Standing};
 
 /// How often the node looks whether a peer has named other files.
 const LOOK_GAP: Duration = Duration::from_millis(100);
@@ -50,7 +51,31 @@ impl Fetcher<'_> {
                 tracing::debug!(peer = %peer.name, "can't fetch its revision: {error}");
             }
         }
-        own.peers.iter().all(|peer| !peer.plant_differs)
+        let wanted = own.cells.iter().filter_map(|cell| cell.status.wanted_revision);
+        let wanted = BTreeSet::from_iter(wanted.map(id_of));
+        if own.revision.map_or(0, |id| id.number) == runs {
+            for &id in &wanted {
+                self.consult(&own, id).await;
+            }
+        }
+        wanted.is_empty() && own.peers.iter().all(|peer| !peer.plant_differs)
+    }
+
+    /// Finds a revision that a chain goes by, and that this node doesn't run.
+    async fn consult(&self, own: &Snapshot, id: RevisionId) {
+        let (backend, identity) = (&self.shared.backend, self.shared.identity());
+        let kept = call(backend, move |it| Ok(it.shelf()?.get(id).unwrap_or_default())).await;
+        let (mut found, mut peers) = (kept.unwrap_or_default(), own.peers.iter());
+        while found.is_none()
+            && let Some(peer) = peers.find(|peer| peer.connected)
+        {
+            found = identity.dialer.revision(&peer.name, id).await.ok();
+        }
+        if let Some(revision) = found
+            && let Err(error) = call(backend, |it| it.consult(Arc::new(revision))).await
+        {
+            tracing::warn!("can't judge writes by revision {id}: {error}");
+        }
     }
 
     /// Raises the number of the revision that the node `runs`.

@@ -7,8 +7,9 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use jiff::Timestamp;
+use qgate_cell::RevisionRef;
 use qgate_config::PublicKey;
-use qgate_config::revision::{Heading, Revision, RevisionError};
+use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId};
 use serde::Deserialize;
 
 use super::monitor::call;
@@ -23,10 +24,12 @@ pub(super) struct OfferQuery {
 }
 
 pub(super) async fn standing(State(shared): Node) -> Result<Json<Standing>, Refusal> {
-    let (revision, identity) = (shared.monitor.snapshot().await?.revision, shared.identity());
+    let (own, identity) = (shared.monitor.snapshot().await?, shared.identity());
     let valid = identity.access.named().iter().filter(|it| it.is_valid_at(Timestamp::now()));
     let signers = valid.filter_map(|token| Some(PublicKey { key: token.key()?, retired: false }));
-    Ok(Json(Standing { revision, signers: signers.collect() }))
+    let chains =
+        own.cells.iter().map(|it| (it.name.clone(), it.status.revision.map(id_of))).collect();
+    Ok(Json(Standing { revision: own.revision, signers: signers.collect(), chains }))
 }
 
 pub(super) async fn list(State(shared): Node) -> Result<Json<Vec<Heading>>, Refusal> {
@@ -54,6 +57,10 @@ pub(super) async fn offer(
         backend.consider(Offer { revision, is_rehearsal: rehearsal })
     });
     Ok(Json(taken.await?))
+}
+
+pub(super) fn id_of(RevisionRef { number, hash }: RevisionRef) -> RevisionId {
+    RevisionId { number, hash: hash.0 }
 }
 
 fn failed(error: RevisionError) -> BackendError {

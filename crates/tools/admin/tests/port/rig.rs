@@ -153,6 +153,8 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             lost: None,
             incomplete_disks: Vec::new(),
             waits_on_copies: false,
+            revision: None,
+            wanted_revision: None,
             unreached: Vec::new(),
             counters: Counters::default(),
         },
@@ -204,6 +206,10 @@ impl Backend for Script {
     }
 
     fn consider(&self, _: qgate_admin::Offer) -> Result<qgate_admin::Taken, BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
+    fn consult(&self, _: Arc<qgate_config::revision::Revision>) -> Result<(), BackendError> {
         Err(BackendError::Unavailable)
     }
 

@@ -35,6 +35,15 @@ impl Overview {
                     .node(&node.name);
             }
         }
+        for cell in &mut self.cells {
+            let leader = cell.leader.as_ref().and_then(|node| reports.get(node)?.as_ref().ok());
+            let status = leader.and_then(|it| it.snapshot.cell(&cell.name)).map(|it| &it.status);
+            if status.is_some_and(|it| it.revision.is_some() && it.wanted_revision == it.revision) {
+                let title = "Every write is dropped, because the leader lacks the chain's revision";
+                found.add(Critical, title, APPLY).cell(&cell.name);
+                (cell.writable, cell.health) = (false, Critical);
+            }
+        }
         if number(own) < newest {
             let advice = "They may name other cells and keys than the plant has. \
                           `qgate revisions PLANT NUMBER --to DIR` fetches those of a revision.";

@@ -10,6 +10,7 @@ use qgate_consensus::PeerIndex;
 use qgate_types::AddressConfig;
 
 use super::Controllers;
+use crate::RevisionRef;
 use crate::config::DeviceId;
 use crate::wire::Listing;
 
@@ -71,11 +72,11 @@ impl Controllers {
     }
 
     /// What the peers must know before they help this node to commit.
-    pub(crate) fn listing(&self) -> Option<Listing> {
+    pub(crate) fn listing(&self, runs: Option<RevisionRef>) -> Option<Listing> {
         let revision = Some(self.listings.revision).filter(|&revision| revision > 0)?;
         let listed = self.slots.iter().filter(|it| it.place.is_some());
         let ids = listed.map(|it| &it.config.id).chain(&self.listings.addresses);
-        Some(Listing { revision, addresses: ids.map(|it| it.address).collect() })
+        Some(Listing { revision, addresses: ids.map(|it| it.address).collect(), runs })
     }
 
     pub(crate) fn handle_listing(&mut self, peer: PeerIndex, listing: Listing) {

@@ -1,0 +1,21 @@
+//! Changes to the plant, and the people behind them.
+
+use qgate_consensus::{CellId, Journal, Now};
+
+use super::Engine;
+use crate::CellRevision;
+
+impl<J: Journal> Engine<J> {
+    /// Says that this node has a revision on its disk, and runs it.
+    pub fn run_revision(&mut self, now: Now, cell: CellId, revision: Box<dyn CellRevision>) {
+        self.control(now, cell, |replica, host| {
+            replica.gate.revisions.hold(&replica.consensus, revision, true);
+            replica.post_listing(host);
+        });
+    }
+
+    /// Gives a cell its [wanted](crate::CellStatus::wanted_revision) revision, to judge writes by.
+    pub fn consult_revision(&mut self, now: Now, cell: CellId, revision: Box<dyn CellRevision>) {
+        self.control(now, cell, |it, _| it.gate.revisions.hold(&it.consensus, revision, false));
+    }
+}

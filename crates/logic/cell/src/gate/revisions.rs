@@ -1,0 +1,153 @@
+//! Has each write judged by the revision of the plant that precedes it in the chain.
+//!
+//! A node judges a request as it arrives, by the revision that it runs. The three nodes change over
+//! at different moments, so the leader judges each write again as it appends it. It logs a revision
+//! once two nodes run it, so that the loss of any one leaves a node that has its rules.
+
+use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, WriteVersion};
+use qgate_consensus::{Consensus, Instant, PeerIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::host::Host;
+
+/// One revision of the plant, as far as it concerns one cell.
+pub trait CellRevision: Send {
+    /// The record with which the cell changes to it at `time`.
+    fn record(&self, time: WallTime) -> Revision<'_>;
+    /// Whether it may take the place of `earlier`.
+    fn follows(&self, earlier: RevisionRef) -> bool;
+    /// What it calls the station of `write`, and what its rules say.
+    fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict);
+}
+
+/// Names a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevisionRef {
+    /// Rivals can share it.
+    pub number: u64,
+    /// The hash of what was signed.
+    pub hash: Hash,
+}
+
+/// What the station rules say of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// A rule allows it.
+    Allowed,
+    /// None does, in a cell that only reports that.
+    Reported,
+    /// It's kept from its controller.
+    Denied,
+}
+
+/// A write's deadline, or why it is dropped.
+type Fate = Result<Instant, DropReason>;
+
+#[derive(Default)]
+pub(crate) struct Revisions {
+    /// The one that this node runs.
+    own: Option<RevisionRef>,
+    /// What each peer last said that it runs.
+    peers: [Option<RevisionRef>; 2],
+    held: Vec<(RevisionRef, Box<dyn CellRevision>)>,
+}
+
+impl Revisions {
+    pub(crate) fn own(&self) -> Option<RevisionRef> {
+        self.own
+    }
+
+    pub(crate) fn hear(&mut self, peer: PeerIndex, runs: Option<RevisionRef>) {
+        self.peers[peer] = runs;
+    }
+
+    /// Takes the rules of a revision, and forgets those that the chain has left behind.
+    pub(crate) fn hold(&mut self, consensus: &Consensus, new: Box<dyn CellRevision>, is_own: bool) {
+        let Revision { number, hash, .. } = new.record(WallTime(0));
+        let id = RevisionRef { number, hash };
+        self.own = is_own.then_some(id).or(self.own);
+        let oldest = last_in(consensus.log().applied()).map_or(0, |it| it.number);
+        self.held.retain(|&(it, _)| it != id && (it.number >= oldest || Some(it) == self.own));
+        self.held.push((id, new));
+    }
+
+    /// As the leader, changes the cell to a later revision that two nodes run.
+    pub(crate) fn advance(&self, host: &mut Host, consensus: &mut Consensus) {
+        if let Some(next) = self.agreed().and_then(|id| self.get(id))
+            && consensus.is_open_in(consensus.term())
+            && in_force(consensus).is_none_or(|present| next.follows(present))
+        {
+            let record = Record::Revision(next.record(host.now.wall));
+            consensus.propose_record(host, &record);
+        }
+    }
+
+    /// A revision whose rules this node would need in order to lead.
+    pub(crate) fn wanted(&self, consensus: &Consensus) -> Option<RevisionRef> {
+        let present = in_force(consensus);
+        let next = self.agreed().filter(|next| present.is_none_or(|it| it.number < next.number));
+        next.into_iter().chain(present).find(|&id| self.get(id).is_none())
+    }
+
+    /// Whether this node can judge no write.
+    pub(crate) fn lacks_rules(&self, consensus: &Consensus) -> bool {
+        in_force(consensus).is_some_and(|id| self.get(id).is_none())
+    }
+
+    /// Whether `peer` is sure to be able to, if it takes the lead.
+    pub(crate) fn has_rules(&self, consensus: &Consensus, peer: PeerIndex) -> bool {
+        let Some(present) = in_force(consensus) else { return true };
+        let is_next =
+            |runs: RevisionRef| runs.number > present.number && self.agreed() == Some(runs);
+        self.peers[peer].is_some_and(|runs| runs == present || is_next(runs))
+    }
+
+    /// As the leader, corrects the `fate` that another revision gave a write. This returns a new
+    /// body if its record must say something else too.
+    pub(super) fn judge(
+        &mut self,
+        consensus: &Consensus,
+        write: &Write<'_>,
+        fate: &mut Fate,
+    ) -> Option<Vec<u8>> {
+        let present = in_force(consensus)?;
+        // Its station has been refused already, so it can't be let through.
+        let was_denied = *fate == Err(DropReason::Denied);
+        let Some((_, rules)) = self.held.iter_mut().find(|(id, _)| *id == present) else {
+            if was_denied || fate.is_ok() {
+                *fate = Err(DropReason::Revised);
+            }
+            return None;
+        };
+        let (station_name, verdict) = rules.judge(write);
+        if verdict == Verdict::Denied {
+            *fate = Err(DropReason::Denied);
+        } else if was_denied {
+            *fate = Err(DropReason::Revised);
+        }
+        let mut version = write.version;
+        if let WriteVersion::V2 { denied, .. } = &mut version {
+            *denied = verdict == Verdict::Reported;
+        }
+        let differs = (station_name, version) != (write.station_name, write.version);
+        differs.then(|| Record::Write(Write { station_name, version, ..*write }).to_body())
+    }
+
+    fn agreed(&self) -> Option<RevisionRef> {
+        let [one, other] = self.peers;
+        if one == other { one } else { self.own.filter(|_| self.peers.contains(&self.own)) }
+    }
+
+    fn get(&self, id: RevisionRef) -> Option<&dyn CellRevision> {
+        self.held.iter().find(|(held, _)| *held == id).map(|(_, revision)| &**revision)
+    }
+}
+
+/// The revision that the next record comes under, as far as this node can tell.
+fn in_force(consensus: &Consensus) -> Option<RevisionRef> {
+    last_in(consensus.tip().unwrap_or(consensus.log().applied()))
+}
+
+pub(crate) fn last_in(chain: &Summary) -> Option<RevisionRef> {
+    chain.revision().map(|mark| RevisionRef { number: mark.number, hash: mark.hash })
+}
