@@ -13,7 +13,7 @@ Before it reads, a reader works out what it is owed, in `search/standing.rs`.
 | Which nodes? | Those that the roster names. If they show no quorum, every node is asked, since the cell may have moved. |
 | How many records? | The greatest `committed` of a node with a quorum |
 | Which records? | Those that end in that node's hash. A disk that returns after an accepted loss may have a longer chain. |
-| Who can vouch for that? | The leader, or any node with a quorum if two answer. A follower alone may be far behind and not know it. |
+| Who can vouch for that? | The leader of the highest term. Otherwise any node with a quorum whose `committed` reaches the end of the logs of all who answer, if those are two. We [first left out the logs](bugs/560-followers-vouch-for-short-chain.md). |
 | Has the chain lost records? | Yes, if two nodes of a quorum both hold fewer than the reader has seen. Every committed record is on one of any two. |
 
 The request carries that length. A node waits up to 1.5 s for its disk to reach it. A copy that stays short, or has archived the first records, declines while another is left to try,

@@ -445,3 +445,18 @@ fn a_search_of_the_time_after_a_cell_was_retired_does_not_miss_it() {
     assert_eq!(ask(remote, "last=2").unwrap().len(), 2);
     assert!(lack(remote, "last=3").contains("has left the plant"));
 }
+
+#[test]
+fn neither_followers_nor_a_deposed_leader_vouch_for_less_than_a_log_holds() {
+    let bodies = traffic(100);
+    let (site, len) = (Site::honest(&NODES, &bodies), bodies.len() as u64);
+    let nodes = FolderNodes::of(&site);
+    nodes.say("c", Account::Failed);
+    nodes.say_of_paint("b", Replica { term: 2, len: len + 1, ..in_quorum(len) });
+    for leads in [false, true] {
+        nodes.say_of_paint("a", Replica { term: 1, leads, ..in_quorum(len) });
+        assert!(lack(&mut nodes.remote(), "cell=paint").contains("quorum"));
+    }
+    nodes.say_of_paint("a", Replica { term: 2, leads: true, ..in_quorum(len) });
+    assert_eq!(ask(&mut nodes.remote(), "cell=paint").unwrap().len(), 100);
+}

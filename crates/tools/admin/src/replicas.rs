@@ -14,6 +14,7 @@ pub(crate) fn account(node: &str, report: &Result<Report, ClientError>) -> Accou
         let replica = Replica {
             has_quorum: status.phase == Phase::Active && status.writable,
             leads: status.leader.as_deref() == Some(node),
+            term: status.term,
             is_damaged: !damage.is_empty(),
             is_halted: status.phase == Phase::Halted,
             committed: status.committed,

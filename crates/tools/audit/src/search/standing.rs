@@ -19,6 +19,8 @@ use crate::error::Error;
 /// A cell that is between two leaders has one again after this.
 const ELECTION_PAUSE: Duration = Duration::from_millis(200);
 
+type Accounts = BTreeMap<String, Account>;
+
 /// How a plant's nodes are reached.
 pub trait Nodes: Send + Sync {
     /// What each of `nodes` says of the chains that it keeps.
@@ -56,6 +58,8 @@ pub struct Replica {
     pub has_quorum: bool,
     /// Whether it is the leader.
     pub leads: bool,
+    /// The highest term that it has seen.
+    pub term: u64,
     /// Whether it has found damage in its history.
     pub is_damaged: bool,
     /// Whether it has stopped because its chain contradicts its peers'.
@@ -136,9 +140,10 @@ impl Homes {
         cells: &[&str],
     ) -> BTreeMap<String, Standing> {
         let expected = cells.iter().flat_map(|cell| self.home(cell)).map(String::as_str);
-        let mut accounts = nodes.accounts(&Vec::from_iter(BTreeSet::from_iter(expected)));
+        let first = nodes.accounts(&Vec::from_iter(BTreeSet::from_iter(expected)));
+        let mut accounts = first.clone();
         let is_open = |cell: &&str| {
-            let Standing { doubt, is_gone, .. } = self.standing(cell, &accounts);
+            let Standing { doubt, is_gone, .. } = self.standing(cell, &first, &first);
             if is_gone { self.home(cell).len() > 1 } else { doubt.is_some() }
         };
         let is_unknown = |cell: &&str| !self.cells.contains_key(*cell);
@@ -154,7 +159,7 @@ impl Homes {
         let silent = BTreeSet::from_iter(silent.flatten().map(String::as_str));
         let dead = nodes.dead_among(&Vec::from_iter(silent));
         let standing = |&cell: &&str| {
-            let mut standing = self.standing(cell, &accounts);
+            let mut standing = self.standing(cell, &first, &accounts);
             standing.candidates.retain(|candidate| !dead.contains(&candidate.node));
             (cell.to_owned(), standing)
         };
@@ -171,17 +176,17 @@ impl Homes {
         self.cells.get(cell).map_or(&[], Vec::as_slice)
     }
 
-    fn standing(&self, cell: &str, accounts: &BTreeMap<String, Account>) -> Standing {
-        let replica = |node: &String| match accounts.get(node)? {
-            Account::Keeps(cells) => cells.get(cell).copied(),
-            Account::Silent | Account::Failed => None,
-        };
+    /// Goes by `accounts`, of which some may be newer than the `first`.
+    fn standing(&self, cell: &str, first: &Accounts, accounts: &Accounts) -> Standing {
+        let replica = |node: &String| accounts.get(node)?.replica(cell);
         let keepers = accounts.keys().filter(|node| replica(node).is_some());
         let mut nodes = Vec::from_iter(BTreeSet::from_iter(keepers.chain(self.home(cell))));
         let replicas = Vec::from_iter(nodes.iter().filter_map(|node| replica(node)));
         let in_quorum = || replicas.iter().filter(|replica| replica.has_quorum);
-        // A follower alone may be far behind the other two, and not know it.
-        let is_vouched = in_quorum().any(|replica| replica.leads || replicas.len() > 1);
+        let is_vouched = in_quorum().any(|it| {
+            it.leads && replicas.iter().all(|other| other.is_halted || other.term <= it.term)
+                || [first, accounts].iter().any(|said| reaches_every_commit(it, cell, said))
+        });
         let (home, is_removed) = (self.home(cell), self.removed.contains(cell));
         let has_left = replicas.is_empty() && home.len() < 2;
         let has_answered = |node: &String| matches!(accounts.get(node), Some(Account::Keeps(_)));
@@ -227,6 +232,22 @@ impl Homes {
     }
 }
 
-fn is_silent(accounts: &BTreeMap<String, Account>, node: &str) -> bool {
+impl Account {
+    fn replica(&self, cell: &str) -> Option<Replica> {
+        match self {
+            Self::Keeps(cells) => cells.get(cell).copied(),
+            Self::Silent | Self::Failed => None,
+        }
+    }
+}
+
+/// Whether `replica` knows of all that was committed before the nodes `said` this. A follower hears
+/// of a commit late, but each committed record is in the log of one of any two nodes.
+fn reaches_every_commit(replica: &Replica, cell: &str, said: &Accounts) -> bool {
+    let others = Vec::from_iter(said.values().filter_map(|account| account.replica(cell)));
+    others.len() > 1 && others.iter().all(|it| it.is_halted || it.len <= replica.committed)
+}
+
+fn is_silent(accounts: &Accounts, node: &str) -> bool {
     matches!(accounts.get(node), Some(Account::Silent))
 }
