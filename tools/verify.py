@@ -4,7 +4,8 @@
     verify.py EXPORT [--keys DIR]
     verify.py ARCHIVE/CELL --keys DIR
 
-It needs the packages `cryptography` and `zstandard`. Exit 0: intact. Exit 1: not intact.
+It needs the packages `cryptography` and `zstandard`. It exits with 0 if the copy is intact, with 1 if
+something contradicts a hash or a signature, and with 2 if records or signatures are missing.
 """
 
 import argparse
@@ -35,10 +36,16 @@ SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 TIME_OFFSETS = dict.fromkeys((2, *range(4, 23)), 17) | {1: 9, 15: 9, 13: 1, 17: 1}
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE, ORDINAL, SETTLED, OTHERS = 16, 17, 18, 19, 21, 23
+MANIFEST_FIELDS = {"format", "plant", "cell", "keys", "former", "first", "heads"}
+MANIFEST_FIELDS |= {"asked", "left_out", "released", "lost"}
 
 
 class NotIntact(Exception):
-    """Something is wrong with what was checked."""
+    """Something contradicts a hash, a signature or the format."""
+
+
+class NotProved(Exception):
+    """Records or signatures are missing."""
 
 
 @dataclass(frozen=True)
@@ -258,7 +265,7 @@ def parts(folder: Path, length: int) -> Iterator[bytes]:
     while later := [span for span in files if span[1] > length]:
         joining = [(end, start) for start, end in later if first <= start <= length]
         if not joining:
-            raise NotIntact(f"record {length} is missing")
+            raise NotProved(f"record {length} is missing")
         length, start = max(joining)
         data = files[start, length].read_bytes()
         if not data.startswith(b"qgatePT1"):
@@ -268,7 +275,9 @@ def parts(folder: Path, length: int) -> Iterator[bytes]:
 
 def archived_blocks(folder: Path) -> Iterator[Reader]:
     segments = sorted(folder.glob("*.seg"))
-    for path in segments:
+    for number, path in enumerate(segments):
+        if int(path.stem) != number * SEGMENT_RECORDS:
+            raise NotProved(f"record {number * SEGMENT_RECORDS} is missing")
         data = path.read_bytes()
         if not data.startswith(tuple(b"qgateSG%d" % version for version in FORMATS)):
             raise NotIntact(f"{path.name} is not a segment")
@@ -333,13 +342,18 @@ def check_archive(folder: Path, key_folder: Path) -> Proof:
     if proof.signed < proof.length:
         unsigned = (record for record in archived_records(folder) if record.index >= proof.signed)
         if busy_seconds(unsigned) > UNSIGNED_SECONDS_MAX:
-            raise NotIntact(f"from {proof.signed} on, the records lack two nodes' signatures")
+            raise NotProved(f"from {proof.signed} on, the records lack two nodes' signatures")
     return proof
 
 
-def exported_records(first: int, lines: Iterable[str]) -> Iterator[Record]:
+def exported_records(first: int, lines: Iterable[str], extras: set[str]) -> Iterator[Record]:
     head = None
-    for index, record in enumerate(map(json.loads, filter(str.strip, lines)), first):
+    for index, line in enumerate(filter(str.strip, lines), first):
+        if not line.endswith(("}", "\n")):
+            raise NotProved(f"the records from {index} on are missing")
+        record = json.loads(line)
+        if record.keys() - extras != {"index", "kind", "prev", "body", "hash"}:
+            raise NotIntact(f"record {index} has other fields than an export's")
         prev = bytes.fromhex(record["prev"])
         if record["index"] != index or head not in (None, prev):
             raise NotIntact(f"record {index} doesn't follow from the one before")
@@ -405,14 +419,14 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
                 raise NotIntact(f"{head.node!r} didn't sign these first {head.length} records")
             longest[head.node] = proof.length, start and start + lag, time
     if any(map(signers.counts, waiting)):
-        raise NotIntact(f"the records from {proof.length} on were cut off")
+        raise NotProved(f"the records from {proof.length} on are missing")
     if len(longest) < 2:
-        raise NotIntact("the records lack the signatures of two nodes")
+        raise NotProved("the records lack the signatures of two nodes")
     proof.signed, start, time = sorted(longest.values(), key=lambda reach: reach[0])[-2]
     # A reader without keys goes by the heads of any two nodes.
     claims = {node: reach[0] for node, reach in longest.items()} | departed
     if sum(length > proof.signed for length in claims.values()) >= 2:
-        raise NotIntact(f"only a former node's head makes record {proof.signed} look signed")
+        raise NotProved(f"only a former node's head makes record {proof.signed} look signed")
     if start is not None and time is not None:
         proof.first_time, proof.last_time = start, max(start, time)
     return proof
@@ -446,6 +460,8 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
             raise NotIntact(f"{signers.cell!r} can't be a cell's name")
         if key_folder:
             signers = read_keys(key_folder, signers.cell)
+            if signers.plant != plant:
+                raise NotProved("the export belongs to another plant than these keys")
         else:
             print("Compare these keys with the plant's own:", json.dumps(manifest["keys"]))
             print(
@@ -457,10 +473,16 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
             for h in manifest["heads"]
         ]
         used = [set(signers.keys.get(head.node, [])) for head in heads]
-        if len(heads) != 2 or used[0] & used[1] or not all(map(signers.counts, heads)):
-            raise NotIntact("an export has one head of each of two nodes, and no other")
-        print("No signature covers an export's tags, or its values from before its first record.")
-        return prove(exported_records(manifest["first"], lines), heads, signers)
+        is_older = manifest["format"] in ("qgate export 3", "qgate export 4")
+        extras = {"tags", "earlier_values"} if is_older else set()
+        if len(heads) > 2 or manifest.keys() - extras - MANIFEST_FIELDS:
+            raise NotIntact("the export's first line has been changed")
+        if is_older:
+            print("Nobody has signed any tags or old values in this export, so ignore them.")
+        # Two names for one key are one signer.
+        has_one_key = len(used) == 2 and used[0] & used[1]
+        heads = [h for h in heads[: 1 if has_one_key else 2] if h.node in signers.keys]
+        return prove(exported_records(manifest["first"], lines, extras), heads, signers)
 
 
 def main() -> int:
@@ -477,6 +499,9 @@ def main() -> int:
             proof = check_export(args.path, args.keys)
     except OSError as error:
         parser.error(str(error))
+    except NotProved as error:
+        print(f"NOT PROVED: {error}")
+        return 2
     except (NotIntact, ValueError, LookupError, TypeError, zstandard.ZstdError) as error:
         print(f"NOT INTACT: {error}")
         return 1

@@ -31,3 +31,7 @@ An edited export still passes, and so does an end that was invented with the nod
 - `verify` could exit with 2 for any unsigned end. A copy whose newest records aren't signed yet is promised to pass.
 - An export could carry the records that its old values come from. To show that no later write replaced them, it would need the whole chain since.
 - The exporting node could sign the tags and old values. An export from a folder has no key, so an editor would just remove that signature.
+
+## How it ended
+All those ways kept the unsigned parts. Under [the rule for verdicts](../missing-is-not-false.md), an export has none, and readers ignore those of older ones.
+`export_shows_edited_old_value` now passes, and replaces the weaker `export_takes_edited_old_value`. An end that was invented with a node's key is bug 47.

@@ -25,3 +25,7 @@ Someone who sets a killed node's log or tail back to an earlier state gets 2 ins
 Such a copy can't be made to pass, since it does lack records that it shows signed. No order of copying helps, since heads move ahead of the log while records move from the log into the history.
 A copy that loses a whole file, because the node renamed or made it meanwhile, still gives 1. Its files are byte for byte those of a killed node's folder from which
 somebody deleted that file, which must give 1, so no reader can tell the two apart.
+
+## How it ended
+A deleted file need not give 1. Under [the rule for verdicts](../missing-is-not-false.md) both folders are `NOT PROVED`, which is true of both.
+`a_folder_that_lacks_any_one_file_of_records_is_unproved` failed before that, and replaces the expected failure.

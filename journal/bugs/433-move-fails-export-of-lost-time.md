@@ -22,3 +22,6 @@ None.
 The limit keeps a retired machine's key from signing new records. Lifting it for a chain that was given up would let that key invent any records of the lost time, since nothing that survives a loss says how long that chain was. The true export and such a forgery differ only in when they were signed, which neither the file nor the key folder shows.
 
 The message first advised those earlier files. Another model showed that they also pass an export that two departed nodes had forged, so that advice was taken out.
+
+## How it ended
+The export still can't pass, but under [the rule for verdicts](../missing-is-not-false.md) it is `NOT PROVED`, which is true. The test is now `an_export_of_lost_records_is_only_unproved_after_a_move`.

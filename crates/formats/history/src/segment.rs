@@ -136,11 +136,6 @@ impl Index {
         }
     }
 
-    /// Where the block with this number starts.
-    pub(crate) fn offset_of(&self, block: u64) -> Option<u64> {
-        Some(self.0.get(usize::try_from(block).ok()?)?.offset)
-    }
-
     /// Where the last block ends.
     pub(crate) fn end(&self) -> u64 {
         self.0.last().map_or(0, Entry::end)

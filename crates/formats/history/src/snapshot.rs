@@ -36,7 +36,6 @@ pub struct Snapshot {
     parts: Option<Parts>,
     recent: Records,
     damage: Option<Damage>,
-    has_whole_tail: bool,
 }
 
 impl Snapshot {
@@ -57,14 +56,14 @@ impl Snapshot {
         };
         let file = folder.read(FileName::Tail)?.unwrap_or_default();
         if let Some(parsed) = Tail::parse(&file) {
-            snapshot.has_whole_tail = parsed.sound == file.len();
             snapshot.blocks_end = parsed.tail.start.len();
             snapshot.tail = Some(parsed.tail);
             (snapshot.recent, snapshot.damage) = (parsed.records, parsed.damage);
         } else if !names.is_empty() {
             let last = segments_on(&folder)?.last().copied().unwrap_or(snapshot.first);
             snapshot.blocks_end = last;
-            snapshot.damage = Some(Flaw::Corrupt("tail").within(last..last + SEGMENT_RECORDS));
+            let flaw = if file.is_empty() { Flaw::Missing } else { Flaw::Corrupt("tail") };
+            snapshot.damage = Some(flaw.within(last..last + SEGMENT_RECORDS));
         }
         snapshot.first = snapshot.first.min(snapshot.blocks_end);
         Ok(snapshot)
@@ -97,19 +96,6 @@ impl Snapshot {
     /// Whether it's a node's own history, and so has a summary where its whole blocks end.
     pub fn has_tail(&self) -> bool {
         self.tail.is_some()
-    }
-
-    /// Whether it has a tail that ends with a whole frame.
-    pub fn has_whole_tail(&self) -> bool {
-        self.has_whole_tail
-    }
-
-    /// Whether the growing segment's file ends just before the block at `index`, as it once did.
-    pub fn growing_segment_ends_at(&self, index: u64) -> bool {
-        let first = segment_of(self.blocks_end);
-        let number = index.checked_sub(first).map(|records| records / crate::BLOCK_RECORDS);
-        let offset = self.tail.as_ref().zip(number).and_then(|(it, n)| it.index.offset_of(n));
-        offset.is_some_and(|offset| self.blob(first).is_ok_and(|blob| blob.size() == offset))
     }
 
     /// Opens the sealed segments in an archive that should hold exactly `records`.

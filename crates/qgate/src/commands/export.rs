@@ -7,7 +7,6 @@ use std::process::ExitCode;
 use qgate_audit::export::Fetched;
 use qgate_audit::log::Window;
 use qgate_audit::search::Searcher;
-use qgate_audit::tags::Tags;
 use qgate_audit::{Location, Signers, Source, export, verify};
 use qgate_config::{Plant, PublicKeys};
 
@@ -33,27 +32,21 @@ pub(crate) struct Args {
     cell: Option<String>,
     #[command(flatten)]
     window: Window,
-    /// The list of tags to include, in place of the plant file's
-    #[arg(long, value_name = "FILE")]
-    tags: Option<PathBuf>,
     /// Check an export against the keys that it carries, and print those
     #[arg(long, value_name = "FILE", exclusive = true)]
     check: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { plant: Some(plant), cell: Some(cell), place, window, archive, tags, .. } = args
-    else {
+    let Args { plant: Some(plant), cell: Some(cell), place, window, archive, .. } = args else {
         return check(&args.check.expect("clap demands it or the others"));
     };
     let plant = Plant::load(&plant)?.placed()?;
-    let tags = tags.as_ref().or(plant.tags.as_ref()).map(|file| Tags::load(file));
-    let tags = tags.transpose()?.unwrap_or_default();
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
     let Some(place) = place else {
         let remote = remote(&plant, None)?;
         let Fetched { report, unsigned, notes } =
-            export::fetch(&remote, &plant, &remote.named_cell(&cell)?, &window, &tags, &mut out)?;
+            export::fetch(&remote, &plant, &remote.named_cell(&cell)?, &window, &mut out)?;
         eprint!("{report}");
         tell_of_unsigned(unsigned);
         notes.iter().for_each(|note| eprintln!("note: {note}"));
@@ -63,8 +56,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     source.check_plant(&keys)?;
     let cell = source.named_cell(&cell)?;
     let (chain, signers) = (source.chain(&cell)?, Signers::of(&plant, &keys, &cell));
-    let written =
-        export::write(&chain, &window, &signers, &tags, &mut out).map_err(unwrap_output)?;
+    let written = export::write(&chain, &window, &signers, &mut out).map_err(unwrap_output)?;
     eprintln!("Exported records {} to {}.", written.records.start, written.records.end - 1);
     tell_of_unsigned(written.unsigned);
     written.notes.iter().for_each(|note| eprintln!("note: {note}"));
@@ -85,7 +77,6 @@ fn tell_of_unsigned(records: u64) {
 fn check(file: &Path) -> anyhow::Result<ExitCode> {
     let (report, signers) = verify::verify_export(&Source::open(&file.into(), None)?)?;
     println!("Compare these with the plant's own plant.id, NODE.pub files and roster:\n{signers}");
-    println!("No signature covers an export's tags, or its values from before its first record.");
     write!(io::stdout(), "{report}")?;
     Ok(exit_code(&report))
 }

@@ -50,8 +50,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some((source, plant)) = source.as_ref().zip(plant.as_ref()) {
         source.check_signers(plant)?;
     }
-    let tags = tags.map(|file| Tags::load(file)).transpose()?;
-    let tags = tags.or_else(|| source.as_ref()?.tags()).unwrap_or_default();
+    let tags = tags.map(|file| Tags::load(file)).transpose()?.unwrap_or_default();
     let labels = Labels { plant: plant.as_ref(), tags: tags.into() };
     let mut searcher: Box<dyn Searcher> = match (source, &plant) {
         (Some(source), _) => Box::new(Local::new(source).knowing(plant.as_ref())),

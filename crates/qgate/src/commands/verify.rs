@@ -16,7 +16,8 @@ use qgate_config::keys::Roster;
 
 /// Check every chain in some folders, and the folders against each other
 ///
-/// Exits with 0 if all are intact, 1 if not, and 2 if it could not check.
+/// Exits with 0 if all are intact, and with 1 if anything contradicts a hash, a signature or another
+/// copy. Exits with 2 if records or signatures are missing, or it could not check. Both are alarms.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file. Only its public keys are needed

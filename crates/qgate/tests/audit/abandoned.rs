@@ -3,7 +3,6 @@
 use qgate_audit::export;
 use qgate_audit::log::Window;
 use qgate_audit::search::{Account, Bounds, Gap, Item, Remote, Replica, Request, Searcher};
-use qgate_audit::tags::Tags;
 use qgate_chain::Hash;
 use qgate_config::Plant;
 use qgate_history::synthetic::Traffic;
@@ -32,8 +31,8 @@ fn an_abandoned_chain_is_never_read_in_place_of_the_cells() {
     nodes.say_of_paint("a", Replica { has_quorum: false, is_halted: true, ..longer });
     ["b", "c"].iter().for_each(|node| nodes.say_of_paint(node, sound));
     let exported = || {
-        let (window, tags, out) = (Window::default(), Tags::default(), &mut Vec::new());
-        let fetched = export::fetch(&nodes.remote(), &plant, "paint", &window, &tags, out);
+        let (window, out) = (Window::default(), &mut Vec::new());
+        let fetched = export::fetch(&nodes.remote(), &plant, "paint", &window, out);
         fetched.ok().map(|fetched| fetched.report.copies[0].writes)
     };
     assert_eq!((found(nodes.remote()), exported()), (Some(10), Some(10)));

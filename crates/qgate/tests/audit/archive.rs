@@ -29,7 +29,7 @@ fn a_folder_takes_over_old_segments() {
     make_archive(&site, "shelf");
     takes_over(&site, "shelf");
     fs::remove_file(site.path(ARCHIVED)).unwrap();
-    assert_eq!(site.qgate("verify plant a --archive shelf").located("a"), (0, 0));
+    assert_eq!(site.qgate("verify plant a --archive shelf").unproved("a"), 0);
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn a_quiet_cell_is_archived_as_it_grows() {
     site.qgate("verify plant a shelf").expect(1, "shelf: NOT INTACT").expect(1, "a: intact");
     site.qgate("archive plant a --to shelf").expect(1, "shelf/paint is not intact");
     fs::remove_file(site.path(middle)).unwrap();
-    site.qgate("verify plant shelf").expect(1, "NOT INTACT at record 4");
+    site.qgate("verify plant shelf").expect(2, "NOT PROVED from record 4");
     site.qgate("archive plant a --to shelf").expect(0, "newer records copied: 15904;");
     site.qgate("verify plant a shelf").expect(0, "Intact");
 }

@@ -27,8 +27,7 @@ fn python_checks_an_export() {
     let site = exported();
     site.python("export --keys keys").expect(0, "Intact");
     let other = Site::new();
-    site.python(&format!("export --keys {}", other.path("keys").display()))
-        .expect(1, "didn't sign");
+    site.python(&format!("export --keys {}", other.path("keys").display())).expect(2, "belongs to");
     catches_every_edit(&site, || site.python("export"));
 }
 
@@ -81,6 +80,29 @@ fn an_export_that_is_compressed_as_it_is_read_loses_nothing() {
     }
 }
 
+#[test]
+fn a_search_of_an_export_keeps_to_its_range_and_counts_the_rest() {
+    let mut bodies = traffic(0);
+    let mut set =
+        |second| settle(&mut bodies, command("oven", second * SECOND, &[6, 0, 1, 0, 1]), CONFIRMED);
+    let [first, early, last, next] = [7, 6, 8, 9].map(&mut set);
+    let site = Site::honest(&["a"], &bodies);
+    let found = |words: &str, note| {
+        let lines = site.qgate(&format!("log export --format jsonl{words}")).expect(0, note).json();
+        Vec::from_iter(lines.iter().map(|line| line["index"].as_u64().unwrap()))
+    };
+    let export = |window: &str| site.qgate(&format!("export plant a {window}")).out;
+    fs::write(site.path("export"), export(&format!("--cell paint --before {next}"))).unwrap();
+    assert_eq!(found("", "has 1 more outside"), [first, early, last]);
+    fs::write(site.path("export"), export(WINDOW)).unwrap();
+    assert_eq!(found("", "has 2 more outside"), [first, last]);
+    assert_eq!(found(" --to 2027-01-02", "has 1 more outside"), [first, last, next]);
+
+    // Nobody has signed the range, so an edit of it must hide nothing in silence.
+    fs::write(site.path("export"), export(WINDOW).replace(":09Z", ":08Z")).unwrap();
+    assert_eq!(found("", "has 3 more outside"), [first]);
+}
+
 fn exported() -> Site {
     let site = Site::honest(&["a"], &traffic(9_000));
     let export = site.qgate(&format!("export plant a {WINDOW}")).expect(0, "Exported").out;
@@ -91,6 +113,8 @@ fn exported() -> Site {
 fn catches_every_edit(site: &Site, check: impl Fn() -> Output) {
     let text = fs::read_to_string(site.path("export")).unwrap();
     let lines: Vec<String> = text.lines().map(str::to_owned).collect();
+    fs::write(site.path("export"), &text[..text.len() - 9]).unwrap();
+    check().expect(2, "NOT PROVED");
     let check = |edit: &dyn Fn(&mut Vec<String>)| {
         let mut lines = lines.clone();
         edit(&mut lines);
@@ -106,12 +130,16 @@ fn catches_every_edit(site: &Site, check: impl Fn() -> Output) {
     check(&|lines| drop(lines.remove(100))).expect(1, &record);
     check(&|lines| lines.swap(100, 101)).expect(1, &record);
     check(&|lines| drop(lines.remove(1))).expect(1, "NOT INTACT");
-    check(&|lines| lines.truncate(100)).expect(1, "cut off");
-    check(&|lines| lines.truncate(1)).expect(1, "cut off");
+    check(&|lines| lines.truncate(100)).expect(2, "NOT PROVED");
+    check(&|lines| lines.truncate(1)).expect(2, "NOT PROVED");
+    for (line, field) in [(0, "tags"), (100, "earlier_values"), (100, "values")] {
+        check(&|lines| lines[line].insert_str(1, &format!("\"{field}\":[9],")))
+            .expect(1, "NOT INTACT");
+    }
     check(&|lines| lines[0] = lines[0].replace("\"node\":\"b\"", "\"node\":\"c\""))
         .expect(1, "NOT INTACT");
     check(&|lines| lines[0] = lines[0].replace("\"node\":\"b\"", "\"node\":\"z\""))
-        .expect(1, "NOT INTACT");
+        .expect(2, "NOT PROVED");
 }
 
 #[test]

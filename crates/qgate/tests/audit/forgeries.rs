@@ -98,7 +98,7 @@ fn signed_by_strangers(cell: &str) -> Site {
 fn only_a_cells_own_nodes_sign_for_it_in_any_spelling() {
     for cell in ["paint", "Paint"] {
         let site = signed_by_strangers(cell);
-        site.qgate("verify plant export").expect(1, "NOT INTACT");
+        site.qgate("verify plant export").expect(2, "NOT PROVED");
         assert_eq!(site.qgate("log export --plant plant --format jsonl").expect(2, "").out, "");
     }
     signed_by_strangers("other").qgate("verify plant export").expect(0, "any two of the plant's");
@@ -113,7 +113,7 @@ fn a_name_in_an_export_cannot_write_on_the_terminal() {
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_takes_no_stranger_and_no_odd_name() {
-    signed_by_strangers("Paint").python("export --keys keys").expect(1, "NOT INTACT");
+    signed_by_strangers("Paint").python("export --keys keys").expect(2, "NOT PROVED");
     signed_by_strangers("\x1b[2Jpaint").python("export").expect(1, "NOT INTACT");
 }
 
@@ -232,9 +232,9 @@ fn unsigned_for(seconds: i64, clock_of: impl Fn(i64) -> (u64, i64)) -> Site {
 fn clocks_that_differ_do_not_multiply_the_unsigned_seconds() {
     let skewed = |tenth| ((tenth % 3) as u64, tenth % 3 * 60_400_000);
     unsigned_for(25, skewed).qgate("verify plant a").expect(0, "Intact");
-    unsigned_for(45, skewed).qgate("verify plant a").expect(1, "lack the signatures");
+    unsigned_for(45, skewed).qgate("verify plant a").expect(2, "lack the signatures");
     // A forger gains nothing from a new clock for each write.
-    unsigned_for(45, |tenth| (tenth as u64, 0)).qgate("verify plant a").expect(1, "lack the");
+    unsigned_for(45, |tenth| (tenth as u64, 0)).qgate("verify plant a").expect(2, "lack the");
 }
 
 /// An archive of one part, whose last write only `heads` cover.
@@ -285,7 +285,7 @@ fn python_judges_an_archives_parts_as_verify_does() {
     check(archive_with(by_strangers)).expect(1, "NOT INTACT");
 
     let skewed = |tenth| ((tenth % 3) as u64, tenth % 3 * 60_400_000);
-    for (seconds, code) in [(25, 0), (45, 1)] {
+    for (seconds, code) in [(25, 0), (45, 2)] {
         check(shelved(unsigned_for(seconds, skewed))).expect(code, "");
     }
 }

@@ -57,34 +57,16 @@ fn an_old_value_is_found_however_old_it_is() {
 }
 
 #[test]
-fn an_export_carries_old_values_and_tags() {
-    let (bodies, expected) = chain(5 * 4096 + 7);
-    let site = Site::honest(&["a"], &bodies);
-    let tags = "name,cell,controller,address,type,scale,units\n\
-                setpoint,,oven,62,int16,0.1,°C\nsecret,other,oven,63,int16,1,\n";
+fn an_export_has_only_the_old_values_of_its_own_records_and_the_readers_tags() {
+    let site = Site::honest(&["a"], &chain(5 * 4096 + 7).0);
+    let tags = "name,controller,address,scale,units\nsetpoint,oven,63,0.1,°C\n";
     fs::write(site.path("tags.csv"), tags).unwrap();
-    let export = site.qgate(&format!("export plant a {RECENT} --tags tags.csv")).expect(0, "").out;
+    let export = site.qgate(&format!("export plant a {RECENT}")).expect(0, "").out;
     fs::write(site.path("export"), &export).unwrap();
-    // The first write repeats a value for which the export has no signature.
-    let repeat = json!([expected[0][0].as_u64().unwrap() - 2, [1]]);
-    assert_eq!(changes(&site, "export"), json!([repeat, expected[0], expected[1]]));
-    site.qgate("log export --changes --tag setpoint").expect(0, "setpoint 0.3 → 0.7 °C");
-    site.qgate("export --check export").expect(0, "No signature covers an export's tags");
-    assert!(!export.contains("secret"));
-
-    fs::write(site.path("export"), export.replace("[3,1,2,null,null]", "[3]")).unwrap();
-    site.qgate("export --check export").expect(1, "NOT INTACT");
-}
-
-#[test]
-fn a_tag_that_runs_past_the_last_address_does_not_stop_a_reader() {
-    let site = Site::honest(&["a"], &chain(5 * 4096).0);
-    fs::write(site.path("tags.csv"), "name,controller,address,type\nflow,oven,62,real\n").unwrap();
-    let export = site.qgate(&format!("export plant a {RECENT} --tags tags.csv")).expect(0, "").out;
-    let edited = export.replace("\"address\":62", "\"address\":65535");
-    assert!(edited != export);
-    fs::write(site.path("export"), edited).unwrap();
-    site.qgate("log export --register 62").expect(0, "holding 62 = 4");
+    let found = changes(&site, "export");
+    assert_eq!(json!([found[0][1], found[2][1]]), json!([[null], [null, 1, null, null, null]]));
+    let search = site.qgate("log export --changes --tags tags.csv --tag setpoint");
+    search.expect(0, "setpoint 0.1 → 0.7 °C").expect(0, "some old values are unknown");
 }
 
 #[test]

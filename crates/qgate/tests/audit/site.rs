@@ -214,6 +214,15 @@ impl Output {
         self.expect(0, "").out.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
+    /// The index from which the copy in `place` is said to lack records or signatures.
+    #[track_caller]
+    pub(crate) fn unproved(&self, place: &str) -> usize {
+        assert!(self.code == 2 && !self.out.contains("NOT INTACT"), "{self:#?}");
+        let start = format!("paint in {place}: NOT PROVED from record ");
+        let line = self.out.lines().find_map(|line| line.strip_prefix(&start));
+        line.unwrap_or_else(|| panic!("{self:#?}")).split(' ').next().unwrap().parse().unwrap()
+    }
+
     /// The first and last index between which the copy in `place` is said to go bad.
     #[track_caller]
     pub(crate) fn located(&self, place: &str) -> (usize, usize) {

@@ -167,10 +167,8 @@ fn a_skipped_row_still_takes_the_place_of_a_more_general_tag() {
         let header = "name,controller,cell,unit id,wire address,type,word order";
         let sheet = format!("{header}\nheat,oven,,,40,,\nspeed,oven,{row}\n");
         fs::write(site.path("own.csv"), read(&site, &sheet, " --csv").expect(0, "").out).unwrap();
-        let export = site.qgate("export plant a --cell paint --tags tags.csv").expect(0, "").out;
-        fs::write(site.path("export"), export).unwrap();
-        let places = ["a --tags tags.csv", "a --tags own.csv", "export"];
-        assert_eq!(places.map(is_named), [is_there; 3], "{row}");
+        let places = ["a --tags tags.csv", "a --tags own.csv"];
+        assert_eq!(places.map(is_named), [is_there; 2], "{row}");
         assert_eq!(site.qgate("log a --tags tags.csv --tag heat").code == 0, is_there, "{row}");
     }
 }
@@ -187,7 +185,7 @@ fn registers_of_32_bits_are_not_read_as_halves_or_as_16() {
 }
 
 #[test]
-fn an_export_keeps_a_tag_for_the_units_in_which_no_skipped_row_hides_it() {
+fn a_tag_stays_in_the_units_in_which_no_skipped_row_hides_it() {
     let mut bodies = traffic(0);
     for unit in [1, 2] {
         let write = qgate_chain::Write { unit, ..command("oven", 0, &[6, 0, 40, 0, 3]) };
@@ -196,8 +194,6 @@ fn an_export_keeps_a_tag_for_the_units_in_which_no_skipped_row_hides_it() {
     let site = Site::honest(&["a"], &bodies);
     let sheet = "name,controller,unit id,wire address,type\nheat,oven,,40,\ncount,oven,2,40,BCD\n";
     read(&site, sheet, "").expect(0, "");
-    let export = site.qgate("export plant a --cell paint --tags tags.csv").expect(0, "").out;
-    fs::write(site.path("export"), export).unwrap();
-    let lines = site.qgate("log export --format jsonl").json();
+    let lines = site.qgate("log a --tags tags.csv --format jsonl").json();
     assert!(lines.iter().map(|line| line["tags"][0]["name"].as_str()).eq([Some("heat"), None]));
 }

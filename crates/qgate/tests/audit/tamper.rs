@@ -54,13 +54,13 @@ fn a_rehashed_chain_is_caught_on_one_copy() {
             let output = site.qgate(command).expect(1, "paint in a: intact");
             assert_eq!(output.located("b"), (at, at));
         }
-        site.qgate("verify plant b").expect(1, "lack the signatures of two nodes");
+        site.qgate("verify plant b").expect(2, "lack the signatures of two nodes");
 
         // Or it keeps those that still fit.
         let mut heads = site.sign(&NODES, &bodies[..at]);
         heads.extend(site.sign(&["b"], &forged));
         site.fill("b", &forged, &heads);
-        assert_eq!(site.qgate("verify plant b").located("b"), (at, at));
+        assert_eq!(site.qgate("verify plant b").unproved("b"), at);
     }
 }
 
@@ -78,7 +78,7 @@ fn unsigned_writes_cannot_hide_behind_amended_doubts() {
     let forged: Bodies = traffic(WRITES).into_iter().map(doubt_first).collect();
     let site = Site::new();
     site.fill("b", &forged, &site.sign(&["b"], &forged));
-    site.qgate("verify plant b").expect(1, "lack the signatures of two nodes");
+    site.qgate("verify plant b").expect(2, "lack the signatures of two nodes");
 }
 
 #[test]
@@ -184,9 +184,9 @@ fn swapped_and_missing_segments_are_located() {
     swap(file("a", 0), file("b", 0));
     site.qgate("verify plant a").expect(0, "Intact");
     fs::remove_file(file("a", 1)).unwrap();
-    assert_eq!(first_bad(), SEGMENT);
+    assert_eq!(site.qgate("verify plant a").unproved("a"), SEGMENT);
     fs::remove_file(file("a", 0)).unwrap();
-    assert_eq!(first_bad(), 0);
+    assert_eq!(site.qgate("verify plant a").unproved("a"), 0);
 }
 
 #[test]

@@ -13,7 +13,7 @@ const SET_40: &[u8] = &[6, 0, 40, 0, 3];
 const UNSIGNED: &str = "haven't signed";
 
 #[test]
-fn an_end_that_not_even_its_own_node_has_signed_is_not_intact() {
+fn an_end_that_not_even_its_own_node_has_signed_is_not_proved() {
     let mut bodies = traffic(10);
     bodies[0] = Record::Genesis { version: FORMAT_VERSION, cell: "paint" }.to_body();
     let (site, signed) = (Site::honest(&["a"], &bodies), bodies.len());
@@ -22,12 +22,12 @@ fn an_end_that_not_even_its_own_node_has_signed_is_not_intact() {
     let (mut history, _) = History::open(&site.path("a/history/paint")).unwrap();
     history.append(&bodies[signed..]).unwrap();
     history.sync().unwrap();
-    let output = site.qgate("verify plant a").expect(1, "no node has signed");
-    assert_eq!(output.located("a"), (signed, signed));
+    let output = site.qgate("verify plant a").expect(2, "no node has signed");
+    assert_eq!(output.unproved("a"), signed);
 
     let mut false_one = voucher.clone();
     false_one.signature[1][0] ^= 1;
-    for (voucher, code) in [(false_one, 1), (voucher, 0)] {
+    for (voucher, code) in [(false_one, 2), (voucher, 0)] {
         history.vouch_with(move |_, _| voucher.clone(), |_| false);
         history.vouch().unwrap();
         history.sync().unwrap();
@@ -73,7 +73,7 @@ fn signed_by_a_former_node() -> Site {
 fn a_node_that_has_left_the_cell_does_not_make_a_write_look_signed() {
     let site = signed_by_a_former_node();
     for place in ["a", "shelf"] {
-        site.qgate(&format!("verify plant {place}")).expect(1, "d has left the cell");
+        site.qgate(&format!("verify plant {place}")).expect(2, "d has left the cell");
     }
 }
 
@@ -88,27 +88,27 @@ fn a_restored_chain_that_still_names_former_nodes_is_not_marked() {
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_lets_no_former_node_make_a_write_look_signed() {
-    signed_by_a_former_node().python("shelf/paint --keys keys").expect(1, "former node's head");
+    signed_by_a_former_node().python("shelf/paint --keys keys").expect(2, "former node's head");
 }
 
 #[test]
-fn an_exports_old_values_and_tags_are_marked_and_hide_no_write() {
+fn an_older_exports_old_values_and_tags_are_ignored() {
     let mut bodies = traffic(0);
     let mut set = |value| settle(&mut bodies, command("oven", 0, &[6, 0, 40, 0, value]), CONFIRMED);
     let [_, first, _] = [100, 200, 250].map(&mut set);
     let site = Site::honest(&["a"], &bodies);
-    fs::write(site.path("tags.csv"), "name,controller,address\nheat,oven,40\n").unwrap();
-    let words = format!("export plant a --cell paint --start {first} --tags tags.csv");
-    let export = site.qgate(&words).expect(0, "\"earlier_values\":[100]").out;
-    fs::write(site.path("export"), export.replace("[100]", "[200]")).unwrap();
+    let mut lines = site.qgate(&format!("export plant a --cell paint --start {first}")).json();
+    lines[0]["format"] = "qgate export 4".into();
+    lines[0]["tags"] = json!([{
+        "name": "heat", "cell": null, "controller": "oven", "unit": null, "table": "holding",
+        "address": 40, "type": "uint16", "low_word_first": false, "scale": 1, "offset": 0, "units": ""
+    }]);
+    lines[1]["earlier_values"] = json!([200]);
+    fs::write(site.path("export"), String::from_iter(lines.iter().map(|it| format!("{it}\n"))))
+        .unwrap();
 
-    let marks = |words: &str| {
-        let lines = site.qgate(&format!("log export --changes --format jsonl{words}")).json();
-        json!(Vec::from_iter(lines.iter().map(|line| &line["unsigned"])))
-    };
-    assert_eq!(marks(""), json!([["old_values", "tags"], ["tags"]]));
-    assert_eq!(marks(" --tags tags.csv"), json!([["old_values"], null]));
-    site.qgate("log export --changes").expect(0, "heat 200 → 200 (unsigned: old_values, tags)");
-    let csv = site.qgate("log export --changes --format csv");
-    csv.expect(0, "first record are unsigned").expect(0, "tags are unsigned");
+    site.qgate("verify plant export").expect(0, "so qgate ignores them");
+    let found = site.qgate("log export --changes --format jsonl").expect(0, "are ignored").json();
+    let shown = Vec::from_iter(found.iter().map(|line| [&line["old_values"], &line["tags"]]));
+    assert_eq!(json!(shown), json!([[[null], null], [[200], null]]));
 }

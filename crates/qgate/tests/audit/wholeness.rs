@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use qgate_audit::log::{self, Labels, Query, Utc, Window};
 use qgate_audit::search::{Account, Bounds, Gap, Item, Items, Replica, Request, Searcher};
-use qgate_audit::tags::Tags;
 use qgate_audit::witness::Witness;
 use qgate_audit::{Error, export};
 use qgate_chain::{Record, Topic, WallTime, Write};
@@ -222,8 +221,8 @@ fn the_newest_lines_stay_in_one_piece_when_another_node_takes_over() {
 fn an_export_through_the_nodes_is_whole_or_says_what_it_lacks() {
     let fetch = |folders: &Folders| {
         let (remote, plant) = (folders.nodes.remote(), plant(&folders.site));
-        let (window, tags) = (Window::default(), Tags::default());
-        export::fetch(&remote, &plant, "paint", &window, &tags, &mut Vec::new()).unwrap()
+        let window = Window::default();
+        export::fetch(&remote, &plant, "paint", &window, &mut Vec::new()).unwrap()
     };
     let whole = fetch(&with_stalled_disk());
     assert!(whole.report.copies[0].writes == 100 && whole.notes.is_empty() && whole.unsigned == 0);

@@ -713,10 +713,8 @@ fn an_old_copy_that_a_crash_left_in_the_log_goes_with_the_history() {
     site.await_signed(&[0, 1, 2]);
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "a node that had left the cell")]
-fn an_export_of_lost_records_stays_intact_after_a_move() {
+fn an_export_of_lost_records_is_only_unproved_after_a_move() {
     let mut site = Site::start(2);
     let (leader, _) = site.rig.keep_two_nodes();
     let mut station = site.rig.station(leader, 0);
@@ -733,7 +731,10 @@ fn an_export_of_lost_records_stays_intact_after_a_move() {
     site.accept_loss();
     (0..3).for_each(|node| site.await_cells(node, 1));
     assert_succeeds(site.move_cell());
-    assert_succeeds(site.qgate("verify").arg(file).output().unwrap());
+    let output = site.qgate("verify").arg(file).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("NOT PROVED") && said.contains("had left the cell"), "{said}");
+    assert_eq!(output.status.code(), Some(2));
 }
 
 #[test]

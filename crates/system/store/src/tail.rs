@@ -6,7 +6,7 @@ use std::path::Path;
 use qgate_cell::CellId;
 
 use crate::error::Error;
-use crate::folder::{DataFolder, Reading};
+use crate::folder::{DataFolder, Reading, read_if_present};
 use crate::format::{Checkpoint, LogDamage, Owner, RecordBuffer, Signatures};
 
 /// What the log of a data folder holds beyond the cells' histories.
@@ -16,8 +16,10 @@ pub struct Tail {
     pub owner: Owner,
     /// Set if the log is not intact. The cells then end where the damage begins.
     pub damage: Option<LogDamage>,
-    /// A node had it open, or died with it, and none of its files is missing or cut short.
-    pub is_open_and_whole: bool,
+    /// That damage is only something that isn't there, as in a copy of a running node's folder.
+    pub is_partial: bool,
+    /// A node had it open, or died with it.
+    pub is_open: bool,
     /// Those that cover the log, unchecked.
     pub signatures: Signatures,
     /// The committed records of every cell that the log knows. Its history reaches the first.
@@ -47,14 +49,20 @@ pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
             None => !was_overtaken || readings > OVERTAKEN_MAX,
         };
         if is_settled {
+            let is_partial = match damage {
+                Some(LogDamage::Batch { file, .. }) => {
+                    let bytes = read_if_present(&folder.file(file))?.unwrap_or_default();
+                    state.position.is_end_of(&bytes, state.alignment)
+                }
+                other => other.is_some() && !folder.checkpoint().exists(),
+            };
             let (owner, signatures) = (owner.unwrap_or_default(), state.signatures);
-            let is_open_and_whole = damage.is_none()
-                && !folder.file_numbers()?.is_empty()
-                && folder.find_missing_file(start, &state)?.is_none();
+            let is_open = !folder.file_numbers()?.is_empty();
             return Ok(Tail {
                 owner,
                 damage,
-                is_open_and_whole,
+                is_partial,
+                is_open,
                 signatures,
                 cells: committed(state),
             });

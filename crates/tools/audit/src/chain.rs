@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::cache::RunCache;
 use crate::error::Error;
-use crate::search::{Gap, Values};
+use crate::search::Gap;
 
 /// One copy of a chain. It's read in *runs*, which are cut where whole blocks are.
 #[derive(Clone)]
@@ -24,9 +24,7 @@ pub struct Chain {
     snapshot: Arc<Snapshot>,
     /// The older runs of an export.
     packed: Vec<Arc<Block>>,
-    /// What an export says about the values before its first record.
-    stated_values: Option<Arc<Values>>,
-    /// What it says of releases and losses in its time, whose notes may lie outside it.
+    /// What an export says of releases and losses in its time, whose notes may lie outside it.
     stated_holes: Vec<Gap>,
     /// Since when the node whose copy this is has released the cell, if it has.
     pub(crate) released_since: Option<WallTime>,
@@ -64,7 +62,6 @@ impl Chain {
             place,
             recent: recent.map(Arc::new).into_iter().collect(),
             packed: Vec::new(),
-            stated_values: None,
             stated_holes: Vec::new(),
             released_since: None,
             heads: Vec::new(),
@@ -134,20 +131,12 @@ impl Chain {
         self.packed.par_extend(whole.par_iter().map(|run| Arc::new(Block::encode(run))));
     }
 
-    pub(crate) fn state_values(&mut self, values: Values) {
-        self.stated_values = Some(Arc::new(values));
-    }
-
     pub(crate) fn state_holes(&mut self, holes: Vec<Gap>) {
         self.stated_holes = holes;
     }
 
     pub(crate) fn stated_holes(&self) -> &[Gap] {
         &self.stated_holes
-    }
-
-    pub(crate) fn stated_values(&self) -> Option<Arc<Values>> {
-        self.stated_values.clone()
     }
 
     /// Ends the chain here, unless it has ended already.

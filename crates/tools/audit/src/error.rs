@@ -12,7 +12,7 @@ pub enum Error {
         "{cell} in {place} is not intact at {damage}; run `qgate verify`, and read another node's copy"
     )]
     Damaged { cell: String, place: String, damage: Damage },
-    #[error("{place} is not intact: two nodes of {cell} haven't signed it; run `qgate verify`")]
+    #[error("{place} is not proved: two nodes of {cell} haven't signed it; run `qgate verify`")]
     Unsigned { cell: String, place: String },
     #[error("{place} is not intact: {damage}; read another node's copy")]
     DamagedLog { place: String, damage: qgate_store::LogDamage },

@@ -23,7 +23,7 @@ const LAST_OF_SEVERAL_CELLS_MAX: u64 = 10_000;
 /// | --- | --- | --- |
 /// | `search` | a [`Request`] | its [`Item`]s, for a search of the whole plant |
 /// | `feed` | the same | the same, with room that searches can't take |
-/// | `export` | a cell, a [`log::Window`], and any `owed` length | as `qgate export`, without tags |
+/// | `export` | a cell, a [`log::Window`], and any `owed` length | as `qgate export` |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
     source: Source,

@@ -17,7 +17,6 @@ use crate::export::{self, Export};
 use crate::location::Location;
 use crate::release_file::ReleaseFile;
 use crate::signers::Signers;
-use crate::tags::Tags;
 
 /// A sound node has flushed a record, and its knowledge that it is committed, well within this.
 pub(crate) const FLUSH_WAIT: Duration = Duration::from_millis(1500);
@@ -89,11 +88,6 @@ impl Source {
     /// The names of its cells, in order.
     pub fn cells(&self) -> &[String] {
         &self.cells
-    }
-
-    /// The tags that it carries, if it is an export.
-    pub fn tags(&self) -> Option<Tags> {
-        self.export().map(|export| Tags::of_listed(export.tags.clone()))
     }
 
     /// Whether this is a node's data folder.

@@ -78,6 +78,12 @@ impl LogPosition {
         (self.checksum(covered) == checksum).then(|| &covered[HEADER_BYTES - CHECKSUM_BYTES..])
     }
 
+    /// Whether this position's `file` shows no trace of a batch from here on.
+    pub(crate) fn is_end_of(&self, file: &[u8], alignment: Alignment) -> bool {
+        let rest = file.get(self.offset as usize..).unwrap_or_default();
+        header(rest).is_none_or(|it| it.2 != self.batches) && !self.has_survivor(rest, alignment)
+    }
+
     /// Whether a whole batch with this number or a later one lies anywhere in `bytes`, which
     /// start here.
     pub(super) fn has_survivor(&self, bytes: &[u8], alignment: Alignment) -> bool {

@@ -3,11 +3,13 @@
 mod read;
 mod remote;
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::ops::{Not, Range};
 
 use qgate_chain::Record;
 use qgate_history::BLOCK_RECORDS;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read::Export;
@@ -17,16 +19,15 @@ use crate::chain::Chain;
 use crate::error::Error;
 use crate::jsonl;
 use crate::log::{Note, RawLine, Window};
-use crate::search::{self, Budget, Gap, ValuesBefore};
+use crate::search::{self, Gap};
 use crate::signers::{HeadLine, Signers};
-use crate::tags::{ListedTag, Tags};
 
 /// Every format that can be read. The last is written.
 const FORMATS: [&str; 5] =
     ["qgate export 1", "qgate export 2", "qgate export 3", "qgate export 4", "qgate export 5"];
 /// What the first line's `released` and `lost` stand for.
 const HOLES: [Gap; 2] = [Gap::Released, Gap::Lost];
-/// The first line has all of a cell's tags.
+/// The first line of formats 3 and 4 has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;
 
 /// What [`write()`] wrote.
@@ -45,19 +46,17 @@ pub fn write(
     chain: &Chain,
     window: &Window,
     signers: &Signers,
-    tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
-    write_within(Budget::default(), chain, (window, extent(chain, window)?), signers, tags, out)
+    write_records(chain, window, extent(chain, window)?, signers, out)
 }
 
-/// Exports the `wanted` records of a window, with only so much memory for earlier values.
-fn write_within(
-    budget: Budget,
+/// Exports the `wanted` records of a window.
+fn write_records(
     chain: &Chain,
-    (window, wanted): (&Window, Range<u64>),
+    window: &Window,
+    wanted: Range<u64>,
     signers: &Signers,
-    tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
     let heads = signers.prove(chain, with_outcomes(chain, wanted.clone())?)?;
@@ -68,21 +67,17 @@ fn write_within(
         }
     };
     let heads = heads.iter().map(HeadLine::from).collect();
-    let (first, signers, tags) = (wanted.start, signers.clone(), tags.listed_for(chain.cell()));
-    let format = FORMATS[FORMATS.len() - 1].into();
-    let mut before = ValuesBefore::new(chain, first, budget)?;
+    let (first, signers, asked) = (wanted.start, signers.clone(), window.clone());
+    let (format, extras) = (FORMATS[FORMATS.len() - 1].into(), BTreeMap::new());
     let left_out = wanted.end.saturating_sub(signed_len);
     let holes = search::holes_in(chain, &wanted, window.times())?;
     let [released, lost] = HOLES.map(|hole| holes.contains(&hole));
-    let manifest = Manifest { format, signers, first, heads, tags, left_out, released, lost };
+    let manifest =
+        Manifest { format, signers, first, heads, asked, left_out, released, lost, extras };
     jsonl::write(out, &manifest)?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
-            let mut line = RawLine::new(linked.index, linked.prev, linked.body, linked.hash);
-            if let Record::Write(write) = linked.record() {
-                line.earlier_values = before.of(&write, || Ok(out.flush()?))?;
-            }
-            jsonl::write(out, &line)?;
+            jsonl::write(out, &RawLine::new(linked.index, linked.prev, linked.body, linked.hash))?;
         }
     }
     out.flush()?;
@@ -102,8 +97,9 @@ struct Manifest {
     signers: Signers,
     first: u64,
     heads: Vec<HeadLine>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    tags: Vec<ListedTag>,
+    /// The range that it was made for. Its records go on to their outcomes and signatures.
+    #[serde(default)]
+    asked: Window,
     /// How many of the records that were asked for had no two signatures yet.
     #[serde(default, skip_serializing_if = "is_zero")]
     left_out: u64,
@@ -113,6 +109,9 @@ struct Manifest {
     /// A loss that was accepted later may reach into that time.
     #[serde(default, skip_serializing_if = "Not::not")]
     lost: bool,
+    /// Any other fields, which no reader may believe.
+    #[serde(flatten, skip_serializing)]
+    extras: BTreeMap<String, IgnoredAny>,
 }
 
 impl Manifest {

@@ -1,27 +1,33 @@
 //! Reads an export back into a chain.
 
 use std::io;
+use std::ops::Range;
 
-use qgate_chain::{Hash, Record};
+use qgate_chain::{Category, Hash, Record, WallTime};
 use qgate_history::{Flaw, SignedHead};
 use rayon::prelude::*;
 
 use super::{FORMATS, Manifest};
 use crate::chain::Chain;
 use crate::error::{Error, at};
-use crate::log::{RawLine, printable};
-use crate::search::{Values, span_of};
+use crate::log::{RawLine, Window, printable};
+use crate::search::{Gap, Kinds, Request};
 use crate::signers::{SIGNERS_MIN, Signers, reach};
-use crate::tags::ListedTag;
 
 /// So much text is parsed at once, on all cores. Its records are then compressed.
 const BATCH_BYTES: usize = 16 << 20;
+
+const ALWAYS: Range<WallTime> = WallTime(i64::MIN)..WallTime(i64::MAX);
 
 /// An export that has been read. Its links are checked, but not its signatures.
 pub(crate) struct Export {
     pub(crate) signers: Signers,
     pub(crate) heads: Vec<SignedHead>,
-    pub(crate) tags: Vec<ListedTag>,
+    /// It has tags or old values, as formats 3 and 4 may. Nobody has signed those, so none is used.
+    pub(crate) has_extras: bool,
+    /// Its first line is as its format prescribes.
+    pub(crate) is_well_formed: bool,
+    asked: Window,
     /// All its records.
     pub(crate) chain: Chain,
     /// Without the last ones, which only one node vouches for and which only lead to its head.
@@ -40,27 +46,32 @@ impl Export {
         let manifest = manifest.filter(|m| FORMATS.contains(&&*m.format) && m.first < 1 << 62);
         let manifest = manifest.ok_or(Error::NoChains(place.to_owned()))?;
         let holes = manifest.holes();
-        let Manifest { format, signers, first, heads, tags, .. } = manifest;
+        let Manifest { format, signers, first, heads, asked, extras, .. } = manifest;
+        let (may_have_extras, mut has_extras) =
+            (FORMATS[2..4].contains(&&*format), !extras.is_empty());
+        let is_well_formed = heads.len() <= SIGNERS_MIN
+            && qgate_config::is_name(&signers.cell)
+            && extras.keys().all(|field| may_have_extras && field == "tags");
 
         let start = |prev| Chain::starting_at(&signers.cell, place.to_owned(), first, prev);
         let heads: Vec<SignedHead> = heads.into_iter().map(Into::into).collect();
         let signed_len = reach(heads.iter().map(|head| head.len));
         let (mut chain, mut head, mut signed) = (start(Hash::ZERO), None, None);
         let mut fitting = 0;
-        let mut earlier = Values::default();
         while let Some(batch) = next_batch(&mut lines).map_err(at(place))? {
             for raw in batch {
-                let Some(raw) = raw else {
-                    chain.spoil(Flaw::Corrupt("line"));
-                    break;
-                };
+                let Ok(raw) = raw.inspect_err(|&flaw| chain.spoil(flaw)) else { break };
                 match head.replace(raw.hash) {
                     None => chain = start(Hash(raw.prev.0)),
                     Some(head) if head != raw.prev => chain.spoil(Flaw::Unlinked),
                     Some(_) => {}
                 }
-                if let Err(flaw) = take_unhashed_fields(&raw, &mut earlier) {
-                    chain.spoil(flaw);
+                has_extras |= raw.earlier_values.is_some();
+                // The chain finds a bad body by itself.
+                if Record::decode(&raw.body).is_ok_and(|record| record.kind() != raw.kind) {
+                    chain.spoil(Flaw::Changed);
+                } else if raw.earlier_values.is_some() && !may_have_extras {
+                    chain.spoil(Flaw::Corrupt("line"));
                 }
                 chain.push(raw.index, &raw.body, Hash(raw.hash.0));
                 let len = chain.range().end;
@@ -79,12 +90,9 @@ impl Export {
         }
         heads.iter().for_each(|head| chain.add_head(head.clone()));
         let mut signed = signed.unwrap_or_else(|| chain.clone());
-        if !FORMATS[..2].contains(&&*format) {
-            signed.state_values(earlier);
-        }
         signed.state_holes(holes);
         let fits_heads = fitting == SIGNERS_MIN;
-        Ok(Self { signers, heads, tags, chain, signed, fits_heads })
+        Ok(Self { signers, heads, has_extras, is_well_formed, asked, chain, signed, fits_heads })
     }
 
     /// Whether it has a head of each of two nodes among `signers`, and no other, and its records
@@ -93,9 +101,45 @@ impl Export {
         let [one, other] = &self.heads[..] else { return false };
         let keys = |head: &SignedHead| signers.keys.get(&head.node).into_iter().flatten();
         self.fits_heads
-            && qgate_config::is_name(&self.signers.cell)
+            && self.is_well_formed
             && self.heads.iter().all(|head| signers.signed(head))
             && !keys(one).any(|key| keys(other).any(|it| it == key))
+    }
+
+    /// Gives a search each end of the export's own range that it leaves open. Nobody has signed that
+    /// range, so the gaps say how much it hides.
+    pub(crate) fn narrow(&self, request: &mut Request) -> Result<Vec<Gap>, Error> {
+        let (wide, cell) = (request.clone(), &self.signers.cell);
+        let (Some(bounds), Kinds::Writes | Kinds::Events) =
+            (request.cells.get_mut(cell), wide.kinds)
+        else {
+            return Ok(Vec::new());
+        };
+        let (mut times, own_times) =
+            (wide.times.clone().unwrap_or(ALWAYS), self.asked.times().unwrap_or(ALWAYS));
+        if (bounds.records.start, times.start) == (0, ALWAYS.start) {
+            times.start = own_times.start;
+        }
+        if (bounds.records.end, times.end) == (u64::MAX, ALWAYS.end) {
+            let end = self.asked.indexes().end.max(bounds.records.start);
+            (bounds.records.end, times.end) = (end, own_times.end);
+        }
+        request.times = Some(times).filter(|times| *times != ALWAYS);
+
+        let shown = if wide.kinds == Kinds::Writes { Category::Write } else { Category::Event };
+        let mut count = 0;
+        for run in self.signed.walk(wide.cells[cell].records.clone()) {
+            for linked in run?.iter().filter(|linked| Category::of(linked.body) == shown) {
+                let is_in = |it: &Request| {
+                    it.cells[cell].records.contains(&linked.index)
+                        && it.covers_time_of(&linked.record())
+                };
+                count += u64::from(is_in(&wide) && !is_in(request));
+            }
+        }
+        let gaps =
+            [(count > 0).then_some(Gap::Outside { count }), self.has_extras.then_some(Gap::Extras)];
+        Ok(gaps.into_iter().flatten().collect())
     }
 
     /// The records that two of `signers` vouch for. This is all that a reader is shown.
@@ -111,7 +155,7 @@ impl Export {
 /// The next lines, each parsed if it can be, unless there are no more.
 fn next_batch(
     lines: &mut impl Iterator<Item = io::Result<Vec<u8>>>,
-) -> io::Result<Option<Vec<Option<RawLine>>>> {
+) -> io::Result<Option<Vec<Result<RawLine, Flaw>>>> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < BATCH_BYTES
         && let Some(line) = lines.next().transpose()?
@@ -119,20 +163,13 @@ fn next_batch(
         bytes += line.len();
         batch.push(line);
     }
-    let parsed = batch.par_iter().map(|line| serde_json::from_slice(line).ok()).collect();
+    let parsed = batch.par_iter().map(|line| parse(line)).collect();
     Ok((bytes > 0).then_some(parsed))
 }
 
-/// Checks that a line's kind and earlier values fit its body, and keeps those values.
-fn take_unhashed_fields(raw: &RawLine, earlier: &mut Values) -> Result<(), Flaw> {
-    // The chain finds a bad body by itself.
-    let Ok(record) = Record::decode(&raw.body) else { return Ok(()) };
-    if record.kind() != raw.kind {
-        return Err(Flaw::Changed);
-    }
-    let (Some(values), Record::Write(write)) = (&raw.earlier_values, record) else { return Ok(()) };
-    let span = span_of(&write).filter(|span| span.count() as usize == values.len());
-    let span = span.ok_or(Flaw::Corrupt("line"))?;
-    earlier.fill(&write, span, |address| values[usize::from(address - span.start)]);
-    Ok(())
+fn parse(line: &[u8]) -> Result<RawLine, Flaw> {
+    serde_json::from_slice(line).map_err(|error| {
+        let is_cut_short = error.is_eof() && !line.ends_with(b"\n");
+        if is_cut_short { Flaw::Missing } else { Flaw::Corrupt("line") }
+    })
 }

@@ -1,20 +1,18 @@
 //! An export that a node makes for a command.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use qgate_config::{Plant, PublicKeys};
 
-use super::{Manifest, extent, lines, with_outcomes, write_within};
+use super::{Manifest, extent, lines, with_outcomes, write_records};
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::jsonl;
 use crate::log::{Note, Query, Window};
-use crate::search::{Budget, Gap, Remote, Standing, reaches_archive};
+use crate::search::{Gap, Remote, Standing, reaches_archive};
 use crate::signers::Signers;
 use crate::source::{FLUSH_WAIT, Source};
-use crate::tags::Tags;
 use crate::verify::{self, Report};
 
 /// Nodes sign once a second, and ask each other as often.
@@ -31,14 +29,13 @@ pub struct Fetched {
     pub notes: Vec<Note>,
 }
 
-/// Has one of the cell's nodes make the export, adds `tags`, and checks it against the plant's keys
+/// Has one of the cell's nodes make the export, and checks it against the plant's keys
 /// as it goes to `out`. Once some of it has, no other node is asked.
 pub fn fetch(
     remote: &Remote,
     plant: &Plant,
     cell: &str,
     window: &Window,
-    tags: &Tags,
     out: &mut dyn Write,
 ) -> Result<Fetched, Error> {
     window.check()?;
@@ -56,9 +53,9 @@ pub fn fetch(
                 let place = format!("the export from {node}");
                 let (mut unsigned, mut notes) = (0, Vec::new());
                 let copied = lines(answer).enumerate().map(|(number, line)| {
-                    let mut line = line?;
+                    let line = line?;
                     if number == 0 {
-                        let manifest = add_tags(&mut line, tags)?;
+                        let manifest = serde_json::from_slice::<Manifest>(&line)?;
                         (unsigned, notes) = (manifest.left_out, manifest.notes());
                     }
                     out.write_all(&line).map(|()| line)
@@ -75,13 +72,6 @@ pub fn fetch(
         }
     }
     Err(Error::Unanswered { cells: vec![cell.to_owned()], failures })
-}
-
-/// Puts `tags` into the first line, and returns what that says.
-fn add_tags(first_line: &mut Vec<u8>, tags: &Tags) -> io::Result<Manifest> {
-    let mut manifest = serde_json::from_slice::<Manifest>(&std::mem::take(first_line))?;
-    manifest.tags = tags.listed_for(&manifest.signers.cell);
-    jsonl::write(first_line, &manifest).map(|()| manifest)
 }
 
 /// A node's side. It gives the window's newest writes a moment to get outcomes and signatures.
@@ -118,6 +108,5 @@ pub(crate) fn answer(
         Ok(is_reached && chain.settled_len()? >= wanted.end)
     };
     let chain = source.await_chain(&cell, Instant::now() + SIGNATURES_WAIT, is_signed)?;
-    write_within(Budget::of_searches(), &chain, (&window, wanted), &signers, &Tags::default(), out)
-        .map(drop)
+    write_records(&chain, &window, wanted, &signers, out).map(drop)
 }

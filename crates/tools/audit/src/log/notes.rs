@@ -111,15 +111,15 @@ impl fmt::Display for Note {
                 "in this copy, two nodes haven't signed the records from {from} on yet, or what \
                  became of their writes"
             ),
-            Gap::UnsignedOldValues => write!(
+            Gap::Outside { count } => write!(
                 f,
-                "the old values from before the export's first record are unsigned, and rest on \
-                 the exporter's word. A write that has one is shown even if it changes nothing"
+                "the export has {count} more outside the range that it was made for. To search \
+                 those too, give a wider --from and --to"
             ),
-            Gap::UnsignedTags => write!(
+            Gap::Extras => write!(
                 f,
-                "the export's tags are unsigned, and rest on the exporter's word. To use a list \
-                 that you trust, add --tags"
+                "nobody has signed the tags and old values in this export, so they are ignored. For \
+                 tags, add --tags or --plant"
             ),
             Gap::Unsigned { .. } => {
                 write!(f, "in these copies, two nodes haven't signed the newest records yet")

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use qgate_chain::{Hash, Record};
 use qgate_modbus::Span;
 use rayon::prelude::*;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::OnNote;
@@ -21,7 +22,7 @@ use super::text::{csv_row, printable, spreadsheet_text};
 use super::write_line::WriteLine;
 use crate::error::Error;
 use crate::jsonl;
-use crate::search::{Budget, Entry, Gap, Request, Room, Value, no_room};
+use crate::search::{Budget, Entry, Gap, Request, Room, no_room};
 use crate::signers::Hex;
 use crate::tags::on_wire;
 
@@ -78,6 +79,7 @@ pub(crate) enum Line<'a> {
 
 /// A record of any kind, with all that is needed to check its link.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct RawLine {
     pub(crate) index: u64,
     pub(crate) kind: Cow<'static, str>,
@@ -85,9 +87,9 @@ pub(crate) struct RawLine {
     #[serde(with = "hex::serde::no_prefix")]
     pub(crate) body: Vec<u8>,
     pub(crate) hash: Hex<32>,
-    /// In an export, what a write's addresses held before the export's first record.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) earlier_values: Option<Vec<Value>>,
+    /// Exports of formats 3 and 4 have this, and no signature covers it.
+    #[serde(skip_serializing)]
+    pub(crate) earlier_values: Option<IgnoredAny>,
 }
 
 impl<'a, 'b> Printer<'a, 'b> {
@@ -115,10 +117,6 @@ impl<'a, 'b> Printer<'a, 'b> {
             gap: Gap::Future { from },
             cells: request.cells.keys().cloned().collect(),
         });
-        let unsigned_tags = labels.tags.are_unsigned().then(|| Note {
-            gap: Gap::UnsignedTags,
-            cells: request.cells.keys().cloned().collect(),
-        });
         Self {
             style,
             query,
@@ -128,7 +126,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             room: Room::new(budget),
             newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
             cursor: query.cursor.as_ref().map(|_| Cursor::default()),
-            notes: Vec::from_iter(unsigned_tags),
+            notes: Vec::new(),
             said: HashSet::new(),
             lasting: Default::default(),
             hint: future.or(numbering),
@@ -170,7 +168,9 @@ impl<'a, 'b> Printer<'a, 'b> {
             return Err(Note::new(cell, gap).refusal());
         }
         // Each round of following would repeat these, so they are said when they begin.
-        if gap.is_passing() || matches!(gap, Gap::Excerpt { .. } | Gap::Untimed | Gap::Removed) {
+        if gap.is_passing()
+            || matches!(gap, Gap::Excerpt { .. } | Gap::Untimed | Gap::Removed | Gap::Released)
+        {
             let kind = (cell.to_owned(), discriminant(&gap));
             self.lasting[0].insert(kind.clone());
             if self.lasting[1].contains(&kind) {
@@ -178,7 +178,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             }
         }
         // Nearly every round would say these again.
-        if matches!(gap, Gap::Unsigned { .. } | Gap::UnsignedOldValues)
+        if matches!(gap, Gap::Unsigned { .. } | Gap::Outside { .. } | Gap::Extras)
             && !self.said.insert((cell.to_owned(), discriminant(&gap)))
         {
             return Ok(());

@@ -69,11 +69,6 @@ pub(crate) struct WriteLine<'a> {
     maybe_late_us: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     signed: Option<bool>,
-    /// The fields that rest on the word of whoever made an export.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    unsigned: Vec<&'static str>,
-    #[serde(skip)]
-    has_unsigned_old_values: bool,
     #[serde(skip)]
     effect: Option<qgate_modbus::Write<'a>>,
 }
@@ -99,12 +94,6 @@ impl<'a> WriteLine<'a> {
             Vec::with_capacity(effect.map_or(0, |effect| effect.span.count() as usize));
         values.extend(effect.iter().flat_map(|effect| effect.values()));
         let (and_mask, or_mask) = effect.and_then(|effect| effect.masks()).unzip();
-        let (tags, has_unsigned_old_values) =
-            (tags.unwrap_or_default(), entry.has_unsigned_old_values);
-        let unsigned = [
-            has_unsigned_old_values.then_some("old_values"),
-            (labels.tags.are_unsigned() && !tags.is_empty()).then_some("tags"),
-        ];
         Self {
             cell: &entry.cell,
             index: entry.index,
@@ -125,7 +114,7 @@ impl<'a> WriteLine<'a> {
             and_mask,
             or_mask,
             old_values,
-            tags,
+            tags: tags.unwrap_or_default(),
             station_name: Some(write.station_name).filter(|name| !name.is_empty()),
             early_ms: Some(write.version.early_ms()).filter(|&early| early > 0),
             denied: write.version.is_denied().then_some(true),
@@ -140,8 +129,6 @@ impl<'a> WriteLine<'a> {
                 .filter(|&it| it || resolution.late.is_some()),
             maybe_late_us: resolution.maybe_late_us,
             signed: entry.signed,
-            unsigned: unsigned.into_iter().flatten().collect(),
-            has_unsigned_old_values,
             effect,
         }
     }
@@ -169,9 +156,7 @@ impl<'a> WriteLine<'a> {
                 let command = Command { effect, old_values: self.old_values };
                 let asked = asked.filter(|it| self.reads.is_none_or(|read| !it.overlaps(&read)));
                 // Only its read or its answer can have kept a repeat among the changes.
-                let shows_repeats = self.reads.is_some()
-                    || self.has_unsigned_old_values
-                    || command.is_repeat(asked);
+                let shows_repeats = self.reads.is_some() || command.is_repeat(asked);
                 let read = self.reads.map(|read| format!(", then reads {read}"));
                 command.words(&self.tags, asked, shows_repeats) + &read.unwrap_or_default()
             }
@@ -237,9 +222,7 @@ impl<'a> WriteLine<'a> {
         let retry = self.retry_of.map(|first| format!("retry of {first}"));
         let early = self.early_ms.map(|early| format!("arrived up to {early} ms earlier"));
         let denied = self.denied.map(|_| "against the rules".to_owned());
-        let unsigned = Some(self.unsigned.join(", ")).filter(|fields| !fields.is_empty());
-        let unsigned = unsigned.map(|fields| format!("unsigned: {fields}"));
-        [self.odd_answer.clone(), denied, retry, late, order, early, unsigned].into_iter().flatten()
+        [self.odd_answer.clone(), denied, retry, late, order, early].into_iter().flatten()
     }
 }
 

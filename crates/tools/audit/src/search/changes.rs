@@ -56,8 +56,6 @@ impl Changes {
         }
         self.lacking = Vec::new();
         page.entries.retain(|entry| !is_repeat(&request.filter, entry));
-        let is_unsigned = page.entries.iter().any(|entry| entry.has_unsigned_old_values);
-        page.gaps.extend(is_unsigned.then_some(Gap::UnsignedOldValues));
         Ok(true)
     }
 
@@ -114,24 +112,17 @@ impl Changes {
 fn fill(earlier: &Earlier, entry: &mut Entry, address: u16) -> bool {
     let found = entry.write().and_then(|write| {
         let span = span_of(&write)?;
-        let logged = earlier.get(&write, span.table, address);
-        let value = logged.or_else(|| earlier.stated(&write, span.table, address))?;
-        Some((usize::from(address - span.start), value, logged.is_none() && value.is_some()))
+        Some((usize::from(address - span.start), earlier.get(&write, span.table, address)?))
     });
-    let Some(((place, value, is_stated), old_values)) = found.zip(entry.old_values.as_mut()) else {
+    let Some(((place, value), old_values)) = found.zip(entry.old_values.as_mut()) else {
         return false;
     };
     old_values[place] = value;
-    entry.has_unsigned_old_values |= is_stated;
     true
 }
 
 /// Whether the addresses that were asked about are known to stay as they were.
 pub(crate) fn is_repeat(filter: &Filter, entry: &Entry) -> bool {
-    // Otherwise an edited old value would hide a signed write.
-    if entry.has_unsigned_old_values {
-        return false;
-    }
     let Some(pdu) = entry.write().map(|write| write.pdu) else { return false };
     // No record says whether that read lay in `logged_reads`, so it may have cleared a register.
     if Span::read_after_write(pdu)

@@ -4,7 +4,6 @@
 //! at work. A run that writes only addresses whose values are already known is just skimmed.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use qgate_chain::{Record, Write};
 use qgate_history::{BLOCK_RECORDS, block_of, segment_of};
@@ -14,7 +13,7 @@ use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
 use super::request::Filter;
 use super::room::Budget;
-use super::values::{Value, Values, ends_old_values, span_of};
+use super::values::{Value, Values, ends_old_values};
 use crate::chain::Chain;
 use crate::error::Error;
 
@@ -31,8 +30,6 @@ pub(super) struct Earlier {
     stopped_at: Option<u64>,
     /// It has come to a record, such as a release, that ends all old values.
     has_met_end: bool,
-    /// What an export says about the time before it, once all of its records have been read.
-    stated: Option<Arc<Values>>,
 }
 
 impl Earlier {
@@ -48,11 +45,6 @@ impl Earlier {
     /// The value of an address, unless no write to it has been found.
     pub(super) fn get(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
         self.values.get(write, table, address)
-    }
-
-    /// What an export says of an address that none of its earlier records has a write to.
-    pub(super) fn stated(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
-        self.stated.as_ref()?.get(write, table, address)
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
@@ -81,8 +73,7 @@ impl Earlier {
     fn notice_start_of(&mut self, chain: &Chain) {
         let start = chain.range().start;
         if start > 0 && self.unread.end <= start && !self.has_met_end {
-            self.stated = chain.stated_values();
-            self.stopped_at = self.stated.is_none().then_some(start);
+            self.stopped_at = Some(start);
         }
     }
 
@@ -142,52 +133,5 @@ impl Earlier {
                 self.values.add_earlier(&write, resolved.of(linked.index));
             }
         }
-    }
-}
-
-/// Looks up the values that a chain's addresses had before one record, once for each address.
-pub(crate) struct ValuesBefore {
-    resolver: Resolver,
-    earlier: Earlier,
-    /// The addresses that have been looked up.
-    given: Values,
-}
-
-impl ValuesBefore {
-    pub(crate) fn new(chain: &Chain, index: u64, budget: Budget) -> Result<Self, Error> {
-        // The outcomes of a run's writes are in that run and the next.
-        let mut resolver = Resolver::new(chain.clone(), 2);
-        chain.segments(index..u64::MAX).try_for_each(|first| resolver.note_segment(first))?;
-        let (earlier, given) = (Earlier::after(0..index, chain, budget), Values::within(budget));
-        Ok(Self { resolver, earlier, given })
-    }
-
-    /// The value of each of a write's addresses, unless all have been given before or none is known.
-    /// None is once there is no room to look further. It calls `on_step` after each step back.
-    pub(crate) fn of(
-        &mut self,
-        write: &Write<'_>,
-        mut on_step: impl FnMut() -> Result<(), Error>,
-    ) -> Result<Option<Vec<Value>>, Error> {
-        let Some(span) = span_of(write).filter(|&span| !self.given.covers(write, span)) else {
-            return Ok(None);
-        };
-        while !self.earlier.is_exhausted() && !self.earlier.values.covers(write, span) {
-            self.earlier.step(&mut self.resolver, &Filter::default(), 1);
-            on_step()?;
-        }
-        if self.earlier.has_overflowed() {
-            (self.earlier, self.given) = Default::default();
-        }
-        let value = |address| {
-            let found = self.earlier.get(write, span.table, address);
-            found.or_else(|| self.earlier.stated(write, span.table, address)).flatten()
-        };
-        let values = Vec::from_iter((span.start..=span.last).map(value));
-        if values.iter().all(Option::is_none) {
-            return Ok(None);
-        }
-        self.given.fill(write, span, |_| None);
-        Ok(Some(values))
     }
 }

@@ -49,9 +49,6 @@ pub struct Entry {
     pub retry_of: Option<u64>,
     /// In a search for changes, the last forwarded value of each address that a write sets.
     pub old_values: Option<Vec<Option<u32>>>,
-    /// Some of those are from before an export's first record, and no signature covers them.
-    #[serde(skip)]
-    pub has_unsigned_old_values: bool,
     /// In a record of outcomes, the writes that had been in doubt.
     pub amended: Vec<u64>,
 }
@@ -103,10 +100,10 @@ pub enum Gap {
     /// Some matches lie at or after this index, from which the records, or what became of their
     /// writes, lack two nodes' heads in the copy.
     Unsigned { from: u64 },
-    /// Some old values rest on the word of whoever made the export.
-    UnsignedOldValues,
-    /// So do the tags.
-    UnsignedTags,
+    /// An export has so many more writes or events outside the range that it was made for.
+    Outside { count: u64 },
+    /// An export has tags or old values, which nobody has signed and which weren't used.
+    Extras,
     /// Nothing matched, and the search begins at a time that is still to come.
     Future { from: WallTime },
     /// Nothing matched a register whose number looks as if it were counted from 40001.
@@ -160,8 +157,8 @@ impl Item {
 impl Gap {
     /// Whether an answer with this gap is not whole. A hint or a mark leaves it so.
     pub(crate) fn is_omission(self) -> bool {
-        use Gap::{Numbering, Unsigned, UnsignedOldValues, UnsignedTags};
-        !matches!(self, Numbering { .. } | Unsigned { .. } | UnsignedOldValues | UnsignedTags)
+        use Gap::{Extras, Numbering, Unsigned};
+        !matches!(self, Numbering { .. } | Unsigned { .. } | Extras)
     }
 
     /// Whether it is about the newest records, which a later search may yet find.
@@ -182,7 +179,6 @@ impl Entry {
             resolution: Resolution::default(),
             retry_of: None,
             old_values: None,
-            has_unsigned_old_values: false,
             amended: Vec::new(),
         }
     }

@@ -11,7 +11,7 @@ use qgate_config::{Plant, PublicKeys};
 use qgate_history::BLOCK_RECORDS;
 use rayon::prelude::*;
 
-use super::item::Gap;
+use super::item::{Gap, Item};
 use super::merge::merge;
 use super::pages::Pages;
 use super::request::{Bounds, Kinds, Request};
@@ -122,6 +122,11 @@ impl Searcher for Local<'_> {
         if std::mem::replace(&mut self.is_stale, true) || may_lag {
             self.source = Arc::new(self.source.reopen()?);
         }
+        let mut gaps = Vec::new();
+        if let Some(export) = self.source.export().filter(|it| it.is_signed_by(&it.signers)) {
+            let item = |gap| Ok(Item::Gap(export.signers.cell.as_str().into(), gap));
+            gaps.extend(export.narrow(&mut request)?.into_iter().map(item));
+        }
         let (request, deadline) = (&Arc::new(request), Instant::now() + FLUSH_WAIT);
         let reading = if self.uses_all_cores() { Reading::Ahead } else { Reading::OnDemand };
         let items_of = |cell: &String| -> Items {
@@ -134,7 +139,8 @@ impl Searcher for Local<'_> {
                 Err(error) => Box::new(iter::once(Err(error))),
             }
         };
-        Ok(merge(request.cells.keys().map(items_of).collect()))
+        let found = merge(request.cells.keys().map(items_of).collect());
+        Ok(Box::new(gaps.into_iter().chain(found)))
     }
 }
 

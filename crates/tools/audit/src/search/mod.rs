@@ -28,7 +28,6 @@ mod unsigned;
 mod values;
 
 pub(crate) use changes::is_repeat;
-pub(crate) use earlier::ValuesBefore;
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::reaches_archive;
@@ -40,7 +39,7 @@ pub(crate) use scan::{extent, holes_in, holes_noted};
 pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};
-pub(crate) use values::{Value, Values, ends_old_values, span_of};
+pub(crate) use values::{Values, ends_old_values, span_of};
 
 use crate::error::Error;
 

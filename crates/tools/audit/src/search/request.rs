@@ -152,7 +152,7 @@ impl Request {
         serde_json::from_str(json).map_err(|error| refused(&error))
     }
 
-    pub(super) fn covers_time_of(&self, record: &Record<'_>) -> bool {
+    pub(crate) fn covers_time_of(&self, record: &Record<'_>) -> bool {
         self.times.as_ref().is_none_or(|times| {
             period(record).is_some_and(|(from, until)| until >= times.start && from < times.end)
         })

@@ -3,7 +3,6 @@
 mod blank;
 mod cache;
 mod columns;
-mod listed;
 mod numbers;
 mod own_form;
 mod place;
@@ -17,7 +16,6 @@ use std::fmt;
 use std::path::Path;
 
 pub use cache::TagCache;
-pub(crate) use listed::ListedTag;
 pub(crate) use place::on_wire;
 use qgate_config::Plant;
 use qgate_modbus::Span;
@@ -41,8 +39,6 @@ pub struct Tags {
     blanks: BTreeMap<(String, String), Vec<Blank>>,
     /// The rows that gave no tag, and why.
     skipped: Vec<String>,
-    /// They came with an export, which anyone may have edited.
-    are_unsigned: bool,
 }
 
 /// One named value in a controller.
@@ -82,7 +78,7 @@ impl Tags {
             let key = key(blank.cell.as_deref().unwrap_or_default(), &blank.controller);
             blanks.entry(key).or_default().push(blank);
         }
-        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped), are_unsigned: false })
+        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped) })
     }
 
     /// The rows that gave no tag, and why.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use qgate_config::sheet::title_words;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Serialize, Serializer};
 
 /// The most decimals that a scaled value is shown with.
 const DECIMALS_MAX: usize = 9;
@@ -18,8 +18,7 @@ pub(super) struct Encoding {
     pub(super) offset: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Type {
     Bool,
     Uint16,

@@ -17,6 +17,8 @@ pub struct Report {
     pub copies: Vec<Verdict>,
     /// Write-ahead logs that are damaged, with their folder.
     pub damaged_logs: Vec<(String, qgate_store::LogDamage)>,
+    /// The folders whose write-ahead logs only lack a file, or the end of one.
+    pub partial_logs: Vec<String>,
     /// The cells of which a witness has seen more than any of the copies holds.
     pub shortfalls: Vec<Shortfall>,
     /// The cells that a witness has seen, and that none of the places holds or should hold.
@@ -55,10 +57,10 @@ pub struct Verdict {
     pub heads_gap: Option<Range<u64>>,
     /// Nothing says which nodes held the cell, so the signatures of any two have counted.
     pub has_any_signers: bool,
-    /// The first thing that is wrong with it.
+    /// It is an older export with tags or old values, which no signature covers.
+    pub has_extras: bool,
+    /// The first contradiction in it, or else the first thing that it lacks.
     pub finding: Option<Finding>,
-    /// Its files are sound, but are of different moments, and don't meet at this record.
-    pub parts_at: Option<u64>,
 }
 
 /// A record which says that the chain went on from a copy that may have lacked committed records.
@@ -89,6 +91,8 @@ pub enum Problem {
     Stored(Flaw),
     #[error("the chain doesn't begin as this cell's does")]
     OtherCell,
+    #[error("the export's first line has been changed")]
+    OddManifest,
     #[error("it differs from the copy in {0}")]
     Differs(String),
     #[error(
@@ -100,29 +104,37 @@ pub enum Problem {
     Forged(String),
     #[error("the tail was cut off: {} signed {len} records", printable(node))]
     Cut { node: String, len: u64 },
-    #[error("from here on, the records lack the signatures of two nodes")]
+    #[error("the records are missing, though {} signed {len} in all", printable(node))]
+    Short { node: String, len: u64 },
+    #[error("the records lack the signatures of two nodes")]
     Unsigned,
-    #[error("from here on, no node has signed the records, so none of them wrote these")]
+    #[error("no node has signed the records, so anyone may have added them")]
     Unvouched,
-    #[error("{0} has left the cell, and only its head makes the records from here on look signed")]
+    #[error("{0} has left the cell, and only its head makes the records look signed")]
     Departed(String),
     #[error("one of its two signatures is that of a node that had left the cell")]
     SignedAfterLeaving,
 }
 
 impl Report {
-    /// Whether nothing is wrong.
+    /// Whether nothing contradicts a hash, a signature or another copy.
     pub fn is_intact(&self) -> bool {
-        self.damaged_logs.is_empty() && self.copies.iter().all(|copy| copy.finding.is_none())
+        self.contradictions() == 0
     }
 
-    /// Whether the nodes' folders hold all that they show signed, or a witness has seen.
+    /// Whether no evidence is missing.
     pub fn is_proved(&self) -> bool {
-        !self.has_parted_copy() && self.reaches_witness()
+        !self.has_lacking_copy() && self.reaches_witness()
     }
 
-    fn has_parted_copy(&self) -> bool {
-        self.copies.iter().any(|copy| copy.parts_at.is_some())
+    fn contradictions(&self) -> usize {
+        let findings = self.copies.iter().filter_map(|copy| copy.finding.as_ref());
+        findings.filter(|it| !it.is_lack()).count() + self.damaged_logs.len()
+    }
+
+    fn has_lacking_copy(&self) -> bool {
+        !self.partial_logs.is_empty()
+            || self.copies.iter().any(|copy| copy.finding.as_ref().is_some_and(Finding::is_lack))
     }
 
     fn reaches_witness(&self) -> bool {
@@ -138,6 +150,12 @@ impl fmt::Display for Report {
         for (place, damage) in &self.damaged_logs {
             writeln!(f, "{place}: NOT INTACT after the records above: {damage}")?;
         }
+        for place in &self.partial_logs {
+            writeln!(
+                f,
+                "{place}: NOT PROVED after the records above: a part of its log is missing"
+            )?;
+        }
         for Shortfall { cell, records: Range { start, end }, .. } in &self.shortfalls {
             let cell = printable(cell);
             writeln!(
@@ -148,13 +166,12 @@ impl fmt::Display for Report {
         if !self.unchecked.is_empty() {
             writeln!(f, "{}: witnessed, but in none of these places", abridged(&self.unchecked))?;
         }
-        match bad.len() + self.damaged_logs.len() {
-            0 if self.has_parted_copy() => {
-                write!(
-                    f,
-                    "NOT PROVED. Check the folders in place, or copy each while its node is stopped."
-                )
-            }
+        match self.contradictions() {
+            0 if self.has_lacking_copy() => write!(
+                f,
+                "NOT PROVED. What is missing may have been removed, or never copied. Check another \
+                 copy, or a running node's folder in place."
+            ),
             0 if !self.is_proved() => write!(f, "NOT PROVED. Add the other nodes' folders."),
             0 => write!(f, "Intact."),
             findings => write!(f, "NOT INTACT. Findings: {findings}."),
@@ -173,15 +190,16 @@ impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { cell, place, records, writes, signed_len, heads_gap, finding, .. } = self;
         let cell = printable(cell);
-        if let Some(finding) = finding {
-            return write!(f, "{cell} in {place}: NOT INTACT at {finding}");
-        }
-        if let Some(index) = self.parts_at {
-            return write!(
-                f,
-                "{cell} in {place}: NOT PROVED from record {index} on: its files are of different \
-                 moments, so they were copied while the node ran, or some were set back"
-            );
+        match finding {
+            Some(lack @ Finding { records, problem }) if lack.is_lack() => {
+                let first = records.start;
+                return write!(
+                    f,
+                    "{cell} in {place}: NOT PROVED from record {first} on: {problem}"
+                );
+            }
+            Some(finding) => return write!(f, "{cell} in {place}: NOT INTACT at {finding}"),
+            None => {}
         }
         if records.is_empty() {
             return write!(f, "{cell} in {place}: intact, with no records");
@@ -195,6 +213,9 @@ impl fmt::Display for Verdict {
         }?;
         if let Some((from, until)) = self.signed_period {
             write!(f, "; this proves the time from {} to {}", Utc(from), Utc(until))?;
+        }
+        if self.has_extras {
+            write!(f, "; nobody has signed its tags and old values, so qgate ignores them")?;
         }
         if self.has_any_signers {
             write!(f, "; the roster lacks this cell, so any two of the plant's nodes count")?;
@@ -221,6 +242,20 @@ impl Problem {
 }
 
 impl Finding {
+    /// Whether records or signatures are only missing, and nothing that is there is false.
+    pub fn is_lack(&self) -> bool {
+        use Problem::{Departed, Short, SignedAfterLeaving, Stored, Unsigned, Unvouched};
+        matches!(
+            self.problem,
+            Stored(Flaw::Missing)
+                | Short { .. }
+                | Unsigned
+                | Unvouched
+                | Departed(_)
+                | SignedAfterLeaving
+        )
+    }
+
     /// Keeps whichever of the two puts the first bad record earlier, or else more exactly.
     pub(super) fn keep_in(self, first: &mut Option<Self>) {
         let rank = |finding: &Self| (finding.records.end, u64::MAX - finding.records.start);

@@ -30,30 +30,29 @@ impl Judge<'_> {
             Problem::Rewritten { node: node.clone(), len: *len }.within(sound..*len)
         });
         let stored = copy.chain.damage().cloned().map(Finding::from);
-        let mut finding = None;
-        let mut ends = [whole.finding.clone(), stored, self.cut(copy, copy.reached)];
-        let parts_at = ends.iter_mut().filter_map(|end| end.take_if(|it| is_parting(copy, it)));
-        let parts_at = parts_at.map(|parting| parting.records.start).min();
-        let [broken, stored, cut] = ends;
-        let candidates =
-            [self.fork(number), broken, rewritten, stored, cut, self.cut_behind_witness(copy)];
-        candidates.into_iter().flatten().for_each(|candidate| candidate.keep_in(&mut finding));
-        let parts_at = parts_at.filter(|_| finding.is_none());
+        let cuts =
+            [self.cut(copy, copy.reached, states_its_end(copy)), self.cut_behind_witness(copy)];
+        let found = [self.fork(number), whole.finding.clone(), rewritten, stored];
+        let (mut contradiction, mut lack) = (None, None);
+        for found in found.into_iter().chain(cuts).flatten() {
+            let first = if found.is_lack() { &mut lack } else { &mut contradiction };
+            found.keep_in(first);
+        }
+        let mut finding = contradiction.or(lack);
         // Otherwise the heads may lie beyond what could be read.
-        if finding.is_none() && parts_at.is_none() {
+        if finding.is_none() {
             finding = self.unsigned(copy, signed_len.max(records.start))?;
         }
-        if finding.is_none() && parts_at.is_none() {
+        if finding.is_none() {
             finding =
                 self.unvouched(copy, whole.signed.values().copied().fold(signed_len, u64::max));
         }
-        let (mut heads_gap, is_sound) =
-            (None, |finding: &Option<_>| finding.is_none() && parts_at.is_none());
-        if is_sound(&finding) && copy.source.export().is_none() {
+        let mut heads_gap = None;
+        if finding.is_none() && copy.source.export().is_none() {
             finding = kept_heads::damage(&copy.chain)?.map(Finding::from);
             heads_gap = kept_heads::gap(&copy.chain, signed_len)?;
         }
-        let signed = if is_sound(&finding) { records.start..signed_len } else { 0..0 };
+        let signed = if finding.is_none() { records.start..signed_len } else { 0..0 };
         Ok(Verdict {
             cell: copy.chain.cell().to_owned(),
             place: copy.chain.place().to_owned(),
@@ -64,8 +63,8 @@ impl Judge<'_> {
             losses: whole.losses.clone(),
             heads_gap,
             has_any_signers: self.cell.signers.is_open,
+            has_extras: copy.source.export().is_some_and(|export| export.has_extras),
             finding,
-            parts_at,
         })
     }
 
@@ -117,21 +116,26 @@ impl Judge<'_> {
         let lost = |head: &&SignedHead| {
             owners.clone().any(|owner| owner.node == head.node || is_stranger(&owner.node))
         };
-        self.cut(copy, self.cell.unreached().filter(lost))
+        self.cut(copy, self.cell.unreached().filter(lost), !lacks_its_end(copy))
     }
 
-    /// A copy may lag, but not behind `heads`.
+    /// A copy may lag, but not behind `heads`. It contradicts them if it `states_its_end`.
     fn cut<'a>(
         &self,
         copy: &Copy<'_>,
         heads: impl IntoIterator<Item = &'a SignedHead>,
+        states_its_end: bool,
     ) -> Option<Finding> {
         let len = copy.chain.range().end;
         let head = heads
             .into_iter()
             .filter(|head| head.len > len)
             .find(|head| self.cell.signers.signed(head))?;
-        Some(Problem::Cut { node: head.node.clone(), len: head.len }.at(len))
+        let problem = match (head.node.clone(), head.len) {
+            (node, len) if states_its_end => Problem::Cut { node, len },
+            (node, len) => Problem::Short { node, len },
+        };
+        Some(problem.at(len))
     }
 
     /// A finding if false heads would make a reader take records from `first` on for signed.
@@ -162,6 +166,9 @@ impl Judge<'_> {
     fn unsigned(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
         let with_former = || Signers { former: BTreeMap::new(), ..self.cell.signers.clone() };
         Ok(match copy.source.export() {
+            Some(export) if !export.is_well_formed => {
+                Some(Problem::OddManifest.at(copy.chain.range().start))
+            }
             // Its last records only lead from one head to the other, and are never shown.
             Some(export) if export.is_signed_by(&self.cell.signers) => None,
             Some(export) if export.is_signed_by(&with_former()) => {
@@ -173,17 +180,13 @@ impl Judge<'_> {
     }
 }
 
-/// Whether a copy of a running node's folder could show this. Such a copy takes each file whole, but
-/// at a moment of its own, so the log, the tail or the growing segment may be older than the others.
-fn is_parting(Copy { chain, source, .. }: &Copy<'_>, finding: &Finding) -> bool {
-    let (snapshot, at) = (chain.snapshot(), finding.records.start);
-    source.log().is_some_and(|log| log.is_open_and_whole)
-        && snapshot.has_whole_tail()
-        && match finding.problem {
-            Problem::Cut { .. } => true,
-            Problem::Stored(Flaw::Missing) => {
-                at == snapshot.range().end || snapshot.growing_segment_ends_at(at)
-            }
-            _ => false,
-        }
+/// Only a stopped node's folder says where its chain ends. A copy of a running one takes each file
+/// at a moment of its own, and an export may not have been copied to its end.
+fn states_its_end(copy: &Copy<'_>) -> bool {
+    copy.source.log().is_some_and(|log| !log.is_open) && !lacks_its_end(copy)
+}
+
+fn lacks_its_end(Copy { chain, source, .. }: &Copy<'_>) -> bool {
+    chain.damage().is_some_and(|damage| damage.flaw == Flaw::Missing)
+        || source.log().is_some_and(|log| log.is_partial)
 }

@@ -72,7 +72,11 @@ pub fn verify(
     });
     let mut report = check(&cells.collect::<Result<Vec<_>, Error>>()?, progress)?;
     for Place { source, .. } in &places {
-        report.damaged_logs.extend(source.log_damage().map(|damage| (source.to_string(), damage)));
+        match source.log().and_then(|log| Some((log.damage?, log.is_partial))) {
+            Some((_, true)) => report.partial_logs.push(source.to_string()),
+            Some((damage, false)) => report.damaged_logs.push((source.to_string(), damage)),
+            None => {}
+        }
     }
     Ok(Report { unchecked, ..report })
 }
