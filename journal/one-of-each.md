@@ -12,6 +12,10 @@ The admin port and its client use `hyper`, and the archive and the feed used `ur
 `hyper` doesn't wait for `100 Continue`, which had let a store refuse an upload before its body. A store that has the object already may therefore reset the connection, so a failed upload now asks whether the object is there.
 `reqwest` also refuses to start on a machine with no authorities, even for plain HTTP, and puts the signed URL into its errors. `audit/src/http.rs` deals with both.
 
+## `nix` beside `rustix`
+We meant to keep one, and kept both. About 40 files use `rustix`, and `tempfile` would bring it along in any case. `nix` serves four things that `rustix` lacks: a packet's time of arrival,
+TCP's newest options, another thread's CPU clock and the list of interfaces. Each would become unsafe code of our own, two of them in a crate that has none. So use `rustix`, and `nix` only where that has no call.
+
 ## Old peers
 Nodes of different releases refuse each other, but the commands still had branches for running nodes of 0.3.0. They sniffed versions, and one retried on the text of an error.
 Bugs 447 and 472 lived in those branches, and ended with them. The commands serve running nodes of 0.4.0 and later, which is what an upgrade needs.
