@@ -71,7 +71,6 @@ struct Style<'a> {
 /// An entry as users see it.
 #[derive(Serialize)]
 #[serde(untagged)]
-#[expect(clippy::large_enum_variant, reason = "one is made at a time, on the stack")]
 pub(crate) enum Line<'a> {
     Write(WriteLine<'a>),
     Event(EventLine<'a>),
