@@ -7,19 +7,12 @@ use std::time::Duration;
 use qgate_types::Instant;
 
 use crate::receipts::Receipts;
+use crate::window::{self, Window};
 
-/// A loss halves the window, but only down to about what a new TCP connection sends at once. A bad
-/// cable loses packets however few are sent.
-const WINDOW_BYTES_FIRST: u64 = 16 << 10;
-/// A byte that arrives adds half a byte to the window, and a lost one takes at least this many. So
-/// the window goes on shrinking where over a ninth is lost.
-const LOSS_WEIGHT: u64 = 4;
-const WINDOW_BYTES_MIN: u64 = 4 << 10;
-const WINDOW_BYTES_MAX: u64 = 128 << 10;
 /// What a datagram takes of the window beside its piece.
 const OVERHEAD_BYTES: u64 = 128;
 /// No more fit into the window.
-const FLIGHTS_MAX: usize = (WINDOW_BYTES_MAX / OVERHEAD_BYTES) as usize;
+const FLIGHTS_MAX: usize = (window::BYTES_MAX / OVERHEAD_BYTES) as usize;
 /// The round trip is the median of this many, so that a stall doesn't count.
 const SAMPLES: usize = 7;
 
@@ -29,7 +22,7 @@ pub(crate) struct Flights {
     awaited: VecDeque<Flight>,
     /// The pieces of those that a later one has overtaken.
     lost: VecDeque<Range<u64>>,
-    window: u64,
+    window: Window,
     /// Newest first. Those not taken yet are zero, and a repeat that comes too soon does no harm.
     samples: [Duration; SAMPLES],
     round_trip: Duration,
@@ -44,7 +37,7 @@ struct Flight {
 impl Flights {
     pub(crate) fn new() -> Self {
         let (count, awaited, lost, samples, round_trip) = Default::default();
-        Self { count, awaited, lost, window: WINDOW_BYTES_FIRST, samples, round_trip }
+        Self { count, awaited, lost, window: Window::FIRST, samples, round_trip }
     }
 
     pub(crate) fn round_trip(&self) -> Duration {
@@ -59,7 +52,7 @@ impl Flights {
     /// Whether another piece may be sent, given how much of the stream the peer has.
     pub(crate) fn has_room(&self, acknowledged: u64) -> bool {
         let pieces = self.awaited.iter().map(|it| &it.piece).filter(|it| it.end > acknowledged);
-        pieces.map(|it| it.end - it.start + OVERHEAD_BYTES).sum::<u64>() < self.window
+        pieces.map(|it| it.end - it.start + OVERHEAD_BYTES).sum::<u64>() < self.window.bytes()
     }
 
     pub(crate) fn next_number(&mut self) -> u64 {
@@ -77,7 +70,7 @@ impl Flights {
 
     /// Settles each datagram up to the latest that has arrived, and says whether that one is news.
     pub(crate) fn handle_receipts(&mut self, now: Instant, receipts: Receipts) -> bool {
-        let (mut is_news, mut lost_bytes) = (false, 0);
+        let (mut is_news, mut arrived_bytes, mut lost_bytes) = (false, 0, 0);
         while let Some(flight) = self.awaited.pop_front_if(|it| it.number <= receipts.latest) {
             let Flight { number, piece, sent_at } = flight;
             if number == receipts.latest {
@@ -85,19 +78,13 @@ impl Flights {
                 is_news = true;
             }
             if receipts.contains(number) {
-                self.window = (self.window + (piece.end - piece.start) / 2).min(WINDOW_BYTES_MAX);
+                arrived_bytes += piece.end - piece.start;
             } else if !piece.is_empty() {
                 lost_bytes += piece.end - piece.start;
                 self.lost.push_back(piece);
             }
         }
-        if lost_bytes > 0 {
-            let halved = (self.window / 2).max(WINDOW_BYTES_FIRST);
-            self.window = self
-                .window
-                .saturating_sub(LOSS_WEIGHT * lost_bytes)
-                .clamp(WINDOW_BYTES_MIN, halved);
-        }
+        self.window.handle_receipt(arrived_bytes, lost_bytes);
         is_news
     }
 
@@ -113,7 +100,6 @@ impl Flights {
     pub(crate) fn start_over(&mut self) {
         self.awaited.iter_mut().for_each(|flight| flight.piece = 0..0);
         self.lost.clear();
-        self.window = WINDOW_BYTES_FIRST;
     }
 
     fn note_round_trip(&mut self, took: Duration) {

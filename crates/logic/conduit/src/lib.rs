@@ -19,6 +19,7 @@ mod flights;
 mod incoming;
 mod outgoing;
 mod receipts;
+mod window;
 mod wire;
 
 use std::ops::Range;

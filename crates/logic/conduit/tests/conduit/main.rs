@@ -124,6 +124,17 @@ fn a_far_peer_gets_its_repairs_within_a_few_round_trips() {
 }
 
 #[test]
+fn loss_does_not_throttle_a_crowded_node_whose_turns_are_long() {
+    let load = Load { bytes: 4000, gap: MS * 5 / 2 };
+    let mut pair = Pair::new(1, MS * 4, load);
+    // A turn's datagrams are lost together.
+    pair.change(|path| (path.loss, path.burst) = (0.025, MS / 100));
+    for figures in pair.run(SECOND * 10) {
+        assert!(figures.writes > 4000 * 99 / 100, "{figures:?}");
+    }
+}
+
+#[test]
 fn bulk_fills_a_slow_and_lossy_link_without_drowning_it() {
     // 10 Mbit/s and 1 Mbit/s, with short and long queues.
     for (byte_ns, queue) in [(800, MS * 5), (800, MS * 200), (8000, MS * 50), (8000, SECOND)] {

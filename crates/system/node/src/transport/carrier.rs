@@ -20,7 +20,7 @@ use crate::source::EventSource;
 pub(crate) const SLOTS_PER_LINK: usize = 2;
 /// How often one turn reads the connection, and the socket for datagrams.
 const READS_MAX: usize = 4;
-const DATAGRAMS_MAX: usize = 128;
+const DATAGRAM_READS_MAX: usize = 128;
 
 pub(super) struct Carrier {
     conduit: Conduit,
@@ -29,7 +29,6 @@ pub(super) struct Carrier {
     datagrams: io::Result<Datagrams>,
     /// What the connection has yet to take of the last frame.
     frame: Vec<u8>,
-    datagram: Vec<u8>,
     readable: bool,
     writable: bool,
     hung_up: bool,
@@ -53,7 +52,6 @@ impl Carrier {
             connection: TcpStream::from_std(connection),
             datagrams,
             frame: Vec::new(),
-            datagram: Vec::new(),
             readable: true,
             writable: true,
             hung_up: false,
@@ -90,10 +88,11 @@ impl Carrier {
         if let Ok(datagrams) = &mut self.datagrams
             && (!self.readable || result.is_err())
         {
-            for _ in 0..DATAGRAMS_MAX {
+            for _ in 0..DATAGRAM_READS_MAX {
                 if !datagrams.readable {
                     break;
-                } else if let Some(datagram) = datagrams.receive(scratch) {
+                }
+                for datagram in datagrams.receive(scratch) {
                     self.conduit
                         .handle_datagram(now, datagram, stream)
                         .map_err(io::Error::other)?;
@@ -114,9 +113,9 @@ impl Carrier {
 
     /// Sends all that is due, as far as the sockets take it.
     pub(super) fn send(&mut self, now: Instant) -> io::Result<()> {
-        while self.conduit.poll_datagram(now, &mut self.datagram) {
-            self.datagrams.iter().for_each(|datagrams| datagrams.send(&mut self.datagram));
-            self.datagram.clear();
+        match &mut self.datagrams {
+            Ok(datagrams) => datagrams.send_all(|out| self.conduit.poll_datagram(now, out)),
+            Err(_) => while self.conduit.poll_datagram(now, &mut Vec::new()) {},
         }
         while self.writable {
             if self.frame.is_empty() {
