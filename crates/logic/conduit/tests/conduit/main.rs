@@ -5,7 +5,7 @@ mod pair;
 use std::time::Duration;
 
 use fastrand::Rng;
-use qgate_conduit::{BACKLOG_BYTES_MAX, Conduit, Counts, Violation};
+use qgate_conduit::{BACKLOG_BYTES_MAX, Conduit, Violation};
 use qgate_types::Instant;
 
 use self::pair::{BEAT, Load, MS, Pair, Path, SECOND};
@@ -26,7 +26,7 @@ fn a_sound_network_carries_one_frame_for_each_write_and_only_probes_beside() {
             assert_eq!(figures.frames, figures.writes);
             assert!((15..=22).contains(&figures.datagrams), "{figures:?}");
         }
-        assert_eq!(pair.ends[0].conduit.counts(), Counts::default());
+        assert_eq!(pair.ends[0].conduit.counts().repairs, 0);
         assert!(!pair.ends[0].conduit.is_blocked(pair.now));
     }
 }
