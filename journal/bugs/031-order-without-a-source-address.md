@@ -17,6 +17,10 @@ The first case is fixed. A hold ends only on proof of the write's fate, or once 
 **The second case is open.** No node can tell a dead machine from a cable that will deliver its packets later, and the controller accepts any write on a connection that it still has.
 So a hold must either end at some time, and a longer stall then breaks the order, or never end, and one dead machine then stops a controller. A source address escapes this, and `transit_max_ms` sets the time.
 
+Since no code can close it, a plant must now choose it. `qgate import` stops rather than make a cell without a source address, and `doctor` fails such a cell unless the file states `transit_max_ms`. Cells on loopback are exempt.
+We thought of having `import` pick an address, such as the highest in the controllers' /24 that the list lacks. But a list of controllers doesn't name the routers and screens, and `import` often runs far from that network, so it can't ask.
+`qgate init` still accepts such a cell, because a running plant needs it for every change.
+
 ## Test
 The simulator's `no_write_overtakes_one_whose_path_stalls_just_as_its_leader_stops`. Its checker of order no longer excuses that case, so the random seeds cover it too.
 The fault case `long_stall_reorders` shows what is open.

@@ -7,7 +7,7 @@ use qgate_modbus::rtu;
 
 use crate::check::DEADLINE_MS;
 use crate::values::{canonical_host, ip_of};
-use crate::{Controller, FencePolicy, Node, Plant};
+use crate::{Cell, Controller, FencePolicy, Node, Plant};
 
 impl Plant {
     /// One sentence for each setting that deserves a second look, with what to do about it.
@@ -59,6 +59,11 @@ impl Plant {
         warnings
     }
 
+    /// Whether the order of a cell's writes rests on a bound on stalls that nobody has chosen.
+    pub fn leaves_order_to_chance(&self, cell: &Cell) -> bool {
+        self.transit_max.is_none() && cell.needs_source_address()
+    }
+
     /// A write can wait out a whole gap behind a poll, and must be sent within 90% of the deadline.
     fn missed_deadline(&self, controller: &Controller) -> Option<String> {
         let deadline = self.deadline_of(controller);
@@ -99,6 +104,15 @@ impl Plant {
              a bind address equal to its host",
             node.name
         ))
+    }
+}
+
+impl Cell {
+    /// Whether a long stall of the network could reorder its writes, for want of a source address.
+    pub fn needs_source_address(&self) -> bool {
+        let is_here = |host: &str| is_loopback(host) || host.eq_ignore_ascii_case("localhost");
+        self.source_address.is_none()
+            && !self.controllers.iter().all(|it| is_here(&it.address.host))
     }
 }
 

@@ -31,6 +31,7 @@ impl Plant {
     /// Covers everything but the paths of other files and the order of nodes, cells and stations.
     pub fn fingerprint(&self) -> Fingerprint {
         let mut plant = Self { keys: Self::default().keys, tags: None, ..self.clone() };
+        plant.transit_max.take_if(|time| *time == Self::default().transit_max());
         // Nodes that still use these settings leave out their defaults, like any others.
         plant.loops.take_if(|loops| *loops == 2);
         plant.flush_gap_us.take_if(|gap| *gap == 1000);

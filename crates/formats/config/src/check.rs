@@ -37,7 +37,7 @@ impl Plant {
         self.check_size()?;
         let top = Section::Top;
         top.within("deadline_ms", self.deadline.as_millis(), DEADLINE_MS)?;
-        top.within("transit_max_ms", self.transit_max.as_millis(), 1..=120_000)?;
+        top.within("transit_max_ms", self.transit_max().as_millis(), 1..=120_000)?;
         if !self.path_check.is_zero() {
             top.within("path_check_ms", self.path_check.as_millis(), 100..=60_000)?;
         }

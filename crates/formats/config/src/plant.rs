@@ -24,8 +24,9 @@ pub struct Plant {
     #[serde(rename = "deadline_ms", with = "millis")]
     pub deadline: Duration,
     /// The longest that a packet may lie in the network, for cells without a source address.
-    #[serde(rename = "transit_max_ms", with = "millis")]
-    pub transit_max: Duration,
+    /// [`Self::transit_max()`] gives the time in force.
+    #[serde(rename = "transit_max_ms", with = "optional_millis")]
+    pub transit_max: Option<Duration>,
     /// How often each node checks its path to each controller. Zero means never.
     #[serde(rename = "path_check_ms", with = "millis")]
     pub path_check: Duration,
@@ -97,6 +98,11 @@ impl Plant {
         controller.deadline.unwrap_or(self.deadline)
     }
 
+    /// The longest that a packet may lie in the network.
+    pub fn transit_max(&self) -> Duration {
+        self.transit_max.unwrap_or(Duration::from_secs(1))
+    }
+
     /// The cells that `node` guards.
     pub fn cells_of<'a>(&'a self, node: &'a str) -> impl Iterator<Item = &'a Cell> {
         self.cells.iter().filter(move |cell| cell.has_node(node))
@@ -113,7 +119,7 @@ impl Default for Plant {
     fn default() -> Self {
         Self {
             deadline: Duration::from_millis(50),
-            transit_max: Duration::from_secs(1),
+            transit_max: None,
             path_check: Duration::from_secs(1),
             keys: "keys".into(),
             secrets: None,

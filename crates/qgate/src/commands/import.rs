@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use qgate_config::import::{AddressRange, Imported, Machine, Options, import};
 use qgate_config::sheet::SheetError;
 use qgate_config::{Plant, RuleMode, read_limited};
@@ -26,6 +26,9 @@ pub(crate) struct Args {
     /// Free addresses on the controllers' networks, from which each listed cell gets a source_address
     #[arg(long, value_delimiter = ',', value_name = "FIRST-LAST")]
     source_addresses: Vec<AddressRange>,
+    /// Let new cells go without a source_address, on a network that can't move one
+    #[arg(long)]
+    no_source_address: bool,
     /// Have the nodes answer stations at each listed controller's own address, so that no station changes
     #[arg(long)]
     keep_addresses: bool,
@@ -41,8 +44,17 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { csv, nodes, machines, source_addresses, keep_addresses, learn_rules, ignore, onto } =
-        args;
+    let Args {
+        csv,
+        nodes,
+        machines,
+        source_addresses,
+        no_source_address,
+        keep_addresses,
+        learn_rules,
+        ignore,
+        onto,
+    } = args;
     let mut pool: Vec<_> = nodes.into_iter().map(|node| Machine { node, hall: None }).collect();
     if let Some(list) = machines {
         pool.extend(read_list(&list, Machine::read_list)?);
@@ -50,7 +62,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let rules = if learn_rules { RuleMode::Report } else { RuleMode::Enforce };
     let options = Options { pool, source_addresses, keep_addresses, rules, ignore };
     let base = onto.map(Plant::load_as_written).transpose()?.unwrap_or_default();
+    let known_cells = base.cells.len();
     let imported = read_list(&csv, |bytes| import(bytes, base, &options))?;
+    let lacking = imported.plant.cells[known_cells..].iter().find(|it| it.needs_source_address());
+    if let Some(cell) = lacking.filter(|_| !no_source_address) {
+        // Only the plant knows which addresses are free, and a wrong guess would take a host's.
+        bail!(
+            "cell {} needs a source address to keep its writes in order through a stall of the \
+             network; name free IPv4 addresses on its controllers' network with --source-addresses \
+             FIRST-LAST or in a column source_address, or add --no-source-address",
+            cell.name
+        );
+    }
 
     write_notes(&imported);
     super::init::warn_about(&imported.plant);
@@ -79,11 +102,11 @@ fn write_notes(Imported { plant, ignored_columns, ports_chosen, respelled }: &Im
              keep them."
         );
     }
-    let exposed = plant.cells.iter().filter(|cell| cell.source_address.is_none()).count();
+    let exposed = plant.cells.iter().filter(|cell| cell.needs_source_address()).count();
     if exposed > 0 {
         eprintln!(
-            "note: cells without a source_address: {exposed}. If such a cell's leader is \
-             unplugged, writes can stop for a second. Add --source-addresses FIRST-LAST."
+            "note: cells without a source_address: {exposed}. Their writes stay in order only \
+             through stalls shorter than transit_max_ms, so state that in the plant file."
         );
     }
     let controllers = plant.cells.iter().flat_map(|cell| &cell.controllers);

@@ -395,7 +395,7 @@ fn the_last_node_takes_the_address_so_that_polls_go_on() {
 /// A cell with both kinds of address. A failover that waited for `transit_max` would fail its test.
 pub(crate) fn addressed(lan: Lan, device: SocketAddr) -> Rig {
     let mut rig = Rig::on_lan(lan, device);
-    rig.plant.transit_max = Duration::from_secs(60);
+    rig.plant.transit_max = Some(Duration::from_secs(60));
     rig.plant.cells[0].source_address = Some(SOURCE);
     rig.plant.cells[0].controllers[0].floating_address = Some(FLOATING);
     rig

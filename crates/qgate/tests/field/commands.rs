@@ -9,10 +9,33 @@ use crate::recorder::Recorder;
 use crate::rig::{PLANT_FILE, PORT, Rig, controller, spare_address};
 
 #[test]
+fn import_gives_a_new_cell_on_a_real_network_a_source_address_unless_told_not_to() {
+    let rig = Rig::on_loopback(Recorder::new().address);
+    let import = |device: &str, options: &[&str]| {
+        fs::write(rig.folder().join("list.csv"), format!("cell,name,ip\npaint,oven,{device}\n"))
+            .unwrap();
+        let output = rig.qgate(&[&["import", "list.csv", "--nodes", "a1,b1,c1"], options].concat());
+        let [text, message] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        if output.status.success() { Ok(text) } else { Err(message) }
+    };
+    for device in ["10.0.2.1", "oven.plant"] {
+        assert!(import(device, &[]).unwrap_err().contains("--source-addresses FIRST-LAST"));
+        let text = import(device, &["--source-addresses", "10.0.2.200-10.0.2.250"]).unwrap();
+        assert!(text.contains("source_address = \"10.0.2.200\""), "{text}");
+    }
+    assert!(!import("127.0.0.1", &[]).unwrap().contains("source_address"));
+    let without = import("10.0.2.1", &["--no-source-address"]).unwrap();
+    fs::write(rig.folder().join("old.toml"), &without).unwrap();
+    assert_eq!(import("10.0.2.1", &["--onto", "old.toml"]), Ok(without));
+}
+
+#[test]
 fn an_imported_list_passes_init_and_a_mistake_gets_one_line() {
     let rig = Rig::on_loopback(Recorder::new().address);
     fs::write(rig.folder().join("list.csv"), "Cell;Name;IP\npaint;oven;10.0.2.1\n").unwrap();
-    let text = rig.succeed(&["import", "list.csv", "--nodes", "a=10.0.1.1,b=10.0.1.2,c=gate-c"]);
+    let nodes = "a=10.0.1.1,b=10.0.1.2,c=gate-c";
+    let text = rig.succeed(&["import", "list.csv", "--nodes", nodes, "--no-source-address"]);
     fs::write(rig.folder().join(PLANT_FILE), &text).unwrap();
     assert!(!rig.qgate(&["init", "--check", PLANT_FILE]).status.success());
     assert!(rig.succeed(&["init", PLANT_FILE]).contains("Nodes: 3, cells: 1, controllers: 1"));

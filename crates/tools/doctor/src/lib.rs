@@ -64,5 +64,42 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
 
 fn plant_file(plant: &Plant) -> Vec<Finding> {
     let warning = |detail| Finding::new(Verdict::Warn, "plant file", detail);
-    plant.warnings().into_iter().map(warning).collect()
+    let exposed = plant.cells.iter().filter(|cell| plant.leaves_order_to_chance(cell));
+    let exposed = Vec::from_iter(exposed.map(|cell| &*cell.name));
+    let order = (!exposed.is_empty()).then(|| {
+        let detail = "a long stall of the network can reorder writes; set source_address, or where \
+                      the network can't move one, state its longest stall as transit_max_ms";
+        Finding::new(Verdict::Fail, &finding::abridged(&exposed), detail)
+    });
+    plant.warnings().into_iter().map(warning).chain(order).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_on_a_real_network_needs_a_source_address_or_a_stated_bound_on_stalls() {
+        let fails = |top: &str, cell: &str, device: &str| {
+            let node = |n| {
+                format!(
+                    "[[node]]\nname = 'n{n}'\nhost = '10.0.1.{n}'\npeer_port = 1\nadmin_port = 2\n"
+                )
+            };
+            let text = format!(
+                "{top}\n{}[[cell]]\nname = 'paint'\nnodes = ['n1', 'n2', 'n3']\n{cell}\n\
+                 [[cell.controller]]\nname = 'oven'\naddress = '{device}:502'\nport = 6001",
+                [1, 2, 3].map(node).concat()
+            );
+            // `import --onto` writes the file out again, which must keep the statement.
+            let text = Plant::parse(&text, "").unwrap().to_toml();
+            plant_file(&Plant::parse(&text, "").unwrap())
+                .iter()
+                .any(|it| it.verdict == Verdict::Fail)
+        };
+        assert!(fails("", "", "10.0.2.1") && fails("", "", "oven.plant"));
+        assert!(!fails("", "", "127.0.0.1"));
+        assert!(!fails("", "source_address = '10.0.2.9'", "10.0.2.1"));
+        assert!(!fails("transit_max_ms = 1000", "", "10.0.2.1"));
+    }
 }

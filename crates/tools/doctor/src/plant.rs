@@ -79,7 +79,11 @@ fn problem(problem: &Problem) -> Finding {
 
 /// What a pilot cell can do without, and a plant should not.
 fn weak_settings(plant: &Plant) -> impl Iterator<Item = Finding> {
-    let exposed = plant.cells.iter().filter(|cell| cell.source_address.is_none());
+    // The check of the plant file fails the others.
+    let exposed = plant
+        .cells
+        .iter()
+        .filter(|cell| cell.source_address.is_none() && !plant.leaves_order_to_chance(cell));
     let exposed: Vec<_> = exposed.map(|cell| &*cell.name).collect();
     let sources = (!exposed.is_empty()).then(|| {
         let detail = "writes can stop for a second if the leader is unplugged; set source_address";

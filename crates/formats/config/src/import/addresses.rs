@@ -61,6 +61,11 @@ pub(super) fn choose_source_addresses(
     let cells = plant.cells.iter_mut().enumerate();
     for (c, cell) in cells.filter(|&(c, _)| is_listed(Section::Cell(c))) {
         let device = cell.controllers.iter().find_map(|it| ip_of(&it.address.host));
+        // Host names show no network, so only a single range leaves no doubt.
+        let device = match ranges {
+            [only] if c >= known_cells => device.or(Some(only.first.into())),
+            _ => device,
+        };
         let (None, Some(IpAddr::V4(device))) = (cell.source_address, device) else { continue };
         let nearest = supplies.iter_mut().min_by_key(|(range, _)| range.distance(device));
         let is_near = |range: &AddressRange| range.distance(device) <= HOST_BITS_USUAL;

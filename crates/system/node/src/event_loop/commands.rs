@@ -235,7 +235,7 @@ fn engine_controller(
         id: DeviceId::new(&controller.address.canonical().to_string(), controller.port),
         device: device_of(cell, controller),
         deadline: plant.deadline_of(controller),
-        transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max },
+        transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max() },
         timeout: controller.timeout,
         max_in_flight: controller.max_in_flight,
         polls_without_leader: takes_two_nodes(controller),
