@@ -114,6 +114,13 @@ pub enum Event {
     },
     /// A request is over. [`Engine::settle_offer`](crate::Engine::settle_offer) gives its reply.
     Offer(Box<Offer>),
+    /// A request that ended with exception 5 has had a further reply.
+    Sequel {
+        /// The request's ticket.
+        ticket: Ticket,
+        /// What the controller has now said.
+        pdu: Pdu,
+    },
     /// [`Engine::wants_line`](crate::Engine::wants_line) may have changed for this controller, or
     /// [`Engine::next_request`](crate::Engine::next_request) may have something new.
     Attend(ControllerId),

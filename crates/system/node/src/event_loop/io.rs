@@ -114,6 +114,7 @@ impl Io<MeteredLog> for System {
                 let reply = engine.settle_offer(clock::now(), &offer, is_open);
                 self.stations.reply(offer.ticket, &reply, offer.waited);
             }
+            Event::Sequel { ticket, pdu } => self.stations.reply_again(ticket, &pdu),
             Event::Claim { address, claim, stations } => {
                 self.addresses.claim(address, claim, stations);
             }

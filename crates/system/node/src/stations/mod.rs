@@ -201,6 +201,16 @@ impl Stations {
         self.schedule(slot);
     }
 
+    /// Passes on the answer that has followed exception 5.
+    pub(crate) fn reply_again(&mut self, ticket: Ticket, pdu: &[u8]) {
+        let Some(slot) = self.slot_of(ticket.connection) else { return };
+        let session = &mut self.connections[slot].session;
+        self.unsent_bytes -= session.unsent_bytes();
+        session.handle_sequel(ticket, pdu);
+        self.unsent_bytes += session.unsent_bytes();
+        self.schedule(slot);
+    }
+
     /// Whether neither end has begun to close a connection.
     pub(crate) fn is_open(&mut self, connection: u64) -> bool {
         let connection = self.slot_of(connection).map(|slot| &mut self.connections[slot]);

@@ -20,6 +20,7 @@ impl System<'_> {
                 let reply = engine.settle_offer(self.read_clocks(), &offer, is_open);
                 self.handle_reply(engine, offer.ticket, reply, offer.waited);
             }
+            Event::Sequel { .. } => unreachable!("no controller here sends exception 5"),
             Event::Claim { address, claim, stations } => {
                 self.env.claim(self.caller.process, address, claim, stations);
             }

@@ -9,12 +9,13 @@ mod kept;
 mod order;
 mod relay;
 mod resends;
+mod sequels;
 mod sequences;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Record, Topic, WallTime};
+use qgate_chain::{Answer, DropReason, Outcome, Record, Topic, WallTime};
 use qgate_consensus::wire::{self};
 use qgate_consensus::{CellKey, ClockBound, Consensus, Instant, PEERS, Phase};
 use qgate_prefetch::prefetch_all;
@@ -24,15 +25,17 @@ use self::kept::OnDisk;
 use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
 use self::relay::Relay;
 use self::resends::{Knowledge, Resends, Screening};
+use self::sequels::Unfinished;
 use super::egress::Controllers;
 use super::route::{Route, has_ended_peer, has_lost_both_peers, has_silent_peer};
 use super::untold::Untold;
+use crate::acknowledged::Acknowledged;
 use crate::dispatch::{Asker, Requester};
 use crate::host::{Host, Input};
 use crate::report::Counters;
 use crate::request::{Access, Event, Request};
 use crate::slab::{Doubt, Handle, OpenPoll, Outgoing};
-use crate::wire::{Message, Proposal, RelayedPoll};
+use crate::wire::{Message, Proposal, Relayed, RelayedPoll};
 
 /// A note's text is cut to this length.
 const NOTE_BYTES_MAX: usize = 1024;
@@ -54,6 +57,7 @@ pub(crate) struct Ingress {
     pub(in crate::gate) untold: Untold,
     pub(in crate::gate) resends: Resends,
     on_disk: Box<OnDisk>,
+    acknowledged: Acknowledged<Unfinished>,
 }
 
 /// A request whose route ends on this very node.
@@ -77,6 +81,7 @@ impl Ingress {
             untold: Untold::new(),
             resends: Resends::new(now),
             on_disk: Box::default(),
+            acknowledged: Acknowledged::default(),
         }
     }
 
@@ -162,8 +167,12 @@ impl Ingress {
     pub(in crate::gate) fn handle_reply(&mut self, host: &mut Host, reply: Message<'_>) {
         match reply {
             Message::WriteReply { sequence, write, outcome, worked_us, .. } => {
-                if let Some(connection) = self.relay.excuse(host, sequence, worked_us) {
-                    self.order.excuse_waiting(host, connection, worked_us);
+                if let Some((ticket, late_at)) = self.relay.excuse(host, sequence, worked_us) {
+                    self.order.excuse_waiting(host, ticket.connection, worked_us);
+                    if let Outcome::Forwarded { answer: Answer::Pdu(pdu), .. } = outcome {
+                        let request = Relayed::Write { sequence };
+                        self.acknowledged.note(pdu, || Unfinished { request, ticket, late_at });
+                    }
                 }
                 self.relay.end_write(host, sequence, write.map(|it| it.index), outcome);
             }
@@ -172,7 +181,6 @@ impl Ingress {
                 self.relay.owe_answer(host.instant(), sequence, index);
                 host.advance_soon();
             }
-            Message::Sequel { .. } => {}
             Message::PollReply { route, connection, turn, answer, worked_us } => {
                 // The same server's answer to an earlier copy must not pass the polls ahead of it.
                 let is_in_turn =
@@ -189,8 +197,13 @@ impl Ingress {
                     poll.late_at.excuse(host.instant(), worked_us);
                     let is_late = poll.late_at.has_come(host.instant());
                     self.answer_poll(host, poll.ticket, answer.filter(|_| !is_late));
+                    if let (Some(pdu), OpenPoll { ticket, late_at, .. }) = (answer, poll) {
+                        let request = Relayed::Poll { turn };
+                        self.acknowledged.note(pdu, || Unfinished { request, ticket, late_at });
+                    }
                 }
             }
+            Message::Sequel { of, pdu, worked_us } => self.handle_sequel(host, of, pdu, worked_us),
             _ => unreachable!("it's no reply"),
         }
     }

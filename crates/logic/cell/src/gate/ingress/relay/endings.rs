@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Outcome, Summary};
 use qgate_consensus::MEMORY;
-use qgate_types::Reply;
+use qgate_types::{Reply, Ticket};
 
 use super::answers::Ending;
 use super::{EXPIRED_MAX, Listed, Relay};
 use crate::host::Host;
-use crate::request::{Event, Offer, Offered};
+use crate::request::{Event, LateAt, Offer, Offered};
 use crate::slab::{Awaits, Pending};
 
 /// A long backlog is swept less often, so that sweeping takes little of a core.
@@ -69,16 +69,17 @@ impl Relay {
         }
     }
 
-    /// Notes that a write has waited so long for its controller. Returns its station's connection.
+    /// Notes that a write has waited so long for its controller. Returns its ticket, and from
+    /// when its reply is now too late.
     pub(in crate::gate) fn excuse(
         &self,
         host: &mut Host,
         sequence: u64,
         worked_us: u32,
-    ) -> Option<u64> {
+    ) -> Option<(Ticket, LateAt)> {
         let handle = self.pending[self.place_of(sequence)?].handle;
         host.records[handle].late_at.excuse(host.base.instant(), worked_us);
-        Some(host.records[handle].ticket?.connection)
+        Some((host.records[handle].ticket?, host.records[handle].late_at))
     }
 
     /// Ends a write whose record is committed. Does nothing if it has ended already. A leader that
