@@ -35,6 +35,8 @@ Nothing changes until the writer has been silent or gone for 250 ms. That is all
 - The pause after a failure grows fourfold, from 1 s to 68 minutes. No failure is reported: such a device never had a screen beside its station.
 - The two connections take turns. Our first plan let them run side by side, as a slow controller's do. But a serial gateway would then hold a write behind a poll, after the gate had let it go, and run it late where it used to be dropped.
 
+One trial did cost a poll, in the fault case for exception 5. That device acknowledged the probe too, and the poll timed out behind it. Such an answer now ends the trials.
+
 We first meant to reuse the pool of a slow controller's connections. It differs in all three points, so the second connection has a module of its own.
 
 A device that needs `settle_ms` gets no trial, since each eviction would cost it that long. A station that stayed for less than that time is not mirrored either, because on its own connection the device would never have heard it.

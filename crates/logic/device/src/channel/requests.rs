@@ -70,7 +70,9 @@ impl<Q: RequestSource> Channel<Q> {
             {
                 return (connection.requests == 0 && self.batch.is_empty()).then(|| probe(step))?;
             }
-            if !self.carries_writes() && step.device.keeps_polls_with_writes() {
+            if !self.carries_writes() && step.device.keeps_polls_with_writes()
+                || matches!(offered, Accepts::Onlookers(_)) && !step.device.can_vet_connections()
+            {
                 return None;
             }
             if let Some(probe) = probe_for_debts(step).or_else(|| probe_for_echo(step)) {

@@ -222,6 +222,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         let (now, job, had_noise) = (step.instant(), &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
         self.sequels.note_answer(flight, pdu);
+        if job.is_probe() && Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE) {
+            step.device.probe.note_acknowledgement();
+        }
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
         if self.stream.socket == SocketId::WRITES {
             Self::count_for_probe(step, flight, pdu);

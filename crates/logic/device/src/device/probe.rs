@@ -206,6 +206,12 @@ impl Probe {
         self.has_been_answered.get_or_insert(false);
     }
 
+    /// Notes exception 5 to a probe. The device is still at work on that, so a poll would wait
+    /// behind it on a new connection just as if it had been ignored.
+    pub(crate) fn note_acknowledgement(&mut self) {
+        self.has_been_answered = Some(false);
+    }
+
     pub(super) fn is_ignored(&self) -> bool {
         self.has_been_answered == Some(false)
     }
