@@ -13,7 +13,7 @@ from .modbus import Device, write
 from .plant import CELL, DEVICE, NODES, PATIENCE, Plant
 
 TRUE, INVENTED = 100, 900
-COLUMNS, OPS, LENGTHS, WHOLE = 19, 0, 8, 18
+COLUMNS, OPS, LENGTHS, WHOLE = 25, 0, 8, 18
 
 
 def stopped_cell() -> Plant:
@@ -49,10 +49,11 @@ def forge(plant: Plant, folder: str) -> None:
     hashes = [bytes.fromhex(records[-1]["hash"])]
     for added in (invented, outcome):
         hashes.append(hashlib.sha256(hashes[-1] + added).digest())
-    block = b"D" + struct.pack(">QIqqQ", first, 2, when - 1000 * early_ms, when, first)
+    block = b"F" + struct.pack(">QIqqQ", first, 2, when - 1000 * early_ms, when, first)
     block += hashes[0] + hashes[2] + hashes[1][:1] + hashes[2][:1] + _packed(invented, outcome)
     with open(_tail(plant, folder), "ab") as tail:
         tail.write(struct.pack(">II", len(block), zlib.crc32(block)) + block)
+    require(INVENTED in values(plant, folder), "the forged block is not well formed")
 
 
 def _records(plant: Plant, folder: str) -> list[Any]:
@@ -69,7 +70,7 @@ def _sealed(plant: Plant, folder: str) -> int:
     data, at, end = _tail(plant, folder).read_bytes(), 8, 0
     while at + 21 <= len(data):
         length, _, kind, first, count = struct.unpack_from(">IIcQI", data, at)
-        if kind in b"BDE":
+        if kind in b"BDEF":
             end = first + count
         at += 8 + length
     return end
