@@ -109,7 +109,7 @@ impl Block {
 }
 
 /// A block is marked with the newest format among its records.
-fn kind_of(version: u16) -> Kind {
+pub(crate) fn kind_of(version: u16) -> Kind {
     match version {
         0 | 1 => Kind::Block,
         2 => Kind::Block2,

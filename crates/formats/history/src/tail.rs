@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::{Hash, Summary};
+use qgate_chain::{FORMAT_VERSION, Hash, Summary};
 use qgate_durable::Salvaged;
 
-use crate::block::Block;
+use crate::block::{self, Block};
 use crate::error::{Damage, Flaw};
 use crate::frame::{self, Fields, Kind};
 use crate::head::{SignedHead, Slot};
@@ -22,8 +22,6 @@ const MAGIC: &[u8] = b"qgateTL3";
 const UNPADDED_MAGIC: &[u8] = b"qgateTL2";
 /// Version 1 has one checkpoint, in two frames.
 const OLD_MAGIC: &[u8] = b"qgateTL1";
-
-const SKIPPED: [Kind; 5] = [Kind::Synced, Kind::Padding, Kind::Block, Kind::Block2, Kind::Block3];
 
 /// The contents of a tail file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -162,7 +160,7 @@ impl Tail {
                     tail.vouchers.insert(voucher.len, voucher);
                 } else if let Some(checkpoint) = frames.frame(Kind::Checkpoint) {
                     (last, rest) = (checkpoint, frames);
-                } else if SKIPPED.iter().all(|&kind| frames.frame(kind).is_none()) {
+                } else if skipped_kinds().all(|kind| frames.frame(kind).is_none()) {
                     break (last.u8()?, last.0, None, rest);
                 }
             }
@@ -220,4 +218,9 @@ fn was_synced(file: &[u8], offset: usize) -> bool {
     file.windows(len).enumerate().skip(offset + 1).any(|(at, window)| {
         Fields(window).frame(Kind::Synced).and_then(|mut mark| mark.u64()) == Some(at as u64)
     })
+}
+
+/// The frames that a search for the last checkpoint only passes over.
+fn skipped_kinds() -> impl Iterator<Item = Kind> {
+    [Kind::Synced, Kind::Padding].into_iter().chain((1..=FORMAT_VERSION).map(block::kind_of))
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use ed25519_dalek::SigningKey;
-use qgate_chain::{Hash, Origin, Record, Summary, WallTime};
+use qgate_chain::{FORMAT_VERSION, Hash, Origin, Record, Summary, WallTime};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{
     BLOCK_RECORDS, Block, Damage, Error, FileName, Flaw, Folder, History, Part, SEGMENT_RECORDS,
@@ -59,6 +59,19 @@ fn blocks_change_version_at_the_first_record_of_format_2_and_keep_the_assignment
     assert_eq!((members.nodes.join(" "), members.since), ("a b d".into(), 5_000));
     let holder = reopened.summary().holder(address).unwrap();
     assert_eq!((&*holder.node, holder.since), ("b", 5_002));
+}
+
+#[test]
+fn a_tail_with_a_block_of_the_newest_format_is_read_past_its_next_checkpoint() {
+    let mut bodies = bodies(3_000, 1);
+    bodies[0] = Record::Genesis { version: FORMAT_VERSION, cell: "paint" }.to_body();
+    let (folder, mut history) = empty();
+    for run in [&bodies[..10], &bodies[10..]] {
+        history.append(run).unwrap();
+        history.sync().unwrap();
+    }
+    assert_eq!(Snapshot::open(folder.path()).unwrap().damage(), None);
+    assert_eq!(*reopen(folder.path()).summary(), fold(&bodies));
 }
 
 #[test]
