@@ -67,6 +67,8 @@ pub enum Fault {
     MuteController(usize),
     /// No packet passes between a node and a controller.
     CutController(NodeIndex, usize),
+    /// So many in 100 of the packets to and from each controller are lost.
+    LosePackets(u8),
     /// The same as [`Self::StallCable`], for the packets between this node and the controllers.
     StallPath(NodeIndex),
     /// The same, for all packets to and from a controller.
@@ -146,6 +148,7 @@ impl Fault {
             | Self::StallController(_)
             | Self::MuteController(_)
             | Self::CutController(..)
+            | Self::LosePackets(_)
             | Self::HangUp(_)
             | Self::Unlist(..) => false,
         }
@@ -223,6 +226,9 @@ impl World {
             Fault::Degrade(links) => self.env.network.degraded = Some((links, until)),
             Fault::StallController(plc) => self.env.field.controllers[plc].stall(until),
             Fault::MuteController(plc) => self.env.field.controllers[plc].silent_until = until,
+            Fault::LosePackets(percent) => {
+                self.env.field.loss = (f64::from(percent) / 100.0, until)
+            }
             Fault::CutController(node, plc) => {
                 self.env.field.controllers[plc].cut_until[node] = until
             }
@@ -275,6 +281,7 @@ impl World {
         self.scrap_replaced();
         self.env.network.heal(self.env.now + self.env.settings.links.latency);
         self.env.field.controllers.iter_mut().for_each(Controller::heal);
+        self.env.field.loss = Default::default();
         for node in NODES {
             let machine = &mut self.machines[node];
             (machine.stalled_until, machine.down_until, machine.off_until) = Default::default();

@@ -16,6 +16,8 @@ use crate::tcp::{Segment, Socket, TcpEvent};
 pub(crate) struct Field {
     pub(crate) controllers: Vec<Controller>,
     pub(crate) sockets: Vec<Socket>,
+    /// The share of all packets that is lost, and until when.
+    pub(crate) loss: (f64, Time),
 }
 
 #[derive(Clone, Default)]
@@ -73,7 +75,8 @@ impl Controller {
 
 impl Field {
     pub(crate) fn new(controllers: usize) -> Self {
-        Self { controllers: vec![Controller::default(); controllers], sockets: Vec::new() }
+        let controllers = vec![Controller::default(); controllers];
+        Self { controllers, sockets: Vec::new(), loss: Default::default() }
     }
 }
 
@@ -157,8 +160,8 @@ impl Env {
         match request[0] {
             function @ (6 | 16) if self.chance(0.05) => [function | 0x80, 2].into(),
             6 | 16 => request[..request.len().min(5)].into(),
-            // A reply without an id is known by its size, which must therefore be true.
-            function @ (3 | 4) if self.settings.lacks_ids => {
+            // A reply that is lost or has no id is known by its size, which must therefore be true.
+            function @ (3 | 4) if self.settings.lacks_ids || self.settings.repairs => {
                 let serial = self.history.deliveries.len().to_le_bytes();
                 let data = serial.into_iter().cycle().take(2 * usize::from(request[4]));
                 [function, 2 * request[4]].into_iter().chain(data).collect()

@@ -40,6 +40,8 @@ pub struct History {
     pub requests: Vec<Request>,
     /// Everything that reached a controller, in the order carried out.
     pub deliveries: Vec<Delivery>,
+    /// When a line gave up answers that the network had lost, and whose they were.
+    pub answers_given_up: Vec<(Time, usize)>,
     /// What became of each cell's chain.
     pub cells: Vec<Cell>,
     /// Every process that ran, by its number.

@@ -38,7 +38,9 @@ mod world;
 pub use clock::{Time, ms, us};
 pub use fault::{Fault, Moment};
 pub use history::History;
-pub use nemesis::{Failure, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
+pub use nemesis::{
+    Failure, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, run_seed, scan_seed,
+};
 pub use network::LinkQuality;
 pub use settings::{Load, Settings};
 pub use station::{Ids, Parting};

@@ -8,7 +8,9 @@ use clap::{Args, Parser};
 use qgate_sim::model::lease::Lease;
 use qgate_sim::model::stream::Stream;
 use qgate_sim::model::{Protocol, Verdict};
-use qgate_sim::{Failure, History, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
+use qgate_sim::{
+    Failure, History, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, run_seed, scan_seed,
+};
 use rayon::prelude::*;
 
 /// Tests the cell's protocol under simulated faults.
@@ -49,6 +51,9 @@ struct Mode {
     /// Have the controllers queue each connection's requests.
     #[arg(long)]
     scans: bool,
+    /// Lose packets to and from the controllers, and have the nodes repair that.
+    #[arg(long)]
+    lossy: bool,
     /// Put the controllers behind gateways whose replies carry no ids.
     #[arg(long)]
     no_ids: bool,
@@ -106,6 +111,8 @@ impl Mode {
             scan_seed
         } else if self.no_ids {
             gateway_seed
+        } else if self.lossy {
+            lossy_seed
         } else if self.healthy {
             healthy_seed
         } else {

@@ -36,19 +36,23 @@ pub fn scan_seed(seed: u64, trace: bool) -> Result<History, Failure> {
 
 /// Like [`run_seed`], but with controllers whose replies carry no ids.
 pub fn gateway_seed(seed: u64, trace: bool) -> Result<History, Failure> {
-    run_drawn(seed, trace, |plant| {
-        // A change of leader costs such a line several timeouts, which must fit into a run.
-        let controller_timeout = plant.controller_timeout.min(ms(250));
-        // A serial line is slow enough for a reply to outlast an election.
-        let (service_time, wire_time) = (ms(7), us(100));
-        Settings {
-            lacks_ids: true,
-            window: 1,
-            controller_timeout,
-            service_time,
-            wire_time,
-            ..plant
-        }
+    run_drawn(seed, trace, behind_gateways)
+}
+
+fn behind_gateways(plant: Settings) -> Settings {
+    // A change of leader costs such a line several timeouts, which must fit into a run.
+    let controller_timeout = plant.controller_timeout.min(ms(250));
+    // A serial line is slow enough for a reply to outlast an election.
+    let (service_time, wire_time) = (ms(7), us(100));
+    Settings { lacks_ids: true, window: 1, controller_timeout, service_time, wire_time, ..plant }
+}
+
+/// Like one of those three, but with nodes that repair lost packets, and controllers that lose some
+/// for as long as faults come.
+pub fn lossy_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, |plant| match seed % 3 {
+        0 => Settings { repairs: true, ..behind_gateways(plant) },
+        kind => Settings { repairs: true, scans: kind == 1, ..plant },
     })
 }
 
@@ -66,7 +70,11 @@ pub fn healthy_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     guard(run)?.map_err(Failure::Violation)
 }
 
-fn run_drawn(seed: u64, trace: bool, adapt: fn(Settings) -> Settings) -> Result<History, Failure> {
+fn run_drawn(
+    seed: u64,
+    trace: bool,
+    adapt: impl Fn(Settings) -> Settings,
+) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
     let cells_added_after = if seed % 8 == 7 { ms(seed % 11) } else { Duration::ZERO };
     let settings = adapt(Settings { trace, cells_added_after, ..Settings::draw(&mut rng) });
@@ -148,6 +156,9 @@ impl Nemesis {
         if nemesis.rng.u8(..30) == 0 && nemesis.world.env.settings.load.gap > ms(2) {
             // Long enough for sealed records to leave memory, and for leaders to move back.
             (pace, length) = (pace * 3, length * 10);
+        }
+        if nemesis.world.env.settings.repairs {
+            nemesis.one_of(&[0, 2, 10, 30].map(Fault::LosePackets), length);
         }
         let end = nemesis.world.now() + length;
         while nemesis.world.now() < end {

@@ -66,6 +66,8 @@ pub struct Settings {
     pub ack_delay: Duration,
     /// How soon a node's TCP repeats a request, if its kernel can be told to hurry.
     pub retransmit_after: Option<Duration>,
+    /// Whether a node may send segments beside its kernel's, and so repair lost packets.
+    pub repairs: bool,
     /// The controllers' deadline, if it isn't the plant's.
     pub controller_deadline: Option<Duration>,
     /// Whether each cell has a source address.
@@ -141,6 +143,7 @@ impl Default for Settings {
             further_connections: false,
             ack_delay: ms(40),
             retransmit_after: Some(ms(8)),
+            repairs: false,
             controller_deadline: None,
             source_addresses: false,
             exempt_controllers: Vec::new(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_chain::WriteRef;
-use qgate_device::SocketId;
+use qgate_device::{Overheard, Segment as Interjection, SocketId};
 
 use crate::clock::{Time, ms};
 use crate::env::{Action, Env, trace};
@@ -42,6 +42,7 @@ pub(crate) struct Socket {
     is_ping: bool,
     /// The requests that the controller has not acknowledged.
     unacknowledged: VecDeque<Segment>,
+    acknowledged_bytes: u64,
     /// How many requests the process has sent, and how many of them have passed the fence.
     sent: usize,
     departed: usize,
@@ -49,8 +50,15 @@ pub(crate) struct Socket {
     retransmits: u32,
     /// How many requests the controller has received. Only its own end reads this.
     received: usize,
-    /// Replies that the controller is waiting to repeat.
+    /// Replies that the controller is waiting to repeat, and those that Nagle's rule keeps behind them.
     lost_replies: Vec<u8>,
+    /// Places in the stream of replies: where those begin, the end of what the controller has sent,
+    /// and the end of what the node has got.
+    lost_from: u64,
+    replied: u64,
+    heard: u64,
+    /// The controller's segments, while the process listens for them.
+    pub(crate) overheard: Option<VecDeque<Overheard>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +83,12 @@ pub(crate) struct Segment {
 pub(crate) enum Packet {
     Syn,
     Request(Segment),
+    /// Asks for an acknowledgement.
+    Question,
+    /// A duplicate acknowledgement.
+    Complaint,
+    /// The node's kernel acknowledges replies up to here, though it got only filler.
+    Filled(u64),
     /// From the node.
     Reset,
     SynAck,
@@ -89,6 +103,7 @@ pub(crate) enum Packet {
     /// Acknowledges so many requests, and may carry replies.
     Reply {
         acknowledged: usize,
+        start: u64,
         bytes: Vec<u8>,
     },
     /// From the controller.
@@ -141,12 +156,17 @@ impl Env {
             id,
             is_ping,
             unacknowledged: VecDeque::new(),
+            acknowledged_bytes: 0,
             sent: 0,
             departed: 0,
             retransmit_at: Time::MAX,
             retransmits: 0,
             received: 0,
             lost_replies: Vec::new(),
+            lost_from: 0,
+            replied: 0,
+            heard: 0,
+            overheard: None,
         });
         self.cross_wire(socket, Packet::Syn);
         socket
@@ -200,11 +220,54 @@ impl Env {
         }
     }
 
+    /// Sends a segment beside the kernel's.
+    pub(crate) fn interject(&mut self, socket: usize, interjection: Interjection<'_>) {
+        let stalled = self.now < self.stall_end(socket);
+        let state = &mut self.field.sockets[socket];
+        state.overheard.get_or_insert_default();
+        let packet = match interjection {
+            Interjection::Question { .. } => Packet::Question,
+            Interjection::Complaint { .. } => Packet::Complaint,
+            Interjection::Copy { .. } if self.now >= state.fenced_from => return,
+            Interjection::Copy { bytes, .. } => {
+                let original = state.unacknowledged.iter().find(|it| *it.frame == *bytes);
+                Packet::Request(Segment { stalled, ..original.expect("it's a copy").clone() })
+            }
+            Interjection::Filler { void, .. } => {
+                self.history.answers_given_up.push((self.now, state.controller));
+                state.inbox.extend((state.heard..void.bytes().end).map(|_| u8::MAX));
+                state.heard = state.heard.max(void.bytes().end);
+                Packet::Filled(state.heard)
+            }
+        };
+        trace!(self, "{} interjects {packet:?}", self.field.sockets[socket].caller.name);
+        self.cross_wire(socket, packet);
+    }
+
     pub(crate) fn handle_tcp(&mut self, socket: usize, event: TcpEvent) {
         let state = &mut self.field.sockets[socket];
         match event {
             TcpEvent::Arrive(Packet::Syn) => self.handle_syn(socket),
             TcpEvent::Arrive(Packet::Request(segment)) => self.handle_request(socket, segment),
+            TcpEvent::Arrive(Packet::Question) => {
+                let received = state.received;
+                match self.is_accepted(socket) {
+                    true => self.acknowledge(socket, received),
+                    false => self.cross_wire(socket, Packet::Refusal),
+                }
+            }
+            // Some stacks can be coaxed, and some can't.
+            TcpEvent::Arrive(Packet::Complaint) => {
+                if !state.lost_replies.is_empty() && self.chance(0.05) {
+                    self.transmit_replies(socket);
+                }
+            }
+            TcpEvent::Arrive(Packet::Filled(end)) if end > state.lost_from => {
+                assert!(end <= state.replied, "filler stands only for bytes that were sent");
+                state.lost_replies.drain(..(end - state.lost_from) as usize);
+                state.lost_from = end;
+                self.transmit_replies(socket);
+            }
             TcpEvent::Arrive(Packet::Reset) => self.forget(socket),
             TcpEvent::Arrive(Packet::ResetOlder { older }) => self.forget(older),
             TcpEvent::Arrive(packet) => self.handle_at_node(socket, packet),
@@ -214,15 +277,15 @@ impl Env {
             }
             TcpEvent::Retransmit => {}
             TcpEvent::Acknowledge(count) if !state.unacknowledged.is_empty() => {
-                self.cross_wire(socket, Packet::Reply { acknowledged: count, bytes: Vec::new() });
+                self.acknowledge(socket, count);
             }
             TcpEvent::Acknowledge(_) => {}
             TcpEvent::RepeatReplies => self.transmit_replies(socket),
             TcpEvent::KeepAlive if !self.is_accepted(socket) => {}
-            TcpEvent::KeepAlive if self.is_wire_cut(socket) => {
-                self.tcp_after(RETRANSMIT_USUAL, socket, TcpEvent::KeepAlive);
-            }
-            TcpEvent::KeepAlive => self.cross_wire(socket, Packet::Reset),
+            TcpEvent::KeepAlive => match self.loses(socket, true) {
+                true => self.tcp_after(RETRANSMIT_USUAL, socket, TcpEvent::KeepAlive),
+                false => self.carry(socket, true, Packet::Reset),
+            },
         }
     }
 
@@ -257,13 +320,21 @@ impl Env {
         if !self.is_accepted(socket) {
             return;
         }
-        if self.is_wire_cut(socket) {
+        let state = &mut self.field.sockets[socket];
+        state.replied = state.lost_from + state.lost_replies.len() as u64;
+        if self.loses(socket, false) {
             let wait = self.about(RETRANSMIT_USUAL);
             return self.tcp_after(wait, socket, TcpEvent::RepeatReplies);
         }
         let state = &mut self.field.sockets[socket];
         let (acknowledged, bytes) = (state.received, std::mem::take(&mut state.lost_replies));
-        self.cross_wire(socket, Packet::Reply { acknowledged, bytes });
+        let start = std::mem::replace(&mut state.lost_from, state.replied);
+        self.carry(socket, false, Packet::Reply { acknowledged, start, bytes });
+    }
+
+    fn acknowledge(&mut self, socket: usize, acknowledged: usize) {
+        let start = self.field.sockets[socket].replied;
+        self.cross_wire(socket, Packet::Reply { acknowledged, start, bytes: Vec::new() });
     }
 
     fn handle_syn(&mut self, socket: usize) {
@@ -320,17 +391,25 @@ impl Env {
             (State::Established, Packet::Refusal) => {
                 state.state = State::Failed(ErrorKind::ConnectionReset);
             }
-            (State::Established, Packet::Reply { acknowledged, bytes }) => {
-                while state.unacknowledged.pop_front_if(|it| it.number < acknowledged).is_some() {
+            (State::Established, Packet::Reply { acknowledged, start, bytes }) => {
+                while let Some(it) =
+                    state.unacknowledged.pop_front_if(|it| it.number < acknowledged)
+                {
+                    state.acknowledged_bytes += it.frame.len() as u64;
                     state.retransmits = 0;
                 }
                 if state.unacknowledged.is_empty() {
                     state.retransmit_at = Time::MAX;
                 }
-                if bytes.is_empty() {
-                    return;
+                let (end, acknowledged) = (start + bytes.len() as u64, state.acknowledged_bytes);
+                match &mut state.overheard {
+                    Some(heard) => heard.push_back(Overheard { bytes: start..end, acknowledged }),
+                    None if bytes.is_empty() => return,
+                    None => {}
                 }
-                state.inbox.extend(bytes);
+                let news = bytes.get(state.heard.saturating_sub(start) as usize..).unwrap_or(&[]);
+                state.heard += news.len() as u64;
+                state.inbox.extend(news);
             }
             (State::Closed, Packet::SynAck) => return self.cross_wire(socket, Packet::Reset),
             _ => return,
@@ -342,21 +421,27 @@ impl Env {
     }
 
     fn cross_wire(&mut self, socket: usize, packet: Packet) {
-        if self.is_wire_cut(socket) {
-            return;
-        }
-        let is_outbound = matches!(
+        let is_outbound = !matches!(
             packet,
-            Packet::Syn | Packet::Request(_) | Packet::Reset | Packet::ResetOlder { .. }
+            Packet::SynAck | Packet::Challenge { .. } | Packet::Reply { .. } | Packet::Refusal
         );
+        if !self.loses(socket, is_outbound) {
+            self.carry(socket, is_outbound, packet);
+        }
+    }
+
+    fn loses(&mut self, socket: usize, is_outbound: bool) -> bool {
         let Socket { caller, controller, is_shared, .. } = self.field.sockets[socket];
         // The controller sends it to the node that it last heard claim the address.
-        if is_shared
+        let goes_astray = is_shared
             && !is_outbound
-            && self.addresses.source_at.get(&controller) != Some(&caller.node)
-        {
-            return;
-        }
+            && self.addresses.source_at.get(&controller) != Some(&caller.node);
+        let (share, until) = self.field.loss;
+        self.is_wire_cut(socket) || goes_astray || self.now < until && self.chance(share)
+    }
+
+    fn carry(&mut self, socket: usize, is_outbound: bool, packet: Packet) {
+        let Socket { caller, controller, .. } = self.field.sockets[socket];
         let wire_time = self.settings.wire_time;
         let flight = if is_outbound { self.about(wire_time) } else { wire_time / 2 };
         let arrival = (self.now + flight).max(self.stall_end(socket));

@@ -285,7 +285,19 @@ fn is_lost(evidence: &Evidence<'_>, number: usize) -> bool {
         || matches!(history.requests[number].replies[..], [(_, Reply::Silence)])
             && (lost_its_quorum(history, number)
                 || saw_another_leader(history, number)
-                || lost_its_address(evidence, number))
+                || lost_its_address(evidence, number)
+                || lost_its_answer(evidence, number))
+}
+
+/// Whether a line gave up its controller's answers between a write's run and its reply.
+fn lost_its_answer(evidence: &Evidence<'_>, number: usize) -> bool {
+    let (history, write) = (evidence.history, &evidence.history.requests[number]);
+    evidence.write_of(number).and_then(|it| it.delivery).is_some_and(|(_, delivery)| {
+        let is_its = |&(at, controller): &(Time, usize)| {
+            controller == write.controller && (delivery.ran..=*wait_of(write).end()).contains(&at)
+        };
+        delivery.answer.is_some() && history.answers_given_up.iter().any(is_its)
+    })
 }
 
 /// From a request's arrival to its reply.

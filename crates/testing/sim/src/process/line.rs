@@ -12,7 +12,7 @@ use std::time::Duration;
 use qgate_cell::Instant;
 use qgate_chain::WriteRef;
 use qgate_config::Controller;
-use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
 use qgate_fence::slew_max;
 use qgate_modbus::{Access, Frame, classify};
 
@@ -167,6 +167,24 @@ impl Sockets for System<'_> {
 
     fn acknowledge(&mut self, _: SocketId) -> io::Result<()> {
         Ok(())
+    }
+
+    fn can_interject(&self, _: SocketId) -> bool {
+        self.env.settings.repairs
+    }
+
+    fn interject(&mut self, id: SocketId, segment: Segment<'_>) -> io::Result<()> {
+        self.is_established(id)?;
+        self.env.interject(self.number(id), segment);
+        Ok(())
+    }
+
+    fn overhear(&mut self, id: SocketId) -> Option<Overheard> {
+        self.socket_mut(id).overheard.as_mut()?.pop_front()
+    }
+
+    fn stop_overhearing(&mut self, id: SocketId) {
+        self.socket_mut(id).overheard = None;
     }
 
     fn unacknowledged_bytes(&self, id: SocketId) -> u64 {

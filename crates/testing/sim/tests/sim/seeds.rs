@@ -1,7 +1,9 @@
 //! A fixed set of random runs.
 
 use qgate_chain::Record;
-use qgate_sim::{Failure, History, fuzz_seed, gateway_seed, healthy_seed, run_seed, scan_seed};
+use qgate_sim::{
+    Failure, History, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, run_seed, scan_seed,
+};
 use rayon::prelude::*;
 
 fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<String> {
@@ -36,6 +38,11 @@ fn controllers_without_ids_break_no_promise() {
         [""; 0],
         "`qgate-sim replay --no-ids SEED` shows a run"
     );
+}
+
+#[test]
+fn repairs_of_lost_packets_break_no_promise() {
+    assert_eq!(failures(600, lossy_seed), [""; 0], "`qgate-sim replay --lossy SEED` shows a run");
 }
 
 #[test]
