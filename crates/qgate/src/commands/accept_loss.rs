@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use qgate_admin::{Chain, Client};
+use qgate_admin::Chain;
 use qgate_config::Plant;
 
 /// A consent covers only the disks that are known, so it waits this long for a node that is starting or busy.
@@ -28,10 +28,12 @@ pub(crate) struct Args {
     /// Every cell that is waiting
     #[arg(long, conflicts_with = "cell")]
     all: bool,
+    #[command(flatten)]
+    operator: super::operator::Operator,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = Client::admin(&Plant::load(&args.plant)?)?;
+    let client = args.operator.client(&Plant::load(&args.plant)?)?;
     let is_unsettled = |chain: &Chain| {
         let is_meant = args.all || args.cell.contains(&chain.cell.name);
         is_meant && chain.may_wait() && !chain.is_agreed

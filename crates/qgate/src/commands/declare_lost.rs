@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{bail, ensure};
-use qgate_admin::Client;
 use qgate_config::{Cell, Plant};
 
 /// Declare a dead node lost, so that its cells' other two nodes can recover without it
@@ -24,11 +23,13 @@ pub(crate) struct Args {
     /// Go on even where a survivor has rebooted or lost its disk, which may lose committed records
     #[arg(long)]
     accept_loss: bool,
+    #[command(flatten)]
+    operator: super::operator::Operator,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (plant, lost) = (Plant::load(&args.plant)?, &*args.node);
-    let client = Client::admin(&plant)?;
+    let client = args.operator.client(&plant)?;
     let chains = client.chains();
     // A removed cell can go on only if the file still lists both of its other nodes.
     let has_survivors = |cell: &Cell| {

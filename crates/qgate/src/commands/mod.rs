@@ -18,12 +18,14 @@ mod init;
 mod key;
 mod log;
 mod move_cell;
+mod operator;
 mod plant;
 mod release;
 mod revisions;
 mod run;
 mod status;
 mod tags;
+mod token;
 mod trust;
 mod verify;
 mod witness;
@@ -54,6 +56,7 @@ pub(crate) enum Command {
     Trust(trust::Args),
     Import(import::Args),
     DraftRules(draft_rules::Args),
+    Token(token::Args),
     Key(key::Args),
     Fence(fence::Args),
     Plant(plant::Args),
@@ -86,6 +89,7 @@ impl Command {
             Self::Trust(args) => trust::run(args),
             Self::Import(args) => import::run(args),
             Self::DraftRules(args) => draft_rules::run(args),
+            Self::Token(args) => token::run(args),
             Self::Key(args) => key::run(args),
             Self::Fence(args) => fence::run(args),
             Self::Plant(args) => plant::run(args),

@@ -32,6 +32,8 @@ pub(crate) struct Args {
     /// The cell to move
     #[arg(long)]
     cell: String,
+    #[command(flatten)]
+    operator: super::operator::Operator,
 }
 
 /// A move under way. It keeps nothing that the nodes don't know too, so it can start anywhere.
@@ -60,7 +62,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut work = Move {
         plant: &plant,
         cell,
-        client: Client::admin(&plant)?,
+        client: args.operator.client(&plant)?,
         placement,
         accounts: BTreeMap::new(),
     };

@@ -27,13 +27,15 @@ pub(crate) struct Args {
     /// Guard the cell again, once its cables are back. This needs a quorum
     #[arg(long)]
     undo: bool,
+    #[command(flatten)]
+    operator: super::operator::Operator,
 }
 
-pub(crate) fn run(Args { plant, cell: name, undo }: Args) -> anyhow::Result<ExitCode> {
+pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&plant)?;
     let planned =
         plant.cell(&name).with_context(|| format!("the plant has no cell named {name:?}"))?;
-    let client = Client::admin(&plant)?;
+    let client = operator.client(&plant)?;
     let chains = client.chains();
     let cell = chains.iter().map(|it| &it.cell).find(|it| it.name == name).unwrap_or(planned);
     let was_released = undo && await_cables(&client, cell)?;

@@ -22,3 +22,4 @@ mod rig;
 mod rules;
 mod stations;
 mod switching;
+mod tokens;

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qgate_admin::{
-    Backend, BackendError, Declaration, Disk, FenceMode, MoveAnswer, Offer, ReleaseOrder, Snapshot,
-    Taken,
+    Author, Backend, BackendError, Declaration, Disk, FenceMode, MoveAnswer, Offer, ReleaseOrder,
+    Snapshot, Taken,
 };
 use qgate_audit::Source;
 use qgate_cell::CellId;
+use qgate_chain::{Action, Topic};
 use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
 use qgate_config::revision::{Revision, Shelf};
@@ -97,6 +98,12 @@ impl AdminBackend {
         }
     }
 
+    /// The order stands even if the supervisor is too busy to answer, and then logs it later.
+    fn attribute(&self, about: [&str; 2], action: Action, by: Author) {
+        let about = about.map(String::from);
+        _ = self.order(ANSWER_TIME_MAX, |done| Order::Attribute(about, action, by, done));
+    }
+
     fn order<T>(
         &self,
         time_max: Duration,
@@ -162,7 +169,7 @@ impl Backend for AdminBackend {
         Ok(snapshot)
     }
 
-    fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError> {
+    fn declare_lost(&self, declaration: &Declaration, by: Author) -> Result<(), BackendError> {
         let Declaration { cell, node, accept_loss, rehearsal } = declaration.clone();
         if accept_loss {
             self.check_archive_is_read(&cell)?;
@@ -177,20 +184,24 @@ impl Backend for AdminBackend {
             engine.declare_lost(now, id, &node, accept_loss).map_err(refused)?;
             tracing::warn!(%cell, %node, accept_loss, "an operator declared a node lost");
             Ok(())
-        }))?
+        }))??;
+        if !rehearsal {
+            self.attribute([&declaration.cell, &declaration.node], Action::DeclareLost, by);
+        }
+        Ok(())
     }
 
-    fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
+    fn accept_loss(&self, cell: &str, by: Author) -> Result<(), BackendError> {
         self.check_archive_is_read(cell)?;
-        let (handle, cell) = (self.loops.of(cell), cell.to_owned());
-        answer(&handle.with_engine(move |engine, now| {
-            engine.accept_loss(now, CellId::of(&cell)).map_err(refused)?;
-            tracing::warn!(%cell, "an operator accepted that committed records may be lost");
-            Ok(())
-        }))?
+        let id = CellId::of(cell);
+        answer(&self.loops.of(cell).with_engine(move |engine, now| engine.accept_loss(now, id)))?
+            .map_err(refused)?;
+        tracing::warn!(%cell, "an operator accepted that committed records may be lost");
+        self.attribute([cell, ""], Action::AcceptLoss, by);
+        Ok(())
     }
 
-    fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
+    fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError> {
         // This waits for the disk and the network, which the supervisor must not.
         let Surroundings { setup, store, .. } = &self.surroundings;
         match order.step {
@@ -202,7 +213,7 @@ impl Backend for AdminBackend {
             }
             _ => {}
         }
-        let answer = self.order(ORDER_TIME_MAX, |answer| Order::Move(order.clone(), answer))?;
+        let answer = self.order(ORDER_TIME_MAX, |answer| Order::Move(order.clone(), by, answer))?;
         let old_copy = match order.step {
             MoveStep::Prepare => fitness::end_of_copy(store, &order.cell).map_err(refused)?,
             _ => None,
@@ -237,8 +248,17 @@ impl Backend for AdminBackend {
         self.has_heard_other.swap(false, Ordering::Relaxed)
     }
 
-    fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError> {
-        self.order(ORDER_TIME_MAX, |answer| Order::Release(order.clone(), answer))
+    fn release(&self, order: &ReleaseOrder, by: Author) -> Result<(), BackendError> {
+        self.order(ORDER_TIME_MAX, |answer| Order::Release(order.clone(), by, answer))
+    }
+
+    fn note_refused_sign_ins(&self, text: String) -> Result<(), BackendError> {
+        // One chain is enough to bring it to the feed.
+        let setup = self.surroundings.setup.current();
+        let cell = &setup.plant.cells_of(&setup.name).next().ok_or(BackendError::Unavailable)?.name;
+        let id = CellId::of(cell);
+        let note = move |it: &mut Engine, now| it.handle_note(now, id, Topic::SignInRefused, &text);
+        answer(&self.loops.of(cell).with_engine(note))
     }
 
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError> {

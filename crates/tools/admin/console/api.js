@@ -77,6 +77,8 @@ export const key = {
  */
 export async function get(path, signal, body) {
   if ((key.get()?.length ?? 0) > KEY_LENGTH_MAX) throw new Unauthorised("that is too long for a token");
+  // It would let the node sign revisions, so it never leaves the browser.
+  if (key.get()?.includes("qgate_admin_")) throw new Unauthorised("an administrator's token is only for qgate's commands");
   const authorization = `Bearer ${encodeURIComponent(key.get() ?? "")}`;
   const response = await fetch(path, { method: body ? "POST" : "GET", headers: { authorization }, body, signal });
   clockOffsetMs = Date.parse(response.headers.get("date") ?? "") - Date.now() || 0;

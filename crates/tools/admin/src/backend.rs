@@ -22,13 +22,13 @@ pub trait Backend: Send + Sync + 'static {
     fn snapshot(&self) -> Result<Snapshot, BackendError>;
 
     /// Checks, and unless it's a rehearsal accepts, an operator's word that a peer is gone.
-    fn declare_lost(&self, declaration: &Declaration) -> Result<(), BackendError>;
+    fn declare_lost(&self, declaration: &Declaration, by: Author) -> Result<(), BackendError>;
 
     /// Takes an operator's word that a cell is to go on without what its empty disks held.
-    fn accept_loss(&self, cell: &str) -> Result<(), BackendError>;
+    fn accept_loss(&self, cell: &str, by: Author) -> Result<(), BackendError>;
 
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
-    fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError>;
+    fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError>;
 
     /// Where the node knows the plant's cells to be.
     fn roster(&self) -> Result<Roster, BackendError>;
@@ -49,11 +49,23 @@ pub trait Backend: Send + Sync + 'static {
     fn has_heard_of_other_files(&self) -> bool;
 
     /// Takes a cell out of its stations' way until further notice, or ends that.
-    fn release(&self, order: &ReleaseOrder) -> Result<(), BackendError>;
+    fn release(&self, order: &ReleaseOrder, by: Author) -> Result<(), BackendError>;
+
+    /// Tells a chain of requests whose tokens were refused.
+    fn note_refused_sign_ins(&self, text: String) -> Result<(), BackendError>;
 
     /// Answers `GET /audit/ROUTE?QUERY` from the node's data folder. `out` blocks while the client
     /// is slow, and fails once it has gone.
     fn audit(&self, route: &str, query: &str, out: &mut dyn io::Write) -> Result<(), BackendError>;
+}
+
+/// Who gave an order, and why.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Author {
+    /// The name of the token.
+    pub person: String,
+    /// One line.
+    pub reason: String,
 }
 
 /// An operator's word that a node of a cell is gone for good.

@@ -26,7 +26,7 @@ mod snapshot;
 mod tls;
 
 pub use backend::{
-    Backend, BackendError, Declaration, MoveAnswer, Offer, ReleaseOrder, Standing, Taken,
+    Author, Backend, BackendError, Declaration, MoveAnswer, Offer, ReleaseOrder, Standing, Taken,
 };
 pub use client::{Chain, Client, ClientError, Objection};
 pub use histogram::Histogram;

@@ -10,10 +10,12 @@ use qgate_config::Plant;
 
 use crate::{CellSnapshot, ControllerSnapshot, Histogram, LineState, Path, Snapshot};
 
-pub(crate) fn render(snapshot: &Snapshot, plant: &Plant) -> String {
+pub(crate) fn render(snapshot: &Snapshot, plant: &Plant, refused_sign_ins: u64) -> String {
     let mut families = BTreeMap::new();
     let mut node = Scope { families: &mut families, labels: vec![("node", &snapshot.name)] };
     of_node(&mut node, snapshot);
+    let help = "Requests to the admin port with an unknown, revoked or expired token.";
+    node.counter("sign_ins_refused_total", help, refused_sign_ins);
     for cell in &snapshot.cells {
         let mut scope = node.with("cell", &cell.name);
         of_replica(&mut scope, &snapshot.name, cell);

@@ -32,6 +32,6 @@ pub use chain::Chain;
 pub use error::Error;
 pub use location::Location;
 pub use release_file::ReleaseFile;
-pub use serve::{answer, serve};
+pub use serve::{answer, cells_read_by, serve};
 pub use signers::Signers;
 pub use source::Source;

@@ -46,8 +46,30 @@ pub fn serve(
         }
         "export" => export::answer(&source, plant, query, &mut Heartbeat::new(out, SILENCE_MAX)),
         "heads" => witness::answer(&source, query, out),
-        _ => Err(Error::Refused(format!("there is no audit route {route:?}; try log or export"))),
+        _ => Err(no_such_route(route)),
     }
+}
+
+/// The cells of whose records [`serve`] would tell. Heads show no record.
+pub fn cells_read_by(route: &str, query: &str) -> Result<Vec<String>, Error> {
+    match route {
+        "search" | "feed" => Ok(Request::from_url_query(query)?.cells.into_keys().collect()),
+        "export" => {
+            let fields: Vec<(String, String)> =
+                serde_urlencoded::from_str(query).map_err(|it| Error::Refused(it.to_string()))?;
+            Ok(fields
+                .into_iter()
+                .filter(|(name, _)| name == "cell")
+                .map(|(_, cell)| cell)
+                .collect())
+        }
+        "heads" => Ok(Vec::new()),
+        _ => Err(no_such_route(route)),
+    }
+}
+
+fn no_such_route(route: &str) -> Error {
+    Error::Refused(format!("there is no audit route {route:?}; try log or export"))
 }
 
 /// Answers `query` over HTTP, which has no second stream for notes. Unless the query is `partial`,

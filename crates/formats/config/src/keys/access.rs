@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use sha2::{Digest, Sha256};
 
-use super::tokens::SHARED_ADMIN;
+use super::tokens::{SHARED_ADMIN, SHARED_READER};
 use super::{
-    Folder, KeyError, PUBLIC, SECRET, Token, TokenRole, Tokens, from_hex, random, read, read_own,
+    Folder, KeyError, PUBLIC, SECRET, Token, TokenRole, TokenSecret, Tokens, from_hex, random,
+    read, read_own,
 };
 use crate::Plant;
 
@@ -59,7 +60,7 @@ impl AccessKeys {
             role.load_hash(plant).map(|hash| (role, Token::shared(name, may, hash)))
         };
         let admin = entry(Role::Admin, SHARED_ADMIN, TokenRole::Admin)?;
-        let shared = [admin, entry(Role::Read, "read", TokenRole::Auditor)?];
+        let shared = [admin, entry(Role::Read, SHARED_READER, TokenRole::Auditor)?];
         Ok(Self { shared, named: Tokens::load(plant)? })
     }
 
@@ -90,6 +91,13 @@ impl AccessKeys {
         let token = self.find(presented)?;
         self.shared.iter().find(|(_, shared)| shared == token).map(|&(role, _)| role)
     }
+}
+
+/// The hall to which this user's token is limited, as far as the key folder knows.
+pub fn hall_of_own_token(plant: &Plant) -> Option<String> {
+    let own = TokenSecret::personal().map(|own| own.bearer());
+    let presented = own.or_else(|| Role::Read.load_token(plant).ok())?;
+    AccessKeys::load(plant).ok()?.find(&presented)?.hall.clone()
 }
 
 /// Makes a new key for `role`, and returns the files that it wrote.

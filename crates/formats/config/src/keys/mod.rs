@@ -33,7 +33,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub use access::{AccessKeys, Role, replace_access_key};
+pub use access::{AccessKeys, Role, hall_of_own_token, replace_access_key};
 pub use bundle::{Bundle, BundleError};
 pub use catch_up::catch_up;
 pub use known::KnownKeys;
@@ -45,7 +45,7 @@ pub use placement::{MoveOrder, MoveStep, Placement};
 use qgate_durable as durable;
 pub use roster::{Admitted, Device, PendingMove, Roster, RosterError};
 use serde::{Deserialize, Serialize};
-pub use tokens::{Token, TokenRole, TokenSecret, Tokens};
+pub use tokens::{Token, TokenError, TokenRole, TokenSecret, Tokens, make_token, revoke_token};
 
 use crate::{Node, Plant, UnknownNode};
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::str::FromStr;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use jiff::Timestamp;
@@ -9,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::{Folder, KeyError, PUBLIC, PublicKey, SECRET, if_there, random, read, read_own};
-use crate::Plant;
+use crate::{Plant, is_name};
 
 pub(crate) const FILE: &str = "tokens";
 /// The secrets with which the holder of `admin.token` signs, oldest first.
 const SIGNER_FILE: &str = "admin.signer";
 /// What the holder of `admin.token` is called.
 pub(super) const SHARED_ADMIN: &str = "admin";
+/// The same for `read.token`.
+pub(super) const SHARED_READER: &str = "read";
 const HEADING: &str = "# The plant's named tokens. qgate keeps this file; don't edit it.\n";
 const PREFIX: &str = "qgate_";
 const ADMIN_PREFIX: &str = "qgate_admin_";
@@ -70,7 +73,82 @@ pub struct Tokens {
 #[derive(Clone)]
 pub struct TokenSecret(String);
 
+/// Why a token can't be made or revoked.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum TokenError {
+    #[error("{0:?} is no name; use up to 64 letters, digits, hyphens, underscores and dots")]
+    BadName(String),
+    #[error("{0} is the name of a shared token, which `qgate key replace-{0}` ends")]
+    Shared(String),
+    #[error("{0} has a token already; revoke that first")]
+    Exists(String),
+    #[error("this key folder has no token named {0:?}; `qgate token list` shows them")]
+    Unknown(String),
+    #[error("no cell of the plant is in a hall named {0:?}")]
+    UnknownHall(String),
+    #[error("a revision covers the whole plant, so an administrator can't be limited to a hall")]
+    AdminOfHall,
+    #[error("that time has passed")]
+    Expired,
+    #[error(transparent)]
+    Key(#[from] KeyError),
+}
+
+/// Adds a token to the key folder, which keeps only its hash.
+pub fn make_token(
+    plant: &Plant,
+    name: &str,
+    role: TokenRole,
+    hall: Option<String>,
+    expires: Option<Timestamp>,
+) -> Result<TokenSecret, TokenError> {
+    check_name(name)?;
+    match &hall {
+        Some(_) if role == TokenRole::Admin => return Err(TokenError::AdminOfHall),
+        Some(name) if plant.cells.iter().all(|cell| cell.hall != hall) => {
+            return Err(TokenError::UnknownHall(name.clone()));
+        }
+        _ if expires.is_some_and(|end| end <= Timestamp::now()) => return Err(TokenError::Expired),
+        _ => {}
+    }
+    let (mut folder, secret) = (Folder::lock(plant)?, TokenSecret::new(role));
+    let mut tokens = Tokens::load(plant)?;
+    let is_in_use =
+        |it: &Token| it.name.eq_ignore_ascii_case(name) && it.is_valid_at(Timestamp::now());
+    if tokens.iter().any(is_in_use) {
+        return Err(TokenError::Exists(name.into()));
+    }
+    tokens.insert(Token { hall, expires, ..secret.token(name, role) });
+    tokens.save(&mut folder)?;
+    Ok(secret)
+}
+
+/// Revokes in the key folder every token of this name.
+pub fn revoke_token(plant: &Plant, name: &str) -> Result<(), TokenError> {
+    check_name(name)?;
+    let mut folder = Folder::lock(plant)?;
+    let mut tokens = Tokens::load(plant)?;
+    if tokens.end(name) == 0 {
+        return Err(TokenError::Unknown(name.into()));
+    }
+    Ok(tokens.save(&mut folder)?)
+}
+
+fn check_name(name: &str) -> Result<(), TokenError> {
+    match &*name.to_ascii_lowercase() {
+        _ if !is_name(name) => Err(TokenError::BadName(name.into())),
+        shared @ (SHARED_ADMIN | SHARED_READER) => Err(TokenError::Shared(shared.into())),
+        _ => Ok(()),
+    }
+}
+
 impl Token {
+    /// Whether it stands for one person or program, and isn't one that the plant shares.
+    pub fn is_personal(&self) -> bool {
+        ![SHARED_ADMIN, SHARED_READER].contains(&&*self.name)
+    }
+
     pub(super) fn shared(name: &str, role: TokenRole, sha256: [u8; 32]) -> Self {
         let (hall, expires, revoked, key) = Default::default();
         Self { name: name.into(), role, hall, expires, revoked, sha256, key }
@@ -104,7 +182,7 @@ impl Tokens {
 
     /// The same, without those that belong with `admin.token`.
     pub fn personal(&self) -> impl Iterator<Item = &Token> {
-        self.iter().filter(|token| token.name != SHARED_ADMIN)
+        self.iter().filter(|token| token.is_personal())
     }
 
     /// Takes in every token and every revocation of `other`.
@@ -132,10 +210,10 @@ impl Tokens {
         Ok(())
     }
 
-    /// Revokes the tokens of this name, and says how many had yet to be.
+    /// Revokes the tokens of this name, and says how many there are.
     fn end(&mut self, name: &str) -> usize {
-        let live = self.list.iter_mut().filter(|it| it.name == name && !it.revoked);
-        live.map(|token| token.revoked = true).count()
+        let named = self.list.iter_mut().filter(|it| it.name.eq_ignore_ascii_case(name));
+        named.map(|token| token.revoked = true).count()
     }
 
     fn insert(&mut self, token: Token) {
@@ -188,6 +266,15 @@ impl TokenSecret {
     fn derive(&self, purpose: &str) -> Option<[u8; 32]> {
         let seed = self.0.strip_prefix(ADMIN_PREFIX)?;
         Some(Sha256::digest(format!("qgate {purpose} {seed}")).into())
+    }
+}
+
+impl FromStr for TokenRole {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Self, Self::Err> {
+        let role = Self::deserialize(toml::Value::from(word));
+        role.or(Err("write viewer, auditor, operator or admin"))
     }
 }
 

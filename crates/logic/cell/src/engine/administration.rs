@@ -1,11 +1,19 @@
 //! Changes to the plant, and the people behind them.
 
+use qgate_chain::Action;
 use qgate_consensus::{CellId, Journal, Now};
 
 use super::Engine;
 use crate::CellRevision;
 
 impl<J: Journal> Engine<J> {
+    /// Logs an operator's order, with its person, subject and reason, which must fit in a record.
+    pub fn handle_act(&mut self, now: Now, cell: CellId, action: Action, words: [&str; 3]) {
+        self.traffic_by_id(now, cell, |replica, host| {
+            replica.gate.ingress.act(host, action, words)
+        });
+    }
+
     /// Says that this node has a revision on its disk, and runs it.
     pub fn run_revision(&mut self, now: Now, cell: CellId, revision: Box<dyn CellRevision>) {
         self.control(now, cell, |replica, host| {

@@ -7,54 +7,77 @@ use anyhow::{Context, bail};
 use qgate_admin::{Client, ClientError};
 use qgate_config::keys::{self, Tokens};
 use qgate_config::revision::{Revision, RevisionId};
-use qgate_config::{Plant, PlantId};
+use qgate_config::{KeyError, Plant, PlantId};
 
 use super::Standings;
 
-/// The revisions that no other follows, newest first. The key folder takes in their keys, tokens
-/// and revocations. A change to the plant file or the tags needs the user's word in `seen`.
-pub(super) fn take_in(
-    plant: &Plant,
-    client: &Client,
-    standings: &Standings,
-    seen: &[String],
-) -> anyhow::Result<Vec<Revision>> {
-    let base = Revision::of_key_folder(plant)?;
-    let mut holders = BTreeMap::<RevisionId, &str>::new();
-    for (node, standing) in standings {
-        holders.extend(standing.as_ref().ok().and_then(|it| Some((it.revision?, &**node))));
-    }
-    let mut news = Vec::<(Revision, bool)>::new();
-    for (&id, node) in holders.iter().rev() {
-        if !base.iter().chain(news.iter().map(|(it, _)| it)).any(|known| known.covers(&id)) {
-            let fetch = || {
-                let revision = client.revision(node, id)?;
-                let is_genuine = is_genuine(plant, client, node, base.as_ref(), &revision)?;
-                anyhow::Ok((revision, is_genuine))
-            };
-            news.push(fetch().with_context(|| format!("can't fetch revision {id} from {node}"))?);
+/// The key folder's revision, and what has happened on the nodes since.
+pub(super) struct Lineage {
+    base: Option<Revision>,
+    /// The revisions that no other follows, newest first, and whether each [`is_genuine`].
+    news: Vec<(Revision, bool)>,
+}
+
+impl Lineage {
+    pub(super) fn fetch(
+        plant: &Plant,
+        client: &Client,
+        standings: &Standings,
+    ) -> anyhow::Result<Self> {
+        let base = Revision::of_key_folder(plant)?;
+        let mut holders = BTreeMap::<RevisionId, &str>::new();
+        for (node, standing) in standings {
+            holders.extend(standing.as_ref().ok().and_then(|it| Some((it.revision?, &**node))));
         }
+        let mut news = Vec::<(Revision, bool)>::new();
+        for (&id, node) in holders.iter().rev() {
+            if !base.iter().chain(news.iter().map(|(it, _)| it)).any(|known| known.covers(&id)) {
+                let fetch = || {
+                    let revision = client.revision(node, id)?;
+                    let is_genuine = is_genuine(plant, client, node, base.as_ref(), &revision)?;
+                    anyhow::Ok((revision, is_genuine))
+                };
+                news.push(
+                    fetch().with_context(|| format!("can't fetch revision {id} from {node}"))?,
+                );
+            }
+        }
+        Ok(Self { base, news })
     }
 
-    let tags =
-        plant.tags.as_deref().map(qgate_config::read_limited).transpose().unwrap_or_default();
-    let own = [Some((plant.fingerprint(), tags)), base.as_ref().and_then(meaning)];
-    let is_unseen = |(revision, is_genuine): &&(Revision, bool)| {
-        let changes_nothing =
-            *is_genuine && meaning(revision).is_some_and(|it| own.contains(&Some(it)));
-        !changes_nothing && !seen.contains(&revision.id().to_string())
-    };
-    if news.iter().any(|it| is_unseen(&it)) {
-        bail!(look_again(base.as_ref(), &news));
+    /// Fails if somebody has changed the plant file or the tags, and that revision isn't among `seen`.
+    pub(super) fn require_seen(&self, plant: &Plant, seen: &[String]) -> anyhow::Result<()> {
+        let Self { base, news } = self;
+        let tags =
+            plant.tags.as_deref().map(qgate_config::read_limited).transpose().unwrap_or_default();
+        let own = [Some((plant.fingerprint(), tags)), base.as_ref().and_then(meaning)];
+        let is_unseen = |(revision, is_genuine): &&(Revision, bool)| {
+            let changes_nothing =
+                *is_genuine && meaning(revision).is_some_and(|it| own.contains(&Some(it)));
+            !changes_nothing && !seen.contains(&revision.id().to_string())
+        };
+        if news.iter().any(|it| is_unseen(&it)) {
+            bail!(look_again(base.as_ref(), news));
+        }
+        Ok(())
     }
 
-    let genuine = news.iter().filter_map(|(revision, is_genuine)| is_genuine.then_some(revision));
-    // The newest goes first, since it knows which shared tokens have been replaced.
-    genuine.chain(&base).try_for_each(|revision| keys::catch_up(plant, revision))?;
-    let base = base.filter(|base| !news.iter().any(|(it, _)| it.follows(&base.id())));
-    let mut heads = Vec::from_iter(news.into_iter().chain(base.map(|base| (base, true))));
-    heads.sort_by_key(|(revision, is_genuine)| (*is_genuine, revision.id().number));
-    Ok(heads.into_iter().rev().map(|(revision, _)| revision).collect())
+    /// Has the key folder take in all keys, tokens and revocations.
+    pub(super) fn teach(&self, plant: &Plant) -> Result<(), KeyError> {
+        let genuine =
+            self.news.iter().filter_map(|(revision, is_genuine)| is_genuine.then_some(revision));
+        // The newest goes first, since it knows which shared tokens have been replaced.
+        genuine.chain(&self.base).try_for_each(|revision| keys::catch_up(plant, revision))
+    }
+
+    /// The revisions whose place the next one takes, with its parent first.
+    pub(super) fn heads(self) -> Vec<Revision> {
+        let Self { base, news } = self;
+        let base = base.filter(|base| !news.iter().any(|(it, _)| it.follows(&base.id())));
+        let mut heads = Vec::from_iter(news.into_iter().chain(base.map(|base| (base, true))));
+        heads.sort_by_key(|(revision, is_genuine)| (*is_genuine, revision.id().number));
+        heads.into_iter().rev().map(|(revision, _)| revision).collect()
+    }
 }
 
 /// The revisions that some chain goes by, and that nobody has, as after a restore from old backups.

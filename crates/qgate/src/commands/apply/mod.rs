@@ -15,6 +15,7 @@ use qgate_config::{Plant, PlantId};
 
 use self::delivery::Delivery;
 pub(super) use self::delivery::{abridged, by_cause};
+use self::lineage::Lineage;
 
 /// Each node's answer, by its name.
 type Standings = BTreeMap<String, Result<Standing, ClientError>>;
@@ -49,7 +50,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::signer(&keys::with_keyed_nodes(&plant))
         .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
     let standings = client.standings();
-    let earlier = lineage::take_in(&plant, &client, &standings, &args.after)?;
+    let lineage = Lineage::fetch(&plant, &client, &standings)?;
+    lineage.require_seen(&plant, &args.after)?;
+    lineage.teach(&plant)?;
+    let earlier = lineage.heads();
     let lost = lineage::lost(&standings, &earlier, &args.after)?;
     // It holds a connection to each node, and lacks the keys that have just been taken in.
     drop(client);
@@ -69,6 +73,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         delivery.begin().context("nothing changed")?;
     }
     delivery.finish()
+}
+
+/// Has the key folder take in the keys and tokens of other administrators' revisions.
+pub(super) fn catch_up(plant: &Plant) -> anyhow::Result<()> {
+    if Revision::of_key_folder(plant)?.is_some() {
+        let client = Client::signer(&keys::with_keyed_nodes(plant))?;
+        let standings = client.standings();
+        ensure!(standings.values().any(Result::is_ok), "no node answers");
+        Lineage::fetch(plant, &client, &standings)?.teach(plant)?;
+    }
+    Ok(())
 }
 
 /// Every node, or those that hold or are to hold a cell of `hall`.

@@ -35,7 +35,7 @@ use crate::event_loop::Surroundings;
 use crate::history::HistoryServices;
 use crate::loops::Loops;
 use crate::order::Order;
-use crate::rule_notes::{NotedRules, topic_of};
+use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{self, Listener, Room};
 use crate::{Engine, Error, Options, path_checks, peer_port, revisions, roster};
@@ -189,12 +189,18 @@ impl Supervisor {
                     }
                     self.backend.set_reload_error(error);
                 }
-                Ok(Order::Move(order, answer)) => drop(answer.send(moves::obey(&mut self, order))),
-                Ok(Order::Release(order, answer)) => {
-                    drop(answer.send(releases::obey(&mut self, &order)))
+                Ok(Order::Move(order, by, answer)) => {
+                    drop(answer.send(moves::obey(&mut self, order, by)))
+                }
+                Ok(Order::Release(order, by, answer)) => {
+                    drop(answer.send(releases::obey(&mut self, &order, by)))
                 }
                 Ok(Order::Consider(offer, answer)) => {
                     drop(answer.send(changes::consider(&mut self, offer)))
+                }
+                Ok(Order::Attribute([cell, subject], action, by, done)) => {
+                    self.attribute([&cell, &subject], action, by);
+                    _ = done.send(Ok(()));
                 }
                 Ok(Order::Mark(cells, _done)) => births::mark(&self, &cells),
                 Ok(Order::Hear(peer, roster)) => births::hear(&mut self, &peer, &roster),
@@ -329,27 +335,23 @@ impl Supervisor {
     /// Gives the loop a plan, and closes what the plan leaves out.
     fn run_plan(&mut self, mut plan: LoopPlan, listeners: Listeners) {
         let Surroundings { setup, addresses, store, .. } = &self.surroundings;
-        self.owed_notes.keep(store, &mut plan);
+        let notes = plan
+            .cells
+            .iter_mut()
+            .map(|it| (&*it.cell.name, it.restored.is_some(), std::mem::take(&mut it.rule_notes)));
+        let due = self.owed_notes.keep(store, &plan.setup.name, notes);
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
         addresses
             .release(plan.cells.iter().filter(|it| it.released_since.is_some()).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
-        let take_notes =
-            |it: &mut CellPlan| (it.cell.name.clone(), std::mem::take(&mut it.rule_notes));
-        let notes = Vec::from_iter(plan.cells.iter_mut().map(take_notes));
         let new = plan.setup.clone();
         self.loops.apply(plan, || {
             if let Some(revision) = &new.revision {
                 revisions::give(&self.loops, &new, (revision, &new.file), Engine::run_revision);
             }
+            owed_notes::send(&self.loops, due);
         });
-        for (cell, texts) in notes.into_iter().filter(|(_, texts)| !texts.is_empty()) {
-            let id = CellId::of(&cell);
-            self.loops.of(&cell).with_engine(move |engine, now| {
-                texts.iter().for_each(|text| engine.handle_note(now, id, topic_of(text), text));
-            });
-        }
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);
     }

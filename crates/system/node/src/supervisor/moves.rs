@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use qgate_admin::{BackendError, MoveAnswer};
+use qgate_admin::{Author, BackendError, MoveAnswer};
 use qgate_cell::{CellId, Parting};
-use qgate_chain::Members;
+use qgate_chain::{Action, Members};
 use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 
 use super::Supervisor;
@@ -23,7 +23,11 @@ const QUEUE_TIME: Duration = Duration::from_secs(3);
 const ABSENCE_MAX: Duration = Duration::from_secs(5);
 
 /// Carries out one order of `qgate move`, and says where the cell is.
-pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer, BackendError> {
+pub(crate) fn obey(
+    node: &mut Supervisor,
+    order: MoveOrder,
+    by: Author,
+) -> Result<MoveAnswer, BackendError> {
     let MoveOrder { cell, placement, step } = order;
     let (id, failed) = (CellId::of(&cell), |error: Error| BackendError::Failed(error.to_string()));
     follow_engine(node);
@@ -54,10 +58,12 @@ pub(crate) fn obey(node: &mut Supervisor, order: MoveOrder) -> Result<MoveAnswer
         MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {
             setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
+            let subject = format!("{old},{new}");
             let asked = event_loop
                 .with_engine(move |engine, now| engine.replace_member(now, id, &old, &new));
             let answer = asked.recv().or(Err(BackendError::Unavailable))?;
             answer.map_err(|error| BackendError::Refused(error.to_string()))?;
+            node.attribute([&cell, &subject], Action::Move, by);
         }
         MoveStep::Retire { logged_term } => {
             if setup.roster.placement(&cell).is_some_and(|it| !it.has(&setup.name)) {

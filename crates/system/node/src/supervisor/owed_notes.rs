@@ -1,21 +1,26 @@
-//! Keeps each note about the station rules in the data folder, until the chain has it.
+//! Keeps each note about the station rules or an operator's order in the data folder, until the
+//! chain has it.
 //!
-//! New rules apply at once, and their note needs a quorum. The node may stop in between.
+//! Both take effect at once, and their note needs a quorum. The node may stop in between.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fmt::Write as _;
+use std::fmt::{self, Write as _};
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
+use qgate_admin::Author;
 use qgate_audit::Source;
 use qgate_cell::CellId;
-use qgate_chain::{Record, Topic};
+use qgate_chain::{Act, Action, Record, Topic};
+use qgate_config::is_name;
+use qgate_config::revision::check_reason;
 use qgate_durable as durable;
 use qgate_store::Store;
 
 use super::Supervisor;
-use crate::command::LoopPlan;
+use crate::loops::Loops;
+use crate::rule_notes::topic_of;
 
 const FILE: &str = "rules.owed";
 /// A node that catches up doesn't read all that it has missed. A note further back is logged again.
@@ -28,7 +33,53 @@ pub(super) struct OwedNotes(BTreeMap<String, Owed>);
 struct Owed {
     /// None of the notes lies before this index.
     from: u64,
-    texts: VecDeque<String>,
+    notes: VecDeque<Note>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Note {
+    Text(Topic, String),
+    /// With its person, subject and reason.
+    Act(Action, [String; 3]),
+}
+
+/// Notes for the engine, by cell.
+pub(super) type Due = Vec<(String, Vec<Note>)>;
+
+impl Supervisor {
+    /// Has the chain of `cell` say who gave an order, and why.
+    pub(super) fn attribute(&mut self, [cell, subject]: [&str; 2], action: Action, by: Author) {
+        let note = Note::Act(action, [by.person, subject.to_owned(), by.reason]);
+        let store = &self.surroundings.store;
+        // A command repeats its order if it hears no answer.
+        if self.owed_notes.0.get(cell).and_then(|owed| owed.notes.back()) != Some(&note) {
+            self.owed_notes.of(store, cell).push_back(note.clone());
+            self.owed_notes.save(store.dir());
+            send(&self.loops, vec![(cell.to_owned(), vec![note])]);
+        }
+    }
+}
+
+impl Note {
+    /// Reads one as it is displayed. No note about the rules has a tab.
+    fn parse(text: &str) -> Option<Self> {
+        let [action, person, subject, reason] = Vec::from_iter(text.splitn(4, '\t'))[..] else {
+            return Some(Self::Text(topic_of(text), text.to_owned()));
+        };
+        let action = Action::ALL.into_iter().find(|it| it.name() == action)?;
+        let fits =
+            is_name(person) && subject.len() <= u8::MAX.into() && check_reason(reason).is_ok();
+        fits.then(|| Self::Act(action, [person, subject, reason].map(String::from)))
+    }
+}
+
+impl fmt::Display for Note {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(_, text) => f.write_str(text),
+            Self::Act(action, words) => write!(f, "{}\t{}", action.name(), words.join("\t")),
+        }
+    }
 }
 
 impl OwedNotes {
@@ -38,50 +89,58 @@ impl OwedNotes {
         let mut notes = Self::default();
         for line in String::from_utf8_lossy(&file.bytes).lines().filter(|it| !it.contains('\0')) {
             if let [cell, from, text] = Vec::from_iter(line.splitn(3, ' '))[..]
-                && let Ok(from) = from.parse()
+                && let (Ok(from), Some(note)) = (from.parse(), Note::parse(text))
             {
-                let new = Owed { from, texts: VecDeque::new() };
-                notes.0.entry(cell.to_owned()).or_insert(new).texts.push_back(text.to_owned());
+                let new = Owed { from, notes: VecDeque::new() };
+                notes.0.entry(cell.to_owned()).or_insert(new).notes.push_back(note);
             }
         }
         Ok(notes)
     }
 
-    /// Keeps the notes of `plan`, and adds those that an earlier run of a cell left unlogged.
-    pub(super) fn keep(&mut self, store: &Store, plan: &mut LoopPlan) {
-        let mut has_changed = false;
-        for cell in &mut plan.cells {
-            let (name, is_opened) = (&cell.cell.name, cell.restored.is_some());
-            has_changed |= is_opened && self.strike_logged(store, &plan.setup.name, name);
-            if !cell.rule_notes.is_empty() {
-                let new = || Owed { from: chain_len(store, name), texts: VecDeque::new() };
-                self.0
-                    .entry(name.clone())
-                    .or_insert_with(new)
-                    .texts
-                    .extend(cell.rule_notes.clone());
+    /// Keeps each cell's new notes about the rules. It returns them, and for a cell that is being
+    /// opened also those that an earlier run left unlogged.
+    pub(super) fn keep<'a>(
+        &mut self,
+        store: &Store,
+        node: &str,
+        cells: impl Iterator<Item = (&'a str, bool, Vec<String>)>,
+    ) -> Due {
+        let (mut has_changed, mut due) = (false, Due::new());
+        for (cell, is_opened, texts) in cells {
+            has_changed |= is_opened && self.strike_logged(store, node, cell);
+            let mut notes =
+                Vec::from_iter(texts.into_iter().map(|it| Note::Text(topic_of(&it), it)));
+            if !notes.is_empty() {
+                self.of(store, cell).extend(notes.clone());
                 has_changed = true;
             }
-            if let Some(owed) = self.0.get(name).filter(|_| is_opened) {
-                cell.rule_notes = owed.texts.clone().into();
+            if let Some(owed) = self.0.get(cell).filter(|_| is_opened) {
+                notes = owed.notes.clone().into();
             }
+            due.extend((!notes.is_empty()).then(|| (cell.to_owned(), notes)));
         }
         if has_changed {
             self.save(store.dir());
         }
+        due
+    }
+
+    fn of(&mut self, store: &Store, cell: &str) -> &mut VecDeque<Note> {
+        let new = || Owed { from: chain_len(store, cell), notes: VecDeque::new() };
+        &mut self.0.entry(cell.to_owned()).or_insert_with(new).notes
     }
 
     /// Forgets the notes that `cell`'s chain now has, and says whether there were any.
     fn strike_logged(&mut self, store: &Store, node: &str, cell: &str) -> bool {
         let Some(owed) = self.0.get_mut(cell) else { return false };
-        let topics = [Topic::Started, Topic::RulesChanged];
-        let Ok((logged, end)) = own_notes(store, node, cell, &topics, owed.from) else {
+        let Ok((logged, end)) = own_notes(store, node, cell, owed.from) else {
             return false;
         };
-        let before = owed.texts.len();
-        logged.iter().for_each(|text| drop(owed.texts.pop_front_if(|first| first == text)));
+        let before = owed.notes.len();
+        logged.iter().for_each(|note| drop(owed.notes.pop_front_if(|first| first == note)));
         owed.from = owed.from.max(end);
-        let left = owed.texts.len();
+        let left = owed.notes.len();
         if left == 0 {
             self.0.remove(cell);
         }
@@ -90,13 +149,29 @@ impl OwedNotes {
 
     fn save(&self, data: &Path) {
         let mut lines = String::new();
-        for (cell, Owed { from, texts }) in &self.0 {
-            texts.iter().for_each(|text| _ = writeln!(lines, "{cell} {from} {text}"));
+        for (cell, Owed { from, notes }) in &self.0 {
+            notes.iter().for_each(|note| _ = writeln!(lines, "{cell} {from} {note}"));
         }
         let fill = |file: &mut fs::File| file.write_all(lines.as_bytes());
         if let Err(error) = durable::replace(&data.join(FILE), durable::ORDINARY, fill) {
-            tracing::warn!("can't keep the notes about the station rules: {error}");
+            tracing::warn!("can't keep the notes that the chains lack: {error}");
         }
+    }
+}
+
+pub(super) fn send(loops: &Loops, due: Due) {
+    for (cell, notes) in due {
+        let id = CellId::of(&cell);
+        loops.of(&cell).with_engine(move |engine, now| {
+            for note in &notes {
+                match note {
+                    Note::Text(topic, text) => engine.handle_note(now, id, *topic, text),
+                    Note::Act(action, words) => {
+                        engine.handle_act(now, id, *action, words.each_ref().map(String::as_str));
+                    }
+                }
+            }
+        });
     }
 }
 
@@ -117,28 +192,32 @@ pub(super) fn settle(node: &mut Supervisor) {
     }
 }
 
-/// The texts of `node`'s committed notes on `topics` from index `from` on, and the chain's length.
+/// `node`'s committed notes from index `from` on, and the chain's length.
 pub(super) fn own_notes(
     store: &Store,
     node: &str,
     cell: &str,
-    topics: &[Topic],
     from: u64,
-) -> Result<(Vec<String>, u64), qgate_audit::Error> {
+) -> Result<(Vec<Note>, u64), qgate_audit::Error> {
     let chain = Source::of_store(store)?.chain(cell)?;
-    let (end, mut texts) = (chain.range().end, Vec::new());
+    let (end, mut notes) = (chain.range().end, Vec::new());
     let from = from.max(end.saturating_sub(SEARCHED_MAX)).max(chain.range().start);
     for run in chain.walk(from..end) {
         for linked in run?.iter().filter(|linked| linked.index >= from) {
-            if let Record::Note { topic, node: by, text, .. } = linked.record()
-                && topics.contains(&topic)
-                && by == node
-            {
-                texts.push(text.to_owned());
+            match linked.record() {
+                Record::Note { topic, node: by, text, .. } if by == node => {
+                    notes.push(Note::Text(topic, text.to_owned()));
+                }
+                Record::Act(Act { action, node: by, person, subject, reason, .. })
+                    if by == node =>
+                {
+                    notes.push(Note::Act(action, [person, subject, reason].map(String::from)));
+                }
+                _ => {}
             }
         }
     }
-    Ok((texts, end))
+    Ok((notes, end))
 }
 
 fn chain_len(store: &Store, cell: &str) -> u64 {

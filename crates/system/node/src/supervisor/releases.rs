@@ -9,15 +9,15 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use qgate_admin::{BackendError, ReleaseOrder};
+use qgate_admin::{Author, BackendError, ReleaseOrder};
 use qgate_audit::ReleaseFile;
 use qgate_audit::log::Utc;
 use qgate_cell::CellId;
-use qgate_chain::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Topic, WallTime};
+use qgate_chain::{Action, ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Topic, WallTime};
 
 use super::Supervisor;
 use super::drain::drain;
-use super::owed_notes::own_notes;
+use super::owed_notes::{Note, own_notes};
 use crate::{Engine, clock};
 
 const REMINDER_GAP: Duration = Duration::from_secs(RELEASE_REMINDER_SECONDS as u64);
@@ -50,12 +50,20 @@ impl Releases {
 }
 
 /// Carries out an order, or finishes one that failed.
-pub(crate) fn obey(node: &mut Supervisor, order: &ReleaseOrder) -> Result<(), BackendError> {
+pub(crate) fn obey(
+    node: &mut Supervisor,
+    order: &ReleaseOrder,
+    by: Author,
+) -> Result<(), BackendError> {
     let cell = &order.cell;
     if !node.setup().cell_ids().contains(&CellId::of(cell)) {
         return Err(BackendError::Refused(format!("it doesn't guard a cell {cell}")));
     }
-    if order.undo { undo(node, cell) } else { release(node, cell, clock::now().wall) }
+    if order.undo {
+        return undo(node, cell, by);
+    }
+    node.attribute([cell, ""], Action::Release, by);
+    release(node, cell, clock::now().wall)
 }
 
 /// Brings the releases up to date, and tells the chains of them after a start and now and again.
@@ -131,7 +139,7 @@ fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), Bac
     saved.map_err(|error| failed(format!("a restart would end its release: {error}")))
 }
 
-fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
+fn undo(node: &mut Supervisor, cell: &str, by: Author) -> Result<(), BackendError> {
     // A release that the node has only just heard of would otherwise begin after its end.
     adopt_heard(node);
     let give_up_at = Instant::now() + ADOPTION_TIME_MAX;
@@ -139,6 +147,7 @@ fn undo(node: &mut Supervisor, cell: &str) -> Result<(), BackendError> {
         thread::sleep(COMMIT_CHECK_GAP);
     }
     let Some(since) = node.releases.file.since.remove(cell) else { return Ok(()) };
+    node.attribute([cell, ""], Action::Resume, by);
     let text = format!("an operator ended the release that began at {}", Utc(since));
     let ended = commit_resumption(node, cell, text)
         .and_then(|()| node.releases.file.save().map_err(failed))
@@ -194,8 +203,8 @@ fn commit_resumption(node: &Supervisor, cell: &str, text: String) -> Result<(), 
 }
 
 fn has_resumption(node: &Supervisor, cell: &str, from: u64) -> Result<bool, qgate_audit::Error> {
-    let (notes, _) = own_notes(node.store(), &node.setup().name, cell, &[Topic::Resumed], from)?;
-    Ok(!notes.is_empty())
+    let (notes, _) = own_notes(node.store(), &node.setup().name, cell, from)?;
+    Ok(notes.iter().any(|note| matches!(note, Note::Text(Topic::Resumed, _))))
 }
 
 fn failed(error: impl ToString) -> BackendError {

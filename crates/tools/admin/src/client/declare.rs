@@ -52,7 +52,7 @@ impl Client {
     /// must hear it. The third is told so that the chain records the decision in any case.
     pub fn accept_loss(&self, cell: &Cell, incomplete: &[String]) -> Result<(), Objection> {
         let tell = async |node: &String| {
-            let answer = self.dialer.post::<()>(node, "/api/accept-loss", &cell.name).await;
+            let answer = self.order::<()>(node, "/api/accept-loss", &cell.name).await;
             answer.map_err(|error| Objection::Unfinished(node.clone(), error))
         };
         let answers = self.runtime.block_on(join_all(cell.nodes.iter().map(tell)));
@@ -68,7 +68,7 @@ impl Client {
     ) -> Result<(), Objection> {
         let survivors = cell.nodes.iter().filter(|node| **node != word.node);
         let answers = survivors.map(async |node| {
-            let answer = self.dialer.post::<()>(node, "/api/declare-lost", word).await;
+            let answer = self.order::<()>(node, "/api/declare-lost", word).await;
             answer.map_err(|error| objection(node.clone(), error))
         });
         join_all(answers).await.into_iter().collect()

@@ -35,11 +35,16 @@ pub struct Client {
     plant: Arc<Plant>,
     dialer: Dialer,
     runtime: Arc<Detached>,
+    /// Goes with each of an operator's orders.
+    reason: String,
 }
 
 impl Client {
-    /// A client that reads, with the read-only key or failing that the admin key.
+    /// A client that reads, with the user's own token, the read-only key or the admin key.
     pub fn new(plant: &Plant) -> Result<Self, ClientError> {
+        if TokenSecret::personal().is_some() {
+            return Self::admin(plant);
+        }
         let token = Role::Read.load_token(plant);
         let token = token.or_else(|error| Role::Admin.load_token(plant).map_err(|_| error))?;
         Self::with(plant, vec![token])
@@ -47,7 +52,13 @@ impl Client {
 
     /// A client that may also give commands.
     pub fn admin(plant: &Plant) -> Result<Self, ClientError> {
-        Self::with(plant, vec![Role::Admin.load_token(plant)?])
+        let own = TokenSecret::personal().map(|own| Ok(own.bearer()));
+        Self::with(plant, vec![own.unwrap_or_else(|| Role::Admin.load_token(plant))?])
+    }
+
+    /// Has the chain give this `reason` for the client's orders.
+    pub fn because(self, reason: &str) -> Self {
+        Self { reason: reason.to_owned(), ..self }
     }
 
     /// A client that may also apply revisions. It reaches nodes that have yet to hear of new tokens.
@@ -78,12 +89,12 @@ impl Client {
 
     /// Gives one node an order of a move, and returns where that node knows the cell to be.
     pub fn move_cell(&self, node: &str, order: &MoveOrder) -> Result<MoveAnswer, ClientError> {
-        self.runtime.block_on(self.dialer.post(node, "/api/move", order))
+        self.runtime.block_on(self.order(node, "/api/move", order))
     }
 
     /// Gives all of `nodes` an order of `qgate release` at once, and returns their answers.
     pub fn release(&self, nodes: &[String], order: &ReleaseOrder) -> Vec<Result<(), ClientError>> {
-        let answers = nodes.iter().map(|node| self.dialer.post(node, "/api/release", order));
+        let answers = nodes.iter().map(|node| self.order(node, "/api/release", order));
         self.runtime.block_on(join_all(answers))
     }
 
@@ -112,7 +123,22 @@ impl Client {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let plant = Arc::new(plant.clone());
         let dialer = Dialer::new(plant.clone(), credential);
-        Ok(Self { plant, dialer, runtime: Arc::new(Detached(Some(runtime))) })
+        Ok(Self {
+            plant,
+            dialer,
+            runtime: Arc::new(Detached(Some(runtime))),
+            reason: String::new(),
+        })
+    }
+
+    async fn order<T: serde::de::DeserializeOwned>(
+        &self,
+        node: &str,
+        path: &str,
+        order: &impl serde::Serialize,
+    ) -> Result<T, ClientError> {
+        let query = serde_urlencoded::to_string([("reason", &self.reason)]).expect("it is text");
+        self.dialer.post(node, &format!("{path}?{query}"), order).await
     }
 
     fn get_all<T: serde::de::DeserializeOwned>(

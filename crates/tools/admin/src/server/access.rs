@@ -1,28 +1,47 @@
 //! Who is calling, whether they may, and for how long.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use jiff::Timestamp;
-use qgate_config::keys::TokenRole;
+use qgate_config::keys::{Token, TokenRole};
+use qgate_config::{Cell, Plant};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::refusal::Refusal;
 use super::shared::{Channel, Shared};
+use crate::BackendError;
 
 /// How often an open connection's token is compared with the clock.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(1);
+const NEEDS_TOKEN: &str = "this needs the token from read.token, or one of your own";
 
 /// The token with which a connection last asked. An answer may go on for days.
+#[derive(Clone)]
+pub(super) struct Presented {
+    from: IpAddr,
+    token: watch::Sender<Option<String>>,
+}
+
+/// Whose token came with a request. The default is a node, which has no limits.
 #[derive(Clone, Default)]
-pub(super) struct Presented(watch::Sender<Option<String>>);
+pub(super) struct Caller {
+    pub(super) name: String,
+    hall: Option<String>,
+}
 
 impl Presented {
+    pub(super) fn new(from: IpAddr) -> Self {
+        Self { from, token: watch::Sender::default() }
+    }
+
     /// Returns once that token has been revoked or replaced, or has expired.
     pub(super) async fn ended(&self, shared: &Shared) {
         let mut identity = shared.identity.clone();
@@ -33,7 +52,7 @@ impl Presented {
                 .find(presented)
                 .is_some_and(|it| it.is_valid_at(Timestamp::now()))
         };
-        while self.0.borrow().as_ref().is_none_or(is_valid) {
+        while self.token.borrow().as_ref().is_none_or(is_valid) {
             if let Ok(Err(_closed)) = timeout(EXPIRY_CHECK_GAP, identity.changed()).await {
                 return;
             }
@@ -41,38 +60,84 @@ impl Presented {
     }
 }
 
+impl Caller {
+    /// Fails if the caller is limited to a hall that lacks `cell`.
+    pub(super) fn check_cell(&self, plant: &Plant, cell: &str) -> Result<(), Refusal> {
+        match &self.hall {
+            Some(hall) if !self.has_cell(plant, cell) => Err(Refusal(
+                StatusCode::FORBIDDEN,
+                format!("the token of {} is only for the cells of hall {hall}", self.name),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// The same for all the cells of which an audit route would answer.
+    pub(super) fn check_query(
+        &self,
+        plant: &Plant,
+        route: &str,
+        query: &str,
+    ) -> Result<(), Refusal> {
+        if self.hall.is_none() {
+            return Ok(());
+        }
+        let cells = qgate_audit::cells_read_by(route, query).map_err(BackendError::from)?;
+        cells.iter().try_for_each(|cell| self.check_cell(plant, cell))
+    }
+
+    pub(super) fn has_cell(&self, plant: &Plant, cell: &str) -> bool {
+        let is_it = |it: &Cell| it.name.eq_ignore_ascii_case(cell) && it.hall == self.hall;
+        self.hall.is_none() || plant.cells.iter().any(is_it)
+    }
+}
+
 pub(super) async fn authorise(
     State((shared, needed)): State<(Arc<Shared>, TokenRole)>,
-    request: Request,
+    Extension(channel): Extension<Channel>,
+    Extension(connection): Extension<Presented>,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let labels = request.extensions().get::<Channel>().zip(request.extensions().get::<Presented>());
-    let (&channel, Presented(in_use)) = labels.expect("the listener labels requests");
     let presented = request
         .headers()
         .get(header::AUTHORIZATION)
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .map(|(_, presented)| presented.trim());
+        .map(|(_, presented)| presented.trim().to_owned());
     let identity = shared.identity();
     let unauthorised = |reason: &str| Err(Refusal(StatusCode::UNAUTHORIZED, reason.into()));
-    let granted = match (channel, presented.and_then(|it| identity.access.find(it))) {
+    let (granted, caller) = match (channel, presented.as_deref().map(|it| identity.access.find(it)))
+    {
         (Channel::Plain, _) => return unauthorised("this needs https:// and a token"),
-        (Channel::Node, _) => TokenRole::Auditor,
-        (_, None) => return unauthorised("this needs the token from read.token"),
-        (_, Some(token)) if !token.is_valid_at(Timestamp::now()) => {
-            return unauthorised("this token has been revoked, or has expired");
+        (Channel::Node, _) => (TokenRole::Auditor, Caller::default()),
+        (_, None) => return unauthorised(NEEDS_TOKEN),
+        (_, Some(None)) => {
+            shared.sign_ins.refuse(connection.from, "an unknown token".into());
+            return unauthorised(NEEDS_TOKEN);
+        }
+        (_, Some(Some(token))) if !token.is_valid_at(Timestamp::now()) => {
+            let state = if token.revoked { "revoked" } else { "expired" };
+            shared.sign_ins.refuse(connection.from, format!("the {state} token of {}", token.name));
+            return unauthorised(&format!("this token is {state}"));
         }
         // Refused even for reading, so that nobody gets used to putting it in a browser.
-        (Channel::Web, Some(token)) if token.role == TokenRole::Admin => {
+        (Channel::Web, Some(Some(token))) if token.role == TokenRole::Admin => {
             return unauthorised("admin.token is only for qgate's commands; use read.token");
         }
-        (_, Some(token)) => token.role,
+        (_, Some(Some(Token { name, role, hall, .. }))) => {
+            let most = if channel == Channel::Web { TokenRole::Auditor } else { TokenRole::Admin };
+            (most.min(*role), Caller { name: name.clone(), hall: hall.clone() })
+        }
     };
     if granted < needed {
-        return Err(Refusal(StatusCode::FORBIDDEN, "this needs admin.token".into()));
+        let shared =
+            if needed > TokenRole::Auditor { "a command with admin.token" } else { "read.token" };
+        let cure = format!("this needs {shared}, or a token with the role {needed}");
+        return Err(Refusal(StatusCode::FORBIDDEN, cure));
     }
     // A revision that ends its own sender's token is still answered.
-    in_use.send_replace(presented.filter(|_| needed < TokenRole::Admin).map(str::to_owned));
+    connection.token.send_replace(presented.filter(|_| needed < TokenRole::Admin));
+    request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
 }

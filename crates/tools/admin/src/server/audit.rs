@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, RawQuery, Request, State};
 use axum::http::{StatusCode, Version};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::io::{ReaderStream, SyncIoBridge};
 
 use super::NICE_QUERY;
+use super::access::Caller;
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
 use crate::BackendError;
@@ -57,11 +59,14 @@ pub(super) fn fields(address: Option<String>, body: String) -> String {
 
 pub(super) async fn query(
     State(shared): Node,
+    Extension(caller): Extension<Caller>,
     Path(route): Path<String>,
     RawQuery(query): RawQuery,
     body: String,
 ) -> Result<Body, Refusal> {
-    of_backend(&shared, route, fields(query, body)).await
+    let query = fields(query, body);
+    caller.check_query(&shared.identity().plant, &route, &query)?;
+    of_backend(&shared, route, query).await
 }
 
 /// Answers from this node's own folder.

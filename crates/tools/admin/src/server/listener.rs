@@ -53,10 +53,11 @@ pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
 
 async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    let presented = Presented::new(stream.peer_addr()?.ip().to_canonical());
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, stream.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_RECORD] {
-        return http(stream, Channel::Plain, Presented::default(), router).await;
+        return http(stream, Channel::Plain, presented, router).await;
     }
     let mut identity = shared.identity.clone();
     let first = identity.borrow_and_update().clone();
@@ -64,7 +65,6 @@ async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::R
     // A key is checked once for each connection.
     let must_prove_again =
         |new: &Arc<Identity>| channel == Channel::Node && !Arc::ptr_eq(new, &first);
-    let presented = Presented::default();
     tokio::select! {
         biased;
         _ = identity.wait_for(must_prove_again) => Ok(()),

@@ -10,11 +10,13 @@ mod fetching;
 mod identity;
 mod listener;
 mod monitor;
+mod orders;
 mod refusal;
 mod revisions;
 mod routes;
 mod search;
 mod shared;
+mod sign_ins;
 mod survey;
 
 use std::io;
@@ -108,6 +110,7 @@ fn spawn(
         counter: counts::Counter::default(),
         rooms: audit::Rooms::new(),
         tags: Arc::default(),
+        sign_ins: sign_ins::RefusedSignIns::default(),
     });
     thread::Builder::new().name("admin".into()).spawn(move || {
         qgate_priority::lower(NICE_HTTP);
@@ -116,6 +119,7 @@ fn spawn(
                 () = listener::serve(socket, shared.clone()) => {}
                 () = shared.monitor.keep_trends() => {}
                 () = fetching::keep_up(&shared) => {}
+                () = sign_ins::keep_telling(&shared) => {}
                 () = async { while identity.changed().await.is_ok() {} } => {}
             }
         });

@@ -8,15 +8,15 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use qgate_config::keys::{MoveOrder, Roster, TokenRole};
+use qgate_config::keys::{Roster, TokenRole};
 use qgate_config::{Honoured, revision};
 use serde::Deserialize;
 
 use super::access::authorise;
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
-use super::{audit, console, monitor, revisions, search};
-use crate::{Activity, CellSnapshot, Declaration, MoveAnswer, ReleaseOrder, Report, metrics};
+use super::{audit, console, monitor, orders, revisions, search};
+use crate::{Activity, CellSnapshot, Report, metrics};
 
 const BODY_BYTES_MAX: usize = 4 << 10;
 
@@ -29,7 +29,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
     let needs = |role| from_fn_with_state((shared.clone(), role), authorise);
     let long = (DefaultBodyLimit::max(audit::QUERY_BYTES_MAX), from_fn(audit::whole_or_none));
     let large = DefaultBodyLimit::max(revision::BYTES_MAX);
-    let read = Router::new()
+    let state = Router::new()
         .route("/metrics", get(scrape))
         .route("/api/node", get(report))
         .route("/api/node/trend/{cell}", get(trend))
@@ -37,26 +37,29 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node/roster", get(roster))
         .route("/api/node/honoured", get(honoured))
         .route("/api/node/standing", get(revisions::standing))
-        .route("/api/revisions", get(revisions::list))
-        .route("/api/revisions/{id}", get(revisions::one))
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/names", get(console::names))
+        .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
+        .layer(needs(TokenRole::Viewer));
+    let history = Router::new()
+        .route("/api/revisions", get(revisions::list))
+        .route("/api/revisions/{id}", get(revisions::one))
         .route("/api/log", get(search::log).post(search::log).layer(long.clone()))
         .route("/audit/log", get(search::own_log).post(search::own_log).layer(long.clone()))
         .route("/audit/{route}", get(audit::query).post(audit::query).layer(long))
-        .fallback(async || Refusal(StatusCode::NOT_FOUND, "there is no such page".into()))
-        .layer(needs(TokenRole::Auditor));
+        .route_layer(needs(TokenRole::Auditor));
     Router::new()
         .route("/health", get(health))
         .route("/ready", get(ready))
-        .route("/api/move", post(move_cell).layer(needs(TokenRole::Operator)))
-        .route("/api/release", post(release).layer(needs(TokenRole::Operator)))
-        .route("/api/accept-loss", post(accept_loss).layer(needs(TokenRole::Operator)))
-        .route("/api/declare-lost", post(declare_lost).layer(needs(TokenRole::Operator)))
+        .route("/api/move", post(orders::move_cell).layer(needs(TokenRole::Operator)))
+        .route("/api/release", post(orders::release).layer(needs(TokenRole::Operator)))
+        .route("/api/accept-loss", post(orders::accept_loss).layer(needs(TokenRole::Operator)))
+        .route("/api/declare-lost", post(orders::declare_lost).layer(needs(TokenRole::Operator)))
         .route("/api/apply", post(revisions::offer).layer(large).layer(needs(TokenRole::Admin)))
         .merge(console::assets())
-        .merge(read)
+        .merge(history)
+        .merge(state)
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(harden))
         .with_state(shared)
@@ -98,7 +101,11 @@ async fn ready(State(shared): Node, query: Query<ReadyQuery>) -> Result<&'static
 }
 
 async fn scrape(State(shared): Node) -> Result<impl IntoResponse, Refusal> {
-    let text = metrics::render(&*shared.monitor.snapshot().await?, &shared.identity().plant);
+    let text = metrics::render(
+        &*shared.monitor.snapshot().await?,
+        &shared.identity().plant,
+        shared.sign_ins.count(),
+    );
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 
@@ -120,33 +127,4 @@ async fn roster(State(shared): Node) -> Result<Json<Roster>, Refusal> {
 
 async fn honoured(State(shared): Node) -> Result<Json<Honoured>, Refusal> {
     Ok(Json(monitor::call(&shared.backend, |backend| backend.honoured()).await?))
-}
-
-async fn move_cell(
-    State(shared): Node,
-    Json(order): Json<MoveOrder>,
-) -> Result<Json<MoveAnswer>, Refusal> {
-    let obey = move |backend: &dyn crate::Backend| backend.move_cell(&order);
-    Ok(Json(monitor::call(&shared.backend, obey).await?))
-}
-
-async fn release(
-    State(shared): Node,
-    Json(order): Json<ReleaseOrder>,
-) -> Result<Json<()>, Refusal> {
-    let obey = move |backend: &dyn crate::Backend| backend.release(&order);
-    Ok(Json(monitor::call(&shared.backend, obey).await?))
-}
-
-async fn declare_lost(
-    State(shared): Node,
-    Json(declaration): Json<Declaration>,
-) -> Result<Json<()>, Refusal> {
-    let declare = move |backend: &dyn crate::Backend| backend.declare_lost(&declaration);
-    Ok(Json(monitor::call(&shared.backend, declare).await?))
-}
-
-async fn accept_loss(State(shared): Node, Json(cell): Json<String>) -> Result<Json<()>, Refusal> {
-    let accept = move |backend: &dyn crate::Backend| backend.accept_loss(&cell);
-    Ok(Json(monitor::call(&shared.backend, accept).await?))
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{RawQuery, State};
 use axum::response::{IntoResponse, Response};
 use qgate_audit::log::{Labels, Query};
@@ -11,6 +12,7 @@ use qgate_audit::search::{Account, Nodes, Remote};
 use tokio::runtime::Handle;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
+use super::access::Caller;
 use super::audit;
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
@@ -23,33 +25,38 @@ const WARNING_BYTES_MAX: usize = 500;
 /// Answers as `qgate log --plant` does.
 pub(super) async fn log(
     State(shared): Node,
+    Extension(caller): Extension<Caller>,
     RawQuery(query): RawQuery,
     body: String,
 ) -> Result<Response, Refusal> {
     let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
-    answer(&shared, query, |all| all).await
+    answer(&shared, caller, query, |all| all).await
 }
 
 /// Answers from this node's own copy of one cell. The other nodes only say how long that should be.
 pub(super) async fn own_log(
     State(shared): Node,
+    Extension(caller): Extension<Caller>,
     RawQuery(query): RawQuery,
     body: String,
 ) -> Result<Response, Refusal> {
     let query = Query::from_url_query(&audit::fields(query, body)).map_err(BackendError::from)?;
     query.cell.as_ref().ok_or_else(|| BackendError::Refused("name a cell".into()))?;
     let identity = shared.identity();
-    answer(&shared, query, move |all| all.only_on(&identity.node.name)).await
+    answer(&shared, caller, query, move |all| all.only_on(&identity.node.name)).await
 }
 
 /// Searches the copies that `narrow` leaves. The header `qgate-warning` says if the tags are
 /// unreadable.
 async fn answer(
     shared: &Arc<Shared>,
+    caller: Caller,
     query: Query,
     narrow: impl FnOnce(Remote) -> Remote + Send + 'static,
 ) -> Result<Response, Refusal> {
-    let (peers, plant) = (Peers::new(shared, None), shared.identity().plant.clone());
+    let (peers, plant) =
+        (Peers::new(shared, caller.clone(), None), shared.identity().plant.clone());
+    query.cell.iter().try_for_each(|cell| caller.check_cell(&plant, cell))?;
     let (warn, warning) = std::sync::mpsc::channel();
     let tags = shared.tags.clone();
     let body = audit::stream(&shared.rooms.searches, move |out| {
@@ -64,7 +71,8 @@ async fn answer(
             None
         });
         let labels = Labels { plant: Some(&plant), tags: tags.unwrap_or_default() };
-        Ok(qgate_audit::answer(&mut narrow(Remote::new(&plant, peers)?), &query, &labels, out)?)
+        let all = Remote::new(&plant, peers)?.only_cells(|cell| caller.has_cell(&plant, cell));
+        Ok(qgate_audit::answer(&mut narrow(all), &query, &labels, out)?)
     });
     let body = body.await?;
     Ok((warning.try_recv().ok().map(|text| [("qgate-warning", text)]), body).into_response())
@@ -72,20 +80,25 @@ async fn answer(
 
 /// A searcher for the console's counts, for use on a thread that may block.
 pub(super) async fn surveyed(shared: &Arc<Shared>) -> Result<Remote, qgate_audit::Error> {
-    Remote::new(&shared.identity().plant, Peers::new(shared, Some(shared.survey().await)))
+    Remote::new(
+        &shared.identity().plant,
+        Peers::new(shared, Caller::default(), Some(shared.survey().await)),
+    )
 }
 
 /// The plant's nodes as this one reaches them, itself included.
 struct Peers {
     shared: Arc<Shared>,
+    /// The other nodes see only this one's key, so it is checked here.
+    caller: Caller,
     /// Stands in for the nodes' accounts, where it's no matter that it is seconds old.
     survey: Option<Arc<Surveyed>>,
     runtime: Handle,
 }
 
 impl Peers {
-    fn new(shared: &Arc<Shared>, survey: Option<Arc<Surveyed>>) -> Arc<Self> {
-        Arc::new(Self { shared: shared.clone(), survey, runtime: Handle::current() })
+    fn new(shared: &Arc<Shared>, caller: Caller, survey: Option<Arc<Surveyed>>) -> Arc<Self> {
+        Arc::new(Self { shared: shared.clone(), caller, survey, runtime: Handle::current() })
     }
 
     /// Waits for a task. That fails only as the port closes.
@@ -128,6 +141,8 @@ impl Nodes for Peers {
     }
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
+        let plant = self.shared.identity().plant.clone();
+        self.caller.check_query(&plant, route, query).map_err(|refusal| refusal.1)?;
         let (shared, node) = (self.shared.clone(), node.to_owned());
         let (route, query) = (route.to_owned(), query.to_owned());
         // As a task, it is cancelled if the port closes, where a timer polled from here would panic.

@@ -10,6 +10,7 @@ use super::audit::Rooms;
 use super::counts::Counter;
 use super::identity::Identity;
 use super::monitor::Monitor;
+use super::sign_ins::RefusedSignIns;
 use super::survey::{Survey, Surveyed};
 use crate::Backend;
 
@@ -24,6 +25,7 @@ pub(super) struct Shared {
     pub(super) counter: Counter,
     pub(super) rooms: Rooms,
     pub(super) tags: Arc<TagCache>,
+    pub(super) sign_ins: RefusedSignIns,
 }
 
 impl Shared {

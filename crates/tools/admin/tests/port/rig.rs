@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use qgate_admin::{
-    Backend, BackendError, CellSnapshot, ControllerSnapshot, Declaration, Disk, FenceMode,
+    Author, Backend, BackendError, CellSnapshot, ControllerSnapshot, Declaration, Disk, FenceMode,
     LineState, MoveAnswer, NodeKeys, PeerSnapshot, Server, Snapshot,
 };
 use qgate_cell::{CellStatus, Counters, Phase};
@@ -213,11 +213,15 @@ impl Backend for Script {
         Err(BackendError::Unavailable)
     }
 
+    fn note_refused_sign_ins(&self, _: String) -> Result<(), BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
     fn has_heard_of_other_files(&self) -> bool {
         false
     }
 
-    fn declare_lost(&self, word: &Declaration) -> Result<(), BackendError> {
+    fn declare_lost(&self, word: &Declaration, _: Author) -> Result<(), BackendError> {
         if self.refuses_cell.lock().unwrap().as_ref() == Some(&word.cell) && !word.accept_loss {
             return Err(BackendError::Refused("my disk is old".into()));
         }
@@ -225,12 +229,12 @@ impl Backend for Script {
         Ok(())
     }
 
-    fn accept_loss(&self, cell: &str) -> Result<(), BackendError> {
+    fn accept_loss(&self, cell: &str, _: Author) -> Result<(), BackendError> {
         self.declared.lock().unwrap().push(cell.to_owned());
         Ok(())
     }
 
-    fn move_cell(&self, order: &MoveOrder) -> Result<MoveAnswer, BackendError> {
+    fn move_cell(&self, order: &MoveOrder, _: Author) -> Result<MoveAnswer, BackendError> {
         Ok(MoveAnswer {
             placement: order.placement.clone(),
             logged: None,
@@ -243,7 +247,7 @@ impl Backend for Script {
         Ok(Default::default())
     }
 
-    fn release(&self, _: &qgate_admin::ReleaseOrder) -> Result<(), BackendError> {
+    fn release(&self, _: &qgate_admin::ReleaseOrder, _: Author) -> Result<(), BackendError> {
         Ok(())
     }
 

@@ -33,6 +33,12 @@ impl Remote {
         Self { only: Some(node.to_owned()), ..self }
     }
 
+    /// Knows only the cells that are `kept`.
+    pub fn only_cells(mut self, kept: impl Fn(&str) -> bool) -> Self {
+        self.homes.cells.retain(|cell, _| kept(cell));
+        self
+    }
+
     /// Where to read each of `cells`, and how much there is.
     pub(crate) fn standings(&self, cells: &[&str]) -> BTreeMap<String, Standing> {
         let mut standings = self.homes.standings(&*self.nodes, cells);

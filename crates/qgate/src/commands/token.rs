@@ -1,0 +1,110 @@
+//! `qgate token`
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use jiff::{Span, Timestamp, Unit, Zoned};
+use qgate_audit::log::Time;
+use qgate_config::Plant;
+use qgate_config::keys::{self, Token, TokenRole, TokenSecret, Tokens};
+
+/// Give a person or a program a token of its own, revoke one, or list them
+///
+/// A change takes effect with the next `qgate apply`. The holder enters the token in the console,
+/// or puts it in QGATE_TOKEN for qgate's commands.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token and print it. It is stored nowhere
+    New {
+        /// The plant file
+        plant: PathBuf,
+        /// The person or program, as the chain is to name it
+        name: String,
+        /// A viewer sees state and metrics, an auditor also the log. An operator also releases and
+        /// moves cells and accepts losses, and an admin also signs revisions
+        #[arg(long)]
+        role: TokenRole,
+        /// Limit it to the logs and the cells of this hall
+        #[arg(long, value_name = "H")]
+        hall: Option<String>,
+        /// When it stops working: after a time such as 90d or 8h, or at one such as 2027-06-30
+        #[arg(long, value_name = "WHEN", value_parser = expiry)]
+        expires: Option<Timestamp>,
+    },
+    /// End a token for good
+    Revoke {
+        /// The plant file
+        plant: PathBuf,
+        /// Its name
+        name: String,
+    },
+    /// List the named tokens
+    List {
+        /// The plant file
+        plant: PathBuf,
+    },
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    match args.action {
+        Action::New { plant, name, role, hall, expires } => {
+            println!("{}", keys::make_token(&up_to_date(&plant)?, &name, role, hall, expires)?);
+            let variable = TokenSecret::VARIABLE;
+            eprintln!(
+                "Give this token to {name}, for {variable}. It works once you have run `qgate apply`."
+            );
+        }
+        Action::Revoke { plant, name } => {
+            keys::revoke_token(&up_to_date(&plant)?, &name)?;
+            println!("The token of {name} goes on working until you run `qgate apply`.");
+        }
+        Action::List { plant } => list(&Tokens::load(&up_to_date(&plant)?)?),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Another administrator may have made or revoked tokens.
+fn up_to_date(file: &Path) -> anyhow::Result<Plant> {
+    let plant = Plant::load(file)?;
+    if let Err(error) = super::apply::catch_up(&plant) {
+        eprintln!("warning: this key folder may lack other administrators' changes: {error:#}");
+    }
+    Ok(plant)
+}
+
+fn list(tokens: &Tokens) {
+    let now = Timestamp::now();
+    let row = |token: &Token| {
+        let state = match token.expires {
+            _ if token.revoked => "revoked".into(),
+            Some(end) if token.is_valid_at(now) => format!("expires {end}"),
+            Some(end) => format!("expired {end}"),
+            None => "valid".into(),
+        };
+        [
+            token.name.clone(),
+            token.role.to_string(),
+            token.hall.clone().unwrap_or("*".into()),
+            state,
+        ]
+    };
+    let titles = ["NAME", "ROLE", "HALL", "STATE"].map(String::from);
+    let rows = Vec::from_iter([titles].into_iter().chain(tokens.personal().map(row)));
+    let [names, halls] =
+        [0, 2].map(|column| rows.iter().map(|row| row[column].len()).fold(0, usize::max));
+    for [name, role, hall, state] in rows {
+        println!("{name:names$}  {role:8}  {hall:halls$}  {state}");
+    }
+}
+
+fn expiry(text: &str) -> Result<Timestamp, String> {
+    let after = |span: Span| Zoned::now().checked_add(span)?.timestamp().round(Unit::Second);
+    let time = text.parse().and_then(after).ok().or_else(|| Some(text.parse::<Time>().ok()?.0));
+    time.ok_or("write it like 90d, 8h, 2027-06-30 or 2027-06-30T18:00:00Z".into())
+}

@@ -1,0 +1,75 @@
+//! An operator's orders. Each comes with a person and a reason, for the chain.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{FromRequestParts, Query};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use qgate_config::keys::MoveOrder;
+use qgate_config::revision::check_reason;
+use serde::Deserialize;
+
+use super::access::Caller;
+use super::monitor::call;
+use super::refusal::Refusal;
+use super::shared::Shared;
+use crate::{Author, Backend, BackendError, Declaration, MoveAnswer, ReleaseOrder};
+
+type Answer<T> = Result<Json<T>, Refusal>;
+
+/// The sender of an order.
+pub(super) struct Operator {
+    shared: Arc<Shared>,
+    caller: Caller,
+    reason: String,
+}
+
+pub(super) async fn move_cell(
+    operator: Operator,
+    Json(order): Json<MoveOrder>,
+) -> Answer<MoveAnswer> {
+    operator.order(order.cell.clone(), move |node, by| node.move_cell(&order, by)).await
+}
+
+pub(super) async fn release(operator: Operator, Json(order): Json<ReleaseOrder>) -> Answer<()> {
+    operator.order(order.cell.clone(), move |node, by| node.release(&order, by)).await
+}
+
+pub(super) async fn declare_lost(operator: Operator, Json(word): Json<Declaration>) -> Answer<()> {
+    operator.order(word.cell.clone(), move |node, by| node.declare_lost(&word, by)).await
+}
+
+pub(super) async fn accept_loss(operator: Operator, Json(cell): Json<String>) -> Answer<()> {
+    operator.order(cell.clone(), move |node, by| node.accept_loss(&cell, by)).await
+}
+
+impl Operator {
+    async fn order<T: Send + 'static>(
+        self,
+        cell: String,
+        obey: impl FnOnce(&dyn Backend, Author) -> Result<T, BackendError> + Send + 'static,
+    ) -> Answer<T> {
+        self.caller.check_cell(&self.shared.identity().plant, &cell)?;
+        let author = Author { person: self.caller.name, reason: self.reason };
+        Ok(Json(call(&self.shared.backend, |backend| obey(backend, author)).await?))
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Operator {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Refusal> {
+        #[derive(Deserialize)]
+        struct Why {
+            reason: Option<String>,
+        }
+        let refuse = |why: String| Refusal(StatusCode::BAD_REQUEST, why);
+        let Query(Why { reason }) =
+            Query::try_from_uri(&parts.uri).map_err(|it| refuse(it.body_text()))?;
+        let reason = reason.filter(|it| !it.is_empty()).unwrap_or("no reason given".into());
+        check_reason(&reason).map_err(|error| refuse(error.to_string()))?;
+        let caller = parts.extensions.remove().expect("the request has been authorised");
+        Ok(Self { shared: shared.clone(), caller, reason })
+    }
+}

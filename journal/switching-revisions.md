@@ -1,0 +1,41 @@
+# One set of rules for each write
+
+## The problem
+Three nodes take up a revision at three moments, and a paused or cut-off node much later. Each judged its own stations, so a laptop that had been shut out
+could still write through the node that lagged. The chain could not say which rules a write had come under.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Each node switches when it applies the `revision` record | A write that it judged just before can land after the record, so this isn't exact. |
+| Each write carries the revision that judged it, and the leader drops a mismatch | Exact and cheap. But every write in flight at the switch is lost, in every cell, and so is every write through a node that can't run the revision. |
+| The same, but the leader judges a mismatch again | No needless loss. But the mark must be set where the request is judged and survive every queue up to the proposal. |
+| The leader judges every write again (kept) | No mark, and no change to a write's path or its record. It costs one look-up by host, and nothing in a plant without stations or revisions. |
+
+Only the last was built, since the others fail the requirement or only add to it.
+
+The leader also corrects the station's name and the `denied` flag in the record. It can't undo a refusal, because the arrival node has already told the station.
+Such a write is logged as `revised`, so that `denied` always means that the chain's own rules forbid it.
+
+## When the leader logs a revision
+Logging it as soon as the leader runs it is simplest. But if that leader then dies, the other two have a record of rules that neither has, and one fault stops the cell.
+Waiting for all three would let one dead node hold back a revocation. So it waits for two, and any majority then has a copy.
+
+A leader without the rules drops writes, since guessing could let through what was revoked. Three things keep that short. The lead is not handed to a node that
+lacks them, a leader that lacks them hands it to one that has them, and a node fetches them by the chain's hash even if it can't run the revision itself.
+
+All copies can be lost, as when a cell is restored from the archive with old bundles. Any later `apply` mends that. If the administrator's key folder is old too,
+`--after` lets a new revision follow one of which only the hash is left. I had missed that case at first, and the cell would have refused writes for good.
+
+## The test
+`crates/qgate/tests/node/switching.rs` has nine stations write through all three nodes, while each revision shuts out another host and renames every station.
+A node is killed, paused or cut off at a random moment of each `apply`. The checker works out each write's verdict and name from the `revision` event before it.
+
+| faults | forwarded | denied | revised | other drops |
+| --- | --- | --- | --- | --- |
+| Kills and pauses, 8 revisions | 3,980 | 698 | 47 | 19 |
+| Cuts, 6 revisions | 3,233 | 332 | 132 | 14 |
+
+## What is left
+Polls are judged only where they arrive. A search still reads every record with the newest tags. `Layout` and `Listing` stay, because a plant may go on with
+files and reloads, and because a node's controllers still change when it takes up a revision and not at the record.
