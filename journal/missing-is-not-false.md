@@ -19,12 +19,15 @@ Each had a proof that no fix exists. The last two assumed that a deletion must g
 The special case for copies of a running node went, with the three functions that served it. A forger who strips the signatures now gets 2 instead of 1, so scripts must take both for an alarm.
 A sealed segment that is cut short still gives 1, since its index is at its end, and a cut one looks like a changed one. A copy is read only up to its first gap, so a rewrite behind that shows only against another copy.
 
+We then copied a busy node's folder 17 times, by `cp`, by a slow `rsync`, and file by file in a random order. Three copies passed, 14 were `NOT PROVED`, and none was `NOT INTACT`.
+The first run of that found a real fault instead: the reader of tails didn't know the blocks of format 5. No test had seen it, since the synthetic chains are of format 1.
+
 ## What an export carries
 | option | verdict |
 | --- | --- |
 | Mark tags and old values as unsigned, as 0.4.0 did | The file still passed with a false value in it. |
 | Have the exporting node sign them | An export from a folder has no key. |
-| Leave them out | Chosen. The reader brings the tags, and the first write to each address shows `?`. Over 250 lines went. |
+| Leave them out | Chosen. The reader brings the tags, and the first write to each address shows `?`. |
 
 Older exports still pass, and their unsigned fields are ignored and named. Failing them would have broken every batch record that a plant has filed. In the new format, any unknown field fails the file, so nobody can add one for a human eye.
 

@@ -1,6 +1,6 @@
 // Fetches the matches of a search, newest first and a page at a time.
 
-import { Explained, get } from "./api.js";
+import { Explained, get, nodeTime } from "./api.js";
 import { toQuery } from "./search-form.js";
 
 /**
@@ -34,7 +34,7 @@ export class Matches {
     const [from, to] = [query.get("from") ?? "", query.get("to") ?? ""];
     const isWhole = from || query.get("cell") || query.has("events") || hasStrangeName(query, names);
     const steps = isWhole ? [] : STEPS_MINUTES;
-    const end = to ? Date.parse(to) : Date.now();
+    const end = to ? Date.parse(to) : nodeTime();
     const edges = [to, ...steps.map((minutes) => new Date(end - 60_000 * minutes).toJSON()), from];
     this.#stretches = edges.slice(1).map((from, i) => ({ from, to: edges[i] }));
   }

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_device_io::unacknowledged_bytes;
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap};
 use reqwest::{StatusCode, Url};
 
 use crate::http;
@@ -155,7 +155,9 @@ fn post(url: &str, text: &[u8]) -> io::Result<()> {
     let client = http::client(&url, NETWORK_TIMEOUT)?;
     let mut request = client.post(url).header(CONTENT_TYPE, "application/x-ndjson");
     if let Ok(credentials) = std::env::var(AUTHORIZATION_VARIABLE) {
-        request = request.header(AUTHORIZATION, credentials);
+        // Only this call replaces the header that a password in the URL has made.
+        let credentials = credentials.parse().map_err(io::Error::other)?;
+        request = request.headers(HeaderMap::from_iter([(AUTHORIZATION, credentials)]));
     }
     let status = request.body(text.to_vec()).send().map_err(http::cause)?.status();
     let kind = match status {
