@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use qgate_consensus::{Connectivity, Fitness, Health, PEERS, PeerIndex, RETRY_GAP, third};
+use qgate_consensus::{Cable, Connectivity, Fitness, Health, PEERS, PeerIndex, RETRY_GAP, third};
 
 /// Fewer requests a second than this aren't worth moving the lead for.
 const LOAD_MIN: u32 = 20;
@@ -67,6 +67,7 @@ enum Reason {
     IsFirst,
     /// Nearly all requests arrive there, and would no longer have to be relayed.
     HasTheStations,
+    HasASoundCable,
     HasABetterDisk,
     ReachesMoreControllers,
     /// It alone can reach both other nodes.
@@ -113,8 +114,12 @@ fn reason_for(cell: &Situation, peer: PeerIndex, follower: &Follower) -> Option<
         None
     } else if ours.fitness == Fitness::SlowDisk && theirs.connectivity >= Connectivity::Both {
         Some(Reason::HasABetterDisk)
-    } else if cell.since_handover < HANDOVER_GAP {
+    } else if cell.since_handover < HANDOVER_GAP
+        || theirs.cable == Cable::Bad && ours.cable != Cable::Bad
+    {
         None
+    } else if is_steady && (ours.cable, theirs.cable) == (Cable::Bad, Cable::Sound) {
+        Some(Reason::HasASoundCable)
     } else if is_steady && !cell.is_move_costly && cell.load.draws_the_lead_to(peer) {
         Some(Reason::HasTheStations)
     } else if is_steady
@@ -137,7 +142,7 @@ impl Situation {
     }
 
     fn puts_off(&self, reason: Reason) -> bool {
-        self.has_long_write && reason <= Reason::HasTheStations
+        self.has_long_write && reason <= Reason::HasASoundCable
             || self.has_slow_request
                 && self
                     .leaving_for
@@ -175,6 +180,7 @@ mod tests {
             rank,
             fitness: Fitness::Fit,
             connectivity: Connectivity::Steady,
+            cable: Cable::Sound,
             has_leader: true,
             bridges: false,
             lacks_source: false,

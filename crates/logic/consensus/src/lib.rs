@@ -35,4 +35,4 @@ pub use qgate_types::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, thi
 pub use qgate_types::{Fifo, InlineFifo};
 pub use qgate_types::{Instant, Now, drift, micros};
 pub use report::{DeclareError, MoveError, Parting, Past, Phase};
-pub use status::{Connectivity, ControllerSet, Fitness, Health, Status};
+pub use status::{Cable, Connectivity, ControllerSet, Fitness, Health, Status};

@@ -125,6 +125,8 @@ pub struct Health {
     pub fitness: Fitness,
     /// The state of its links.
     pub connectivity: Connectivity,
+    /// Whether its own cable loses packets.
+    pub cable: Cable,
     /// Whether it has a leader to send requests to.
     pub has_leader: bool,
     /// The sender hears the third node, which has no leader.
@@ -165,6 +167,17 @@ pub enum Connectivity {
     Both,
     /// Both links are likely to stay up.
     Steady,
+}
+
+/// What a node's lost packets say of its own cable, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cable {
+    /// Both of its links keep losing packets.
+    Bad,
+    /// There is too little evidence either way.
+    Doubtful,
+    /// One of its links has lost nothing for a minute.
+    Sound,
 }
 
 /// Controllers by their place in the plant file. Past 64 they share bits, which at worst moves

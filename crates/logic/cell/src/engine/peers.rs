@@ -68,6 +68,11 @@ impl<J: Journal> Engine<J> {
         self.review_all();
     }
 
+    /// Reports, once a second, how many packets have so far been lost on the way to a peer.
+    pub fn handle_link_losses(&mut self, now: Instant, peer: PeerId, packets: u64) {
+        self.host.link_mut(peer).handle_losses(now, packets);
+    }
+
     /// Appends a packet for `peer` to `out` if one is due, and says whether it did. Call it
     /// whenever the connection is up and has room; what isn't asked for stays in the engine.
     pub fn poll_packet(&mut self, now: Now, peer: PeerId, out: &mut Vec<u8>) -> bool {

@@ -11,7 +11,7 @@ mod report;
 use qgate_chain::{Members, Topic};
 use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
-    CONNECT_TIME, CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PEERS,
+    CONNECT_TIME, Cable, CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PEERS,
     PeerId, PeerIndex, Phase, Priority, RETRY_GAP, Restored, Status, third,
 };
 use qgate_prefetch::prefetch_all;
@@ -582,6 +582,7 @@ impl Replica {
             rank: self.consensus.rank(),
             fitness,
             connectivity,
+            cable: Cable::behind(PEERS.map(|peer| host.link(self.consensus.peer_id(peer)))),
             has_leader: route.has_leader(),
             bridges: third_is_stranded
                 && route.term_at(peer).is_some()

@@ -1,9 +1,11 @@
 //! Three engines that guard a hall in one thread, with no disk, network or controller.
 
+#![allow(dead_code, reason = "each test program uses a part")]
+
 use std::time::Duration;
 
 use qgate_cell::{
-    Accepts, CellConfig, ControllerConfig, ControllerId, Dispatch, Engine, Event, Identity,
+    Accepts, CellConfig, CellId, ControllerConfig, ControllerId, Dispatch, Engine, Event, Identity,
     Instant, NoDisk, Now, Reply, Request, Restored, Ticket, Timing, WriteResult,
 };
 
@@ -86,6 +88,24 @@ impl Hall {
             (0..3).filter(|&peer| peer != node).for_each(|peer| self.send_packets(node, peer));
             self.engines[node].handle_replies_sent();
         }
+    }
+
+    /// Lets a second pass, by the end of which each link has lost `packets(from, to)` in all.
+    pub(crate) fn pass_a_second(&mut self, packets: impl Fn(usize, usize) -> u64) {
+        (0..1_000_000 / TURN.as_micros()).for_each(|_| self.turn());
+        for (from, engine) in self.engines.iter_mut().enumerate() {
+            for to in (0..3).filter(|&to| to != from) {
+                let peer = engine.add_peer(NODES[to]);
+                engine.handle_link_losses(self.now.instant, peer, packets(from, to));
+            }
+        }
+    }
+
+    /// How many cells the first node leads, and the sum of all cells' terms.
+    pub(crate) fn leads_and_terms(&self) -> (usize, u64) {
+        let status = |cell| self.engines[0].cell_status(CellId::of(&config(cell).name)).unwrap();
+        let leads = (0..CELLS).filter(|&it| status(it).leader.as_deref() == Some(NODES[0]));
+        (leads.count(), (0..CELLS).map(|it| status(it).term).sum())
     }
 
     fn handle_events(&mut self, node: usize) {

@@ -11,6 +11,7 @@
 mod clock;
 mod lease;
 mod liveness;
+mod losses;
 mod names;
 mod outbox;
 mod stream;
@@ -24,6 +25,7 @@ use serde::Serialize;
 
 use self::lease::Lease;
 use self::liveness::Liveness;
+use self::losses::Losses;
 use self::names::Names;
 use self::outbox::Outbox;
 pub use self::stream::Awaited;
@@ -47,6 +49,7 @@ pub struct Link {
     pub outgoing: OutgoingStream,
     /// The stream of those that the peer leads.
     pub incoming: IncomingStream,
+    losses: Losses,
     /// It goes before whatever the listed cells have to say.
     outbox: Outbox,
     /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
@@ -84,6 +87,7 @@ impl Link {
             names: Names::default(),
             outgoing: OutgoingStream::default(),
             incoming: IncomingStream::default(),
+            losses: Losses::default(),
             outbox: Outbox::default(),
             urgent: true,
             sent_at: Instant::default(),

@@ -25,6 +25,8 @@ use crate::{Engine, clock};
 
 /// How long a replaced connection is still read. The peer uses it until it has the new one too.
 const RETIREMENT: Duration = Duration::from_secs(1);
+/// How often the engine hears of lost packets.
+const COUNT_GAP: Duration = Duration::from_secs(1);
 /// No more packets are added to one send once it is this long.
 const SEND_BYTES_MAX: usize = 256 << 10;
 
@@ -45,6 +47,7 @@ pub(super) struct Peer {
     error: Option<String>,
     /// Those of the connections before `current`.
     earlier_packets: Packets,
+    count_at: Instant,
     down_log: Throttle,
     /// The log says that the link is down, so it should also say when it's up.
     logged_down: bool,
@@ -64,6 +67,7 @@ impl Peer {
             plant: None,
             error: None,
             earlier_packets: Packets::default(),
+            count_at: Instant::default(),
             down_log: Throttle::default(),
             logged_down: true,
         }
@@ -172,6 +176,14 @@ impl Peer {
     pub(super) fn write(&mut self, engine: &mut Engine, now: Now, out: &mut Vec<u8>) {
         self.retired.take_if(|(channel, _)| channel.send(now.instant, &[]).is_err());
         let Some(channel) = &mut self.current else { return };
+        if now.instant >= self.count_at {
+            self.count_at = now.instant + COUNT_GAP;
+            engine.handle_link_losses(
+                now.instant,
+                self.id,
+                (self.earlier_packets + channel.packets()).lost,
+            );
+        }
         out.clear();
         while channel.has_room()
             && out.len() < SEND_BYTES_MAX
