@@ -88,14 +88,15 @@ impl Deliveries {
     /// Takes the counts that the kernel has just given.
     pub(crate) fn handle_state(&mut self, socket: &mut impl Socket, state: &TcpState) {
         self.repeats = state.repeats;
-        let Some(now) = self.has_sent().then(|| socket.instant()) else { return };
+        let mut known = None;
+        let mut now = || *known.get_or_insert_with(|| socket.instant());
         while let Some(it) = self.sent.front() {
             let due = it.answered_at + DELAY_MAX;
-            // What was never repeated arrived at once, however late this node looks.
-            let was_prompt = it.repeats == state.repeats || now - state.since_acknowledged < due;
             let delivery = match it.end <= state.bytes_acknowledged {
-                true if was_prompt => Delivery::Delivered,
-                false if now < due => return,
+                // What was never repeated arrived at once, however late this node looks.
+                true if it.repeats == state.repeats => Delivery::Delivered,
+                true if now() - state.since_acknowledged < due => Delivery::Delivered,
+                false if now() < due => return,
                 _ => Delivery::Undelivered,
             };
             self.verdicts.push((it.ticket, delivery));

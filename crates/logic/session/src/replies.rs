@@ -2,6 +2,7 @@
 //!
 //! A reply is framed only as it leaves. Until then a further request can still take it back.
 
+use std::cmp::Reverse;
 use std::io;
 
 use qgate_modbus::{Frame, HEADER_LEN};
@@ -106,7 +107,9 @@ impl Replies {
         let Self { ring, deliveries, ready, unsent, kept_back, .. } = self;
         let mut unread = None;
         if ring.goes_by_order() {
-            ready.sort_by_key(|it| std::cmp::Reverse(ring.age(it.ticket.number)));
+            ready.sort_unstable_by_key(|it| {
+                (Reverse(ring.age(it.ticket.number)), it.told == Told::Sequel)
+            });
         }
         ready.retain(|&Ready { ticket, told, ref pdu, at }| {
             let Ticket { transaction, unit, .. } = ticket;

@@ -20,7 +20,7 @@ pub(crate) fn slewed_now() -> Now {
     with_wall_time(slewed_instant())
 }
 
-fn slewed_instant() -> Instant {
+pub(crate) fn slewed_instant() -> Instant {
     qgate_tally::Step::ClockRead.count();
     let now = clock_gettime(ClockId::Monotonic);
     Instant(now.tv_sec as u64 * NANOS_PER_SECOND + now.tv_nsec as u64)

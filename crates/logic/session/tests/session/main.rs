@@ -1,5 +1,6 @@
 //! Drives sessions with real bytes, on a socket and a clock that the tests control.
 
+mod costs;
 mod deliveries;
 mod frames;
 mod ids;

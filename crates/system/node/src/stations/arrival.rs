@@ -128,9 +128,9 @@ impl Stamps {
 /// Bounds on how many microseconds the wall clock is ahead of `CLOCK_MONOTONIC`. The two are slewed
 /// alike, so only a step changes that.
 fn wall_offset() -> (i64, i64) {
-    let (first, second) = (clock::slewed_now(), clock::slewed_now());
+    let (first, second) = (clock::slewed_now(), clock::slewed_instant());
     let offset_from = |instant: Instant| first.wall.0 - (instant.0 / 1000) as i64;
-    (offset_from(second.instant) - 1, offset_from(first.instant) + 1)
+    (offset_from(second) - 1, offset_from(first.instant) + 1)
 }
 
 #[cfg(test)]

@@ -92,3 +92,26 @@ impl Socket for StationSocket {
         probe.probe()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A session compares this count with its own, so the handshake must not be in it.
+    #[test]
+    fn the_kernel_counts_just_the_acknowledged_bytes_and_keeps_that_through_a_reset() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let station = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut socket = StationSocket::new(TcpStream::from_std(listener.accept().unwrap().0));
+        assert_eq!(socket.send(&[0; 12]).unwrap(), 12);
+        while socket.unacknowledged() > 0 {
+            std::thread::yield_now();
+        }
+        socket2::SockRef::from(&station).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(station);
+        while socket.state().is_established {
+            std::thread::yield_now();
+        }
+        assert_eq!(socket.state().bytes_acknowledged, 12);
+    }
+}

@@ -1,0 +1,49 @@
+//! What a request may cost its session.
+
+use qgate_session::{Arrived, Scratch, Taken};
+use qgate_types::Reply;
+
+use crate::rig::{Rig, SETTINGS, both_clocks, command, poll};
+
+const REQUESTS: u16 = 20_000;
+
+/// How many allocations and looks at the socket a flood takes once every queue has grown.
+fn costs(id_of: fn(u16) -> u16, depth: usize, has_slow_poll: bool) -> (u64, u32) {
+    let (mut rig, mut scratch, mut open) = (Rig::new(SETTINGS), Scratch::default(), Vec::new());
+    if has_slow_poll {
+        rig.ask(&poll(u16::MAX, 9));
+    }
+    let frame = |it| if it % 5 == 0 { command(id_of(it), it as u8) } else { poll(id_of(it), 1) };
+    let frames = Vec::from_iter((0..2 * REQUESTS).map(frame));
+    let mut flood = |rig: &mut Rig, frames: &[Vec<u8>]| {
+        for batch in frames.chunks(depth) {
+            batch.iter().for_each(|it| rig.send(it));
+            let (now, Rig { session, wire, .. }) = (both_clocks(rig.wire.now), &mut *rig);
+            let take = |it: Arrived<'_>| {
+                open.push((it.ticket, Reply::Answer(it.pdu.into())));
+                if it.ticket.function == 3 { Taken::Poll } else { Taken::Write }
+            };
+            session.read(now, wire, &mut scratch, take).unwrap();
+            open.drain(..).for_each(|(ticket, it)| session.handle_reply(now.instant, ticket, it));
+            session.write(wire).unwrap();
+            assert!(wire.sent.drain(..).eq(batch.iter().flatten().copied()));
+        }
+    };
+    let (first, second) = frames.split_at(REQUESTS.into());
+    flood(&mut rig, first);
+    rig.wire.looks = 0;
+    (allocation_counter::measure(|| flood(&mut rig, second)).count_total, rig.wire.looks)
+}
+
+#[test]
+fn a_flood_allocates_nothing_and_seldom_asks_the_kernel() {
+    for id_of in [|it| it, |_| 7] {
+        for (depth, has_slow_poll) in [(1, false), (40, false), (40, true)] {
+            let (allocations, looks) = costs(id_of, depth, has_slow_poll);
+            assert!(
+                allocations == 0 && looks < u32::from(REQUESTS) / 100,
+                "{allocations}, {looks}"
+            );
+        }
+    }
+}
