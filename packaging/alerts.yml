@@ -305,7 +305,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} refused its plant file, or has another than its peers"
-          action: Give every node the same correct file, and reload them.
+          action: Run qgate status for the cause, and then qgate apply.
 
       - alert: QgateNodeHasOldFiles
         expr: qgate_files_time_seconds unless on (job, part, digest) topk by (job, part) (1, qgate_files_time_seconds)

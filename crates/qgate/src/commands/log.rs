@@ -94,7 +94,7 @@ fn tell_of_new_cells(file: &Path, mut known: BTreeSet<String>) {
 /// A searcher that asks the plant's nodes, or just `node`.
 pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote> {
     let mut remote = Remote::new(plant, Arc::new(Client::new(plant)?))?;
-    if let Some(hall) = qgate_config::keys::hall_of_own_token(plant) {
+    if let Some(hall) = qgate_config::keys::own_token(plant).and_then(|token| token.hall) {
         let is_in_hall =
             |cell: &str| plant.cell(cell).is_some_and(|it| it.hall.as_ref() == Some(&hall));
         eprintln!("note: your token is only for the cells of hall {hall}");

@@ -88,9 +88,7 @@ fn print(revision: &Revision) {
 
 fn write(revision: &Revision, folder: &Path) -> anyhow::Result<()> {
     ensure!(folder.read_dir().map_or(0, Iterator::count) == 0, "it isn't empty");
-    revision.files().write(folder)?;
-    let plant = revision.plant()?;
-    revision.save_in_key_folder(&Plant { keys: folder.join(&plant.keys), ..plant })?;
+    revision.write_out(folder)?;
     println!("Wrote the files of revision {} in {}.", revision.id(), folder.display());
     Ok(())
 }

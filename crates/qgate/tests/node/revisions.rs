@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use qgate_admin::{Client, Offer};
 use qgate_config::keys::{Bundle, TokenSecret};
@@ -11,7 +12,7 @@ use qgate_config::{OnDrop, Plant, PlantId};
 use qgate_plant::Signal;
 
 use crate::office::{Office, Ran, listed};
-use crate::rig::{eventually, write};
+use crate::rig::{Running, eventually, write};
 
 const LAPTOP: &str = "127.0.9.1";
 const TWO_HALLS: &str = "--cells 2 --halls 2 --controllers 1";
@@ -301,4 +302,19 @@ fn included_files_and_defaults_travel_in_bundles_and_revisions() {
     office.qgate("apply plant.toml --reason hall").succeeds();
     assert!(is_denied(&office, 2));
     office.qgate("revisions plant.toml 1").ends(0, "==> halls/h1.toml <==");
+}
+
+#[test]
+fn an_apply_that_is_killed_at_any_moment_can_be_run_again() {
+    let office = Office::start_for(TWO_HALLS, |_| {});
+    let started = Instant::now();
+    office.apply("first").succeeds();
+    let whole = started.elapsed();
+    for number in 2..10 {
+        office.set_scale(&number.to_string());
+        let apply = Running(office.command("apply plant.toml --reason next").spawn().unwrap());
+        thread::sleep(whole.mul_f64(fastrand::f64()));
+        drop(apply);
+        office.apply("next").ends(0, &format!("6 of 6 nodes run revision {number}."));
+    }
 }

@@ -201,6 +201,36 @@ fn a_node_that_cannot_run_a_revision_lets_nothing_past_it_even_as_the_leader() {
 }
 
 #[test]
+fn a_node_that_cannot_fetch_the_chains_revision_leaves_the_lead_to_another() {
+    let mut office = Office::start(|plant| set_rules(plant, 1));
+    // One of the three is the first in the order of succession, and wins the election.
+    for behind in 0..3 {
+        office.rig.cluster.nodes[behind].kill();
+        office.set_scale(&format!("1{behind}"));
+        office.apply("next").ends(1, "2 of 3");
+        office.shell(&format!(
+            "for file in data/*/revisions/00000{}-*; do mv $file $file.hidden; done",
+            behind + 1
+        ));
+        office.rig.cluster.nodes[behind].start().unwrap();
+        office.rig.cluster.wait_until_ready().unwrap();
+        let leader = office.rig.leader();
+        assert_ne!(leader, behind);
+        office.rig.cluster.nodes[leader].kill();
+        let third = Some(office.name(3 - leader - behind));
+        office.rig.await_snapshot(behind, |it| {
+            it.cells[0].status.writable && it.cells[0].status.leader == third
+        });
+        office.rig.station_at(HOSTS[0], behind, 0).set(behind as u16);
+
+        office.shell("for file in data/*/revisions/*.hidden; do mv $file ${file%.hidden}; done");
+        office.rig.cluster.nodes[leader].start().unwrap();
+        office.await_revisions(&[behind as u64 + 1; 3]);
+        office.rig.cluster.wait_until_ready().unwrap();
+    }
+}
+
+#[test]
 fn a_chain_whose_revision_is_lost_takes_no_write_until_an_administrator_goes_on() {
     let mut office = Office::start(|plant| set_rules(plant, 1));
     office.apply("first").succeeds();

@@ -93,11 +93,11 @@ impl AccessKeys {
     }
 }
 
-/// The hall to which this user's token is limited, as far as the key folder knows.
-pub fn hall_of_own_token(plant: &Plant) -> Option<String> {
-    let own = TokenSecret::personal().map(|own| own.bearer());
-    let presented = own.or_else(|| Role::Read.load_token(plant).ok())?;
-    AccessKeys::load(plant).ok()?.find(&presented)?.hall.clone()
+/// The token with which this user reads, if the key folder knows it.
+pub fn own_token(plant: &Plant) -> Option<Token> {
+    let own =
+        TokenSecret::personal().or_else(|| Some(Role::Read.load_token(plant).ok()?.into()))?;
+    AccessKeys::load(plant).ok()?.find(&own.bearer()).cloned()
 }
 
 /// Makes a new key for `role`, and returns the files that it wrote.

@@ -33,7 +33,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub use access::{AccessKeys, Role, hall_of_own_token, replace_access_key};
+pub use access::{AccessKeys, Role, own_token, replace_access_key};
 pub use bundle::{Bundle, BundleError};
 pub use catch_up::catch_up;
 pub use known::KnownKeys;

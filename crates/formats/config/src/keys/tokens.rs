@@ -269,6 +269,12 @@ impl TokenSecret {
     }
 }
 
+impl From<String> for TokenSecret {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
 impl FromStr for TokenRole {
     type Err = &'static str;
 

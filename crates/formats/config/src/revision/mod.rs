@@ -256,11 +256,31 @@ impl Revision {
 
     /// Reads and checks its plant file. The paths in the result are those of [`Self::files`].
     pub fn plant(&self) -> Result<Plant, PlantError> {
+        Ok(Plant { keys: KEYS.into(), ..self.plant_as_written()? })
+    }
+
+    /// Makes `folder` a place to work in, as if this revision had been applied from there.
+    pub fn write_out(&self, folder: &Path) -> Result<(), RevisionError> {
+        let (keys, mut files) = (self.plant_as_written()?.keys, Files::default());
+        if !stays_inside(&keys) {
+            return Err(RevisionError::Damaged);
+        }
+        for (path, contents) in self.files.iter() {
+            files.insert(
+                path.strip_prefix(KEYS).map_or(path.into(), |name| keys.join(name)),
+                contents,
+            );
+        }
+        files.insert(keys.join(Self::FILE), self.packed());
+        files.write(folder).map_err(at(folder))
+    }
+
+    fn plant_as_written(&self) -> Result<Plant, PlantError> {
         let read = |path: &Path| {
             let missing = || io::Error::new(io::ErrorKind::NotFound, "the revision lacks it");
             self.files.text(path).ok_or_else(missing)
         };
-        Ok(Plant { keys: KEYS.into(), ..Plant::load_with(Path::new(PLANT_FILE), &read)? })
+        Plant::load_with(Path::new(PLANT_FILE), &read)
     }
 
     /// Its named tokens.

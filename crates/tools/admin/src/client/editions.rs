@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use qgate_config::revision::Revision;
-use qgate_config::{Edition, Honoured, Plant, Revoked};
+use qgate_config::{Edition, Honoured, Plant, Revoked, keys};
 
 use super::{Client, ClientError};
 use crate::{Overview, Reports};
@@ -19,6 +19,7 @@ impl Client {
         let Ok(own) = Edition::load(&self.plant) else { return };
         let revision = Revision::of_key_folder(&self.plant).ok().flatten().map(|it| it.id());
         overview.add_editions(&own, revision, reports);
+        let is_shared = keys::own_token(&self.plant).is_some_and(|token| !token.is_personal());
         // One node answers for all that have the same files.
         let mut by_files = HashMap::<_, Revoked>::new();
         for (node, report) in reports {
@@ -34,7 +35,8 @@ impl Client {
                     };
                     by_files.entry(files).or_insert(revoked).clone()
                 }
-                Err(error) if error.is_token_refused() => {
+                // It has another shared token, and can't be asked which.
+                Err(error) if error.is_token_refused() && is_shared => {
                     Revoked { token: true, ..Revoked::default() }
                 }
                 _ => continue,

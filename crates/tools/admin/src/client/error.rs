@@ -32,13 +32,15 @@ pub enum ClientError {
 const TOKEN_REFUSED: &str = "it doesn't accept ours";
 
 impl ClientError {
-    pub(super) fn token_refused() -> Self {
-        Self::Distrust(TOKEN_REFUSED.into())
+    pub(super) fn token_refused(reason: &str) -> Self {
+        // The node says more only if it knows the token.
+        let state = reason.strip_prefix("this token is").map(|state| format!(", which is{state}"));
+        Self::Distrust(format!("{TOKEN_REFUSED}{}", state.unwrap_or_default()))
     }
 
     /// Whether the node proved its key, and then refused the token.
     pub fn is_token_refused(&self) -> bool {
-        matches!(self, Self::Distrust(why) if why == TOKEN_REFUSED)
+        matches!(self, Self::Distrust(why) if why.starts_with(TOKEN_REFUSED))
     }
 }
 

@@ -180,16 +180,17 @@ impl Dialer {
         };
         // A node that refuses a long request may hang up before the sender has heard why.
         let first = self.accepted().get(node).copied().unwrap_or(0);
+        let mut answer = Err(ClientError::token_refused(""));
         for place in [first].into_iter().chain((0..tokens.len()).filter(|&it| it != first)) {
             let Some(token) = tokens.get(place) else { break };
             let request = request().header(header::AUTHORIZATION, format!("Bearer {token}"));
-            let answer = Self::send_once(client, request, body.clone()).await;
+            answer = Self::send_once(client, request, body.clone()).await;
             if !answer.as_ref().is_err_and(ClientError::is_token_refused) {
                 self.accepted().insert(node.to_owned(), place);
                 return answer;
             }
         }
-        Err(ClientError::token_refused())
+        answer
     }
 
     fn accepted(&self) -> MutexGuard<'_, HashMap<String, usize>> {
@@ -209,7 +210,7 @@ impl Dialer {
         }
         let reason = String::from_utf8_lossy(&read(body).await?).trim().to_owned();
         Err(match status {
-            StatusCode::UNAUTHORIZED => ClientError::token_refused(),
+            StatusCode::UNAUTHORIZED => ClientError::token_refused(&reason),
             _ if status.is_client_error() => ClientError::Refused(reason),
             _ => ClientError::Failed(reason),
         })

@@ -47,13 +47,14 @@ impl Client {
         }
         let token = Role::Read.load_token(plant);
         let token = token.or_else(|error| Role::Admin.load_token(plant).map_err(|_| error))?;
-        Self::with(plant, vec![token])
+        Self::with(plant, vec![TokenSecret::from(token).bearer()])
     }
 
     /// A client that may also give commands.
     pub fn admin(plant: &Plant) -> Result<Self, ClientError> {
-        let own = TokenSecret::personal().map(|own| Ok(own.bearer()));
-        Self::with(plant, vec![own.unwrap_or_else(|| Role::Admin.load_token(plant))?])
+        let own = TokenSecret::personal().map(Ok);
+        let token = own.unwrap_or_else(|| Role::Admin.load_token(plant).map(Into::into))?;
+        Self::with(plant, vec![token.bearer()])
     }
 
     /// Has the chain give this `reason` for the client's orders.
