@@ -25,3 +25,5 @@ These were weighed by reasoning.
 
 ## What it can't know
 An acknowledgement doesn't show that the program read the answer. A station that has timed out on a slow device has its answer `Delivered` all the same, and its retry runs, as on a direct connection.
+
+When a floating address moves, a busy connection is closed as its last answer leaves. That answer is `Undelivered` unless its acknowledgement is already there, although it most likely arrives.

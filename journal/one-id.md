@@ -44,3 +44,19 @@ These ran once each on real nodes, with default settings and one id, except that
 | The same with 0.5 s, which is under `timeout_ms` | 10 of 12 | 8 of 12, and two closes |
 | A cut of 0.6 s under a connection's first answer | Confirmed | Reset, and the retry gets silence. It ran once. |
 | Writes on a timer, of which one is dropped | The next confirms it. | The same |
+
+Twelve stations of four kinds then wrote for 50 s, while one or two nodes were paused for up to 1.3 s, about 27 times. Each tried a write three times. That was one run with silence for drops and one with exceptions, on a busy machine.
+
+| | release 0.4.0 | this rule |
+| --- | --- | --- |
+| Confirmations taken for another write's | 21 and 334 | 0 and 0 |
+| Writes that were taken for refused, and ran | 31 | 0 |
+| Commands that ran twice | 0 and 3 | 0 and 0 |
+| Writes confirmed to the pipelines under one id | 5,291 and 11,651 | 13,451 and 13,438 |
+
+We had expected the closes to cost those pipelines answers. They gain, since a close comes sooner than a timeout.
+A first attempt put all stations on one host, where they shared their ids. Commands of stations without ids then ran twice: 3 on release 0.4.0 with silence, and 3 and 17 here. That fits bug 91, in which other bytes under an id end a resend's protection.
+
+## What we got wrong
+- The sort of waiting replies allocated for pipelines of over 20. `a_flood_allocates_nothing_and_seldom_asks_the_kernel` found that.
+- The case of bug 320 failed once, and looked like a fault of the new rule. Under load it failed 6 of 40 runs, and 4 of 40 on release 0.4.0. The node had confirmed the write within 11 ms, before its pause took hold.

@@ -13,7 +13,7 @@ Only a frame that directly followed its original counted as a retry. Any other l
 A frame with the bytes of the last unanswered request under its id is a retry, wherever it stands.
 
 ## Test
-The case `pipelined_retry_gets_no_answer` fails without the fix and passes with it.
+The case `pipelined_retry_gets_no_answer` fails without the fix and passes with it. `a_retry_in_a_pipeline_is_answered` covers the rule.
 
 ## Cost
 None.
