@@ -38,6 +38,8 @@ const TURNS_WITHOUT_REST_MAX: u32 = 16;
 #[derive(Debug)]
 pub struct Pace {
     deadline: Duration,
+    /// How many busy connections are many.
+    many: usize,
     cores: CoreUse,
     /// Until when several connections count as busy at once, and until when many do.
     several_until: Instant,
@@ -69,7 +71,19 @@ impl Pace {
     /// The pace for a plant with this deadline, on an idle machine.
     pub fn new(deadline: Duration) -> Self {
         let (cores, several_until, many_until, turns_without_rest) = Default::default();
-        Self { deadline, cores, several_until, many_until, turns_without_rest }
+        Self {
+            deadline,
+            many: MANY_CONNECTIONS,
+            cores,
+            several_until,
+            many_until,
+            turns_without_rest,
+        }
+    }
+
+    /// Lets the turns grow long from so many busy connections on.
+    pub fn with_many(self, many: usize) -> Self {
+        Self { many, ..self }
     }
 
     /// Notes how many connections have requests under way. Those of one may be waiting for each other.
@@ -77,7 +91,7 @@ impl Pace {
         if connections > 1 {
             self.several_until = now + self.deadline;
         }
-        if connections >= MANY_CONNECTIONS {
+        if connections >= self.many {
             self.many_until = now + self.deadline;
         }
     }

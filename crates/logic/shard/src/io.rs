@@ -1,12 +1,13 @@
 //! What a shard needs from its machine.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use qgate_cell::{ControllerId, Engine, Event, Instant, Journal, Now, Timing, Urgency};
+use qgate_cell::{ControllerId, Engine, Event, Instant, Journal, Now, Urgency};
 use qgate_device::{SocketId, Sockets};
 use qgate_load::CoreUse;
 
-use crate::Shard;
+use crate::{Network, Shard};
 
 /// A socket that has news. The numbers are slots in the shard's tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +15,23 @@ use crate::Shard;
 pub enum Ready {
     /// One of a line's sockets has had its handshake, bytes, or perhaps its end.
     Line { line: usize, socket: SocketId, is_ending: bool },
+    /// A station has connected to a port.
+    Port(usize),
+    /// Something has happened to a station's connection.
+    Station(usize, StationNews),
+    /// Some machine has answered a ping.
+    PingAnswered,
+}
+
+/// The state of a station's connection. If all are false, it has room for more replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StationNews {
+    /// A read would not block.
+    pub is_readable: bool,
+    /// The station has closed its side.
+    pub hung_up: bool,
+    /// The connection has failed.
+    pub is_broken: bool,
 }
 
 /// How far a piece of work has come. A simulated fault can fall between any two of its steps.
@@ -32,6 +50,8 @@ pub enum Progress {
 pub trait Io<J: Journal> {
     /// What ends the shard, such as a failed disk.
     type Error;
+    /// The stations' sockets.
+    type Network: Network;
 
     /// Reads both clocks.
     fn now(&self) -> Now;
@@ -58,7 +78,10 @@ pub trait Io<J: Journal> {
     fn take_notices(&mut self, engine: &mut Engine<J>) -> Result<Progress, Self::Error>;
 
     /// Does what other threads have asked for.
-    fn take_commands(&mut self, shard: &mut Shard<J>) -> Result<Progress, Self::Error>;
+    fn take_commands(
+        &mut self,
+        shard: &mut Shard<J, Self::Network>,
+    ) -> Result<Progress, Self::Error>;
 
     /// Tells the engine of each address whose standing has changed.
     fn take_standings(&mut self, engine: &mut Engine<J>, now: Now);
@@ -96,29 +119,8 @@ pub trait Io<J: Journal> {
     /// Starts loading what they point to.
     fn prefetch_line_sockets(&self, _line: usize) {}
 
-    /// Reads one turn's worth of the stations' requests.
-    fn read_stations(&mut self, engine: &mut Engine<J>) -> Progress;
-
-    /// Sends the stations' replies.
-    fn write_stations(&mut self, engine: &mut Engine<J>) -> Progress;
-
-    /// Runs the stations' timers.
-    fn time_stations(&mut self, now: Instant, timing: Timing);
-
-    /// Sends the pings and probes that are due.
-    fn watch_stations(&mut self, now: Instant);
-
-    /// How many connections have requests under way.
-    fn busy_stations(&self) -> usize;
-
-    /// Whether the last turn left connections unread, and whether any has input.
-    fn station_input(&self) -> (bool, bool);
-
-    /// When the stations' next timer is due.
-    fn stations_due_at(&self) -> Instant;
-
-    /// Starts loading what the engine's replies will use.
-    fn prefetch_replies(&self, _engine: &Engine<J>) {}
+    /// Pings the peers' machines, and those of these stations.
+    fn ping(&mut self, now: Instant, stations: &[SocketAddr]);
 }
 
 impl Progress {

@@ -1,8 +1,9 @@
 //! One event loop's share of a node: an engine with some of the cells, their stations and their
 //! lines, and the turn that serves them all.
 //!
-//! A [`Shard`] has no I/O or clock of its own. It reaches its machine through [`Io`], which the
-//! node implements with system calls and the simulator with models, so both run the same turn.
+//! A [`Shard`] has no I/O or clock of its own. It reaches its machine through [`Io`] and
+//! [`Network`]. The node implements those with system calls and the simulator with models, so
+//! both run the same turn.
 //!
 //! | module | job |
 //! | --- | --- |
@@ -10,11 +11,15 @@
 //! | `waiting` | The rest and the sleep between two turns |
 //! | `timers` | All that can end a sleep |
 //! | `lines` | Which controller's line is driven next |
+//! | `stations` | The ports and the table of connections, and which request is read next |
 
 #![forbid(unsafe_code)]
 
+pub mod eviction;
 mod io;
 mod lines;
+mod stations;
+pub mod throttle;
 mod timers;
 mod turn;
 mod waiting;
@@ -26,17 +31,22 @@ use qgate_config::Controller;
 use qgate_device::Report;
 use qgate_load::Pace;
 
-pub use self::io::{Io, Progress, Ready};
+pub use self::io::{Io, Progress, Ready, StationNews};
 use self::lines::Lines;
+pub use self::stations::{
+    Advice, Fate, Listener, Network, PortPlan, Room, StationCounts, Stations,
+};
 pub use self::timers::Timer;
 pub use self::turn::Stage;
 use self::turn::Turn;
 use self::waiting::Waiting;
 
 /// An engine, and all that decides when it gets which input.
-pub struct Shard<J: Journal> {
+pub struct Shard<J: Journal, N: Network> {
     /// Its owner gives it cells and orders, in [`Io::take_commands`] or between two turns.
     pub engine: Engine<J>,
+    /// Its owner gives it ports, at the same moments.
+    pub stations: Stations<N>,
     lines: Lines<J>,
     pace: Pace,
     turn: Turn,
@@ -45,10 +55,12 @@ pub struct Shard<J: Journal> {
     is_leaving: bool,
 }
 
-impl<J: Journal> Shard<J> {
-    /// A shard without lines.
-    pub fn new(now: Now, engine: Engine<J>, pace: Pace) -> Self {
+impl<J: Journal, N: Network> Shard<J, N> {
+    /// A shard without lines or ports. Its stations' connections count against the node's `room`.
+    pub fn new(engine: Engine<J>, network: N, room: Room, pace: Pace) -> Self {
+        let now = network.now();
         Self {
+            stations: Stations::new(network, engine.timing().deadline, room),
             engine,
             lines: Lines::new(),
             pace,
@@ -61,7 +73,11 @@ impl<J: Journal> Shard<J> {
 
     /// Keeps lines for exactly these controllers from now on. The engine must have them already,
     /// and must still have the cells of those that go, which hand back what they have in flight.
-    pub fn set_lines(&mut self, io: &mut impl Io<J>, controllers: &[(ControllerId, &Controller)]) {
+    pub fn set_lines(
+        &mut self,
+        io: &mut impl Io<J, Network = N>,
+        controllers: &[(ControllerId, &Controller)],
+    ) {
         let beats = controllers.iter().map(|&(id, _)| self.engine.timing_of(id).beat());
         self.waiting.sleep_max = beats.min().unwrap_or(Duration::MAX);
         self.lines.set_controllers(io, &mut self.engine, controllers);

@@ -2,7 +2,7 @@
 
 use qgate_cell::{Instant, Journal};
 
-use crate::{Io, Shard};
+use crate::{Io, Network, Shard};
 
 /// Something for which a shard must wake although no socket has news.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,17 +15,32 @@ pub enum Timer {
     Peers,
     /// A line's timer.
     Lines,
-    /// A timer of the stations' side.
-    Stations,
+    /// The answers to polls that have gathered.
+    Answers,
+    /// The pause that ends an RTU request.
+    Frame,
+    /// The next pings, if nobody is heard.
+    Pings,
+    /// The probes of the stations' connections.
+    Probes,
 }
 
 impl Timer {
-    const ALL: [Self; 5] = [Self::Sweep, Self::Engine, Self::Peers, Self::Lines, Self::Stations];
+    const ALL: [Self; 8] = [
+        Self::Sweep,
+        Self::Engine,
+        Self::Peers,
+        Self::Lines,
+        Self::Answers,
+        Self::Frame,
+        Self::Pings,
+        Self::Probes,
+    ];
 }
 
-impl<J: Journal> Shard<J> {
+impl<J: Journal, N: Network> Shard<J, N> {
     /// The timer that is due first, and when. That may be in the past.
-    pub fn next_timer(&self, io: &impl Io<J>) -> (Instant, Timer) {
+    pub fn next_timer(&self, io: &impl Io<J, Network = N>) -> (Instant, Timer) {
         let sweep = (self.sweep_at, Timer::Sweep);
         // An engine asks to be woken for every beat, which one without cells can do without.
         if !self.engine.has_cells() {
@@ -34,13 +49,16 @@ impl<J: Journal> Shard<J> {
         Timer::ALL.into_iter().map(|timer| (self.due_at(io, timer), timer)).fold(sweep, Ord::min)
     }
 
-    fn due_at(&self, io: &impl Io<J>, timer: Timer) -> Instant {
+    fn due_at(&self, io: &impl Io<J, Network = N>, timer: Timer) -> Instant {
         match timer {
             Timer::Sweep => self.sweep_at,
             Timer::Engine => self.engine.wake_at(),
             Timer::Peers => io.peers_due_at(&self.engine),
             Timer::Lines => self.lines.wake_at(),
-            Timer::Stations => io.stations_due_at(),
+            Timer::Answers => self.stations.answers_due_at(),
+            Timer::Frame => self.stations.frame_due_at(),
+            Timer::Pings => self.stations.pings_due_at(),
+            Timer::Probes => self.stations.probes_due_at(),
         }
     }
 }

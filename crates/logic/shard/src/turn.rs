@@ -9,7 +9,7 @@ use std::time::Duration;
 use qgate_cell::{Event, Instant, Journal, Now};
 use qgate_load::Gaps;
 
-use crate::{Io, Progress, Shard};
+use crate::{Io, Network, Progress, Shard};
 
 /// How often the shard looks for what has no timer of its own.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
@@ -102,9 +102,9 @@ impl Turn {
     }
 }
 
-impl<J: Journal> Shard<J> {
+impl<J: Journal, N: Network> Shard<J, N> {
     /// Waits until there is something to do, and then does one turn's worth.
-    pub fn turn<I: Io<J>>(&mut self, io: &mut I) -> Result<(), I::Error> {
+    pub fn turn<I: Io<J, Network = N>>(&mut self, io: &mut I) -> Result<(), I::Error> {
         while self.step(io)? == Progress::More {}
         Ok(())
     }
@@ -115,7 +115,7 @@ impl<J: Journal> Shard<J> {
     }
 
     /// Takes the next step, and says whether it has ended the turn.
-    pub fn step<I: Io<J>>(&mut self, io: &mut I) -> Result<Progress, I::Error> {
+    pub fn step<I: Io<J, Network = N>>(&mut self, io: &mut I) -> Result<Progress, I::Error> {
         if self.go_on(io, self.stage())? == Progress::More {
             return Ok(Progress::More);
         }
@@ -123,7 +123,11 @@ impl<J: Journal> Shard<J> {
         Ok(Progress::more_if(self.turn.place > 0))
     }
 
-    fn go_on<I: Io<J>>(&mut self, io: &mut I, stage: Stage) -> Result<Progress, I::Error> {
+    fn go_on<I: Io<J, Network = N>>(
+        &mut self,
+        io: &mut I,
+        stage: Stage,
+    ) -> Result<Progress, I::Error> {
         match stage {
             Stage::Rest => return self.rest(io),
             Stage::Sleep => self.sleep(io)?,
@@ -132,11 +136,21 @@ impl<J: Journal> Shard<J> {
             Stage::ServeBusy | Stage::Serve => return Ok(self.lines.drive(io, &mut self.engine)),
             Stage::Notices => return io.take_notices(&mut self.engine),
             Stage::Commands => return io.take_commands(self),
-            Stage::ReadPeers => return Ok(io.read_peers(&mut self.engine).1),
+            Stage::ReadPeers => {
+                let (has_heard, progress) = io.read_peers(&mut self.engine);
+                if has_heard {
+                    self.stations.handle_peer_heard(io.instant());
+                }
+                return Ok(progress);
+            }
             Stage::Answers => return Ok(self.lines.receive(io, &mut self.engine)),
             Stage::Requests if self.is_leaving => {}
-            Stage::Requests => return Ok(io.read_stations(&mut self.engine)),
-            Stage::Addresses => io.take_standings(&mut self.engine, io.now()),
+            Stage::Requests => return Ok(self.stations.read(&mut self.engine)),
+            Stage::Addresses => {
+                let now = io.now();
+                io.take_standings(&mut self.engine, now);
+                self.stations.report_changes(&mut self.engine, now);
+            }
             Stage::Time => self.handle_time(io),
             Stage::Flush => {
                 if let Some(urgency) = self.engine.poll_flush(self.turn.now) {
@@ -146,14 +160,14 @@ impl<J: Journal> Shard<J> {
             Stage::Events => self.handle_events(io),
             Stage::WritePeers => return Ok(io.write_peers(&mut self.engine)),
             Stage::PollBusy => self.poll_sockets(io)?,
-            Stage::Replies => return Ok(io.write_stations(&mut self.engine)),
-            Stage::Receipts => self.engine.handle_replies_sent(),
+            Stage::Replies => return Ok(self.stations.write()),
+            Stage::Receipts => self.stations.report_replies(&mut self.engine),
             Stage::KeepHouse => self.keep_house(io),
         }
         Ok(Progress::Done)
     }
 
-    fn wake(&mut self, io: &mut impl Io<J>) {
+    fn wake(&mut self, io: &mut impl Io<J, Network = N>) {
         self.end_sleep(io);
         qgate_tally::Step::Turn.count();
         self.turn.began = io.instant();
@@ -161,43 +175,80 @@ impl<J: Journal> Shard<J> {
     }
 
     /// Fits the turn to how the cores are being used, and runs the timers.
-    fn handle_time(&mut self, io: &mut impl Io<J>) {
+    fn handle_time(&mut self, io: &mut impl Io<J, Network = N>) {
         let now = io.now();
-        self.pace.handle_busy(now.instant, io.busy_stations());
+        self.pace.handle_busy(now.instant, self.stations.busy());
         self.pace.handle_cores(io.cores());
         io.set_real_time(self.pace.is_real_time());
         (self.turn.now, self.turn.gaps) = (now, self.pace.gaps(now.instant));
         self.engine.set_poll_gap(self.turn.gaps.poll);
 
-        io.time_stations(now.instant, self.engine.timing());
+        self.stations.handle_time(now.instant, self.engine.timing());
         self.engine.handle_time(now);
         self.lines.handle_time(now.instant);
     }
 
-    fn handle_events(&mut self, io: &mut impl Io<J>) {
+    fn handle_events(&mut self, io: &mut impl Io<J, Network = N>) {
         self.prefetch_for_events(io);
         while let Some(event) = self.engine.poll_event() {
             match event {
                 Event::Attend(controller) => self.lines.attend(controller),
+                Event::Reply { ticket, reply, waited } => {
+                    self.stations.reply(ticket, reply, waited)
+                }
+                Event::Offer(offer) => {
+                    let connection = offer.ticket.connection;
+                    // A holder that leaves by plan reads no more, but keeps the address for its answers.
+                    let is_open = self.stations.is_open(connection)
+                        || (self.stations.waits_at_floating_address(connection))
+                            .is_some_and(|controller| self.engine.is_handing_over(controller));
+                    let reply = self.engine.settle_offer(io.now(), &offer, is_open);
+                    self.stations.reply(offer.ticket, reply, offer.waited);
+                }
+                Event::Sequel { ticket, pdu } => self.stations.reply_again(ticket, &pdu),
+                Event::Serve { controller, epoch } => {
+                    if self.engine.is_handing_over(controller) {
+                        for connection in self.stations.park(controller) {
+                            self.engine.hand_over(io.now(), controller, connection);
+                        }
+                    }
+                    self.stations.serve(controller, epoch);
+                }
+                Event::Adopt { controller, connection } => {
+                    if let Err(error) = self.stations.adopt(controller, &connection) {
+                        let station = connection.station;
+                        tracing::warn!(%station, "can't carry on a peer's connection: {error}");
+                    }
+                }
                 event => io.handle_event(&mut self.engine, event),
             }
         }
     }
 
-    fn prefetch_for_events(&self, io: &impl Io<J>) {
+    fn prefetch_for_events(&self, io: &impl Io<J, Network = N>) {
         for event in self.engine.peek_events() {
-            if let Event::Attend(controller) = *event {
-                self.lines.prefetch(io, controller);
+            match *event {
+                Event::Reply { ticket, .. } => self.stations.prefetch(ticket.connection),
+                Event::Attend(controller) => self.lines.prefetch(io, controller),
+                _ => {}
             }
         }
-        io.prefetch_replies(&self.engine);
+        for event in self.engine.peek_events() {
+            if let Event::Reply { ticket, .. } = event {
+                self.stations.prefetch_for_reply(ticket.connection);
+            }
+        }
     }
 
-    fn keep_house(&mut self, io: &mut impl Io<J>) {
+    fn keep_house(&mut self, io: &mut impl Io<J, Network = N>) {
         let now = self.turn.now.instant;
-        io.watch_stations(now);
+        if let Some(stations) = self.stations.poll_pings(now) {
+            io.ping(now, &stations);
+        }
+        self.stations.probe_paths(io.instant());
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_GAP;
+            self.stations.sweep(now);
             io.sweep(&self.engine, now);
         }
     }

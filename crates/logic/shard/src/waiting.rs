@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_cell::{Journal, Now};
 
-use crate::{Io, Progress, Ready, Shard};
+use crate::{Io, Network, Progress, Ready, Shard};
 
 /// A rest is broken this often for a controller with a long queue. Most take one request at a time.
 const REST_STEP: Duration = Duration::from_micros(200);
@@ -48,12 +48,12 @@ impl Waiting {
     }
 }
 
-impl<J: Journal> Shard<J> {
+impl<J: Journal, N: Network> Shard<J, N> {
     /// Ignores the sockets until the next turn is due. Whoever sends to a resting shard doesn't pay
     /// for waking it.
-    pub(crate) fn rest<I: Io<J>>(&mut self, io: &mut I) -> Result<Progress, I::Error> {
+    pub(crate) fn rest<I: Io<J, Network = N>>(&mut self, io: &mut I) -> Result<Progress, I::Error> {
         self.waiting.rest = match self.waiting.rest {
-            Rest::Nap if !self.waiting.has_yielded && self.is_behind(io) => {
+            Rest::Nap if !self.waiting.has_yielded && self.is_behind() => {
                 return Ok(Progress::Done);
             }
             Rest::Nap => {
@@ -79,9 +79,9 @@ impl<J: Journal> Shard<J> {
     }
 
     /// Waits until there is something to do.
-    pub(crate) fn sleep<I: Io<J>>(&mut self, io: &mut I) -> Result<(), I::Error> {
-        let has_requests = !self.is_leaving && io.station_input().1;
-        let has_work = self.waiting.has_news || has_requests || self.is_behind(io);
+    pub(crate) fn sleep<I: Io<J, Network = N>>(&mut self, io: &mut I) -> Result<(), I::Error> {
+        let has_requests = !self.is_leaving && self.stations.has_input();
+        let has_work = self.waiting.has_news || has_requests || self.is_behind();
         let (now, mut timeout) = (io.now(), Duration::ZERO);
         if !has_work {
             timeout = self.next_timer(io).0.since(now.instant).min(self.waiting.sleep_max);
@@ -91,14 +91,17 @@ impl<J: Journal> Shard<J> {
         io.wait(timeout)
     }
 
-    pub(crate) fn end_sleep(&mut self, io: &mut impl Io<J>) {
+    pub(crate) fn end_sleep(&mut self, io: &mut impl Io<J, Network = N>) {
         self.take_news(io);
         self.pace.begin_turn(std::mem::take(&mut self.waiting.has_yielded));
         self.waiting.has_news = false;
     }
 
     /// Hands out all the news that the kernel has.
-    pub(crate) fn poll_sockets<I: Io<J>>(&mut self, io: &mut I) -> Result<(), I::Error> {
+    pub(crate) fn poll_sockets<I: Io<J, Network = N>>(
+        &mut self,
+        io: &mut I,
+    ) -> Result<(), I::Error> {
         self.waiting.asked_at = io.now();
         io.wait(Duration::ZERO)?;
         self.take_news(io);
@@ -106,16 +109,18 @@ impl<J: Journal> Shard<J> {
     }
 
     /// Whether the last turn's budgets left work undone.
-    fn is_behind(&self, io: &impl Io<J>) -> bool {
-        self.lines.is_behind() || !self.is_leaving && io.station_input().0
+    fn is_behind(&self) -> bool {
+        self.lines.is_behind() || !self.is_leaving && self.stations.is_behind()
     }
 
-    fn take_news(&mut self, io: &mut impl Io<J>) {
+    fn take_news(&mut self, io: &mut impl Io<J, Network = N>) {
         let Waiting { ready, has_news, asked_at, quiet_at, .. } = &mut self.waiting;
         *has_news |= io.take_news(ready);
         for &news in ready.iter() {
             match news {
                 Ready::Line { line, .. } => self.lines.prefetch_slot(io, line),
+                Ready::Station(slot, _) => self.stations.prefetch_slot(slot),
+                Ready::Port(_) | Ready::PingAnswered => {}
             }
         }
         for news in ready.drain(..) {
@@ -123,6 +128,9 @@ impl<J: Journal> Shard<J> {
                 Ready::Line { line, socket, is_ending } => {
                     self.lines.handle_ready(line, socket, is_ending);
                 }
+                Ready::Port(slot) => self.stations.handle_port_event(slot, *quiet_at),
+                Ready::Station(slot, news) => self.stations.handle_news(slot, news, *quiet_at),
+                Ready::PingAnswered => self.stations.handle_ping_answered(io.instant()),
             }
         }
         *quiet_at = *asked_at;

@@ -37,11 +37,6 @@ pub(crate) fn instant() -> Instant {
     Instant(qgate_fence::now_ns())
 }
 
-/// The later of two readings.
-pub(crate) fn later(one: Now, other: Now) -> Now {
-    std::cmp::max_by_key(one, other, |now| now.instant)
-}
-
 /// Converts the kernel's form of a wall-clock time.
 pub(crate) fn wall_time(seconds: i64, nanos: i64) -> WallTime {
     WallTime(seconds * 1_000_000 + nanos / 1000)

@@ -11,7 +11,7 @@
 //! Each event loop owns some of the cells, with an engine and all their sockets. It never waits for a
 //! disk, a name server or a handshake. Other threads do that, and reach it only through its handle.
 //!
-//! To follow one write, start at `EventLoop::turn`.
+//! To follow one write, start at [`qgate_shard::Shard::turn`].
 
 mod addresses;
 mod backend;
@@ -22,7 +22,6 @@ mod cores;
 mod echo;
 mod error;
 mod event_loop;
-mod eviction;
 mod fitness;
 mod history;
 mod journal;
@@ -43,13 +42,13 @@ mod signals;
 mod source;
 mod stations;
 mod supervisor;
-mod throttle;
 mod transport;
 
 use std::path::PathBuf;
 
 pub use error::Error;
 pub use open_files::make_room_for_files;
+use qgate_shard::{eviction, throttle};
 pub use signals::run;
 
 /// Which node to be.

@@ -225,7 +225,7 @@ impl World {
                     if let Some(connection) = self.env.connection_from(station)
                         && self.env.connections[connection].process != process
                     {
-                        self.abandon(connection);
+                        self.env.reset_station(connection);
                     }
                 }
             }

@@ -1,70 +1,219 @@
-//! The stations' TCP connections to the nodes, with the backlogs that a cut leaves in them.
+//! TCP between the stations and the nodes. A segment takes no time, unless a cut loses it or a
+//! stalled cable keeps it. Everything here goes on while a process is paused.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Duration;
 
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
-use qgate_cell::Instant;
+use qgate_session::TcpState;
 
 use crate::NodeIndex;
-use crate::clock::{Time, between, ms};
+use crate::clock::{Time, ms};
 use crate::env::{Action, Env, trace};
-use crate::process::Input;
+use crate::history::{self, Stop};
+use crate::process::{End, Input, SharedEnd};
 use crate::world::World;
 
 /// Linux's least retransmission timeout. It doubles with each try.
 const RETRANSMIT_AFTER: Duration = ms(200);
 /// Far below Linux's limit of two minutes, to keep runs short.
 const RETRANSMIT_AFTER_MAX: Duration = ms(3_200);
+/// How many connections may wait to be accepted on one port.
+const WAITING_MAX: usize = 1024;
 
 /// A station's connection to one process.
 pub(crate) struct Connection {
     pub(crate) station: usize,
+    pub(crate) address: SocketAddr,
     pub(crate) process: usize,
-    /// If it is to a floating address, the epoch in which it was accepted.
-    pub(crate) epoch: Option<u64>,
-    /// When it was accepted, on the node's clock.
-    pub(crate) opened_at: Instant,
-    /// Every request that was sent on it.
-    pub(crate) requests: Vec<usize>,
+    node: NodeIndex,
+    pub(crate) end: SharedEnd,
+    /// Every request that was sent on it, with the number of bytes up to its end.
+    pub(crate) requests: Vec<(usize, u64)>,
+    /// How many of them the process has read.
+    pub(crate) read: usize,
+    /// Those whose replies the station awaits, oldest first.
+    pub(crate) awaited: VecDeque<usize>,
     /// Whether the station still reads from it.
     pub(crate) is_read: bool,
-    /// Whether the station has sent its FIN.
-    pub(crate) has_hung_up: bool,
-    /// Whether the node has reset it.
-    pub(crate) is_reset: bool,
     /// What the station's TCP has yet to deliver. Closing the connection doesn't discard it.
-    backlog: VecDeque<usize>,
-    /// How many requests the backlog's next flight carries.
+    backlog: VecDeque<Segment>,
+    /// How many segments the backlog's next flight carries.
     window: usize,
+    /// Whether the node's TCP waits to send its replies again.
+    repeats_replies: bool,
+}
+
+/// What a station hands to its TCP.
+pub(crate) enum Segment {
+    /// Bytes, and the request that they complete.
+    Data(Vec<u8>, Option<usize>),
+    /// It writes nothing more until then.
+    Gap(Time),
+    Fin,
+}
+
+/// Something that the TCP at either end of a connection will do.
+#[derive(Debug)]
+pub(crate) enum StationTcp {
+    /// The station sends from its backlog, and would wait this long to try again.
+    Transmit(Duration),
+    /// The same for the node's replies.
+    RepeatReplies(Duration),
+    /// A probe comes out of a stalled cable.
+    Probe,
+    KeepAlive,
 }
 
 impl Connection {
-    /// Whether its node takes it for open.
-    pub(crate) fn is_open(&self) -> bool {
-        !self.has_hung_up && !self.is_reset
+    /// Whether the node's kernel is done with it.
+    pub(crate) fn is_over(&self) -> bool {
+        let end = self.end.borrow();
+        end.is_closed || end.is_broken
+    }
+
+    /// Whether a request that the process has not read yet never will be.
+    pub(crate) fn has_lost(&self, request: &history::Request) -> bool {
+        self.end.borrow().is_closed || request.arrived == Time::MAX && self.backlog.is_empty()
     }
 }
 
 impl Env {
-    /// Where a connection comes from, as its node tells its peers.
-    pub(crate) fn address_of(&self, connection: usize) -> SocketAddr {
-        (Ipv4Addr::from_bits(connection as u32), 1).into()
-    }
-
-    /// The reverse. An address that a garbled packet gave may be that of no connection.
+    /// The connection that comes from an address. A garbled packet may name one that has none.
     pub(crate) fn connection_from(&self, address: SocketAddr) -> Option<usize> {
-        let SocketAddr::V4(address) = address else { return None };
-        Some(address.ip().to_bits() as usize).filter(|&number| number < self.connections.len())
+        self.connections.iter().rposition(|it| it.address == address)
     }
 
-    /// Has a process reset its connections to a controller's floating address.
-    pub(crate) fn reset_floating(&mut self, process: usize, controller: usize) {
-        let station = self.settings.floating_station(controller);
-        for open in &mut self.connections {
-            open.is_reset |= (open.process, open.station) == (process, station);
+    /// Has the node's TCP send what the process has written, and its FIN or reset.
+    pub(crate) fn send_to_station(&mut self, connection: usize) {
+        if !self.connections[connection].repeats_replies {
+            self.repeat_replies(connection, RETRANSMIT_AFTER);
         }
+    }
+
+    /// Sends a keepalive with one old byte, which a station in reach reports as a duplicate.
+    pub(crate) fn probe_station(&mut self, connection: usize) {
+        let state = &self.connections[connection];
+        if self.network.stations_reach(state.node, self.now) {
+            let mut end = state.end.borrow_mut();
+            let sent = state.backlog.iter().map_while(|segment| match segment {
+                Segment::Data(bytes, _) => Some(bytes.len() as u64),
+                Segment::Gap(until) => (*until <= self.now).then_some(0),
+                Segment::Fin => None,
+            });
+            (end.heard_at, end.announced) = (self.now, end.received + sent.sum::<u64>());
+            end.counts.bare_segments += 1;
+            end.counts.duplicates += 1;
+        } else if !self.network.are_stations_cut(state.node, self.now) {
+            let action = Action::StationTcp(connection, StationTcp::Probe);
+            self.at(self.network.cable_stalled_until[state.node], action);
+        }
+    }
+
+    /// Has a station reset a connection. What its TCP has not delivered is lost.
+    pub(crate) fn abort(&mut self, connection: usize) {
+        let state = &mut self.connections[connection];
+        state.backlog.clear();
+        if self.network.stations_reach(state.node, self.now) {
+            self.break_end(connection);
+        }
+    }
+
+    /// Ends the connections of a process that has stopped. Only a kernel with power says so.
+    pub(crate) fn end_connections(&mut self, process: usize, how: Stop) {
+        for connection in 0..self.connections.len() {
+            if self.connections[connection].process != process {
+                continue;
+            }
+            let mut end = self.connections[connection].end.borrow_mut();
+            end.is_closed = true;
+            end.resets_on_close |= !end.inbox.is_empty();
+            end.is_broken |= how == Stop::PowerCut;
+            drop(end);
+            self.send_to_station(connection);
+        }
+    }
+
+    /// Has a station's TCP get a reset.
+    pub(crate) fn reset_station(&mut self, connection: usize) {
+        self.connections[connection].backlog.clear();
+        self.handle_end(connection);
+    }
+
+    fn break_end(&mut self, connection: usize) {
+        let Connection { process, ref end, .. } = self.connections[connection];
+        end.borrow_mut().is_broken = true;
+        self.after(Duration::ZERO, Action::Input { process, input: Input::Station(connection) });
+    }
+
+    fn repeat_replies(&mut self, connection: usize, timeout: Duration) {
+        let state = &mut self.connections[connection];
+        state.repeats_replies = false;
+        let (node, is_read, shared) = (state.node, state.is_read, state.end.clone());
+        let End { is_broken, is_closed, resets_on_close, .. } = *shared.borrow();
+        if is_broken {
+            return;
+        }
+        if is_closed && resets_on_close {
+            // Nothing repeats a reset.
+            if self.network.stations_reach(node, self.now) {
+                self.reset_station(connection);
+            }
+            return;
+        }
+        if let Some((at, timeout)) = self.next_try(node, timeout) {
+            self.connections[connection].repeats_replies = true;
+            shared.borrow_mut().counts.repeats += 1;
+            return self.at(at, Action::StationTcp(connection, StationTcp::RepeatReplies(timeout)));
+        }
+        if !is_read {
+            // The station's kernel answers with a reset.
+            return self.break_end(connection);
+        }
+        let mut end = shared.borrow_mut();
+        while let Some((written_at, bytes)) = end.outbox.pop_front() {
+            end.heard_at = self.now;
+            end.counts.bytes_acknowledged += bytes.len() as u64;
+            end.counts.bare_segments += 1;
+            self.handle_replies(connection, written_at, &bytes);
+        }
+        if is_closed {
+            self.handle_end(connection);
+        }
+    }
+
+    /// If a segment doesn't pass now, when TCP tries again, and how long it would wait after that.
+    fn next_try(&self, node: NodeIndex, timeout: Duration) -> Option<(Time, Duration)> {
+        if self.network.are_stations_cut(node, self.now) {
+            return Some((self.now + timeout, RETRANSMIT_AFTER_MAX.min(timeout * 2)));
+        }
+        Some((self.network.cable_stalled_until[node], timeout)).filter(|it| self.now < it.0)
+    }
+
+    fn keep_alive(&mut self, connection: usize) {
+        let state = &self.connections[connection];
+        if state.is_over() {
+            return;
+        }
+        let mut end = state.end.borrow_mut();
+        let is_idle = end.heard_at + KEEPALIVE_INTERVAL <= self.now;
+        let is_answered = is_idle && self.network.stations_reach(state.node, self.now);
+        let is_forgotten = !state.is_read && !end.has_fin && state.backlog.is_empty();
+        if is_answered {
+            end.heard_at = self.now;
+            end.counts.bare_segments += 1;
+        }
+        let expires = end.heard_at + STATION_SILENCE_MAX;
+        let next = if is_idle { self.now } else { end.heard_at } + KEEPALIVE_INTERVAL;
+        drop(end);
+        if expires <= self.now || is_answered && is_forgotten {
+            trace!(self, "the node's kernel gives up connection {connection}");
+            return self.break_end(connection);
+        }
+        self.at(next.min(expires), Action::StationTcp(connection, StationTcp::KeepAlive));
     }
 }
 
@@ -72,107 +221,114 @@ impl World {
     /// Connects a station to `node`, or else to the next node that answers. One that knows only a
     /// floating address gets the node that it last heard claim that.
     pub(crate) fn connect(&mut self, station: usize, node: NodeIndex) -> Option<usize> {
-        let now = self.env.now;
-        let floating = self.env.stations[station].floating_address();
-        let nodes = match floating {
-            Some(controller) => vec![self.floating_holder(controller)?],
+        let (now, mut port) = (self.env.now, self.env.stations[station].controller);
+        let nodes = match self.env.stations[station].floating_address() {
+            Some(controller) => {
+                port += self.env.settings.controllers();
+                vec![self.floating_holder(controller)?]
+            }
             None => (0..3).map(|step| (node + step) % 3).collect(),
         };
         let mut running = nodes
             .into_iter()
             .filter(|&node| self.env.network.stations_reach(node, now))
             .filter_map(|node| self.machines[node].process.as_ref());
-        let process = running.find(|process| !process.host.leaving)?;
-        let (caller, connection) = (process.caller, self.env.connections.len());
-        let mut epoch = None;
-        if let Some(controller) = floating {
-            epoch = Some(process.host.epochs[controller]?);
-            self.give(caller.process, Input::Accepted { connection, controller });
+        let running = running.find(|process| !process.host.leaving)?;
+        let (process, node, kernel) =
+            (running.caller.process, running.caller.node, running.host.kernel.clone());
+        let listener = &mut kernel.borrow_mut().listeners[port];
+        if !listener.is_listening || listener.waiting.len() == WAITING_MAX {
+            return None;
         }
+        let (connection, address) = (self.env.connections.len(), self.env.next_address(station));
+        let counts = TcpState { bare_segments: 2, ..TcpState::default() };
+        let mut end = End::default();
+        (end.connection, end.counts) = (connection, counts);
+        (end.sent_at, end.received_at, end.heard_at) = (now, now, now);
+        let end = Rc::new(RefCell::new(end));
+        listener.waiting.push_back((end.clone(), address));
+        let ids = self.env.stations[station].ids;
+        trace!(self.env, "{address} ({ids:?}) opens connection {connection}");
+        self.env.history.connections.push(history::Connection::new(ids));
         self.env.connections.push(Connection {
             station,
-            process: caller.process,
-            epoch,
-            opened_at: caller.clock.read(now).instant,
+            address,
+            process,
+            node,
+            end,
             requests: Vec::new(),
+            read: 0,
+            awaited: VecDeque::new(),
             is_read: true,
-            has_hung_up: false,
-            is_reset: false,
             backlog: VecDeque::new(),
             window: 1,
+            repeats_replies: false,
         });
+        self.env.after(KEEPALIVE_INTERVAL, Action::StationTcp(connection, StationTcp::KeepAlive));
+        self.give(process, Input::Port(port));
         Some(connection)
     }
 
-    /// Has a station's TCP get a reset that the node at the other end knows nothing of.
-    pub(crate) fn abandon(&mut self, connection: usize) {
-        let state = &mut self.env.connections[connection];
-        state.is_read = false;
-        let station = state.station;
-        self.env.stations[station].leave(connection);
-    }
-
-    /// Hands a request to the station's TCP.
-    pub(crate) fn enqueue(&mut self, connection: usize, request: usize) {
-        let state = &mut self.env.connections[connection];
-        state.requests.push(request);
-        state.backlog.push_back(request);
-        if state.backlog.len() == 1 {
+    /// Hands a segment to the station's TCP.
+    pub(crate) fn enqueue(&mut self, connection: usize, segment: Segment) {
+        let backlog = &mut self.env.connections[connection].backlog;
+        backlog.push_back(segment);
+        if backlog.len() == 1 {
             self.transmit(connection, RETRANSMIT_AFTER);
         }
     }
 
-    /// Delivers the next flight of a connection's backlog, or tries again after `timeout`.
-    pub(crate) fn transmit(&mut self, connection: usize, timeout: Duration) {
-        let (now, process) = (self.env.now, self.env.connections[connection].process);
-        let node = self.env.history.processes[process].node;
-        let again = |timeout| Action::Transmit { connection, timeout };
-        if self.env.network.are_stations_cut(node, now) {
-            self.env.connections[connection].window = 1;
-            return self.env.after(timeout, again(RETRANSMIT_AFTER_MAX.min(timeout * 2)));
+    pub(crate) fn handle_station_tcp(&mut self, connection: usize, event: StationTcp) {
+        match event {
+            StationTcp::Transmit(timeout) => self.transmit(connection, timeout),
+            StationTcp::RepeatReplies(timeout) => self.env.repeat_replies(connection, timeout),
+            StationTcp::Probe => self.env.probe_station(connection),
+            StationTcp::KeepAlive => self.env.keep_alive(connection),
         }
-        if !self.env.network.stations_reach(node, now) {
-            return self.env.at(self.env.network.cable_stalled_until[node], again(timeout));
+    }
+
+    /// Delivers the next flight of a connection's backlog, or tries again after `timeout`.
+    fn transmit(&mut self, connection: usize, timeout: Duration) {
+        let Connection { process, node, window, .. } = self.env.connections[connection];
+        let again = |timeout| Action::StationTcp(connection, StationTcp::Transmit(timeout));
+        self.env.connections[connection].window = 1;
+        if let Some((at, timeout)) = self.env.next_try(node, timeout) {
+            return self.env.at(at, again(timeout));
         }
         let clock = self.process(process).map(|running| running.caller.clock);
-        let state = &mut self.env.connections[connection];
-        let Some(clock) = clock.filter(|_| !state.is_reset) else { return state.backlog.clear() };
-        let flight = Vec::from_iter(state.backlog.drain(..state.window.min(state.backlog.len())));
-        // After a loss, TCP sends one segment, and then twice as many for each acknowledged flight.
-        if state.backlog.is_empty() {
-            state.window = 1;
-        } else {
-            state.window *= 2;
-            self.env.after(self.env.settings.links.latency, again(RETRANSMIT_AFTER));
-        }
-        for number in flight {
-            let request = &mut self.env.history.requests[number];
-            request.arrived = now;
-            let (name, source, pdu) = (self.machines[node].name, request.source, &request.pdu);
-            trace!(self.env, "request {number} from {source} reaches {name}: {pdu:02x?}");
-            self.give(process, Input::Request { number, arrival: clock.read(now) });
-        }
-    }
-
-    /// Has the node's keepalive notice a cut from its stations that starts now, if it lasts.
-    pub(crate) fn start_keepalive_timer(&mut self, node: NodeIndex, until: Time) {
-        let silent_for = between(&mut self.env.rng, Duration::ZERO, KEEPALIVE_INTERVAL);
-        let expires = self.env.now + STATION_SILENCE_MAX - silent_for;
-        if expires < until {
-            self.env.at(expires, Action::KeepaliveExpires(node));
-        }
-    }
-
-    /// Resets the connections of a node whose stations are still out of reach.
-    pub(crate) fn expire_keepalive(&mut self, node: NodeIndex) {
-        if !self.env.network.stations_reach(node, self.env.now) {
-            trace!(
-                self.env,
-                "{} resets its silent stations' connections", self.machines[node].name
-            );
-            for connection in &mut self.env.connections {
-                connection.is_reset |= self.env.history.processes[connection.process].node == node;
+        let Some(clock) = clock.filter(|_| !self.env.connections[connection].is_over()) else {
+            self.env.connections[connection].end.borrow_mut().is_broken = true;
+            return self.env.reset_station(connection);
+        };
+        let Env { now, connections, history, settings, .. } = &mut self.env;
+        let Connection { backlog, end, .. } = &mut connections[connection];
+        let (mut end, mut next_at) = (end.borrow_mut(), *now + settings.links.latency);
+        for _ in 0..window {
+            backlog.pop_front_if(|it| matches!(*it, Segment::Gap(until) if until <= *now));
+            match backlog.pop_front() {
+                Some(Segment::Data(bytes, request)) => {
+                    end.received += bytes.len() as u64;
+                    end.inbox.extend(bytes);
+                    (end.received_at, end.heard_at, end.stamp) = (*now, *now, clock.read(*now));
+                    request.into_iter().for_each(|it| history.requests[it].arrived = *now);
+                }
+                Some(Segment::Gap(until)) => {
+                    backlog.push_front(Segment::Gap(until));
+                    next_at = until;
+                }
+                Some(Segment::Fin) => (end.has_fin, end.heard_at) = (true, *now),
+                None => break,
             }
         }
+        drop(end);
+        // After a loss, TCP sends one segment, and then twice as many for each acknowledged flight.
+        if !backlog.is_empty() {
+            self.env.connections[connection].window = window * 2;
+            self.env.at(next_at, again(RETRANSMIT_AFTER));
+        }
+        if timeout > RETRANSMIT_AFTER {
+            trace!(self.env, "the backlog of connection {connection} begins to arrive");
+        }
+        self.give(process, Input::Station(connection));
     }
 }

@@ -83,10 +83,11 @@ impl World {
         while self.env.now < end && self.run_until(end - self.env.now, Self::is_writable) {
             let controllers = 0..self.env.settings.controllers();
             let places = controllers.flat_map(|plc| NODES.map(|node| (node, plc)));
-            let mut writes: Vec<_> = places.map(|(node, plc)| self.write(node, plc)).collect();
+            let mut writes: Vec<_> =
+                places.map(|(node, plc)| self.write_aside(Some(node), plc)).collect();
             if self.env.settings.floating_addresses {
                 writes.extend(
-                    (0..self.env.settings.controllers()).map(|plc| self.write_floating(plc)),
+                    (0..self.env.settings.controllers()).map(|plc| self.write_aside(None, plc)),
                 );
             }
             let answered = |world: &Self| {
@@ -126,7 +127,8 @@ impl World {
         };
         let at_rest = |running: &Process| running.is_flushed() && !running.host.leaving;
         let replied = |request: &Request| {
-            let is_unread = !request.taken && self.env.connections[request.connection()].is_reset;
+            let is_unread =
+                !request.taken && self.env.connections[request.connection()].has_lost(request);
             !request.replies.is_empty() || is_unread || self.process(request.process).is_none()
         };
         processes().all(at_rest)

@@ -11,7 +11,7 @@ use qgate_chain::WriteRef;
 use crate::NodeIndex;
 use crate::address::Addresses;
 use crate::clock::{Time, between};
-use crate::connection::Connection;
+use crate::connection::{Connection, StationTcp};
 use crate::field::{Caller, Field, FieldAction};
 use crate::history::{Cell, History};
 use crate::name::Name;
@@ -75,15 +75,13 @@ pub(crate) enum Action {
     Operate,
     /// A station sends its next requests.
     Burst { station: usize },
-    /// A station's TCP sends from its backlog, and would wait this long to try again.
-    Transmit { connection: usize, timeout: Duration },
-    /// A node's stations have answered no keepalive probe for too long, unless the cut has healed.
-    KeepaliveExpires(NodeIndex),
+    /// The TCP at either end of a station's connection acts.
+    StationTcp(usize, StationTcp),
     /// A ping or its answer reaches a machine.
     Ping(Ping),
     /// A node's clock is no longer slewed.
     EndSlew(NodeIndex),
-    /// A station stops waiting for the answer to a write.
+    /// A station stops waiting for a reply.
     GiveUp { request: usize },
     /// Something happens between the nodes and the controllers.
     Field(FieldAction),

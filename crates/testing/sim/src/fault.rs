@@ -206,16 +206,13 @@ impl World {
             Fault::Unplug(node) => {
                 extend(&mut self.env.network.unplugged_until[node], until);
                 self.env.field.controllers.iter_mut().for_each(|plc| plc.cut_until[node] = until);
-                self.start_keepalive_timer(node, until);
             }
             Fault::CutStations(node) => {
                 extend(&mut self.env.network.stations_cut_until[node], until);
-                self.start_keepalive_timer(node, until);
             }
             Fault::StallCable(node) => {
                 extend(&mut self.env.network.cable_stalled_until[node], until);
                 self.stall_path(node, until);
-                self.start_keepalive_timer(node, until);
             }
             Fault::HoldLink(from, to) => self.env.network.link(from, to).held_until = until,
             Fault::ResetLink(a, b) => {

@@ -150,8 +150,18 @@ impl Env {
         }
         trace!(self, "plc{controller} receives {:02x?} {write:?}", request.pdu);
         let (cell, pdu) = (self.settings.cell_of(controller), request.pdu.into());
-        let delivery =
-            Delivery { sent, arrived, ran: now, stalled, controller, cell, write, pdu, answer };
+        let delivery = Delivery {
+            sent,
+            arrived,
+            ran: now,
+            answered_at: done,
+            stalled,
+            controller,
+            cell,
+            write,
+            pdu,
+            answer,
+        };
         self.history.deliveries.push(delivery);
     }
 

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_cell::{Counters, Reply, Ticket};
-use qgate_chain::{Hash, WriteRef};
+use qgate_chain::{Hash, WallTime, Write, WriteRef};
 
 use crate::NodeIndex;
 use crate::clock::Time;
 use crate::fault::Fault;
+use crate::station::Ids;
 
 /// The record of one run.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +39,8 @@ pub struct History {
     pub moves: Vec<Range<Time>>,
     /// Every request, in the order sent.
     pub requests: Vec<Request>,
+    /// Every connection of a station, in the order opened.
+    pub connections: Vec<Connection>,
     /// Everything that reached a controller, in the order carried out.
     pub deliveries: Vec<Delivery>,
     /// When a line gave up answers that the network had lost, and whose they were.
@@ -65,21 +68,21 @@ pub struct Request {
     pub sent: Time,
     /// When it reached the node's machine, or `Time::MAX` if it never did.
     pub arrived: Time,
+    /// By how much the kernel's timestamp was too late, because later bytes had joined it.
+    pub stamp_lag: Duration,
+    /// The time that the node gave it for the record.
+    pub dated: Option<WallTime>,
     /// The process that it was sent to.
     pub process: usize,
-    /// The station's host, with a port of this request's own, so that a record names its request.
+    /// Its connection's far end.
     pub source: SocketAddr,
-    /// Its connection, transaction id, unit and function.
+    /// Its connection and its place there, and its transaction id, unit and function.
     pub ticket: Ticket,
     /// How many requests came before it on its connection.
     pub earlier: u32,
-    /// The transaction id of the first request on its connection.
-    pub first_transaction: u16,
     /// For how many requests in a row its connection's ids have gone up by one.
     pub counted: u32,
-    /// Whether a recent request of its connection had its id.
-    pub reuses_id: bool,
-    /// If it went to a floating address, the epoch in which its connection was accepted.
+    /// If it went to a floating address, the epoch in which the node took it.
     pub epoch: Option<u64>,
     /// The controller that it's for.
     pub controller: usize,
@@ -89,14 +92,38 @@ pub struct Request {
     pub pdu: Arc<[u8]>,
     /// Whether the process read it from its socket.
     pub taken: bool,
-    /// A script has its node refuse it, as in an overload.
-    pub finds_no_time: bool,
     /// The engine's replies. There should be one.
     pub replies: Vec<(Time, Reply)>,
-    /// Whether an answer reached the station.
+    /// Whether the station took some answer for this request's.
     pub heard: bool,
-    /// Whether the station stopped waiting for an answer.
-    pub given_up: bool,
+}
+
+/// What a station saw of one connection.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    /// How the station numbers its requests.
+    pub ids: Ids,
+    /// Every reply that it read.
+    pub replies: Vec<Seen>,
+    /// When it closed or reset the connection, unless the node did so first.
+    pub closed_at: Option<Time>,
+    /// When the node's process closed its end.
+    pub dropped_at: Option<Time>,
+}
+
+/// A reply that a station has read.
+#[derive(Clone, Debug)]
+pub struct Seen {
+    /// When it came.
+    pub at: Time,
+    /// When the node had sent it.
+    pub written_at: Time,
+    /// Its transaction id, or 0 in RTU.
+    pub transaction: u16,
+    /// Its PDU.
+    pub pdu: Arc<[u8]>,
+    /// The request that the station took it for, if any.
+    pub request: Option<usize>,
 }
 
 /// One request's arrival at a controller.
@@ -108,6 +135,8 @@ pub struct Delivery {
     pub arrived: Time,
     /// When the controller carried it out, which is later only if that queues requests.
     pub ran: Time,
+    /// When it had worked out the answer.
+    pub answered_at: Time,
     /// Whether it lay in a stalled link on its way.
     pub stalled: bool,
     /// The controller.
@@ -233,6 +262,16 @@ impl History {
         self.faults_in(span.clone()).any(|(fault, _)| fault.can_part(one, other))
     }
 
+    /// When the engine's answer to a request reached its station's socket, if it did.
+    pub fn delivered_at(&self, request: &Request) -> Option<Time> {
+        let (answer, (given_at, _)) = (request.answer()?, request.replies.first()?);
+        let replies = &self.connections.get(request.connection())?.replies;
+        let mut since = replies[replies.partition_point(|it| it.at < *given_at)..].iter();
+        let own =
+            since.find(|it| (it.transaction, &*it.pdu) == (request.ticket.transaction, answer));
+        own.map(|it| it.at)
+    }
+
     /// The node that a request was sent to.
     pub fn node_of(&self, request: &Request) -> NodeIndex {
         self.processes[request.process].node
@@ -245,12 +284,33 @@ impl Request {
         self.ticket.connection as usize
     }
 
+    /// Whether a write record stands for it.
+    pub fn is_named_by(&self, write: &Write<'_>) -> bool {
+        Self::name_in(write) == Some(self.name())
+    }
+
+    /// Its connection's address and its place there, which no other request has.
+    pub fn name(&self) -> (SocketAddr, u32) {
+        (self.source, self.ticket.number)
+    }
+
+    /// The name that a write record gives.
+    pub fn name_in(write: &Write<'_>) -> Option<(SocketAddr, u32)> {
+        Some((write.station, write.session?.ordinal))
+    }
+
     /// The controller's answer, if the engine gave one.
     pub fn answer(&self) -> Option<&[u8]> {
         match self.replies.first() {
             Some((_, Reply::Answer(pdu))) => Some(pdu),
             _ => None,
         }
+    }
+}
+
+impl Connection {
+    pub(crate) fn new(ids: Ids) -> Self {
+        Self { ids, replies: Vec::new(), closed_at: None, dropped_at: None }
     }
 }
 

@@ -176,7 +176,10 @@ impl Machine {
 
 fn describe(body: &[u8]) -> String {
     match Record::decode(body) {
-        Ok(Record::Write(write)) => format!("write from {}", write.station),
+        Ok(Record::Write(write)) => {
+            let ordinal = write.session.map_or(0, |session| session.ordinal);
+            format!("write {}#{ordinal}", write.station)
+        }
         Ok(Record::Outcomes(list)) => format!("{:?}", list.collect::<Vec<_>>()),
         Ok(Record::Term { term, leader, .. }) => format!("term {term} led by {leader}"),
         Ok(Record::Note { node, text, .. }) => format!("note by {node}: {text}"),

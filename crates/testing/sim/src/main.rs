@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
+use qgate_sim::check::Promise;
 use qgate_sim::model::lease::Lease;
 use qgate_sim::model::stream::Stream;
 use qgate_sim::model::{Protocol, Verdict};
@@ -60,6 +61,9 @@ struct Mode {
     /// Cause no fault, and run for ten seconds.
     #[arg(long)]
     healthy: bool,
+    /// Also check that no frame runs while an equal one is unsettled, which some seeds still fail.
+    #[arg(long)]
+    repeats: bool,
 }
 
 /// What a number of runs add up to.
@@ -118,7 +122,13 @@ impl Mode {
         } else {
             run_seed
         };
-        run(seed, trace).map_or_else(|failure| Tally::failed(seed, &failure), |run| Tally::of(&run))
+        let check = |run| match self.repeats {
+            true => Promise::RepeatsHeldBack.check(&run).map(|()| run).map_err(Failure::Violation),
+            false => Ok(run),
+        };
+        run(seed, trace)
+            .and_then(check)
+            .map_or_else(|failure| Tally::failed(seed, &failure), |run| Tally::of(&run))
     }
 }
 

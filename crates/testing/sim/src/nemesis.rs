@@ -297,13 +297,13 @@ impl Nemesis {
         let leader = self.world.leader(settings.cell_of(plc)).unwrap_or(node);
         let stall = between(&mut self.rng, cutoff - ms(8), cutoff);
         self.world.inject(Fault::StallController(plc), stall);
-        (0..8).for_each(|_| _ = self.world.write(leader, plc));
+        (0..8).for_each(|_| _ = self.world.write_aside(Some(leader), plc));
         self.world.run_for(commit_time);
         for peer in others(leader) {
             self.world.inject(Fault::CutLink(leader, peer), cutoff + span);
         }
         self.world.run_for(cutoff / 2);
-        self.world.write(pick(&mut self.rng, &others(leader)), plc);
+        self.world.write_aside(Some(pick(&mut self.rng, &others(leader))), plc);
     }
 
     fn delay(&mut self, node: NodeIndex, span: Duration) {

@@ -12,10 +12,23 @@ use crate::clock::{between, ms, us};
 use crate::network::LinkQuality;
 use crate::station::{Ids, Parting};
 
-const ALL_IDS: [Ids; 5] =
-    [Ids::Continuing, Ids::Afresh, Ids::Constant, Ids::ByMessage, Ids::Wrapping];
-const ALL_PARTINGS: [Parting; 4] =
-    [Parting::Stays, Parting::Stays, Parting::Closes, Parting::HalfCloses];
+const ALL_IDS: [Ids; 7] = [
+    Ids::Continuing,
+    Ids::Afresh,
+    Ids::Constant,
+    Ids::ByMessage,
+    Ids::Wrapping,
+    Ids::ByOrder,
+    Ids::Rtu,
+];
+const ALL_PARTINGS: [Parting; 6] = [
+    Parting::Stays,
+    Parting::Stays,
+    Parting::Stays,
+    Parting::Closes,
+    Parting::HalfCloses,
+    Parting::Resets,
+];
 
 /// Everything about a plant that stays the same during a run.
 #[derive(Clone, Debug)]
@@ -80,6 +93,10 @@ pub struct Settings {
     pub cells_added_after: Duration,
     /// Whether the kernel drops a write's packets after its deadline.
     pub fence: bool,
+    /// Whether the nodes have the privileges to probe their stations' connections.
+    pub probes_stations: bool,
+    /// Whether a dropped write gets exception 10, and not silence.
+    pub tells_of_drops: bool,
     /// Whether deadlines are kept on a clock that nothing slews, as the node keeps them.
     pub raw_clock: bool,
     /// Whether to print each step.
@@ -97,6 +114,10 @@ pub struct Load {
     pub polls: f64,
     /// The share of unanswered writes that are sent again.
     pub resends: f64,
+    /// The share of those that go under a new id.
+    pub new_ids: f64,
+    /// The share of requests that are sent in two pieces.
+    pub pieces: f64,
     /// The ways of numbering requests from which each station draws its own.
     pub ids: &'static [Ids],
     /// Likewise, what a station does after each burst.
@@ -123,6 +144,8 @@ impl Default for Settings {
                 burst: 1,
                 polls: 0.5,
                 resends: 0.0,
+                new_ids: 0.0,
+                pieces: 0.0,
                 ids: &[Ids::Continuing],
                 partings: &[Parting::Stays],
                 padding: 0,
@@ -152,6 +175,8 @@ impl Default for Settings {
             scans: false,
             lacks_ids: false,
             fence: true,
+            probes_stations: false,
+            tells_of_drops: false,
             raw_clock: true,
             trace: false,
         }
@@ -166,6 +191,7 @@ impl Settings {
         let controllers = u32::try_from(cells * controllers_per_cell).expect("a small plant");
         // Now and then a flood, to fill queues and split packets.
         let flood = if rng.u16(..2_000) == 0 { 100 } else { 1 };
+        let patience_max = pick(rng, &[ms(150), ms(400)]);
         Self {
             cells,
             controllers_per_cell,
@@ -176,11 +202,13 @@ impl Settings {
                 burst: pick(rng, &[1, 2, 5]),
                 polls: pick(rng, &[0.0, 0.3, 0.6]),
                 resends: pick(rng, &[0.0, 0.5, 0.9]),
-                ids: pick(rng, &[&ALL_IDS[..1], &ALL_IDS]),
+                new_ids: pick(rng, &[0.0, 0.0, 0.5]),
+                pieces: pick(rng, &[0.0, 0.2]),
+                ids: pick(rng, &[&ALL_IDS[..1], &ALL_IDS, &ALL_IDS]),
                 partings: pick(rng, &[&ALL_PARTINGS[..1], &ALL_PARTINGS]),
                 padding: pick(rng, &[0, 0, 248]),
                 unit: 1,
-                patience: between(rng, ms(30), ms(150)),
+                patience: between(rng, ms(30), patience_max),
             },
             links: LinkQuality::clear(pick(rng, &[us(100), us(500), ms(2)])),
             flush_time: pick(rng, &[us(200), ms(2), ms(6)]),
@@ -197,6 +225,8 @@ impl Settings {
             retransmit_after: pick(rng, &[Some(ms(8)), Some(ms(8)), None]),
             source_addresses: rng.u8(..3) == 0,
             floating_addresses: rng.u8(..3) == 0,
+            probes_stations: rng.u8(..4) > 0,
+            tells_of_drops: rng.u8(..3) == 0,
             cpu_cost: pick(rng, &[0, 0, 0, 1, 20]),
             ..Self::default()
         }
@@ -265,6 +295,6 @@ pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
-fn cell_name(cell: usize) -> String {
+pub(crate) fn cell_name(cell: usize) -> String {
     format!("cell{cell}")
 }

@@ -141,11 +141,6 @@ impl World {
         self.machines[self.host_of(number)?].process.as_ref()
     }
 
-    pub(crate) fn process_mut(&mut self, number: usize) -> Option<&mut Process> {
-        let host = self.host_of(number)?;
-        self.machines[host].process.as_mut()
-    }
-
     pub(crate) fn give(&mut self, process: usize, input: Input) {
         if let Some(host) = self.host_of(process) {
             self.give_to_machine(host, input);
@@ -173,6 +168,7 @@ impl World {
         let host = &mut self.machines[machine];
         let (node, stopped) = (host.name.node, host.process.as_ref().map(|running| running.caller));
         host.stop(&mut self.env, how);
+        stopped.inspect(|stopped| self.env.end_connections(stopped.process, how));
         host.down_until = host.down_until.max(self.env.now + span);
         self.env.at(host.down_until, Action::Start(node));
         let fault = if how == Stop::PowerCut { Fault::PowerCut } else { Fault::Kill };
@@ -181,7 +177,6 @@ impl World {
             return host.off_until = host.down_until;
         }
         let Some(stopped) = stopped else { return };
-        self.notice_resets(stopped.process);
         for peer in others(node) {
             if let Some(process) = &self.machines[peer].process
                 && !self.env.network.is_cut(node, peer, self.env.now)
@@ -253,8 +248,7 @@ impl World {
             Action::Declare { lost, during } => self.declare(lost, during),
             Action::Speak { process, repeats } => self.speak(process, repeats),
             Action::Burst { station } => self.burst(station),
-            Action::Transmit { connection, timeout } => self.transmit(connection, timeout),
-            Action::KeepaliveExpires(node) => self.expire_keepalive(node),
+            Action::StationTcp(connection, event) => self.handle_station_tcp(connection, event),
             Action::Ping(ping) => self.deliver_ping(ping),
             Action::EndSlew(node) => self.slew(node, 0),
             Action::GiveUp { request } => self.give_up(request),

@@ -12,11 +12,11 @@ use qgate_config::{Cell, Controller, Plant};
 use qgate_device::allows_further_connections;
 use qgate_fence::Fence;
 use qgate_paths::Path;
+use qgate_shard::throttle::Throttle;
+use qgate_shard::{PortPlan, StationCounts};
 
 use super::{Guarded, Shard, System};
 use crate::command::{CellPlan, Command, LoopPlan, LoopSnapshot};
-use crate::stations::{PortPlan, StationCounts};
-use crate::throttle::Throttle;
 use crate::{Engine, clock, placement};
 
 /// How long a node that is stopping waits for its handovers and its last answers.
@@ -120,7 +120,7 @@ impl System {
                 }));
             }
         }
-        self.stations.set_ports(ports)?;
+        shard.stations.set_ports(ports)?;
         self.addresses.set_cells(&mut shard.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.
         shard.set_lines(self, &controllers);
@@ -145,7 +145,7 @@ impl System {
     }
 
     fn snapshot(&self, shard: &mut Shard, now: Now) -> LoopSnapshot {
-        let (mut cells, stations) = (Vec::new(), self.stations.counts());
+        let (mut cells, stations) = (Vec::new(), shard.stations.counts());
         for (&id, &Guarded { ref cell, is_released, .. }) in &self.cells {
             cells.push(CellSnapshot {
                 name: cell.name.clone(),
@@ -162,7 +162,7 @@ impl System {
                 awaited: Vec::new(),
                 is_past_unknown: false,
                 has_unread_archive: false,
-                addresses: self.addresses.statuses(&shard.engine, &self.stations, id),
+                addresses: self.addresses.statuses(&shard.engine, &shard.stations, id),
                 controllers: Vec::from_iter(
                     cell.controllers
                         .iter()

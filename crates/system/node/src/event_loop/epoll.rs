@@ -4,11 +4,11 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use qgate_shard::{Ready, StationNews};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::{EVENTS_MAX, System};
-use crate::clock;
 use crate::lines::LineSockets;
 use crate::source::EventSource;
 
@@ -25,7 +25,6 @@ impl System {
             }
         }
         loop {
-            let now = clock::now();
             match self.poll.poll(&mut self.events, Some(std::mem::take(&mut timeout))) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
@@ -33,7 +32,6 @@ impl System {
             let count = self.note_readiness();
             self.has_events |= count > 0;
             if count < EVENTS_MAX {
-                self.quiet_at = now;
                 return Ok(());
             }
         }
@@ -41,22 +39,22 @@ impl System {
 
     fn note_readiness(&mut self) -> usize {
         for event in &self.events {
-            if let EventSource::Station(slot) = event.token().into() {
-                self.stations.prefetch_slot(slot);
-            }
-        }
-        for event in &self.events {
             match event.token().into() {
                 EventSource::Wakeup => {}
-                EventSource::Port(slot) => self.stations.handle_port_event(slot, self.quiet_at),
+                EventSource::Port(slot) => self.news.push(Ready::Port(slot)),
                 EventSource::Station(slot) => {
-                    self.stations.handle_event(slot, event, self.quiet_at)
+                    let news = StationNews {
+                        is_readable: event.is_readable(),
+                        hung_up: event.is_read_closed(),
+                        is_broken: event.is_error(),
+                    };
+                    self.news.push(Ready::Station(slot, news));
                 }
                 EventSource::Peer(slot) => self.peers.handle_event(slot, event),
                 EventSource::Line(number) => self.news.push(LineSockets::news(number, event)),
                 EventSource::Ping(slot) => {
                     if self.pings.is_answered(slot) {
-                        self.stations.handle_ping_answered(clock::instant());
+                        self.news.push(Ready::PingAnswered);
                     }
                 }
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use mio::{Events, Poll, Waker};
 use qgate_address::Addresses;
-use qgate_cell::{CellId, Identity, Instant, Now};
+use qgate_cell::{CellId, Identity, Instant};
 use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_load::Pace;
@@ -18,6 +18,7 @@ use qgate_paths::Paths;
 use qgate_priority::Precedence;
 use qgate_priority::channel::Receiver;
 use qgate_shard::Ready;
+use qgate_shard::throttle::Throttle;
 use qgate_store::Store;
 
 use crate::addresses::CellAddresses;
@@ -32,14 +33,13 @@ use crate::pings::Pings;
 use crate::placement::Lane;
 use crate::setup::SharedSetup;
 use crate::source::EventSource;
-use crate::stations::{Room, Stations};
-use crate::throttle::Throttle;
+use crate::stations::{Room, StationSockets};
 use crate::{Engine, Error};
 
 /// Readiness events fetched by one call.
 const EVENTS_MAX: usize = 1024;
 
-type Shard = qgate_shard::Shard<MeteredLog>;
+type Shard = qgate_shard::Shard<MeteredLog, StationSockets>;
 
 /// What the event loop shares with the node's other threads.
 #[derive(Clone)]
@@ -65,11 +65,8 @@ struct System {
     news: Vec<Ready>,
     /// Whether it has reported anything at all since then.
     has_events: bool,
-    /// `epoll` has reported everything that happened before this.
-    quiet_at: Now,
     cores: CoreWatch,
     precedence: Precedence,
-    stations: Stations,
     peers: Peers,
     pings: Pings,
     lines: LineSockets,
@@ -110,15 +107,14 @@ impl EventLoop {
         let incarnation = getrandom::u64().map_err(std::io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot() };
         let engine = Engine::new(now, identity, timing, MeteredLog::new(log));
-        let shard = Shard::new(now, engine, Pace::new(timing.deadline));
+        let stations = StationSockets(registry.try_clone()?);
+        let shard = Shard::new(engine, stations, room, Pace::new(timing.deadline));
         let system = System {
             events: Events::with_capacity(EVENTS_MAX),
             cores,
             precedence: Precedence::default(),
-            quiet_at: now,
             news: Vec::new(),
             has_events: false,
-            stations: Stations::new(registry.try_clone()?, timing.deadline, room),
             peers: Peers::new(lane, registry.try_clone()?, handle.clone(), setup),
             pings: Pings::new(registry.try_clone()?),
             lines: LineSockets::new(registry.try_clone()?, fence.clone(), addresses.holder.ways()),

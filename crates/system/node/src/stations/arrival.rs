@@ -140,8 +140,10 @@ mod tests {
     use std::thread::sleep;
 
     use proptest::prelude::*;
+    use qgate_session::{Arrived, Scratch, Session, Settings, Socket, Taken};
 
     use super::*;
+    use crate::stations::socket::StationSocket;
 
     const PAUSE: Duration = Duration::from_millis(60);
 
@@ -208,6 +210,37 @@ mod tests {
         sleep(PAUSE);
         station.shutdown(Shutdown::Write).unwrap();
         assert!(last_byte(&node, empty_at) <= received_by);
+    }
+
+    /// The kernel merges the three segments, and keeps only the last one's timestamp.
+    #[test]
+    fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
+        STAMPS.with_borrow_mut(Stamps::watch);
+        let (mut station, node, empty_at) = pair();
+        let mut sent = [1, 2, 3]
+            .map(|id| {
+                sleep(Duration::from_millis(150));
+                let before = clock::now().wall;
+                station.write_all(&[0, id, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1]).unwrap();
+                (before, clock::now().wall)
+            })
+            .into_iter();
+        let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
+            let (before, after) = sent.next().unwrap();
+            assert!(before <= at.wall && at.wall.since(after).as_millis() <= early_ms.into());
+            Taken::Write
+        };
+        let settings = Settings {
+            takes_rtu: false,
+            dialect: qgate_config::Controller::default().dialect(),
+            pause_max: PAUSE,
+            tells_of_drops: false,
+            broadcasts: false,
+        };
+        let mut socket = StationSocket::new(node);
+        let mut session = Session::new(clock::instant(), 0, settings, &socket.state(), empty_at);
+        session.read(clock::now(), &mut socket, &mut Scratch::default(), check).unwrap();
+        assert_eq!(session.outstanding(), 3);
     }
 
     proptest! {

@@ -1,365 +1,133 @@
-//! The stations' side of the event loop: ports and connections, requests in and replies out.
+//! The system calls of the stations' side. Its logic is in [`qgate_shard`] and [`qgate_session`].
 
-mod admission;
 mod arrival;
-mod backlogs;
-mod connection;
-mod floating;
-mod paths;
-mod port;
-mod readers;
-mod requests;
-mod room;
 mod socket;
-#[cfg(test)]
-mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
 
-use foldhash::HashMap;
-use mio::Registry;
-use mio::event::Event;
-use qgate_backlog::NetworkContact;
-use qgate_cell::{ControllerId, Instant, Leaving, Now, Reply, Ticket, Timing};
-use qgate_load::Intake;
-use qgate_session::Scratch;
-use slab::Slab;
+use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry};
+use nix::sys::socket::{setsockopt, sockopt};
+use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
+use qgate_cell::{IdleConnection, Instant, Now};
+use qgate_shard::Network;
+pub(crate) use qgate_shard::Room;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use self::connection::Connection;
-pub(crate) use self::floating::StationChange;
-use self::paths::Paths;
-use self::port::Port;
-pub(crate) use self::port::{Listener, PortPlan, listen};
-pub(crate) use self::room::Room;
+use self::socket::StationSocket;
 use crate::clock;
-use crate::throttle::Throttle;
+use crate::source::EventSource;
 
-/// Replies that stations are slow to take, over all connections. Past it, the slow are closed.
-const UNSENT_BYTES_MAX: usize = 8 << 20;
-/// A connection's id is a serial number above this many bits of slot.
-const SLOT_BITS: u32 = 24;
+const BACKLOG: i32 = 1024;
 
-/// All the station connections of the node.
-pub(crate) struct Stations {
-    registry: Registry,
-    ports: Slab<Port>,
-    connections: Slab<Connection>,
-    room: Room,
-    accepted: u64,
-    /// The slots of the ports where stations wait to be accepted.
-    to_accept: VecDeque<usize>,
-    intake: Intake,
-    /// How many connections have requests that await their end.
-    busy: usize,
-    to_write: Vec<u64>,
-    /// The requests whose replies haven't been sent, until the engine has been told.
-    kept_back: Vec<Ticket>,
-    /// Likewise, the answers that a close has thrown away, and whether a cut is known to be why.
-    discarded: Vec<(Leaving, bool)>,
-    /// The connections whose answers to polls are gathering, and when those leave.
-    gathering: Vec<u64>,
-    gathers_until: Option<Instant>,
-    /// The connections whose RTU request may yet get another byte, by when to look.
-    pausing: BTreeSet<(Instant, u64)>,
-    unsent_bytes: usize,
-    changes: VecDeque<StationChange>,
-    /// How many writes lay unread in connections that were closed, until the engine has been told.
-    unread_writes: Vec<(ControllerId, u64)>,
-    /// Likewise, the stations that have written and are gone.
-    departures: Vec<(ControllerId, SocketAddr)>,
-    reach: NetworkContact,
-    paths: Paths,
-    scratch: Scratch,
-    /// When the turn began.
-    now: Instant,
-    crowding_log: Throttle,
-    reset_log: Throttle,
-    doubt_log: Throttle,
-    order_log: Throttle,
-}
+pub(crate) type Listener = qgate_shard::Listener<TcpListener>;
+pub(crate) type Stations = qgate_shard::Stations<StationSockets>;
 
-/// What the stations of one controller have done.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct StationCounts {
-    pub(crate) connections: u64,
-    pub(crate) malformed: u64,
-    pub(crate) polls_denied: u64,
-    pub(crate) reported: u64,
-    pub(crate) advice: Option<port::Advice>,
-}
+/// The node's side of [`Network`], on an event loop's `epoll`.
+pub(crate) struct StationSockets(pub(crate) Registry);
 
-impl Stations {
-    pub(crate) fn new(registry: Registry, deadline: Duration, room: Room) -> Self {
-        Self {
-            registry,
-            ports: Slab::new(),
-            connections: Slab::new(),
-            room,
-            accepted: 0,
-            to_accept: VecDeque::new(),
-            intake: Intake::new(clock::instant(), deadline),
-            busy: 0,
-            to_write: Vec::new(),
-            kept_back: Vec::new(),
-            discarded: Vec::new(),
-            gathering: Vec::new(),
-            pausing: BTreeSet::new(),
-            gathers_until: None,
-            unsent_bytes: 0,
-            changes: VecDeque::new(),
-            unread_writes: Vec::new(),
-            departures: Vec::new(),
-            reach: NetworkContact::new(clock::instant()),
-            paths: Paths::default(),
-            scratch: Scratch::default(),
-            now: clock::instant(),
-            crowding_log: Throttle::default(),
-            reset_log: Throttle::default(),
-            doubt_log: Throttle::default(),
-            order_log: Throttle::default(),
+impl Network for StationSockets {
+    type Listener = TcpListener;
+    type Socket = StationSocket;
+    type Parked = qgate_address::Parked;
+
+    fn now(&self) -> Now {
+        clock::now()
+    }
+
+    fn instant(&self) -> Instant {
+        clock::instant()
+    }
+
+    fn add_port(&mut self, listener: &TcpListener, slot: usize) -> io::Result<bool> {
+        let token = EventSource::Port(slot).into();
+        self.0.register(&mut SourceFd(&listener.as_raw_fd()), token, Interest::READABLE)?;
+        SockRef::from(listener).is_listener()
+    }
+
+    fn remove_port(&mut self, listener: &TcpListener) -> io::Result<()> {
+        self.0.deregister(&mut SourceFd(&listener.as_raw_fd()))
+    }
+
+    fn listen(&mut self, listener: &TcpListener) -> io::Result<()> {
+        SockRef::from(listener).listen(BACKLOG)
+    }
+
+    fn stop_listening(&mut self, listener: &TcpListener) {
+        let socket = SockRef::from(listener);
+        // On a socket that isn't listening, this would leave a flag that all later connections inherit.
+        if socket.is_listener().unwrap_or(false) {
+            _ = socket.shutdown(Shutdown::Read);
         }
     }
 
-    /// Starts loading a connection.
-    pub(crate) fn prefetch(&self, id: u64) {
-        self.prefetch_slot(slot_in(id));
+    fn accept(&mut self, listener: &TcpListener) -> io::Result<(StationSocket, SocketAddr)> {
+        let (stream, station) = listener.accept()?;
+        Ok((wrap(stream)?, station))
     }
 
-    /// Starts loading what a reply on that connection uses beyond it.
-    pub(crate) fn prefetch_for_reply(&self, id: u64) {
-        if let Some(connection) = self.slot_of(id).map(|slot| &self.connections[slot]) {
-            connection.session.prefetch_for_reply();
-            connection.admission.prefetch();
-            qgate_prefetch::prefetch(&self.ports[connection.port].plan.settings);
-        }
+    fn add_socket(&mut self, socket: &mut StationSocket, slot: usize, _: u64) -> io::Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.0.register(&mut socket.stream, EventSource::Station(slot).into(), interest)
     }
 
-    /// Starts loading the connection in `slot`.
-    pub(crate) fn prefetch_slot(&self, slot: usize) {
-        self.connections.get(slot).inspect(|&connection| qgate_prefetch::prefetch(connection));
+    fn is_local(socket: &StationSocket, station: SocketAddr) -> io::Result<bool> {
+        Ok(socket.stream.local_addr()?.ip() == station.ip())
     }
 
-    /// Notes what has happened to a connection since `quiet_at`.
-    pub(crate) fn handle_event(&mut self, slot: usize, event: &Event, quiet_at: Now) {
-        let Some(connection) = self.connections.get_mut(slot) else { return };
-        let hung_up = event.is_read_closed() || event.is_error();
-        // A read would be no evidence: a node that is behind reads what came long ago.
-        if event.is_readable() && !event.is_error() && !connection.is_local {
-            self.reach.handle_heard(quiet_at.instant);
-        }
-        if event.is_readable() || hung_up {
-            connection.handle_readable(quiet_at, hung_up);
-            self.ports[connection.port].prefetch();
-        }
-        self.schedule(slot);
+    fn reset_on_close(socket: &mut StationSocket) {
+        socket.reset_on_close();
     }
 
-    /// Has the answers that have gathered sent, and paused requests read, if their time has come.
-    pub(crate) fn handle_time(&mut self, now: Instant, timing: Timing) {
-        self.now = now;
-        while let Some(&(_, id)) = self.pausing.first().filter(|&&(at, _)| at <= now) {
-            self.pausing.pop_first();
-            let Some(slot) = self.slot_of(id) else { continue };
-            self.connections[slot].session.end_pause();
-            self.schedule(slot);
-        }
-        if self.gathers_until.is_none_or(|until| now >= until) {
-            self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
-            while let Some(id) = self.gathering.pop() {
-                let Some(slot) = self.slot_of(id) else { continue };
-                self.connections[slot].session.send_soon();
-                self.schedule(slot);
-            }
-        }
+    fn park(socket: &mut StationSocket) -> io::Result<(Self::Parked, IdleConnection)> {
+        qgate_address::park(&socket.stream, &qgate_device_io::tcp_info(&socket.stream))
     }
 
-    /// Takes the end of a request. What the station gets leaves with the next [`Self::write`], but
-    /// the answer to a poll may wait for those of the connection's other requests.
-    pub(crate) fn reply(&mut self, ticket: Ticket, reply: &Reply, waited: Option<Duration>) {
-        let Some(slot) = self.slot_of(ticket.connection) else {
-            return self.kept_back.push(ticket);
-        };
-        let connection = &mut self.connections[slot];
-        let is_last = connection.session.outstanding() == 1;
-        self.busy -= usize::from(is_last);
-        let timing = self.ports[connection.port].timing();
-        let was_write =
-            connection.admission.handle_reply(&mut self.intake, &timing, ticket, reply, waited);
-        let may_gather = self.gathers_until.is_some() && !was_write && !is_last;
-        if may_gather && connection.session.unsent_bytes() == 0 {
-            self.gathering.push(connection.id);
-        }
-        let session = &mut connection.session;
-        self.unsent_bytes -= session.unsent_bytes();
-        session.handle_reply(self.now, ticket, reply.clone());
-        self.unsent_bytes += session.unsent_bytes();
-        if !may_gather {
-            session.send_soon();
-        }
-        self.schedule(slot);
-    }
-
-    /// Passes on the answer that has followed exception 5.
-    pub(crate) fn reply_again(&mut self, ticket: Ticket, pdu: &[u8]) {
-        let Some(slot) = self.slot_of(ticket.connection) else { return };
-        let session = &mut self.connections[slot].session;
-        self.unsent_bytes -= session.unsent_bytes();
-        session.handle_sequel(ticket, pdu);
-        self.unsent_bytes += session.unsent_bytes();
-        self.schedule(slot);
-    }
-
-    /// Whether neither end has begun to close a connection.
-    pub(crate) fn is_open(&mut self, connection: u64) -> bool {
-        let connection = self.slot_of(connection).map(|slot| &mut self.connections[slot]);
-        connection.is_some_and(|it| it.session.is_open(&mut it.socket))
-    }
-
-    /// Sends each connection's replies in one call, and closes the connections that are over.
-    pub(crate) fn write(&mut self) {
-        let mut to_write = std::mem::take(&mut self.to_write);
-        for id in to_write.drain(..) {
-            let Some(slot) = self.slot_of(id) else { continue };
-            let connection = &mut self.connections[slot];
-            connection.queued_to_write = false;
-            self.unsent_bytes -= connection.session.unsent_bytes();
-            let result = connection.session.write(&mut connection.socket);
-            self.unsent_bytes += connection.session.unsent_bytes();
-            let hoards =
-                connection.session.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
-            connection.is_lost |= result.is_err();
-            if result.is_err() || hoards || connection.is_finished() {
-                self.close(slot);
-            } else {
-                self.collect(slot);
-                self.schedule_read(slot);
-            }
-        }
-        self.to_write = to_write;
-    }
-
-    /// A request whose reply was not sent, because its station had left or stopped waiting.
-    pub(crate) fn poll_kept_back(&mut self) -> Option<Ticket> {
-        self.kept_back.pop()
-    }
-
-    /// Takes the answers to writes that have just been sent.
-    pub(crate) fn note_answers(&mut self, answers: &[Leaving]) {
-        for &answer in answers {
-            if let Some(slot) = self.slot_of(answer.ticket.connection) {
-                self.connections[slot].note_answer(answer);
-            }
-        }
-    }
-
-    /// One of those that its station may never have got.
-    pub(crate) fn poll_discarded(&mut self) -> Option<(Leaving, bool)> {
-        self.discarded.pop()
-    }
-
-    /// Gives up on silent stations and on frames that never finish, and retries ports that failed
-    /// to accept. Call it a few times a second.
-    pub(crate) fn sweep(&mut self, now: Instant) {
-        arrival::STAMPS.with_borrow_mut(arrival::Stamps::watch);
-        self.reset_where(now, |it| it.session.is_out_of_reach(now, &mut it.socket));
-        self.return_room(now);
-        let mut ended = Vec::new();
-        for (slot, connection) in &mut self.connections {
-            if let Err(error) = connection.session.sweep(now, &mut connection.socket) {
-                self.ports[connection.port].count_unreadable(now, connection.station, error);
-            }
-            connection.session.deliveries().for_each(drop);
-            ended.extend(connection.is_finished().then_some(slot));
-        }
-        ended.into_iter().for_each(|slot| self.schedule(slot));
-        self.intake.shrink();
-        let waiting = self.ports.iter().filter(|(_, port)| port.waiting_since.is_some());
-        self.to_accept = waiting.map(|(slot, _)| slot).collect();
-    }
-
-    pub(crate) fn counts(&self) -> HashMap<ControllerId, StationCounts> {
-        let (mut all, now) = (HashMap::<_, StationCounts>::default(), crate::clock::instant());
-        for (_, port) in &self.ports {
-            let counts = all.entry(port.plan.controller).or_default();
-            counts.connections += port.connections as u64;
-            counts.malformed += port.malformed;
-            counts.polls_denied += port.polls_denied;
-            counts.reported += port.reported;
-            counts.advice = counts.advice.or(port.advice(now));
-        }
-        all
-    }
-
-    /// Queues a connection for whatever it now needs.
-    fn schedule(&mut self, slot: usize) {
-        let connection = &mut self.connections[slot];
-        let needs_write = connection.session.must_send() || connection.is_finished();
-        if needs_write && !std::mem::replace(&mut connection.queued_to_write, true) {
-            self.to_write.push(connection.id);
-        }
-        self.schedule_read(slot);
-    }
-
-    fn schedule_read(&mut self, slot: usize) {
-        let connection = &mut self.connections[slot];
-        if connection.session.wants_read()
-            && !std::mem::replace(&mut connection.queued_to_read, true)
-        {
-            let place = (connection.station.ip(), connection.port);
-            self.intake.push(clock::instant(), place, connection.id, &connection.admission);
-        }
-    }
-
-    /// Takes what a session has to say of its answers.
-    fn collect(&mut self, slot: usize) {
-        let connection = &mut self.connections[slot];
-        connection.session.deliveries().for_each(drop);
-        for ticket in Vec::from_iter(connection.session.kept_back()) {
-            match connection.take_answer(ticket) {
-                Some(answer) => self.discarded.push((answer, false)),
-                None => self.kept_back.push(ticket),
-            }
-        }
-    }
-
-    fn close(&mut self, slot: usize) {
-        self.count_unread(slot);
-        let Connection { session, socket, .. } = &mut self.connections[slot];
-        session.close(socket);
-        self.collect(slot);
-        let mut connection = self.connections.remove(slot);
-        let Connection { ref session, station, port, is_lost, is_reset, .. } = connection;
-        if session.has_written() && (session.has_hung_up() || is_lost || is_reset) {
-            self.departures.push((self.ports[port].plan.controller, station));
-        }
-        if session.is_broken()
-            && let Some(count) = self.order_log.admit(self.now)
-        {
-            let cure = "give each request a new id, or wait for longer than timeout_ms";
-            tracing::warn!(%station, count, "closed a connection that reused an open id; {cure}");
-        }
-        // After this node's own cut, a station's farewell may come before the reset is due.
-        let was_cut = connection.is_reset
-            || !connection.is_local && self.reach.is_suspect(connection.opened_at);
-        self.discarded.extend(connection.unacknowledged_answers().map(|it| (it, was_cut)));
-        self.paths.remove(&mut connection);
-        self.room.give_back();
-        self.ports[connection.port].connections -= 1;
-        self.busy -= usize::from(connection.session.outstanding() > 0);
-        self.note_change(connection.port, connection.station, false);
-        self.unsent_bytes -= connection.session.unsent_bytes();
-    }
-
-    /// Where a connection is, unless it has been closed.
-    fn slot_of(&self, id: u64) -> Option<usize> {
-        let slot = slot_in(id);
-        self.connections.get(slot).filter(|connection| connection.id == id).map(|_| slot)
+    fn adopt(&mut self, at: &TcpListener, idle: &IdleConnection) -> io::Result<StationSocket> {
+        let socket = qgate_address::adopt(at.local_addr()?, idle)?;
+        set_connection_options(&socket)?;
+        wrap(socket.into())
     }
 }
 
-/// The slot that the connection with this id has, or had.
-fn slot_in(id: u64) -> usize {
-    (id % (1 << SLOT_BITS)) as usize
+/// Looks for a step of the wall clock, so that an old one doesn't discredit later requests' stamps.
+pub(crate) fn watch_wall_clock() {
+    arrival::STAMPS.with_borrow_mut(arrival::Stamps::watch);
+}
+
+/// Opens a socket for stations. Their connections inherit its options.
+///
+/// A `floating` address may be on another machine at present.
+pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    set_connection_options(&socket)?;
+    socket.set_freebind_v4(floating)?; // This also covers IPv6 sockets.
+    if address.is_ipv6() {
+        // IPv4 stations get in too, whatever `net.ipv6.bindv6only` says.
+        socket.set_only_v6(false)?;
+    }
+    // The kernel then repeats a SYN-ACK once, and gives the handshake up after the 3 s that a shard counts on.
+    qgate_device_io::set_handshake_retries(&socket, 1)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+fn set_connection_options(socket: &Socket) -> io::Result<()> {
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    let probes =
+        TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+    socket.set_tcp_keepalive(&probes)?;
+    // With this the kernel resets a silent connection even while the node is paused.
+    socket.set_tcp_user_timeout(Some(STATION_SILENCE_MAX))?;
+    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
+}
+
+fn wrap(stream: std::net::TcpStream) -> io::Result<StationSocket> {
+    stream.set_nonblocking(true)?;
+    Ok(StationSocket::new(TcpStream::from_std(stream)))
 }

@@ -11,7 +11,7 @@ use qgate_session::{Position, Received, Socket, TcpState};
 use super::arrival;
 use crate::clock;
 
-pub(super) struct StationSocket {
+pub(crate) struct StationSocket {
     pub(super) stream: TcpStream,
     /// Kept from the first probe on, for the options that the handshake has fixed.
     agreed: Option<Box<libc::tcp_info>>,

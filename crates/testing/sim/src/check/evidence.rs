@@ -1,6 +1,6 @@
 //! A history with its requests, records and deliveries joined up.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ impl<'a> Evidence<'a> {
             places: vec![Vec::new(); history.requests.len()],
         };
         let sources = history.requests.iter().enumerate();
-        let sources = sources.map(|(number, request)| (request.source, number)).collect();
+        let sources = sources.map(|(number, request)| (request.name(), number)).collect();
         (0..history.cells.len()).for_each(|cell| evidence.read_chain(cell, &sources));
         for (place, delivery) in history.deliveries.iter().enumerate() {
             let Some(id) = delivery.write else { continue };
@@ -154,19 +154,16 @@ impl<'a> Evidence<'a> {
         })
     }
 
-    fn read_chain(&mut self, cell: usize, sources: &HashMap<SocketAddr, usize>) {
+    fn read_chain(&mut self, cell: usize, sources: &BTreeMap<(SocketAddr, u32), usize>) {
         let chain = self.history.cells[cell].chain();
         let (mut appender, mut is_from_source_address) = (None, false);
         for ((index, record), entry) in (0..).zip(&self.records[cell]).zip(chain) {
-            let mut place = |station| {
-                let number = *sources.get(&station)?;
-                self.places[number].push((cell, index));
-                Some((number, &self.history.requests[number]))
-            };
             match *record {
                 Record::Write(write) => {
                     let id = WriteRef { index, tag: entry.hash.tag() };
-                    let request = place(write.station);
+                    let number = Request::name_in(&write).and_then(|name| sources.get(&name));
+                    number.inspect(|&&number| self.places[number].push((cell, index)));
+                    let request = number.map(|&number| (number, &self.history.requests[number]));
                     let logged = Logged {
                         id,
                         write,
@@ -179,7 +176,23 @@ impl<'a> Evidence<'a> {
                     };
                     self.writes.insert((cell, index), logged);
                 }
-                Record::Resend { station, .. } => drop(place(station)),
+                Record::Resend { station, time, of, .. } => {
+                    // It has no ordinal, and the requests of one read share their time.
+                    let first = self.writes.get(&(cell, of)).map(|it| it.write);
+                    let candidates = sources.range((station, 0)..=(station, u32::MAX));
+                    let likeliest = candidates.map(|(_, &number)| number).min_by_key(|&number| {
+                        let it = &self.history.requests[number];
+                        let differs = first.is_some_and(|first| {
+                            (first.transaction, first.pdu) != (it.ticket.transaction, &*it.pdu)
+                        });
+                        let is_placed = !self.places[number].is_empty()
+                            || it.dated == Some(time) && self.records[cell].iter().any(
+                                |record| matches!(record, Record::Write(own) if it.is_named_by(own)),
+                            );
+                        (it.dated != Some(time), differs, is_placed)
+                    });
+                    likeliest.inspect(|&number| self.places[number].push((cell, index)));
+                }
                 Record::Outcomes(list) => list.for_each(|(of, outcome)| {
                     self.writes.entry((cell, of)).and_modify(|write| {
                         write.outcomes.push(outcome);

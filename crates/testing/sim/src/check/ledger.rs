@@ -84,7 +84,8 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
                 ensure!(agrees, "record {index} keeps {answer:?}, but the answer was {given:?}");
                 let (stated, waited) = (us((*waited_us).into()), got.sent - sent.arrived);
                 let most = waited.mul_f64(1.02) + error_of_wait(evidence, logged, sent, got.sent);
-                let plausible = waited.mul_f64(0.98)..=most.min(evidence.history.deadline);
+                let plausible = waited.saturating_sub(sent.stamp_lag).mul_f64(0.98)
+                    ..=most.min(evidence.history.deadline);
                 ensure!(
                     plausible.contains(&stated),
                     "record {index} waited {waited:?}, not {stated:?}"

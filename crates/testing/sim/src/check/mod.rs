@@ -1,5 +1,6 @@
 //! One checker for each promise. Each reads a finished [`History`], and none asks an engine.
 
+mod commands;
 mod evidence;
 mod gate;
 mod ledger;
@@ -31,6 +32,11 @@ pub enum Promise {
     TrueOutcomes,
     /// No reply is false, or another request's.
     RightReplies,
+    /// Each answer that a station takes belongs to a run of that very command.
+    TrueConfirmations,
+    /// No frame runs while an equal one is unsettled and inside the window. The gate doesn't keep
+    /// this yet, so it isn't among [`Self::ALL`]: see `journal/real-stations-in-the-simulator.md`.
+    RepeatsHeldBack,
     /// A connection's requests take effect in the order sent.
     ConnectionOrder,
     /// No write through a floating address takes effect after one through its next holder.
@@ -87,7 +93,7 @@ type Finding = Result<(), String>;
 
 impl Promise {
     /// Every promise, with those whose breach would explain the others first.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::FlushedFirst,
         Self::OneChain,
         Self::NeverLate,
@@ -96,6 +102,7 @@ impl Promise {
         Self::LoggedOnce,
         Self::TrueOutcomes,
         Self::RightReplies,
+        Self::TrueConfirmations,
         Self::ConnectionOrder,
         Self::OneHolder,
         Self::NoStaleBacklog,
@@ -137,6 +144,8 @@ impl Promise {
             Self::OneReply => stations::one_reply,
             Self::RightReplies => stations::right_replies,
             Self::ConnectionOrder => stations::connection_order,
+            Self::TrueConfirmations => commands::true_confirmations,
+            Self::RepeatsHeldBack => commands::repeats_held_back,
             Self::OneHolder => stations::one_holder,
             Self::OnlyResendsAbsorbed => resends::only_resends_absorbed,
             Self::ResendsRunOnce => resends::resends_run_once,

@@ -179,7 +179,7 @@ fn is_loss_known(history: &History, first: &Request, again: &Request, lost_at: T
     is_witness([one, other]) || is_witness([other, one])
 }
 
-fn key(request: &Request) -> Key<'_> {
+pub(super) fn key(request: &Request) -> Key<'_> {
     (request.source.ip(), request.controller, request.ticket.transaction, &request.pdu)
 }
 
@@ -281,6 +281,7 @@ fn lost_its_leader(evidence: &Evidence<'_>, number: usize) -> bool {
 fn is_lost(evidence: &Evidence<'_>, number: usize) -> bool {
     let history = evidence.history;
     !was_reported(history, number)
+        || was_kept_back(history, number)
         || lost_its_leader(evidence, number)
         || matches!(history.requests[number].replies[..], [(_, Reply::Silence)])
             && (lost_its_quorum(history, number)
@@ -298,6 +299,33 @@ fn lost_its_answer(evidence: &Evidence<'_>, number: usize) -> bool {
         };
         delivery.answer.is_some() && history.answers_given_up.iter().any(is_its)
     })
+}
+
+/// Whether a write's node had its answer, and knew that the station didn't get it. Either a cut
+/// caught it, or the station could have taken it for another's, or the node had already dropped the
+/// connection. The last includes a station's reset on a healthy cell, which is bug 474.
+fn was_kept_back(history: &History, number: usize) -> bool {
+    let write = &history.requests[number];
+    let (Some(connection), [(given_at, Reply::Answer(_))]) =
+        (history.connections.get(write.connection()), &write.replies[..])
+    else {
+        return false;
+    };
+    let dropped_at = connection.dropped_at.unwrap_or(Time::MAX);
+    let is_cut = |(fault, _)| {
+        matches!(fault, Fault::CutStations(node) | Fault::Unplug(node) | Fault::StallCable(node)
+            if node == history.node_of(write))
+    };
+    let is_rival = |(other, it): (usize, &Request)| {
+        other != number
+            && (it.source, it.ticket.transaction) == (write.source, write.ticket.transaction)
+            && it.sent <= *given_at
+            && history.delivered_at(it).is_none_or(|at| write.sent <= at)
+    };
+    history.delivered_at(write).is_none()
+        && (dropped_at <= *given_at
+            || history.faults_in(*given_at..dropped_at).any(is_cut)
+            || history.requests.iter().enumerate().any(is_rival))
 }
 
 /// From a request's arrival to its reply.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_cell::Reply;
+use qgate_cell::{Reply, TIMEOUT_MIN};
 
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -102,7 +102,16 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let takeover = history.timeout.max(history.transit_max) + 4 * history.timeout;
     let is_handed_over = history.lacks_ids
         && changes.any(|(_, changed)| changed <= at && poll.arrived < changed + takeover);
+    // Its connection is being closed, since an earlier reply under its id is missing or overdue.
+    let breaks_order = |it: &Request| {
+        let is_missing = it.answer().is_none() && it.replies.first().is_some_and(|it| it.0 <= at);
+        let is_overdue = it.arrived.saturating_add(TIMEOUT_MIN * 4 / 5) < at
+            && history.delivered_at(it).is_none_or(|seen| poll.arrived < seen);
+        (it.source, it.ticket.transaction) == (poll.source, poll.ticket.transaction)
+            && (is_missing || is_overdue)
+    };
     history.may_overload
+        || poll.dated.is_none() && history.requests[..number].iter().any(breaks_order)
         || is_handed_over
         || is_crowded_out
         || history.faults_in(poll.sent.saturating_sub(AFTERMATH)..at).next().is_some()

@@ -1,12 +1,17 @@
 //! Gives a process its cells, at its start or once it's already talking to its peers.
 
+use std::sync::Arc;
+
 use qgate_cell::{Restored, Tenure};
 use qgate_chain::{Members, Topic};
+use qgate_config::{Controller, OnDrop, Plant, Protocol};
+use qgate_shard::{Listener, PortPlan};
 
 use super::{Input, Shard, System};
 use crate::env::Action;
 use crate::field::Caller;
-use crate::settings::controller_name;
+use crate::settings::{cell_name, controller_name};
+use crate::station::Ids;
 
 /// The cells that a process has yet to guard.
 pub(super) struct Unadded {
@@ -49,7 +54,42 @@ impl System<'_> {
         let settings = env.settings.line_settings();
         let lines = Vec::from_iter(self.host.controllers.iter().map(|&id| (id, &settings)));
         shard.set_lines(self, &lines);
+        shard.stations.set_ports(self.ports()).expect("no call fails");
         inputs.into_iter().rev().for_each(|input| self.host.unread.push_front(input));
+    }
+
+    fn ports(&self) -> Vec<PortPlan<usize>> {
+        let (settings, count) = (&self.env.settings, self.env.settings.controllers());
+        let plant = Arc::new(Plant { deadline: settings.timing.deadline, ..Plant::default() });
+        let plan = |port: usize| {
+            let (number, is_floating) = (port % count, port >= count);
+            let mut stations = self.env.stations.iter().filter(|it| it.controller == number);
+            // Only the port hears of RTU. The line goes on speaking Modbus TCP.
+            let takes_rtu = stations.any(|it| it.ids == Ids::Rtu);
+            PortPlan {
+                listener: Arc::new(Listener {
+                    socket: port,
+                    is_floating,
+                    opened_at: self.host.started_at,
+                }),
+                cell: cell_name(settings.cell_of(number)),
+                controller: self.host.controllers[number],
+                settings: Controller {
+                    name: controller_name(number),
+                    deadline: settings.controller_deadline,
+                    protocol: if takes_rtu { Protocol::RtuOverTcp } else { Protocol::Tcp },
+                    on_drop: if settings.tells_of_drops {
+                        OnDrop::Exception
+                    } else {
+                        OnDrop::Silence
+                    },
+                    ..settings.line_settings()
+                },
+                plant: plant.clone(),
+                is_released: false,
+            }
+        };
+        (0..count * if settings.floating_addresses { 2 } else { 1 }).map(plan).collect()
     }
 }
 

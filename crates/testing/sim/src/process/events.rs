@@ -12,27 +12,10 @@ use crate::history::Sighting;
 impl System<'_> {
     pub(super) fn act_on(&mut self, engine: &mut Engine, event: Event) {
         match event {
-            Event::Reply { ticket, reply, waited } => {
-                self.handle_reply(engine, ticket, reply, waited)
-            }
-            Event::Offer(offer) => {
-                let is_open = self.env.connections[offer.ticket.connection as usize].is_open();
-                let reply = engine.settle_offer(self.read_clocks(), &offer, is_open);
-                self.handle_reply(engine, offer.ticket, reply, offer.waited);
-            }
-            Event::Sequel { .. } => unreachable!("no controller here sends exception 5"),
             Event::Claim { address, claim, stations } => {
                 self.env.claim(self.caller.process, address, claim, stations);
             }
             Event::Source { .. } => {}
-            Event::Serve { controller, epoch } => {
-                let controller = self.host.controllers.iter().position(|&it| it == controller);
-                let controller = controller.expect("it was configured");
-                self.host.epochs[controller] = epoch;
-                self.env.reset_floating(self.caller.process, controller);
-            }
-            Event::Adopt { .. } => unreachable!("no connection is handed over here"),
-            Event::Attend(_) => unreachable!("the shard acts on {event:?} itself"),
             Event::FetchHistory { cell, from } => {
                 if let Some(from) = self.host.peers.name_of(from) {
                     let (process, cell) = (self.caller.process, self.env.cell_number(cell));
@@ -56,6 +39,7 @@ impl System<'_> {
                 let cell = self.env.cell_number(cell);
                 self.env.history.cells[cell].halted.push(self.caller.node);
             }
+            _ => unreachable!("the shard acts on {event:?} itself"),
         }
     }
 

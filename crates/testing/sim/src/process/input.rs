@@ -1,6 +1,6 @@
 //! What wakes a process, and what it then tells its engine.
 
-use qgate_cell::{CellId, DeclareError, Now, Parting, Standing};
+use qgate_cell::{CellId, DeclareError, Parting, Standing};
 use qgate_chain::{Members, Summary};
 use qgate_device::SocketId;
 use qgate_shard::Progress;
@@ -16,25 +16,53 @@ use crate::settings::controller_name;
 /// What a process can be woken by.
 #[derive(Debug)]
 pub(crate) enum Input {
-    Request { number: usize, arrival: Now },
-    Packet { from: Name, bytes: Vec<u8> },
+    /// A station has connected to the port with this number.
+    Port(usize),
+    /// The connection with this number has news.
+    Station(usize),
+    Packet {
+        from: Name,
+        bytes: Vec<u8>,
+    },
     PingAnswered,
-    LinkDown { peer: Name },
-    Line { controller: usize, socket: SocketId, is_ending: bool },
-    Standing { address: Shared, standing: Standing },
-    Accepted { connection: usize, controller: usize },
+    LinkDown {
+        peer: Name,
+    },
+    Line {
+        controller: usize,
+        socket: SocketId,
+        is_ending: bool,
+    },
+    Standing {
+        address: Shared,
+        standing: Standing,
+    },
     AddCells,
     Flushed,
-    Sealed { cell: CellId, len: u64 },
-    Installed { cell: CellId, summary: Summary },
-    Declare { lost: Name, accepts_loss: bool },
+    Sealed {
+        cell: CellId,
+        len: u64,
+    },
+    Installed {
+        cell: CellId,
+        summary: Summary,
+    },
+    Declare {
+        lost: Name,
+        accepts_loss: bool,
+    },
     AcceptLoss,
     Leave,
     LeaveCell,
-    Replace { old: Name, new: Name },
+    Replace {
+        old: Name,
+        new: Name,
+    },
     Members(Members),
     Inherit(Parting),
-    Reload { without: Option<usize> },
+    Reload {
+        without: Option<usize>,
+    },
 }
 
 /// Where the node finds an input, which decides when in a turn it's taken.
@@ -56,7 +84,9 @@ impl Input {
 
     fn source(&self) -> Source {
         match self {
-            Self::Request { .. } | Self::Line { .. } | Self::PingAnswered => Source::Readiness,
+            Self::Port(_) | Self::Station(_) | Self::Line { .. } | Self::PingAnswered => {
+                Source::Readiness
+            }
             Self::Flushed | Self::Sealed { .. } | Self::Installed { .. } => Source::Store,
             Self::AddCells
             | Self::Declare { .. }
@@ -68,7 +98,7 @@ impl Input {
             | Self::Inherit(_)
             | Self::Reload { .. } => Source::Commands,
             Self::Packet { .. } | Self::LinkDown { .. } => Source::Peers,
-            Self::Standing { .. } | Self::Accepted { .. } => Source::Addresses,
+            Self::Standing { .. } => Source::Addresses,
         }
     }
 }
@@ -90,7 +120,8 @@ impl System<'_> {
         match input {
             Input::AddCells
             | Input::Leave
-            | Input::Request { .. }
+            | Input::Port(_)
+            | Input::Station(_)
             | Input::PingAnswered
             | Input::Line { .. } => unreachable!("{input:?} is for the shard"),
             Input::Packet { from, bytes } => self.take_packet(engine, from, &bytes),
@@ -104,10 +135,6 @@ impl System<'_> {
             Input::Standing { address, standing } => {
                 let cell = self.env.cell_ids[address.cell(&self.env.settings)];
                 engine.handle_standing(now, cell, address.ip(), standing);
-            }
-            Input::Accepted { connection, controller } => {
-                let station = self.env.address_of(connection);
-                engine.handle_station(now, self.host.controllers[controller], station, true);
             }
             Input::Flushed => engine.handle_flushed(now),
             Input::Sealed { cell, len } => engine.handle_sealed(now, cell, len),
@@ -164,9 +191,6 @@ impl System<'_> {
 
     fn take_packet(&mut self, engine: &mut Engine, from: Name, bytes: &[u8]) {
         let Some(peer) = self.host.peers.id_of(from) else { return };
-        if self.host.reach.handle_peer_heard(self.read_clocks().instant) {
-            (0..self.env.connections.len()).for_each(|open| self.reset_if_suspect(open));
-        }
         self.work(Work::Packet(bytes.len()));
         let result = engine.handle_packet(self.read_clocks(), peer, bytes);
         let (name, garbled) = (self.caller.name, self.env.settings.links.garbled > 0.0);

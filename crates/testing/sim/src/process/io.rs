@@ -1,21 +1,24 @@
 //! The simulator's side of [`Io`].
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use qgate_cell::{ControllerId, Event, Instant, Now, Timing, Urgency};
+use qgate_cell::{ControllerId, Event, Instant, Now, Urgency};
 use qgate_device::Sockets;
 use qgate_load::CoreUse;
 use qgate_shard::{Io, Progress, Ready};
 
 use super::cpu::Work;
 use super::input::Source;
+use super::sockets::Ports;
 use super::steps::WAKE_LATENCY;
 use super::{Engine, Input, Shard, System};
 use crate::disk::Journal;
 
 impl Io<Journal> for System<'_> {
     type Error = Infallible;
+    type Network = Ports;
 
     fn now(&self) -> Now {
         self.read_clocks()
@@ -44,8 +47,11 @@ impl Io<Journal> for System<'_> {
             self.host.idle_turns = 0;
             match (&mut self.host.unadded, input) {
                 (Some(unadded), input) if input.needs_cells() => unadded.inputs.push(input),
-                (_, Input::Request { number, arrival }) => self.handle_readable(number, arrival),
-                (_, Input::PingAnswered) => self.host.reach.handle_heard(self.instant()),
+                (_, Input::Port(port)) => {
+                    ready.extend(self.host.kernel.borrow().listeners[port].slot.map(Ready::Port));
+                }
+                (_, Input::Station(connection)) => ready.extend(self.news_of(connection)),
+                (_, Input::PingAnswered) => ready.push(Ready::PingAnswered),
                 (_, Input::Line { controller, socket, is_ending }) => {
                     ready.push(Ready::Line { line: controller, socket, is_ending });
                     self.work(Work::Receive);
@@ -129,43 +135,7 @@ impl Io<Journal> for System<'_> {
         self
     }
 
-    fn read_stations(&mut self, engine: &mut Engine) -> Progress {
-        let now = self.instant();
-        if self.host.reading == 0 {
-            self.host.intake.begin_turn(now);
-            self.host.reading = 1;
-        }
-        if self.host.reading == 1 && !self.read_station(engine) {
-            self.host.reading = 2;
-        }
-        if self.host.reading == 2 && !self.empty_station(engine) {
-            self.host.reading = 0;
-        }
-        Progress::more_if(self.host.reading > 0)
-    }
-
-    fn write_stations(&mut self, _: &mut Engine) -> Progress {
-        Progress::more_if(self.write_reply())
-    }
-
-    fn time_stations(&mut self, _: Instant, _: Timing) {}
-
-    fn watch_stations(&mut self, now: Instant) {
-        if self.host.reach.poll_ping(now) {
-            self.env.ping_surroundings(self.caller);
-        }
-    }
-
-    fn busy_stations(&self) -> usize {
-        // Its plants are small, and must still meet the long gaps.
-        if self.host.outstanding > 1 { usize::MAX } else { 0 }
-    }
-
-    fn station_input(&self) -> (bool, bool) {
-        (self.host.intake.is_behind(), self.host.intake.has_input())
-    }
-
-    fn stations_due_at(&self) -> Instant {
-        self.host.reach.wake_at()
+    fn ping(&mut self, _: Instant, _: &[SocketAddr]) {
+        self.env.ping_surroundings(self.caller);
     }
 }

@@ -6,23 +6,26 @@ mod events;
 mod input;
 mod io;
 mod line;
+mod sockets;
 mod stations;
 mod steps;
 
-use std::cell::Cell;
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
-use qgate_backlog::NetworkContact;
-use qgate_cell::{CellId, ControllerId, Identity, Now, Phase, Reply, Restored, Ticket};
+use qgate_cell::{CellId, ControllerId, Identity, Now, Phase, Reply, Restored};
 use qgate_chain::Members;
-use qgate_load::{Intake, Pace};
+use qgate_load::Pace;
+use qgate_shard::Room;
 
 use self::cells::Unadded;
 use self::cpu::Work;
 pub(crate) use self::input::Input;
 use self::line::{LineSockets, Outbox};
-use self::stations::StationSocket;
+pub(crate) use self::sockets::{End, SharedEnd};
+use self::sockets::{Kernel, Ports};
 use self::steps::WAKE_LATENCY;
 use crate::clock::Time;
 use crate::disk::Journal;
@@ -30,11 +33,14 @@ use crate::env::{Action, Env};
 use crate::fault::Trap;
 use crate::field::Caller;
 use crate::flushes::Flushes;
-use crate::history::{Commit, History};
+use crate::history::Commit;
 use crate::peers::Peers;
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
-type Shard = qgate_shard::Shard<Journal>;
+type Shard = qgate_shard::Shard<Journal, Ports>;
+
+/// Its plants are small, and must still meet the long gaps of a crowded machine.
+const MANY_CONNECTIONS: usize = 2;
 
 pub(crate) struct Process {
     pub(crate) caller: Caller,
@@ -54,6 +60,7 @@ pub(crate) struct Process {
 
 /// What the kernel and the other threads hold for a process's shard.
 pub(crate) struct Host {
+    started_at: Now,
     unadded: Option<Unadded>,
     /// The engine's name for each controller.
     controllers: Vec<ControllerId>,
@@ -81,22 +88,9 @@ pub(crate) struct Host {
     outbox: Outbox,
     /// The length of each cell's chain, as last recorded.
     committed: Vec<u64>,
-    /// The newest request under each ticket.
-    pub(crate) tickets: HashMap<Ticket, usize>,
-    intake: Intake,
-    /// 1 while it reads the connections in line, and 2 while it reads those set aside.
-    reading: u8,
-    /// By connection.
-    sockets: HashMap<usize, StationSocket>,
-    /// For each controller, the connections with unread input, each after its station.
-    ports: Vec<BTreeSet<(usize, usize)>>,
-    /// How many requests await their end.
-    outstanding: usize,
-    reach: NetworkContact,
-    /// The epoch in which each controller's floating address is served.
-    pub(crate) epochs: Vec<Option<u64>>,
-    /// What the stations get at the end of the turn, by request.
-    replies: VecDeque<(usize, Reply)>,
+    pub(crate) kernel: Rc<RefCell<Kernel>>,
+    /// The engine's replies that the shard has yet to act on, each after its request.
+    endings: Vec<(usize, Reply)>,
 }
 
 /// All that a running shard can reach.
@@ -121,15 +115,16 @@ impl Process {
     ) -> Self {
         let (settings, now) = (&env.settings, caller.clock.read(env.now));
         let engine = Engine::new(now, identity, settings.timing, journal);
-        let mut shard = Shard::new(now, engine, Pace::new(settings.timing.deadline));
+        let kernel =
+            Kernel::new(env.now, caller.clock, settings.controllers(), settings.probes_stations);
+        let kernel = Rc::new(RefCell::new(kernel));
+        let pace = Pace::new(settings.timing.deadline).with_many(MANY_CONNECTIONS);
+        let mut shard = Shard::new(engine, Ports(kernel.clone()), Room::new(1, 1 << 20), pace);
         let mut host = Host {
+            started_at: now,
             unadded: Some(Unadded { restored, roster: roster.clone(), inputs: Vec::new() }),
             lines: vec![[None; _]; settings.controllers()],
             committed: vec![0; settings.cells],
-            epochs: vec![None; settings.controllers()],
-            reach: NetworkContact::new(now.instant),
-            intake: Intake::new(now.instant, settings.timing.deadline),
-            ports: vec![BTreeSet::new(); settings.controllers()],
             controllers: Default::default(),
             flushes: Default::default(),
             leaving: Default::default(),
@@ -144,11 +139,8 @@ impl Process {
             read: Default::default(),
             peers: Default::default(),
             outbox: Default::default(),
-            tickets: Default::default(),
-            reading: Default::default(),
-            sockets: Default::default(),
-            outstanding: Default::default(),
-            replies: Default::default(),
+            kernel,
+            endings: Default::default(),
         };
         if settings.cells_added_after.is_zero() {
             System::new(env, caller, &mut host).add_cells(&mut shard);
@@ -179,14 +171,6 @@ impl Process {
         if std::mem::take(&mut self.host.is_asleep) {
             self.host.wake_at = self.host.wake_at.min(env.now + env.about(WAKE_LATENCY));
         }
-    }
-
-    /// Whether a request under this ticket still waits for its reply.
-    pub(crate) fn owes(&self, ticket: Ticket, history: &History) -> bool {
-        self.host
-            .tickets
-            .get(&ticket)
-            .is_some_and(|&number| history.requests[number].replies.is_empty())
     }
 
     /// Whether it's leaving, and has nothing left in hand.
@@ -223,6 +207,9 @@ impl Host {
 
 impl<'a> System<'a> {
     fn new(env: &'a mut Env, caller: Caller, host: &'a mut Host) -> Self {
+        let mut kernel = host.kernel.borrow_mut();
+        (kernel.now, kernel.clock) = (env.now, caller.clock);
+        drop(kernel);
         Self { env, caller, host, stale: Cell::new(None), line: None }
     }
 

@@ -65,7 +65,9 @@ impl System<'_> {
         if self.line.take().is_some() && stage != Stage::Answers {
             self.work(Work::Drive);
         }
+        self.follow_calls();
         match stage {
+            Stage::Receipts => self.record_endings(None),
             Stage::Sleep => self.sleep(shard),
             Stage::Wake => {
                 self.host.turn_began = self.env.now;

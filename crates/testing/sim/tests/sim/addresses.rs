@@ -3,7 +3,7 @@
 use qgate_cell::Readiness;
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Ids, Load, Moment, Parting, Settings, World, ms, us};
+use qgate_sim::{Fault, History, Ids, Load, Moment, Settings, World, ms, us};
 
 use crate::stalls::write_into;
 use crate::{A, B, C, FOR_GOOD, deliveries, forwards, logged, passes, plant, records, write};
@@ -409,13 +409,18 @@ fn patient_cell(settings: Settings) -> World {
 
 #[test]
 fn a_planned_stop_starts_no_queued_write_that_it_would_cut_off() {
-    for source_addresses in [true, false] {
-        let mut world = patient_cell(Settings {
+    // How many fit depends on the controller's random times.
+    let mut most_run = [0; 2];
+    for (seed, source_addresses) in (0..16).zip([true, false].into_iter().cycle()) {
+        let settings = Settings {
             source_addresses,
             controller_deadline: Some(ms(5_000)),
+            controller_timeout: ms(5_000),
             service_time: ms(350),
             ..Settings::default()
-        });
+        };
+        let mut world = plant(settings, seed);
+        world.run_for(ms(2_000));
         let requests = Vec::from_iter((0..12).map(|_| world.write(B, 0).unwrap()));
         world.run_for(ms(100));
         world.inject(Fault::Shutdown(A), FOR_GOOD);
@@ -424,8 +429,11 @@ fn a_planned_stop_starts_no_queued_write_that_it_would_cut_off() {
         let heard = Vec::from_iter(requests.iter().map(|&it| world.history().requests[it].heard));
         world.run_for(ms(3_000));
         let run = Vec::from_iter(requests.iter().map(|&it| deliveries(world.history(), it) > 0));
-        assert!(run[5] && run == heard, "source address: {source_addresses}");
+        assert!(run[3] && run == heard, "seed {seed}: {run:?} ran, and {heard:?} were heard");
+        let most = &mut most_run[usize::from(source_addresses)];
+        *most = run.iter().filter(|&&it| it).count().max(*most);
     }
+    assert!(most_run.iter().all(|&most| most >= 6), "{most_run:?}");
 }
 
 #[test]
@@ -523,7 +531,7 @@ fn at_a_planned_stop_only_a_slow_write_keeps_an_address_from_its_other_stations(
         let mut world = patient_cell(Settings { floating_addresses: true, ..Settings::default() });
         let other = world.poll_floating(0).unwrap();
         world.run_for(ms(20));
-        world.part(other, Parting::Closes);
+        world.connect_anew(other);
         world.inject(Fault::StallController(0), ms(800));
         if is_write { world.write_floating(0) } else { world.poll_floating(0) }.unwrap();
         world.run_for(ms(50));

@@ -25,7 +25,7 @@ fn hall_in_flood(usual: Settings) -> World {
 /// The controllers with a write whose outcome a new leader didn't know. It logs those that it knows
 /// straight after its term's first record.
 fn held_controllers(history: &History, since: Time) -> HashSet<usize> {
-    let requests: HashMap<_, _> = history.requests.iter().map(|it| (it.source, it)).collect();
+    let requests: HashMap<_, _> = history.requests.iter().map(|it| (Some(it.name()), it)).collect();
     let mut held = HashSet::new();
     for cell in &history.cells {
         let mut open = HashMap::new();
@@ -33,7 +33,9 @@ fn held_controllers(history: &History, since: Time) -> HashSet<usize> {
         let mut records = (0..).zip(records).peekable();
         while let Some((index, record)) = records.next() {
             match record {
-                Record::Write(write) => _ = open.insert(index, requests[&write.station]),
+                Record::Write(write) => {
+                    _ = open.insert(index, requests[&qgate_sim::history::Request::name_in(&write)])
+                }
                 Record::Outcomes(list) => list.for_each(|(of, _)| _ = open.remove(&of)),
                 Record::Term { .. } => {
                     if let Some(&(_, Record::Outcomes(list))) = records.peek() {
@@ -264,6 +266,9 @@ fn leader_paused_with_a_permit_in_hand_is_not_overtaken() {
 fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
     on_one_loopback_cell(|mut world| {
         let began = world.now();
+        // A burst is dated from when its node last looked, which is long ago for an idle one.
+        world.poll(A, 1);
+        world.run_for(us(300));
         (0..150).for_each(|_| _ = world.write(A, 0));
         world.run_for(ms(3));
         [B, C].into_iter().for_each(|node| world.inject(Fault::CutLink(A, node), FOR_GOOD));

@@ -143,7 +143,7 @@ fn records(history: &History) -> impl Iterator<Item = (u64, Record<'_>)> {
 /// The write record of a request.
 fn logged(history: &History, request: usize) -> Option<(u64, qgate_chain::Write<'_>)> {
     records(history).find_map(|(index, record)| match record {
-        Record::Write(write) if write.station == history.requests[request].source => {
+        Record::Write(write) if history.requests[request].is_named_by(&write) => {
             Some((index, write))
         }
         _ => None,

@@ -244,7 +244,8 @@ fn new_node_follows_a_leader_that_missed_its_joining() {
 #[test]
 #[should_panic(expected = "writes have stopped")]
 fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
-    for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
+    // The moment is so short that one sweep can miss it.
+    for (seed, delay_us) in (0..2_000).zip((0..50_000).step_by(500).cycle()) {
         let mut world = plant(Settings::default(), seed);
         world.begin_move(C);
         world.run_for(us(delay_us));

@@ -21,6 +21,10 @@ fn kill_with_unreported_writes(world: &mut World, cells: usize, count: usize) ->
             // A lone cell's list is padded, so that it too takes longer than a round trip.
             let padding = vec![0; if cells == 1 { 230 } else { 0 }];
             let serial = ((number * cells + cell) as u32).to_be_bytes();
+            // A node reads no more from a connection that has 768 requests open.
+            if number % 700 == 699 {
+                world.connect_anew(poll);
+            }
             last = world.follow(poll, &[&[0x41], &serial[..], &padding].concat());
         }
     }

@@ -363,7 +363,7 @@ fn resend_that_is_dropped_for_want_of_a_leader_is_known_when_it_comes_again() {
         world.run_for(ms(100));
         let history = passes(world);
         let [dropped, again] = [dropped, again].map(|it| &history.requests[it]);
-        assert_eq!(dropped.ticket, again.ticket);
+        assert_eq!(dropped.connection(), again.connection());
         assert!(!dropped.heard && again.heard);
         assert_eq!(deliveries(&history, first), 1);
     });

@@ -1,7 +1,7 @@
 //! One slow disk, controller or station must not stop another.
 
 use qgate_cell::Reply;
-use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms};
+use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms, us};
 
 use crate::{A, B, C, lost_writes, passes, plant};
 
@@ -57,9 +57,12 @@ fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
             [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(stall)));
             for _ in 0..stall / 20 + 10 {
                 let write = world.write(node, 0).unwrap();
+                // Requests that are read together are dated early, and have less patience.
+                world.run_for(us(100));
                 polls.extend(world.follow(write, &[3, 0, 0, 0, 20]).map(|poll| (stall, poll)));
+                world.run_for(us(100));
                 world.follow(write, &[6, 0, 0, 0, 1]);
-                world.run_for(ms(20));
+                world.run_for(us(19_800));
             }
         }
         let history = passes(world);

@@ -2,18 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use mio::Interest;
-use mio::net::TcpStream;
-use mio::unix::SourceFd;
 use qgate_cell::{Instant, Now};
 
 use super::port::StationIdentity;
-use super::{Connection, Port, PortPlan, SLOT_BITS, Stations};
-use crate::source::EventSource;
-use crate::{clock, eviction};
+use super::{Connection, Network, Port, PortPlan, SLOT_BITS, Stations};
+use crate::eviction;
 
 /// Connections on one port. One more displaces another: see [`eviction::most_expendable`].
 const PORT_CONNECTIONS_MAX: usize = 1024;
@@ -22,13 +17,13 @@ pub(super) const ACCEPTS_MAX: usize = 4;
 /// What one sweep closes for other loops' sake, since each choice looks at every connection.
 const RETURNS_MAX: usize = 16;
 
-impl Stations {
+impl<N: Network> Stations<N> {
     /// Serves exactly these ports from now on. Connections stay open unless their port is gone, or
     /// now leads to another controller.
-    pub(crate) fn set_ports(&mut self, mut plans: Vec<PortPlan>) -> io::Result<()> {
+    pub fn set_ports(&mut self, mut plans: Vec<PortPlan<N::Listener>>) -> io::Result<()> {
         let mut gone = Vec::new();
         for (slot, port) in &mut self.ports {
-            let same = |plan: &PortPlan| {
+            let same = |plan: &PortPlan<_>| {
                 Arc::ptr_eq(&plan.listener, &port.plan.listener)
                     && plan.controller == port.plan.controller
             };
@@ -36,7 +31,7 @@ impl Stations {
                 Some(index) => {
                     let former = std::mem::replace(&mut port.plan, plans.swap_remove(index));
                     if former.is_released != port.plan.is_released {
-                        port.serve(port.epoch);
+                        port.serve(&mut self.network, port.epoch);
                     }
                 }
                 None => gone.push(slot),
@@ -53,25 +48,22 @@ impl Stations {
         }
         for slot in gone {
             let listener = self.ports.remove(slot).plan.listener;
-            self.registry.deregister(&mut SourceFd(&listener.socket.as_raw_fd()))?;
+            self.network.remove_port(&listener.socket)?;
         }
         for plan in plans {
-            let socket = plan.listener.socket.as_raw_fd();
             let slot = self.ports.insert(Port::new(plan));
             // The socket's former port may have shut it.
             let socket_listens =
-                socket2::SockRef::from(&self.ports[slot].plan.listener.socket).is_listener()?;
+                self.network.add_port(&self.ports[slot].plan.listener.socket, slot)?;
             if !(self.ports[slot].is_listening() && socket_listens) {
-                self.ports[slot].serve(None);
+                self.ports[slot].serve(&mut self.network, None);
             }
-            let token = EventSource::Port(slot).into();
-            self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE)?;
             self.to_accept.push_back(slot);
         }
         Ok(())
     }
 
-    /// Notes that a station has connected since `quiet_at`, when `epoll` had nothing to report.
+    /// Notes that a station has connected since `quiet_at`, when the kernel had nothing to report.
     pub(crate) fn handle_port_event(&mut self, slot: usize, quiet_at: Now) {
         if let Some(port) = self.ports.get_mut(slot)
             && port.waiting_since.is_none()
@@ -88,7 +80,7 @@ impl Stations {
             if !port.is_listening() {
                 return port.waiting_since = None;
             }
-            let accepted = port.plan.listener.socket.accept();
+            let accepted = self.network.accept(&port.plan.listener.socket);
             match accepted.and_then(|accepted| self.admit(slot, accepted, empty_at)) {
                 Ok(_) => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -116,26 +108,23 @@ impl Stations {
     pub(super) fn admit(
         &mut self,
         port: usize,
-        (socket, station): (std::net::TcpStream, SocketAddr),
+        (mut socket, station): (N::Socket, SocketAddr),
         empty_at: Now,
     ) -> io::Result<Option<usize>> {
         // A wrong cable or address has led a leader back to the gate, which would then answer for
         // a controller that has received nothing.
         if self.ports[port].plan.plant.is_source_address(station.ip()) {
-            socket2::SockRef::from(&socket).set_linger(Some(std::time::Duration::ZERO))?;
+            N::reset_on_close(&mut socket);
             if let Some(count) = self.crowding_log.admit(empty_at.instant) {
                 tracing::error!(%station, count, "refused a connection from a cell's source_address");
             }
             return Ok(None);
         }
         self.make_room(port, empty_at.instant);
-        socket.set_nonblocking(true)?;
-        let mut socket = TcpStream::from_std(socket);
         let slot = self.connections.vacant_key();
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut socket, EventSource::Station(slot).into(), interest)?;
         self.accepted += 1;
         let id = self.accepted << SLOT_BITS | slot as u64;
+        self.network.add_socket(&mut socket, slot, id)?;
         let mut connection = Connection::new(
             id,
             (port, self.ports[port].session_settings()),
@@ -145,10 +134,10 @@ impl Stations {
         connection.opened_at = connection.opened_at.max(self.ports[port].listening_since);
         connection.identity = Some(self.ports[port].identify(station));
         if !connection.is_local {
-            self.reach.handle_heard(clock::instant());
+            self.reach.handle_heard(self.network.instant());
         }
         self.connections.insert(connection);
-        self.watch_path(clock::instant(), slot);
+        self.watch_path(self.network.instant(), slot);
         self.room.take();
         self.ports[port].connections += 1;
         self.note_change(port, station, true);

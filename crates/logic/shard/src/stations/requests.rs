@@ -3,22 +3,46 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use qgate_cell::{ControllerId, Instant, Now, Request};
+use qgate_cell::{ControllerId, Engine, Instant, Journal, Now, Request};
 use qgate_chain::Topic;
-use qgate_load::Reading;
+use qgate_load::{Admission, Reading};
 use qgate_modbus::Exception;
 use qgate_session::{Arrived, ReadError, Socket, Taken};
 
-use super::Stations;
 use super::port::RequestKind;
-use crate::{Engine, clock};
+use super::{Fate, Network, Stations};
+use crate::Progress;
 
 /// How long one turn may accept connections.
 const ACCEPTING_TIME_MAX: Duration = Duration::from_micros(500);
 /// Enough to empty a connection that was set aside for a second, at 1,000 requests a second.
 const EMPTYING_READS_MAX: usize = 8;
 
-impl Stations {
+/// How far a turn's reading has come.
+#[derive(Clone, Copy, Default)]
+pub(super) enum ReadingStep {
+    #[default]
+    Accept,
+    Read,
+    /// It empties the connections whose writes would be refused.
+    Empty,
+}
+
+/// What one read of a connection has brought.
+#[derive(Default)]
+struct Haul {
+    admitted: usize,
+    shed_writes: u64,
+    shed_polls: u64,
+    /// For how long its newest request had waited.
+    age: Duration,
+    /// A write came on a connection that has lived through a cut of this node's cable.
+    has_backlog: bool,
+    /// A write came that some other cut may have held up.
+    has_doubted: bool,
+}
+
+impl<N: Network> Stations<N> {
     /// Whether the last turn's budget left connections unread.
     pub(crate) fn is_behind(&self) -> bool {
         self.intake.is_behind()
@@ -34,39 +58,50 @@ impl Stations {
         self.busy
     }
 
-    /// Accepts and reads one turn's worth.
-    pub(crate) fn read(&mut self, engine: &mut Engine) {
-        let mut now = clock::now();
-        for (controller, writes) in std::mem::take(&mut self.unread_writes) {
-            engine.handle_overload(now, controller, writes, 0);
+    /// Takes the next step of one turn's accepting and reading.
+    pub(crate) fn read(&mut self, engine: &mut Engine<impl Journal>) -> Progress {
+        if let ReadingStep::Accept = self.reading_step {
+            self.begin_reading();
+            self.reading_step = ReadingStep::Read;
         }
-        for (controller, station) in self.departures.drain(..) {
-            engine.handle_station_left(now, controller, station);
+        // An empty queue needs no look at the clock.
+        let Some(now) = self.intake.has_input().then(|| self.network.now()) else {
+            self.reading_step = ReadingStep::Accept;
+            return Progress::Done;
+        };
+        if let ReadingStep::Read = self.reading_step
+            && let Some(reading) = self.intake.next(now.instant)
+        {
+            self.take_turn(engine, now, reading, 1);
+        } else if let Some(reading) = self.intake.next_set_aside(now.instant) {
+            self.reading_step = ReadingStep::Empty;
+            self.take_turn(engine, now, reading, EMPTYING_READS_MAX);
+        } else {
+            self.reading_step = ReadingStep::Accept;
+            return Progress::Done;
         }
+        Progress::More
+    }
+
+    fn begin_reading(&mut self) {
+        let mut now = self.network.now();
         let stop_at = now.instant + ACCEPTING_TIME_MAX;
         for _ in 0..self.to_accept.len() {
             let Some(slot) = self.to_accept.pop_front_if(|_| now.instant < stop_at) else { break };
             self.accept(slot, now);
-            now = clock::now();
+            now = self.network.now();
         }
         self.intake.begin_turn(now.instant);
-        while let Some(reading) = self.intake.next(now.instant) {
-            self.take_turn(engine, now, reading, 1);
-            now = clock::now();
-        }
-        while let Some(reading) = self.intake.next_set_aside(now.instant) {
-            self.take_turn(engine, now, reading, EMPTYING_READS_MAX);
-            now = clock::now();
-        }
     }
 
     /// Empties a connection that is about to be closed, so that the chain can count its writes.
     pub(super) fn count_unread(&mut self, slot: usize) {
-        let (connection, now) = (&mut self.connections[slot], clock::now());
+        let (connection, now) = (&mut self.connections[slot], self.network.now());
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let identity = connection.identity.take().unwrap_or_else(|| port.identify(station));
         let mut writes = 0;
         connection.session.drain(now, &mut connection.socket, &mut self.scratch, |arrived| {
+            self.network.observe(arrived.ticket, || Fate::Refused { is_in_time: false });
             // A host that may not write must not be able to add records in this way.
             let kind = port.judge(now.instant, station, &identity, &arrived);
             writes +=
@@ -78,7 +113,13 @@ impl Stations {
     }
 
     /// Reads a connection up to `reads` times, and has it wait for another turn if it holds more.
-    fn take_turn(&mut self, engine: &mut Engine, now: Now, reading: Reading, reads: usize) {
+    fn take_turn(
+        &mut self,
+        engine: &mut Engine<impl Journal>,
+        now: Now,
+        reading: Reading,
+        reads: usize,
+    ) {
         let (id, mut reads_left) = (reading.connection, reads);
         while let Some(slot) = self.slot_of(id) {
             if reads_left == 0 || !self.connections[slot].session.wants_read() {
@@ -107,7 +148,13 @@ impl Stations {
         }
     }
 
-    fn read_connection(&mut self, engine: &mut Engine, slot: usize, now: Now, reading: Reading) {
+    fn read_connection(
+        &mut self,
+        engine: &mut Engine<impl Journal>,
+        slot: usize,
+        now: Now,
+        reading: Reading,
+    ) {
         self.prepare_read(now.instant, slot);
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
@@ -121,55 +168,49 @@ impl Stations {
         let doubt_at = path.map_or(Instant::NEVER, |it| connection.session.freshness.doubt_at(it));
         let (mut admission, timing) = (std::mem::take(&mut connection.admission), port.timing());
         let reading = admission.begin_read(now.instant, &timing, reading);
-        let (mut admitted, mut age, mut has_backlog) = (0, Duration::ZERO, false);
-        let (mut shed_writes, mut shed_polls, mut has_doubted) = (0, 0, false);
+        let mut haul = Haul::default();
 
         let source = (controller, epoch, station, identity.name.as_str());
-        let take = |arrived: Arrived<'_>| {
+        let mut take = |arrived: Arrived<'_>, has_time: bool| {
             engine.prefetch_for_station(controller);
             let mut request = request_of(&arrived, source);
             let (ticket, at) = (request.ticket, arrived.at);
             // The request may have arrived after `now` was read.
-            let now = clock::later(now, at);
+            let now = if at.instant < now.instant { now } else { at };
             let kind = port.judge(now.instant, station, &identity, &arrived);
             let is_write = matches!(kind, Ok(RequestKind::Write | RequestKind::ReportedWrite));
             if is_write && (is_in_doubt || now.instant >= doubt_at) {
                 // Its deadline may have passed in the station's TCP.
-                (request.arrival.instant, has_doubted) = (at.instant - timing.deadline, true);
+                (request.arrival.instant, haul.has_doubted) = (at.instant - timing.deadline, true);
             }
-            age = now.instant.since(arrived.came_at);
+            haul.age = now.instant.since(arrived.came_at);
+            let admits_write = |it: &mut Admission| {
+                has_time && it.admit_write(now.instant, reading, &timing, ticket, at.instant)
+            };
             let refusal = match kind {
                 Ok(RequestKind::Poll)
                     if arrived.barred.is_some()
                         || !admission.admit_poll(reading, &timing, at.instant) =>
                 {
-                    shed_polls += 1;
+                    haul.shed_polls += 1;
                     return Taken::Refused(None);
                 }
                 _ if is_write && is_suspect => {
-                    has_backlog = true;
-                    shed_writes += 1;
+                    haul.has_backlog = true;
+                    haul.shed_writes += 1;
                     return Taken::Refused(None);
                 }
                 _ if is_write && let Some(reason) = arrived.barred => {
                     engine.handle_barred(now, request, reason);
-                    admitted += 1;
+                    haul.admitted += 1;
                     return Taken::Write;
                 }
-                _ if is_write
-                    && !admission.admit_write(
-                        now.instant,
-                        reading,
-                        &timing,
-                        ticket,
-                        at.instant,
-                    ) =>
-                {
+                _ if is_write && !admits_write(&mut admission) => {
                     if engine.offer_refused(now, request) {
-                        admitted += 1;
+                        haul.admitted += 1;
                         return Taken::Write;
                     }
-                    shed_writes += 1;
+                    haul.shed_writes += 1;
                     Exception::GATEWAY_NO_PATH
                 }
                 Ok(kind) => {
@@ -179,7 +220,7 @@ impl Stations {
                         engine.handle_note(now, controller.cell(), Topic::Reader, &text);
                     }
                     submit(engine, now, kind, request);
-                    admitted += 1;
+                    haul.admitted += 1;
                     return if kind == RequestKind::Poll { Taken::Poll } else { Taken::Write };
                 }
                 Err(exception) => exception,
@@ -187,15 +228,37 @@ impl Stations {
             let is_in_time = !request.is_too_late_to_refuse(now.instant, &timing);
             Taken::Refused(is_in_time.then_some(refusal))
         };
+        let take = |arrived: Arrived<'_>| {
+            let (ticket, time) = (arrived.ticket, arrived.at.wall);
+            let taken = take(arrived, self.network.has_time_for(ticket));
+            self.network.observe(ticket, || match taken {
+                Taken::Refused(exception) => Fate::Refused { is_in_time: exception.is_some() },
+                Taken::Poll | Taken::Write => Fate::Taken { time, epoch },
+            });
+            taken
+        };
         self.unsent_bytes -= connection.session.unsent_bytes();
         let result = connection.session.read(now, &mut connection.socket, &mut self.scratch, take);
         self.unsent_bytes += connection.session.unsent_bytes();
 
         (connection.identity, connection.admission) = (Some(identity), admission);
+        self.end_read(engine, slot, now, haul, result);
+    }
+
+    fn end_read(
+        &mut self,
+        engine: &mut Engine<impl Journal>,
+        slot: usize,
+        now: Now,
+        Haul { admitted, shed_writes, shed_polls, age, has_backlog, has_doubted }: Haul,
+        result: Result<(), ReadError>,
+    ) {
+        let connection = &mut self.connections[slot];
+        let (port, station) = (&mut self.ports[connection.port], connection.station);
         self.intake.handle_read(admitted, age);
         self.busy += usize::from(admitted > 0 && connection.session.outstanding() == admitted);
         if shed_writes + shed_polls > 0 {
-            engine.handle_overload(now, controller, shed_writes, shed_polls);
+            engine.handle_overload(now, port.plan.controller, shed_writes, shed_polls);
             // If no reply will carry the acknowledgement, the station may be waiting for one.
             if connection.session.outstanding() == 0 {
                 connection.socket.acknowledge();
@@ -237,7 +300,7 @@ fn request_of<'a>(
     }
 }
 
-fn submit(engine: &mut Engine, now: Now, kind: RequestKind, request: Request<'_>) {
+fn submit(engine: &mut Engine<impl Journal>, now: Now, kind: RequestKind, request: Request<'_>) {
     match kind {
         RequestKind::Poll => engine.handle_poll(now, request),
         RequestKind::Write => engine.handle_write(now, request),

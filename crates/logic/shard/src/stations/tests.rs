@@ -1,14 +1,17 @@
+//! The table of connections, on plain loopback sockets.
+
 use std::io::{Read, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_cell::{
     CellConfig, ControllerConfig, ControllerId, Engine, Identity, NoDisk, Restored, Timing,
 };
-use qgate_session::{Arrived, Taken};
+use qgate_session::{Arrived, Socket, Taken};
 
 use super::admission::ACCEPTS_MAX;
+use super::loopback::{self, Loopback};
 use super::*;
 
 const DEADLINE: Duration = Duration::from_millis(50);
@@ -16,7 +19,7 @@ const DEADLINE: Duration = Duration::from_millis(50);
 /// Only an engine can number a controller.
 fn some_controller() -> ControllerId {
     let identity = Identity { name: "a".to_owned(), incarnation: 1, boot: 1 };
-    let mut engine = Engine::new(clock::now(), identity, Timing::new(DEADLINE), NoDisk);
+    let mut engine = Engine::new(loopback::now(), identity, Timing::new(DEADLINE), NoDisk);
     let controllers = vec![ControllerConfig {
         name: "oven".into(),
         id: qgate_cell::DeviceId::new("oven", 0),
@@ -30,16 +33,15 @@ fn some_controller() -> ControllerId {
     }];
     let members = ["a", "b", "c"].map(str::to_owned);
     let config = CellConfig { name: "cell".to_owned(), members, controllers };
-    let cell = engine.add_cell(clock::now(), config, Restored::default());
+    let cell = engine.add_cell(loopback::now(), config, Restored::default());
     engine.controller(cell, "oven").unwrap()
 }
 
-fn listening_node() -> (mio::Poll, Stations, SocketAddr) {
-    let (poll, opened_at) = (mio::Poll::new().unwrap(), clock::now());
-    let socket = listen("127.0.0.1:0".parse().unwrap(), false).unwrap();
+fn listening_node() -> (Stations<Loopback>, SocketAddr) {
+    let opened_at = loopback::now();
+    let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = socket.local_addr().unwrap();
-    let registry = poll.registry().try_clone().unwrap();
-    let mut node = Stations::new(registry, DEADLINE, Room::new(1, 100));
+    let mut node = Stations::new(Loopback, DEADLINE, Room::new(1, 100));
     let plan = PortPlan {
         is_released: false,
         listener: Arc::new(Listener { socket, is_floating: false, opened_at }),
@@ -50,28 +52,28 @@ fn listening_node() -> (mio::Poll, Stations, SocketAddr) {
     };
     node.set_ports(vec![plan]).unwrap();
     node.accept(0, opened_at);
-    (poll, node, address)
+    (node, address)
 }
 
 /// The backlog takes several turns to accept, and `epoll` reports the port again in each.
 #[test]
 fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
-    let (_poll, mut node, address) = listening_node();
-    let quiet_at = clock::now();
+    let (mut node, address) = listening_node();
+    let quiet_at = loopback::now();
     let stations = [(); 3 * ACCEPTS_MAX].map(|()| {
         let mut station = std::net::TcpStream::connect(address).unwrap();
         station.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1].repeat(2)).unwrap();
         station
     });
-    let sent_by = clock::instant();
+    let sent_by = loopback::now().instant;
     node.handle_port_event(0, quiet_at);
     while node.connections.len() < stations.len() {
-        node.handle_port_event(0, clock::now());
-        node.accept(0, clock::now());
+        node.handle_port_event(0, loopback::now());
+        node.accept(0, loopback::now());
     }
     for (_, connection) in &mut node.connections {
         assert!(connection.queued_to_read, "the first read waits for no event");
-        connection.handle_readable(clock::now(), false);
+        connection.handle_readable(loopback::now(), false);
         while connection.session.outstanding() < 2 {
             let is_early = |Arrived { at, .. }: Arrived<'_>| {
                 assert!(at.instant <= sent_by);
@@ -79,7 +81,7 @@ fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
             };
             connection
                 .session
-                .read(clock::now(), &mut connection.socket, &mut node.scratch, is_early)
+                .read(loopback::now(), &mut connection.socket, &mut node.scratch, is_early)
                 .unwrap();
         }
     }
@@ -87,17 +89,17 @@ fn writes_that_wait_to_be_accepted_are_dated_no_later_than_they_came() {
 
 #[test]
 fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() {
-    let (_poll, mut node, address) = listening_node();
+    let (mut node, address) = listening_node();
     let mut station = std::net::TcpStream::connect(address).unwrap();
     (0..5).for_each(|id| station.write_all(&[0, id, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1]).unwrap());
-    node.handle_port_event(0, clock::now());
-    node.accept(0, clock::now());
+    node.handle_port_event(0, loopback::now());
+    node.accept(0, loopback::now());
     let connection = &mut node.connections[0];
     while connection.session.outstanding() < 5 {
-        connection.handle_readable(clock::now(), false);
+        connection.handle_readable(loopback::now(), false);
         connection
             .session
-            .read(clock::now(), &mut connection.socket, &mut node.scratch, |_| Taken::Poll)
+            .read(loopback::now(), &mut connection.socket, &mut node.scratch, |_| Taken::Poll)
             .unwrap();
     }
     node.busy = 1;
@@ -123,53 +125,29 @@ fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() 
         (4, end + DEADLINE / 2, 0),
     ] {
         node.handle_time(now, timing);
-        node.reply(ticket(transaction), &Reply::Answer([3, 2, 0, 0][..].into()), None);
-        node.write();
+        node.reply(ticket(transaction), Reply::Answer([3, 2, 0, 0][..].into()), None);
+        while node.write() == Progress::More {}
         assert_eq!(node.unsent_bytes, waits * 11, "after answer {transaction}");
-        assert!(waits == 0 || node.wake_at() <= now + DEADLINE);
+        assert!(waits == 0 || node.answers_due_at() <= now + DEADLINE);
     }
     station.read_exact(&mut [0; 5 * 11]).unwrap();
 }
 
 #[test]
 fn writes_that_lie_unread_in_a_connection_that_is_closed_are_counted() {
-    let (_poll, mut node, address) = listening_node();
+    let (mut node, address) = listening_node();
     let mut station = std::net::TcpStream::connect(address).unwrap();
-    node.handle_port_event(0, clock::now());
-    node.accept(0, clock::now());
+    node.handle_port_event(0, loopback::now());
+    node.accept(0, loopback::now());
     station.write_all(&[0, 1, 0, 0, 0, 6, 1, 3, 0, 0, 0, 1]).unwrap();
     station.write_all(&[0, 2, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1].repeat(500)).unwrap();
-    while qgate_device_io::unacknowledged_bytes(&station) > 0 {
+    while node.connections[0].socket.peek(&mut [0; 8192]) < 501 * 12 {
         std::thread::yield_now();
     }
-    socket2::SockRef::from(&station).set_linger(Some(Duration::ZERO)).unwrap();
+    // A close with unread bytes is a reset.
+    node.connections[0].socket.send(&[0]).unwrap();
+    station.peek(&mut [0]).unwrap();
     drop(station);
     node.close(0);
     assert_eq!(node.unread_writes, [(some_controller(), 500)]);
-}
-
-/// The kernel merges the three segments, and keeps only the last one's timestamp.
-#[test]
-fn the_recorded_span_of_each_request_in_a_backlog_holds_its_arrival() {
-    arrival::STAMPS.with_borrow_mut(arrival::Stamps::watch);
-    let ((_poll, mut node, address), quiet_at) = (listening_node(), clock::now());
-    let mut station = std::net::TcpStream::connect(address).unwrap();
-    let sent = [1, 2, 3].map(|id| {
-        std::thread::sleep(Duration::from_millis(150));
-        let before = clock::now().wall;
-        station.write_all(&[0, id, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1]).unwrap();
-        (before, clock::now().wall)
-    });
-    node.handle_port_event(0, quiet_at);
-    node.accept(0, clock::now());
-
-    let (mut sent, Connection { session, socket, .. }) =
-        (sent.into_iter(), &mut node.connections[0]);
-    let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
-        let (before, after) = sent.next().unwrap();
-        assert!(before <= at.wall && at.wall.since(after).as_millis() <= early_ms.into());
-        Taken::Write
-    };
-    session.read(clock::now(), socket, &mut node.scratch, check).unwrap();
-    assert_eq!(session.outstanding(), 3);
 }

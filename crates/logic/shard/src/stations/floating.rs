@@ -1,15 +1,13 @@
 //! Ports on floating addresses, which serve stations only while this node holds the address.
 
 use std::io;
-use std::net::{Shutdown, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, IdleConnection};
-use socket2::SockRef;
 
-use super::Stations;
-use super::port::{BACKLOG, Port, set_connection_options};
-use crate::clock;
+use super::port::Port;
+use super::{Network, Stations};
 
 /// A connection to a floating address has opened or closed.
 pub(crate) struct StationChange {
@@ -18,11 +16,11 @@ pub(crate) struct StationChange {
     pub(crate) is_open: bool,
 }
 
-impl Stations {
+impl<N: Network> Stations<N> {
     /// Acts on [`Event::Serve`](qgate_cell::Event::Serve).
     pub(crate) fn serve(&mut self, controller: ControllerId, epoch: Option<u64>) {
         let Some(slot) = self.floating_port(controller) else { return };
-        self.ports[slot].serve(epoch);
+        self.ports[slot].serve(&mut self.network, epoch);
         let former = self.connections.iter().filter(|(_, it)| it.port == slot && !it.is_parked());
         for former in Vec::from_iter(former.map(|(slot, _)| slot)) {
             self.connections[former].session.end_input();
@@ -53,32 +51,26 @@ impl Stations {
     ) -> io::Result<()> {
         let port = self.floating_port(controller).filter(|&it| self.ports[it].is_listening());
         let Some(port) = port else { return Ok(()) };
-        let (address, now) = (self.ports[port].plan.listener.socket.local_addr()?, clock::now());
-        let socket = qgate_address::adopt(address, idle)?;
-        set_connection_options(&socket)?;
-        if let Some(slot) = self.admit(port, (socket.into(), idle.station), now)? {
-            let resumed = self.connections[slot].session.resume(clock::instant(), &idle.session);
+        let socket = self.network.adopt(&self.ports[port].plan.listener.socket, idle)?;
+        if let Some(slot) = self.admit(port, (socket, idle.station), self.network.now())? {
+            let resumed =
+                self.connections[slot].session.resume(self.network.instant(), &idle.session);
             resumed.inspect_err(|_| self.close(slot))?;
         }
         Ok(())
     }
 
     /// How long this node has listened on a controller's floating address without any connection.
-    pub(crate) fn unused_for(&self, controller: ControllerId) -> Option<Duration> {
+    pub fn unused_for(&self, controller: ControllerId) -> Option<Duration> {
         let port = &self.ports[self.floating_port(controller)?];
         let since = port.listening_since.max(port.changed_at);
-        (port.is_listening() && port.connections == 0).then(|| clock::instant().since(since))
-    }
-
-    /// The next change that the peers must hear of.
-    pub(crate) fn poll_change(&mut self) -> Option<StationChange> {
-        self.changes.pop_front()
+        (port.is_listening() && port.connections == 0).then(|| self.network.instant().since(since))
     }
 
     pub(super) fn note_change(&mut self, port: usize, station: SocketAddr, is_open: bool) {
         let Port { plan, changed_at, .. } = &mut self.ports[port];
         if plan.listener.is_floating {
-            *changed_at = clock::instant();
+            *changed_at = self.network.instant();
             self.changes.push_back(StationChange { controller: plan.controller, station, is_open });
         }
     }
@@ -89,20 +81,15 @@ impl Stations {
     }
 }
 
-impl Port {
+impl<L> Port<L> {
     /// Listens only in an epoch. The kernel then refuses a station at its first packet, which
     /// clients take much better than a connection that breaks under a request.
-    pub(super) fn serve(&mut self, epoch: Option<u64>) {
-        let socket = SockRef::from(&self.plan.listener.socket);
-        // This resets the connections that wait to be accepted. On a socket that isn't listening it
-        // would leave a flag that all later connections inherit.
-        if socket.is_listener().unwrap_or(false) {
-            _ = socket.shutdown(Shutdown::Read);
-        }
-        self.listening_since = clock::instant();
+    pub(super) fn serve(&mut self, network: &mut impl Network<Listener = L>, epoch: Option<u64>) {
+        network.stop_listening(&self.plan.listener.socket);
+        self.listening_since = network.instant();
         self.epoch = epoch;
         if self.is_listening()
-            && let Err(error) = socket.listen(BACKLOG)
+            && let Err(error) = network.listen(&self.plan.listener.socket)
         {
             tracing::error!("can't listen for stations: {error}");
             self.epoch = None;

@@ -1,75 +1,47 @@
 //! A socket on which stations reach one controller.
 
 use std::fmt::Display;
-use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::sys::socket::{setsockopt, sockopt};
-use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{ControllerId, Instant, Now, Timing};
 use qgate_config::{Controller, Grant, OnDrop, Plant, Protocol, RuleMode};
 use qgate_modbus::{Access, Exception, Malformed};
 use qgate_session::{Arrived, BadFraming, ReadError, Settings};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::readers::Readers;
 use crate::throttle::{HostThrottle, Throttle};
 
-pub(super) const BACKLOG: i32 = 1024;
 /// TCP waits one second for the answer to its first SYN-ACK, and two for that to its second.
 pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// Opens a socket for stations. Their connections inherit its options.
-///
-/// A `floating` address may be on another machine at present.
-pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-    set_connection_options(&socket)?;
-    socket.set_freebind_v4(floating)?; // This also covers IPv6 sockets.
-    if address.is_ipv6() {
-        // IPv4 stations get in too, whatever `net.ipv6.bindv6only` says.
-        socket.set_only_v6(false)?;
-    }
-    // The kernel then repeats a SYN-ACK once, and gives the handshake up after `HANDSHAKE_TIME_MAX`.
-    qgate_device_io::set_handshake_retries(&socket, 1)?;
-    socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(socket.into())
-}
-
-pub(super) fn set_connection_options(socket: &Socket) -> io::Result<()> {
-    socket.set_reuse_address(true)?;
-    socket.set_tcp_nodelay(true)?;
-    let probes =
-        TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
-    socket.set_tcp_keepalive(&probes)?;
-    // With this the kernel resets a silent connection even while the node is paused.
-    socket.set_tcp_user_timeout(Some(STATION_SILENCE_MAX))?;
-    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
-}
-
 /// A listening socket, and what its requests are for.
-#[derive(Clone, Debug)]
-pub(crate) struct PortPlan {
-    pub(crate) listener: Arc<Listener>,
-    pub(crate) cell: String,
-    pub(crate) controller: ControllerId,
-    pub(crate) settings: Controller,
+#[derive(Debug)]
+pub struct PortPlan<L> {
+    /// The socket.
+    pub listener: Arc<Listener<L>>,
+    /// The name of the controller's cell.
+    pub cell: String,
+    /// The engine's name for the controller.
+    pub controller: ControllerId,
+    /// What the plant file says of it.
+    pub settings: Controller,
     /// For its station rules.
-    pub(crate) plant: Arc<Plant>,
+    pub plant: Arc<Plant>,
     /// Its cell is released, so stations are refused.
-    pub(crate) is_released: bool,
+    pub is_released: bool,
 }
 
 /// A listening socket. It outlives a reload, even one that gives it to another controller.
 #[derive(Debug)]
-pub(crate) struct Listener {
-    pub(crate) socket: TcpListener,
-    pub(crate) is_floating: bool,
+pub struct Listener<L> {
+    /// The machine's own socket.
+    pub socket: L,
+    /// Whether its address moves between nodes.
+    pub is_floating: bool,
     /// Nothing that it accepts can have arrived before this.
-    pub(crate) opened_at: Now,
+    pub opened_at: Now,
 }
 
 /// What a station is called, and what the rules let it do.
@@ -88,7 +60,7 @@ impl StationIdentity {
 
 /// What the engine is to do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RequestKind {
+pub(super) enum RequestKind {
     Poll,
     Write,
     /// A write that the station rules forbid, in a cell that only reports that.
@@ -99,7 +71,8 @@ pub(crate) enum RequestKind {
 
 /// A setting under which a request that was refused would pass.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(crate) enum Advice {
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum Advice {
     #[error("a station sends it requests in Enron Modbus; if it speaks that, set enron = true")]
     Enron,
     #[error(
@@ -109,8 +82,8 @@ pub(crate) enum Advice {
     Rtu,
 }
 
-pub(super) struct Port {
-    pub(super) plan: PortPlan,
+pub(super) struct Port<L> {
+    pub(super) plan: PortPlan<L>,
     /// Set while connections may be waiting, to a moment when none was.
     pub(super) waiting_since: Option<Now>,
     /// On a floating address, the epoch that stations are served in, unless they are refused.
@@ -131,8 +104,8 @@ pub(super) struct Port {
     readers: Readers,
 }
 
-impl Port {
-    pub(super) fn new(plan: PortPlan) -> Self {
+impl<L> Port<L> {
+    pub(super) fn new(plan: PortPlan<L>) -> Self {
         let waiting_since = Some(plan.listener.opened_at);
         let (malformed_log, denied_log) = Default::default();
         Self {

@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 
 use qgate_cell::Instant;
 
-use super::Stations;
 use super::connection::Connection;
+use super::{Network, Stations};
 
 /// How many stations' machines one round of pings goes to.
 const PINGED_HOSTS_MAX: usize = 3;
 
-impl Stations {
+impl<N: Network> Stations<N> {
     /// Notes a packet from a peer.
     pub(crate) fn handle_peer_heard(&mut self, now: Instant) {
         if self.reach.handle_peer_heard(now) {
@@ -44,17 +44,19 @@ impl Stations {
     }
 
     /// When to call [`Self::poll_pings`] next.
-    pub(crate) fn wake_at(&self) -> Instant {
-        let answers_at = self.gathers_until.filter(|_| !self.gathering.is_empty());
-        let paused_until = self.pausing.first().map(|&(at, _)| at);
-        let probes_at = self.reach.wake_at().min(self.paths.wake_at());
-        answers_at.into_iter().chain(paused_until).fold(probes_at, Instant::min)
+    pub(crate) fn pings_due_at(&self) -> Instant {
+        self.reach.wake_at()
+    }
+
+    /// When to call [`Self::probe_paths`] next.
+    pub(crate) fn probes_due_at(&self) -> Instant {
+        self.paths.wake_at()
     }
 
     pub(super) fn reset_where(
         &mut self,
         now: Instant,
-        mut was_cut_off: impl FnMut(&mut Connection) -> bool,
+        mut was_cut_off: impl FnMut(&mut Connection<N>) -> bool,
     ) {
         let all = self.connections.iter_mut();
         let slots = all.filter_map(|(slot, each)| was_cut_off(each).then_some(slot));
@@ -66,7 +68,7 @@ impl Stations {
             let station = self.connections[slot].station;
             tracing::warn!(%station, count, "reset a connection whose station was out of reach");
         }
-        self.connections[slot].socket.reset_on_close();
+        N::reset_on_close(&mut self.connections[slot].socket);
         self.connections[slot].is_reset = true;
         self.close(slot);
     }

@@ -8,7 +8,7 @@ const OVERDRAFT_MAX: usize = 64;
 
 /// Any loop may use the room that the others leave, and gives it back when they need it.
 #[derive(Clone)]
-pub(crate) struct Room(Arc<Counts>);
+pub struct Room(Arc<Counts>);
 
 struct Counts {
     loops: usize,
@@ -17,11 +17,13 @@ struct Counts {
 }
 
 impl Room {
-    pub(crate) fn new(loops: u8, max: usize) -> Self {
+    /// Room for `max` connections, among so many loops.
+    pub fn new(loops: u8, max: usize) -> Self {
         Self(Arc::new(Counts { loops: loops.into(), max: max.into(), used: 0.into() }))
     }
 
-    pub(crate) fn set_max(&self, max: usize) {
+    /// Changes that bound.
+    pub fn set_max(&self, max: usize) {
         self.0.max.store(max, Relaxed);
     }
 

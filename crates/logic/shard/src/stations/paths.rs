@@ -11,8 +11,7 @@ use qgate_session::Socket;
 use slab::Slab;
 
 use super::connection::Connection;
-use super::{Stations, slot_in};
-use crate::clock;
+use super::{Network, Stations, slot_in};
 
 /// What one turn may do, at a few dozen microseconds each.
 const LOOKS_MAX: usize = 16;
@@ -58,21 +57,21 @@ impl Paths {
     }
 
     /// Takes the last that a connection has to tell, as it is closed.
-    pub(super) fn remove(&mut self, connection: &mut Connection) {
+    pub(super) fn remove<N: Network>(&mut self, connection: &mut Connection<N>) {
         let Some(path) = connection.path.map(|path| &mut self.all[path]) else { return };
         path.connections.remove(&connection.id);
         path.probed.remove(&connection.id);
-        let round = connection.session.look(clock::instant(), &mut connection.socket);
+        let round = connection.session.look(connection.socket.instant(), &mut connection.socket);
         path.of_closed = round.into_iter().chain(path.of_closed).reduce(Round::or);
     }
 
     /// Looks for a machine's first answer, which the node may have been paused too soon to see.
     /// The kernel's repeats don't discredit it then, since they may all have gone into a cut.
-    pub(super) fn catch_up(
+    pub(super) fn catch_up<N: Network>(
         &mut self,
         now: Instant,
         path: usize,
-        connections: &mut Slab<Connection>,
+        connections: &mut Slab<Connection<N>>,
     ) {
         let Path { watch, probed, of_closed, round_at, .. } = &mut self.all[path];
         let has_report = |&id: &u64| {
@@ -111,7 +110,7 @@ impl Paths {
     }
 }
 
-impl Stations {
+impl<N: Network> Stations<N> {
     /// Starts to watch the path of a connection, unless no cable or no write of its can matter.
     pub(super) fn watch_path(&mut self, now: Instant, slot: usize) {
         let connection = &mut self.connections[slot];

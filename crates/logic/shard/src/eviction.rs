@@ -9,7 +9,7 @@ use qgate_cell::Instant;
 /// a port or leaks connections only ever displaces itself.
 ///
 /// Each connection is its key, its host and when it was last active.
-pub(crate) fn most_expendable<K>(
+pub fn most_expendable<K>(
     connections: impl Iterator<Item = (K, IpAddr, Instant)> + Clone,
 ) -> Option<K> {
     let mut held = HashMap::<IpAddr, usize>::default();

@@ -11,14 +11,14 @@ const GAP: Duration = Duration::from_secs(10);
 
 /// Lets one occurrence through at a time, and counts the rest.
 #[derive(Debug, Default)]
-pub(crate) struct Throttle {
+pub struct Throttle {
     quiet_until: Instant,
     occurrences: u64,
 }
 
 impl Throttle {
     /// Counts an occurrence. If it's time for a log line, says how many that line stands for.
-    pub(crate) fn admit(&mut self, now: Instant) -> Option<u64> {
+    pub fn admit(&mut self, now: Instant) -> Option<u64> {
         self.occurrences += 1;
         (now >= self.quiet_until).then(|| {
             self.quiet_until = now + GAP;

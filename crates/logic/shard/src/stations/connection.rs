@@ -1,24 +1,21 @@
-//! A station's [`Session`], with its socket and its places in the loop's queues.
+//! A station's [`Session`], with its socket and its places in the shard's queues.
 
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 
-use mio::net::TcpStream;
-use qgate_address::Parked;
 use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{IdleConnection, Instant, Leaving, Now, Ticket};
-use qgate_device_io::tcp_info;
 use qgate_load::Admission;
 use qgate_session::{Session, Settings, Socket};
 
+use super::Network;
 use super::port::{HANDSHAKE_TIME_MAX, StationIdentity};
-use super::socket::StationSocket;
 
 /// Few stations have more writes under way on one connection.
 const ANSWERS_MAX: usize = 16;
 
-pub(super) struct Connection {
+pub(super) struct Connection<N: Network> {
     /// Never used for another connection.
     pub(super) id: u64,
     /// The slot of the port that it came in on.
@@ -42,27 +39,26 @@ pub(super) struct Connection {
     pub(super) admission: Admission,
     pub(super) session: Session,
     /// Set once it's another node's to carry on.
-    parked: Option<Parked>,
-    pub(super) socket: StationSocket,
+    parked: Option<N::Parked>,
+    pub(super) socket: N::Socket,
     /// The newest answers to writes, each with a count of the session's bytes that includes it.
     answers: VecDeque<(u64, Leaving)>,
 }
 
-impl Connection {
+impl<N: Network> Connection<N> {
     /// Wraps a socket that can have received nothing before `empty_at`.
     pub(super) fn new(
         id: u64,
         (port, settings): (usize, Settings),
-        (stream, station): (TcpStream, SocketAddr),
+        (mut socket, station): (N::Socket, SocketAddr),
         empty_at: Now,
     ) -> io::Result<Self> {
-        let mut socket = StationSocket::new(stream);
         let (state, now) = (socket.state(), socket.instant());
         // A station may take the connection for open while its last ACK is being lost, and have a
         // backlog for it. A repeated SYN-ACK leaves only a bound on how long that has gone on.
         let handshake = if state.repeats > 0 { HANDSHAKE_TIME_MAX } else { state.round_trip };
         if state.round_trip >= STATION_SILENCE_MAX {
-            socket.reset_on_close();
+            N::reset_on_close(&mut socket);
             return Err(io::ErrorKind::TimedOut.into());
         }
         Ok(Self {
@@ -71,7 +67,7 @@ impl Connection {
             // A listener on `::` sees IPv4 stations under mapped addresses.
             station: SocketAddr::new(station.ip().to_canonical(), station.port()),
             identity: None,
-            is_local: socket.stream.local_addr()?.ip() == station.ip(),
+            is_local: N::is_local(&socket, station)?,
             opened_at: now - handshake,
             path: None,
             queued_to_read: false,
@@ -86,7 +82,7 @@ impl Connection {
         })
     }
 
-    /// Notes that something has come since `quiet_at`, when `epoll` had nothing to report.
+    /// Notes that something has come since `quiet_at`, when the kernel had nothing to report.
     pub(super) fn handle_readable(&mut self, quiet_at: Now, hung_up: bool) {
         self.parked = None;
         self.session.handle_readable(quiet_at, hung_up);
@@ -121,9 +117,8 @@ impl Connection {
     /// Reads no more, and describes it for another node, if it has nothing under way. Should the
     /// station send to this node after all, the connection is reset.
     pub(super) fn park(&mut self) -> Option<IdleConnection> {
-        let (is_idle, stream) = (self.session.is_idle(&mut self.socket), &self.socket.stream);
-        let (parked, idle) =
-            is_idle.then(|| qgate_address::park(stream, &tcp_info(stream)))?.ok()?;
+        let is_idle = self.session.is_idle(&mut self.socket);
+        let (parked, idle) = is_idle.then(|| N::park(&mut self.socket))?.ok()?;
         self.parked = Some(parked);
         self.session.end_input();
         Some(IdleConnection { session: self.session.snapshot(&mut self.socket), ..idle })

@@ -1,0 +1,107 @@
+//! A [`Network`] of plain sockets, for tests.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::LazyLock;
+
+use qgate_cell::{IdleConnection, Instant, Now};
+use qgate_session::{Position, Received, Socket, TcpState};
+
+use super::Network;
+
+pub(super) struct Loopback;
+
+pub(super) struct Stream(TcpStream);
+
+pub(super) fn now() -> Now {
+    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    Now { instant: Instant(0) + START.elapsed(), ..Now::default() }
+}
+
+impl Network for Loopback {
+    type Listener = TcpListener;
+    type Socket = Stream;
+    type Parked = ();
+
+    fn now(&self) -> Now {
+        now()
+    }
+
+    fn instant(&self) -> Instant {
+        now().instant
+    }
+
+    fn add_port(&mut self, listener: &TcpListener, _: usize) -> io::Result<bool> {
+        listener.set_nonblocking(true).map(|()| true)
+    }
+
+    fn remove_port(&mut self, _: &TcpListener) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn listen(&mut self, _: &TcpListener) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn stop_listening(&mut self, _: &TcpListener) {}
+
+    fn accept(&mut self, listener: &TcpListener) -> io::Result<(Stream, SocketAddr)> {
+        listener.accept().map(|(stream, station)| (Stream(stream), station))
+    }
+
+    fn add_socket(&mut self, socket: &mut Stream, _: usize, _: u64) -> io::Result<()> {
+        socket.0.set_nonblocking(true)
+    }
+
+    fn is_local(_: &Stream, _: SocketAddr) -> io::Result<bool> {
+        Ok(true)
+    }
+
+    fn reset_on_close(_: &mut Stream) {}
+
+    fn park(_: &mut Stream) -> io::Result<((), IdleConnection)> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn adopt(&mut self, _: &TcpListener, _: &IdleConnection) -> io::Result<Stream> {
+        Err(ErrorKind::Unsupported.into())
+    }
+}
+
+impl Socket for Stream {
+    type Probe = ();
+
+    fn instant(&mut self) -> Instant {
+        now().instant
+    }
+
+    fn receive(&mut self, buffer: &mut [u8], empty_at: Now, time: Now) -> io::Result<Received> {
+        Ok(Received { len: self.0.read(buffer)?, last_byte: empty_at.instant, time })
+    }
+
+    fn peek(&mut self, buffer: &mut [u8]) -> usize {
+        self.0.peek(buffer).unwrap_or(0)
+    }
+
+    fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn acknowledge(&mut self) {}
+
+    fn state(&mut self) -> TcpState {
+        TcpState { is_established: true, ..TcpState::default() }
+    }
+
+    fn unacknowledged(&mut self) -> u64 {
+        0
+    }
+
+    fn locate(&mut self) -> io::Result<(Position, ())> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn probe(&mut self, (): (), _: bool) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+}

@@ -1,0 +1,393 @@
+//! The stations' side of a shard: ports and connections, requests in and replies out.
+
+mod admission;
+mod backlogs;
+mod connection;
+mod floating;
+#[cfg(test)]
+mod loopback;
+mod network;
+mod paths;
+mod port;
+mod readers;
+mod requests;
+mod room;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use qgate_backlog::NetworkContact;
+use qgate_cell::{ControllerId, Engine, Instant, Journal, Leaving, Now, Reply, Ticket, Timing};
+use qgate_load::Intake;
+use qgate_session::Scratch;
+use slab::Slab;
+
+use self::connection::Connection;
+use self::floating::StationChange;
+pub use self::network::{Fate, Network};
+use self::paths::Paths;
+use self::port::Port;
+pub use self::port::{Advice, Listener, PortPlan};
+use self::requests::ReadingStep;
+pub use self::room::Room;
+use crate::throttle::Throttle;
+use crate::{Progress, StationNews};
+
+/// Replies that stations are slow to take, over all connections. Past it, the slow are closed.
+const UNSENT_BYTES_MAX: usize = 8 << 20;
+/// A connection's id is a serial number above this many bits of slot.
+const SLOT_BITS: u32 = 24;
+
+/// All the station connections of a shard.
+pub struct Stations<N: Network> {
+    network: N,
+    ports: Slab<Port<N::Listener>>,
+    connections: Slab<Connection<N>>,
+    room: Room,
+    accepted: u64,
+    /// The slots of the ports where stations wait to be accepted.
+    to_accept: VecDeque<usize>,
+    intake: Intake,
+    reading_step: ReadingStep,
+    /// How many connections have requests that await their end.
+    busy: usize,
+    to_write: VecDeque<u64>,
+    /// The requests whose replies haven't been sent, until the engine has been told.
+    kept_back: Vec<Ticket>,
+    /// Likewise, the answers that a close has thrown away, and whether a cut is known to be why.
+    discarded: Vec<(Leaving, bool)>,
+    /// The connections whose answers to polls are gathering, and when those leave.
+    gathering: Vec<u64>,
+    gathers_until: Option<Instant>,
+    /// The connections whose RTU request may yet get another byte, by when to look.
+    pausing: BTreeSet<(Instant, u64)>,
+    unsent_bytes: usize,
+    changes: VecDeque<StationChange>,
+    /// How many writes lay unread in connections that were closed, until the engine has been told.
+    unread_writes: Vec<(ControllerId, u64)>,
+    /// Likewise, the stations that have written and are gone.
+    departures: Vec<(ControllerId, SocketAddr)>,
+    reach: NetworkContact,
+    paths: Paths,
+    scratch: Scratch,
+    /// When the turn began.
+    now: Instant,
+    crowding_log: Throttle,
+    reset_log: Throttle,
+    doubt_log: Throttle,
+    order_log: Throttle,
+}
+
+/// What the stations of one controller have done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StationCounts {
+    /// How many connections they have open.
+    pub connections: u64,
+    /// How many of their frames were malformed.
+    pub malformed: u64,
+    /// How many of their polls the station rules have refused.
+    pub polls_denied: u64,
+    /// How many requests were let through although the rules forbid them.
+    pub reported: u64,
+    /// A setting that their recent requests call for.
+    pub advice: Option<Advice>,
+}
+
+impl<N: Network> Stations<N> {
+    pub(crate) fn new(network: N, deadline: Duration, room: Room) -> Self {
+        let now = network.instant();
+        Self {
+            network,
+            reading_step: ReadingStep::default(),
+            ports: Slab::new(),
+            connections: Slab::new(),
+            room,
+            accepted: 0,
+            to_accept: VecDeque::new(),
+            intake: Intake::new(now, deadline),
+            busy: 0,
+            to_write: VecDeque::new(),
+            kept_back: Vec::new(),
+            discarded: Vec::new(),
+            gathering: Vec::new(),
+            pausing: BTreeSet::new(),
+            gathers_until: None,
+            unsent_bytes: 0,
+            changes: VecDeque::new(),
+            unread_writes: Vec::new(),
+            departures: Vec::new(),
+            reach: NetworkContact::new(now),
+            paths: Paths::default(),
+            scratch: Scratch::default(),
+            now,
+            crowding_log: Throttle::default(),
+            reset_log: Throttle::default(),
+            doubt_log: Throttle::default(),
+            order_log: Throttle::default(),
+        }
+    }
+
+    /// Starts loading a connection.
+    pub(crate) fn prefetch(&self, id: u64) {
+        self.prefetch_slot(slot_in(id));
+    }
+
+    /// Starts loading what a reply on that connection uses beyond it.
+    pub(crate) fn prefetch_for_reply(&self, id: u64) {
+        if let Some(connection) = self.slot_of(id).map(|slot| &self.connections[slot]) {
+            connection.session.prefetch_for_reply();
+            connection.admission.prefetch();
+            qgate_prefetch::prefetch(&self.ports[connection.port].plan.settings);
+        }
+    }
+
+    /// Starts loading the connection in `slot`.
+    pub(crate) fn prefetch_slot(&self, slot: usize) {
+        self.connections.get(slot).inspect(|&connection| qgate_prefetch::prefetch(connection));
+    }
+
+    /// Notes what has happened to a connection since `quiet_at`.
+    pub(crate) fn handle_news(&mut self, slot: usize, news: StationNews, quiet_at: Now) {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        let hung_up = news.hung_up || news.is_broken;
+        // A read would be no evidence: a node that is behind reads what came long ago.
+        if news.is_readable && !news.is_broken && !connection.is_local {
+            self.reach.handle_heard(quiet_at.instant);
+        }
+        if news.is_readable || hung_up {
+            connection.handle_readable(quiet_at, hung_up);
+            self.ports[connection.port].prefetch();
+        }
+        self.schedule(slot);
+    }
+
+    /// Has the answers that have gathered sent, and paused requests read, if their time has come.
+    pub(crate) fn handle_time(&mut self, now: Instant, timing: Timing) {
+        self.now = now;
+        while let Some(&(_, id)) = self.pausing.first().filter(|&&(at, _)| at <= now) {
+            self.pausing.pop_first();
+            let Some(slot) = self.slot_of(id) else { continue };
+            self.connections[slot].session.end_pause();
+            self.schedule(slot);
+        }
+        if self.gathers_until.is_none_or(|until| now >= until) {
+            self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
+            while let Some(id) = self.gathering.pop() {
+                let Some(slot) = self.slot_of(id) else { continue };
+                self.connections[slot].session.send_soon();
+                self.schedule(slot);
+            }
+        }
+    }
+
+    /// When the answers that have gathered leave.
+    pub(crate) fn answers_due_at(&self) -> Instant {
+        self.gathers_until.filter(|_| !self.gathering.is_empty()).unwrap_or(Instant::NEVER)
+    }
+
+    /// When the next RTU request that nothing has followed counts as whole.
+    pub(crate) fn frame_due_at(&self) -> Instant {
+        self.pausing.first().map_or(Instant::NEVER, |&(at, _)| at)
+    }
+
+    /// Takes the end of a request. What the station gets leaves with the next [`Self::write`], but
+    /// the answer to a poll may wait for those of the connection's other requests.
+    pub(crate) fn reply(&mut self, ticket: Ticket, reply: Reply, waited: Option<Duration>) {
+        self.network.observe(ticket, || Fate::Ended(reply.clone()));
+        let Some(slot) = self.slot_of(ticket.connection) else {
+            return self.kept_back.push(ticket);
+        };
+        let connection = &mut self.connections[slot];
+        let is_last = connection.session.outstanding() == 1;
+        self.busy -= usize::from(is_last);
+        let timing = self.ports[connection.port].timing();
+        let was_write =
+            connection.admission.handle_reply(&mut self.intake, &timing, ticket, &reply, waited);
+        let may_gather = self.gathers_until.is_some() && !was_write && !is_last;
+        if may_gather && connection.session.unsent_bytes() == 0 {
+            self.gathering.push(connection.id);
+        }
+        let session = &mut connection.session;
+        self.unsent_bytes -= session.unsent_bytes();
+        session.handle_reply(self.now, ticket, reply);
+        self.unsent_bytes += session.unsent_bytes();
+        if !may_gather {
+            session.send_soon();
+        }
+        self.schedule(slot);
+    }
+
+    /// Passes on the answer that has followed exception 5.
+    pub(crate) fn reply_again(&mut self, ticket: Ticket, pdu: &[u8]) {
+        let Some(slot) = self.slot_of(ticket.connection) else { return };
+        let session = &mut self.connections[slot].session;
+        self.unsent_bytes -= session.unsent_bytes();
+        session.handle_sequel(ticket, pdu);
+        self.unsent_bytes += session.unsent_bytes();
+        self.schedule(slot);
+    }
+
+    /// Whether neither end has begun to close a connection.
+    pub(crate) fn is_open(&mut self, connection: u64) -> bool {
+        let connection = self.slot_of(connection).map(|slot| &mut self.connections[slot]);
+        connection.is_some_and(|it| it.session.is_open(&mut it.socket))
+    }
+
+    /// Sends the next connection's replies in one call, and closes it if it's over.
+    pub(crate) fn write(&mut self) -> Progress {
+        if let Some(slot) = self.to_write.pop_front().and_then(|id| self.slot_of(id)) {
+            let connection = &mut self.connections[slot];
+            connection.queued_to_write = false;
+            self.unsent_bytes -= connection.session.unsent_bytes();
+            let result = connection.session.write(&mut connection.socket);
+            self.unsent_bytes += connection.session.unsent_bytes();
+            let hoards =
+                connection.session.unsent_bytes() > 0 && self.unsent_bytes > UNSENT_BYTES_MAX;
+            connection.is_lost |= result.is_err();
+            if result.is_err() || hoards || connection.is_finished() {
+                self.close(slot);
+            } else {
+                self.collect(slot);
+                self.schedule_read(slot);
+            }
+        }
+        Progress::more_if(!self.to_write.is_empty())
+    }
+
+    /// Tells the engine what has become of the turn's replies, and of the connections that it closed.
+    pub(crate) fn report_replies(&mut self, engine: &mut Engine<impl Journal>) {
+        while let Some(ticket) = self.kept_back.pop() {
+            engine.handle_kept_back(self.network.now(), ticket);
+        }
+        for &answer in engine.leaving() {
+            if let Some(slot) = self.slot_of(answer.ticket.connection) {
+                self.connections[slot].note_answer(answer);
+            }
+        }
+        while let Some((answer, was_cut)) = self.discarded.pop() {
+            engine.handle_discarded(self.network.now(), answer, was_cut);
+        }
+        engine.handle_replies_sent();
+        for (controller, writes) in std::mem::take(&mut self.unread_writes) {
+            engine.handle_overload(self.network.now(), controller, writes, 0);
+        }
+        for (controller, station) in self.departures.drain(..) {
+            engine.handle_station_left(self.network.now(), controller, station);
+        }
+    }
+
+    /// Tells the engine of the connections to floating addresses that have opened or closed.
+    pub(crate) fn report_changes(&mut self, engine: &mut Engine<impl Journal>, now: Now) {
+        for StationChange { controller, station, is_open } in self.changes.drain(..) {
+            engine.handle_station(now, controller, station, is_open);
+        }
+    }
+
+    /// Gives up on silent stations and on frames that never finish, and retries ports that failed
+    /// to accept. Call it a few times a second.
+    pub(crate) fn sweep(&mut self, now: Instant) {
+        self.reset_where(now, |it| it.session.is_out_of_reach(now, &mut it.socket));
+        self.return_room(now);
+        let mut ended = Vec::new();
+        for (slot, connection) in &mut self.connections {
+            if let Err(error) = connection.session.sweep(now, &mut connection.socket) {
+                self.ports[connection.port].count_unreadable(now, connection.station, error);
+            }
+            connection.session.deliveries().for_each(drop);
+            ended.extend(connection.is_finished().then_some(slot));
+        }
+        ended.into_iter().for_each(|slot| self.schedule(slot));
+        self.intake.shrink();
+        let waiting = self.ports.iter().filter(|(_, port)| port.waiting_since.is_some());
+        self.to_accept = waiting.map(|(slot, _)| slot).collect();
+    }
+
+    /// What each controller's stations have done.
+    pub fn counts(&self) -> HashMap<ControllerId, StationCounts> {
+        let (mut all, now) = (HashMap::<_, StationCounts>::default(), self.network.instant());
+        for (_, port) in &self.ports {
+            let counts = all.entry(port.plan.controller).or_default();
+            counts.connections += port.connections as u64;
+            counts.malformed += port.malformed;
+            counts.polls_denied += port.polls_denied;
+            counts.reported += port.reported;
+            counts.advice = counts.advice.or(port.advice(now));
+        }
+        all
+    }
+
+    /// Queues a connection for whatever it now needs.
+    fn schedule(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        let needs_write = connection.session.must_send() || connection.is_finished();
+        if needs_write && !std::mem::replace(&mut connection.queued_to_write, true) {
+            self.to_write.push_back(connection.id);
+        }
+        self.schedule_read(slot);
+    }
+
+    fn schedule_read(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        if connection.session.wants_read()
+            && !std::mem::replace(&mut connection.queued_to_read, true)
+        {
+            let place = (connection.station.ip(), connection.port);
+            self.intake.push(self.network.instant(), place, connection.id, &connection.admission);
+        }
+    }
+
+    /// Takes what a session has to say of its answers.
+    fn collect(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        connection.session.deliveries().for_each(drop);
+        for ticket in Vec::from_iter(connection.session.kept_back()) {
+            match connection.take_answer(ticket) {
+                Some(answer) => self.discarded.push((answer, false)),
+                None => self.kept_back.push(ticket),
+            }
+        }
+    }
+
+    fn close(&mut self, slot: usize) {
+        self.count_unread(slot);
+        let Connection { session, socket, .. } = &mut self.connections[slot];
+        session.close(socket);
+        self.collect(slot);
+        let mut connection = self.connections.remove(slot);
+        let Connection { ref session, station, port, is_lost, is_reset, .. } = connection;
+        if session.has_written() && (session.has_hung_up() || is_lost || is_reset) {
+            self.departures.push((self.ports[port].plan.controller, station));
+        }
+        if session.is_broken()
+            && let Some(count) = self.order_log.admit(self.now)
+        {
+            let cure = "give each request a new id, or wait for longer than timeout_ms";
+            tracing::warn!(%station, count, "closed a connection that reused an open id; {cure}");
+        }
+        // After this node's own cut, a station's farewell may come before the reset is due.
+        let was_cut = connection.is_reset
+            || !connection.is_local && self.reach.is_suspect(connection.opened_at);
+        self.discarded.extend(connection.unacknowledged_answers().map(|it| (it, was_cut)));
+        self.paths.remove(&mut connection);
+        self.room.give_back();
+        self.ports[connection.port].connections -= 1;
+        self.busy -= usize::from(connection.session.outstanding() > 0);
+        self.note_change(connection.port, connection.station, false);
+        self.unsent_bytes -= connection.session.unsent_bytes();
+    }
+
+    /// Where a connection is, unless it has been closed.
+    fn slot_of(&self, id: u64) -> Option<usize> {
+        let slot = slot_in(id);
+        self.connections.get(slot).filter(|connection| connection.id == id).map(|_| slot)
+    }
+}
+
+/// The slot that the connection with this id has, or had.
+fn slot_in(id: u64) -> usize {
+    (id % (1 << SLOT_BITS)) as usize
+}

@@ -1,0 +1,83 @@
+//! What the stations' side needs from its machine.
+
+use std::io;
+use std::net::SocketAddr;
+
+use qgate_cell::{IdleConnection, Instant, Now, Reply, Ticket};
+use qgate_chain::WallTime;
+use qgate_session::Socket;
+
+/// The sockets on which stations reach one shard. No call blocks, and dropping a socket closes it.
+pub trait Network {
+    /// A socket on which stations connect.
+    type Listener;
+    /// A station's connection.
+    type Socket: Socket;
+    /// Keeps a connection's close from reaching its station, for as long as it is kept itself.
+    type Parked;
+
+    /// Reads both clocks.
+    fn now(&self) -> Now;
+
+    /// Reads only the clock that deadlines are set on.
+    fn instant(&self) -> Instant;
+
+    /// Has the listener's news come as [`Ready::Port`](crate::Ready::Port), and says whether it listens.
+    fn add_port(&mut self, listener: &Self::Listener, slot: usize) -> io::Result<bool>;
+
+    /// Ends that news.
+    fn remove_port(&mut self, listener: &Self::Listener) -> io::Result<()>;
+
+    /// Has the kernel take stations' handshakes.
+    fn listen(&mut self, listener: &Self::Listener) -> io::Result<()>;
+
+    /// Has it refuse them, and reset the connections that wait to be accepted.
+    fn stop_listening(&mut self, listener: &Self::Listener);
+
+    /// The next connection that waits, and its far end.
+    fn accept(&mut self, listener: &Self::Listener) -> io::Result<(Self::Socket, SocketAddr)>;
+
+    /// Has the socket's news come as [`Ready::Station`](crate::Ready::Station). The tickets of its
+    /// requests will name it as `id`.
+    fn add_socket(&mut self, socket: &mut Self::Socket, slot: usize, id: u64) -> io::Result<()>;
+
+    /// Whether a connection's station is on this machine.
+    fn is_local(socket: &Self::Socket, station: SocketAddr) -> io::Result<bool>;
+
+    /// Has a connection end with a reset, which empties the station's side too.
+    fn reset_on_close(socket: &mut Self::Socket);
+
+    /// Describes an idle connection for another node.
+    fn park(socket: &mut Self::Socket) -> io::Result<(Self::Parked, IdleConnection)>;
+
+    /// Carries on a connection that another node has described, at the listener's address.
+    fn adopt(&mut self, at: &Self::Listener, idle: &IdleConnection) -> io::Result<Self::Socket>;
+
+    /// Hears what becomes of each request, for a simulator's record.
+    fn observe(&mut self, _: Ticket, _fate: impl FnOnce() -> Fate) {}
+
+    /// Whether a write that the admission would take may be taken. A simulator can inject an
+    /// overload here.
+    fn has_time_for(&self, _: Ticket) -> bool {
+        true
+    }
+}
+
+/// What a shard has done with a request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It has handed it to the engine.
+    Taken {
+        /// Its time for the record.
+        time: WallTime,
+        /// The epoch of its floating address, if it came to one.
+        epoch: Option<u64>,
+    },
+    /// It has read it, and nothing more.
+    Refused {
+        /// Whether its station may be told so.
+        is_in_time: bool,
+    },
+    /// The engine has ended it.
+    Ended(Reply),
+}

@@ -1,0 +1,266 @@
+//! The node's ends of the stations' connections, as its shard sees them.
+//!
+//! A shard owns its sockets, so they share their state with the rest of the world. They list what
+//! they were asked to do, and that takes effect at the end of the step.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qgate_cell::{IdleConnection, Instant, Now, Ticket};
+use qgate_session::{Position, Received, Socket, TcpState};
+use qgate_shard::{Fate, Network};
+
+use crate::clock::{Clock, Time};
+
+/// What a process's sockets share.
+pub(crate) struct Kernel {
+    pub(super) now: Time,
+    pub(super) clock: Clock,
+    /// By the number of their ports.
+    pub(crate) listeners: Vec<Listener>,
+    pub(super) calls: Vec<Call>,
+    /// The end of each connection, by the shard's id for it.
+    ends: HashMap<u64, SharedEnd>,
+    may_probe: bool,
+}
+
+/// A port's socket. Each controller has two: one on the node's address, and one on its floating one.
+#[derive(Default)]
+pub(crate) struct Listener {
+    pub(crate) is_listening: bool,
+    pub(crate) waiting: VecDeque<(SharedEnd, SocketAddr)>,
+    /// The shard's slot for it.
+    pub(super) slot: Option<usize>,
+}
+
+/// Something that the shard has done on the connection with this number.
+pub(super) enum Call {
+    Accept(usize),
+    /// With how many bytes have been read in all.
+    Read(usize, u64),
+    Send(usize),
+    Probe(usize),
+    Close(usize),
+    /// With the request's place on its connection.
+    Observe(usize, u32, Fate),
+}
+
+pub(crate) type SharedEnd = Rc<RefCell<End>>;
+
+/// One connection in the node's kernel.
+#[derive(Default)]
+pub(crate) struct End {
+    pub(crate) connection: usize,
+    /// The shard's slot for it, while that has it open.
+    pub(super) slot: Option<usize>,
+    pub(crate) inbox: VecDeque<u8>,
+    /// How many bytes have come in all.
+    pub(crate) received: u64,
+    /// The highest number of a byte that the station has spoken of.
+    pub(crate) announced: u64,
+    /// What the station has not acknowledged, with the time at which each part was sent.
+    pub(crate) outbox: VecDeque<(Time, Vec<u8>)>,
+    pub(crate) has_fin: bool,
+    /// The station has reset it, or the kernel has given it up.
+    pub(crate) is_broken: bool,
+    /// The process has closed it.
+    pub(crate) is_closed: bool,
+    pub(crate) resets_on_close: bool,
+    pub(crate) sent_at: Time,
+    pub(crate) received_at: Time,
+    pub(crate) heard_at: Time,
+    /// The clocks when the last byte came.
+    pub(crate) stamp: Now,
+    /// Its counts. The rest is worked out when it's asked for.
+    pub(crate) counts: TcpState,
+    /// The places of the requests that a script has the node refuse.
+    pub(crate) refused: Vec<u32>,
+}
+
+/// The simulator's side of [`Network`].
+pub(crate) struct Ports(pub(super) Rc<RefCell<Kernel>>);
+
+pub(crate) struct StationSocket {
+    kernel: Rc<RefCell<Kernel>>,
+    end: SharedEnd,
+}
+
+impl Kernel {
+    pub(super) fn new(now: Time, clock: Clock, controllers: usize, may_probe: bool) -> Self {
+        let listener = |port| Listener { is_listening: port < controllers, ..Listener::default() };
+        let listeners = (0..2 * controllers).map(listener).collect();
+        Self { now, clock, listeners, calls: Vec::new(), ends: HashMap::new(), may_probe }
+    }
+
+    fn close(&mut self, end: &SharedEnd) {
+        let mut end = end.borrow_mut();
+        (end.is_closed, end.slot) = (true, None);
+        end.resets_on_close |= !end.inbox.is_empty();
+        self.calls.push(Call::Close(end.connection));
+    }
+}
+
+impl Network for Ports {
+    type Listener = usize;
+    type Socket = StationSocket;
+    type Parked = ();
+
+    fn now(&self) -> Now {
+        let kernel = self.0.borrow();
+        kernel.clock.read(kernel.now)
+    }
+
+    fn instant(&self) -> Instant {
+        self.now().instant
+    }
+
+    fn add_port(&mut self, &port: &usize, slot: usize) -> io::Result<bool> {
+        let listener = &mut self.0.borrow_mut().listeners[port];
+        listener.slot = Some(slot);
+        Ok(listener.is_listening)
+    }
+
+    fn remove_port(&mut self, _: &usize) -> io::Result<()> {
+        unreachable!("a port lasts as long as its process")
+    }
+
+    fn stop_listening(&mut self, &port: &usize) {
+        let mut kernel = self.0.borrow_mut();
+        kernel.listeners[port].is_listening = false;
+        while let Some((end, _)) = kernel.listeners[port].waiting.pop_front() {
+            end.borrow_mut().resets_on_close = true;
+            kernel.close(&end);
+        }
+    }
+
+    fn listen(&mut self, &port: &usize) -> io::Result<()> {
+        self.0.borrow_mut().listeners[port].is_listening = true;
+        Ok(())
+    }
+
+    fn accept(&mut self, &port: &usize) -> io::Result<(StationSocket, SocketAddr)> {
+        let next = self.0.borrow_mut().listeners[port].waiting.pop_front();
+        let (end, station) = next.ok_or(ErrorKind::WouldBlock)?;
+        Ok((StationSocket { kernel: self.0.clone(), end }, station))
+    }
+
+    fn add_socket(&mut self, socket: &mut StationSocket, slot: usize, id: u64) -> io::Result<()> {
+        let (mut kernel, mut end) = (self.0.borrow_mut(), socket.end.borrow_mut());
+        end.slot = Some(slot);
+        kernel.ends.insert(id, socket.end.clone());
+        kernel.calls.push(Call::Accept(end.connection));
+        Ok(())
+    }
+
+    fn is_local(_: &StationSocket, _: SocketAddr) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    fn reset_on_close(socket: &mut StationSocket) {
+        socket.end.borrow_mut().resets_on_close = true;
+    }
+
+    fn park(_: &mut StationSocket) -> io::Result<((), IdleConnection)> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn adopt(&mut self, _: &usize, _: &IdleConnection) -> io::Result<StationSocket> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn observe(&mut self, ticket: Ticket, fate: impl FnOnce() -> Fate) {
+        let mut kernel = self.0.borrow_mut();
+        let connection = kernel.ends[&ticket.connection].borrow().connection;
+        kernel.calls.push(Call::Observe(connection, ticket.number, fate()));
+    }
+
+    fn has_time_for(&self, ticket: Ticket) -> bool {
+        !self.0.borrow().ends[&ticket.connection].borrow().refused.contains(&ticket.number)
+    }
+}
+
+impl Socket for StationSocket {
+    type Probe = ();
+
+    fn instant(&mut self) -> Instant {
+        let kernel = self.kernel.borrow();
+        kernel.clock.read(kernel.now).instant
+    }
+
+    fn receive(&mut self, buffer: &mut [u8], empty_at: Now, _: Now) -> io::Result<Received> {
+        let len = self.peek(buffer);
+        let mut end = self.end.borrow_mut();
+        end.inbox.drain(..len);
+        let read = end.received - end.inbox.len() as u64;
+        self.kernel.borrow_mut().calls.push(Call::Read(end.connection, read));
+        match len {
+            0 if end.is_broken => return Err(ErrorKind::ConnectionReset.into()),
+            0 if !end.has_fin => return Err(ErrorKind::WouldBlock.into()),
+            _ => {}
+        }
+        // TCP merges segments, and keeps only the newest one's timestamp.
+        let last_byte = if end.inbox.is_empty() { end.stamp.instant } else { empty_at.instant };
+        Ok(Received { len, last_byte, time: end.stamp })
+    }
+
+    fn peek(&mut self, buffer: &mut [u8]) -> usize {
+        let end = self.end.borrow();
+        buffer.iter_mut().zip(&end.inbox).for_each(|(place, byte)| *place = *byte);
+        buffer.len().min(end.inbox.len())
+    }
+
+    fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (mut kernel, mut end) = (self.kernel.borrow_mut(), self.end.borrow_mut());
+        if end.is_broken {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        end.sent_at = kernel.now;
+        end.outbox.push_back((kernel.now, bytes.to_vec()));
+        kernel.calls.push(Call::Send(end.connection));
+        Ok(bytes.len())
+    }
+
+    fn acknowledge(&mut self) {}
+
+    fn state(&mut self) -> TcpState {
+        let (now, end) = (self.kernel.borrow().now, self.end.borrow());
+        let since = |time: Time| Duration::from_millis((now - time).as_millis() as u64);
+        TcpState {
+            is_established: !(end.has_fin || end.is_broken),
+            since_sent: since(end.sent_at),
+            since_received: since(end.received_at),
+            since_acknowledged: since(end.heard_at),
+            has_received: end.received > 0,
+            has_in_flight: !end.outbox.is_empty(),
+            ..end.counts
+        }
+    }
+
+    fn unacknowledged(&mut self) -> u64 {
+        self.end.borrow().outbox.iter().map(|(_, bytes)| bytes.len() as u64).sum()
+    }
+
+    fn locate(&mut self) -> io::Result<(Position, ())> {
+        let End { received, announced, .. } = *self.end.borrow();
+        let (expected, announced) = (received as u32, announced.max(received) as u32);
+        match self.kernel.borrow().may_probe {
+            true => Ok((Position { expected, announced }, ())),
+            false => Err(ErrorKind::PermissionDenied.into()),
+        }
+    }
+
+    fn probe(&mut self, (): (), _: bool) -> io::Result<()> {
+        self.kernel.borrow_mut().calls.push(Call::Probe(self.end.borrow().connection));
+        Ok(())
+    }
+}
+
+impl Drop for StationSocket {
+    fn drop(&mut self) {
+        self.kernel.borrow_mut().close(&self.end);
+    }
+}
