@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_backlog::{PathWatch, Round};
 use qgate_chain::{DropReason, IdStyle};
-use qgate_modbus::{Dialect, Exception, Frame, Span};
+use qgate_modbus::{Access, Dialect, Exception, Frame};
 use qgate_types::{Delivery, Instant, Now, Pdu, Reply, Snapshot, Ticket};
 use serde::{Deserialize, Serialize};
 
@@ -163,7 +163,9 @@ impl Session {
                 id: (framing == Framing::Mbap).then_some(transaction),
                 digest,
                 came: at.instant..=came_at,
-                is_broadcast: unit == 0 && settings.broadcasts && Span::read_by(pdu).is_none(),
+                is_broadcast: unit == 0
+                    && settings.broadcasts
+                    && settings.dialect.classify(pdu) == Ok(Access::Write),
             });
             let ticket =
                 Ticket { connection: self.id, number, transaction, unit, function: pdu[0] };

@@ -211,6 +211,15 @@ fn a_broadcast_leaves_no_gap() {
 }
 
 #[test]
+fn no_read_of_unit_0_is_a_broadcast() {
+    let mut rig = Rig::new(Settings { broadcasts: true, ..SETTINGS });
+    for pdu in [&[3, 0, 0, 0, 1][..], &[43, 14, 1, 0], &[17]] {
+        let read = rig.ask(&mbap(0, 0, pdu));
+        assert_eq!(rig.answer(&read), mbap(0, 0, pdu));
+    }
+}
+
+#[test]
 fn a_second_answer_leaves_unless_a_later_request_has_its_id() {
     for (next_id, is_read) in [(7, true), (7, false), (8, true), (8, false)] {
         let mut rig = Rig::new(SETTINGS);
