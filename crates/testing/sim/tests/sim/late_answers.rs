@@ -315,8 +315,11 @@ fn leader_s_cut_that_holds_an_answer_up_has_it_kept_back() {
 
 #[test]
 fn cut_that_cannot_have_held_an_answer_up_for_long_costs_nothing() {
-    for (service_ms, cut) in [(450, 150), (600, 150), (1_200, 300)] {
+    // The longer cut may hold an answer up until 830 ms, and a controller takes at least half its time.
+    let cases = [(450, 150), (600, 150), (1_700, 300)];
+    for ((service_ms, cut), offset) in cases.into_iter().cycle().zip(0..36) {
         let (mut world, first) = station_with_one_id(Settings::default(), service_ms, B);
+        world.run_for(ms(offset * 7));
         let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
         world.run_for(ms(30));
         world.inject(Fault::StallCable(A), ms(cut));
