@@ -80,10 +80,7 @@ fn changes(
     let before = theirs.plant().with_context(|| format!("can't read the files of {asked}"))?;
     let mut changes = [plant.changes_from(&before), theirs.changes_to(keyed)?].concat();
     if changes.is_empty() {
-        changes.push(
-            "this key folder lacks a change to the keys or tokens, which `qgate apply` takes in"
-                .into(),
-        );
+        changes.push("the nodes have other public keys or tokens than this key folder".into());
     }
     let mut cells = plant.cells_narrower_than(&before);
     cells.retain(|cell| nodes.iter().any(|node| node.cell(cell).is_some()));

@@ -44,10 +44,10 @@ impl<'a> Delivery<'a> {
     /// Has one node take the revision, if none says that it would refuse. All administrators start
     /// with the same node, so of two who apply at once, that node turns one away.
     pub(super) fn begin(&mut self) -> anyhow::Result<()> {
-        self.rehearse()?;
-        for node in
-            self.awaited().into_iter().filter(|node| self.knows_signer(node)).collect::<Vec<_>>()
-        {
+        let nodes =
+            Vec::from_iter(self.awaited().into_iter().filter(|node| self.knows_signer(node)));
+        self.rehearse(&nodes)?;
+        for node in nodes {
             self.offer_to(&[node]);
             match &self.answers[node] {
                 Ok(_) => return Ok(()),
@@ -75,7 +75,7 @@ impl<'a> Delivery<'a> {
     }
 
     /// Fails if some node would refuse the revision, or be shut out by it.
-    fn rehearse(&self) -> anyhow::Result<()> {
+    fn rehearse(&self, nodes: &[&'a str]) -> anyhow::Result<()> {
         let is_shut_out = |node: &&str| {
             let error = self.standings.get(*node).and_then(|it| it.as_ref().err());
             error.is_some_and(|it| matches!(it, ClientError::Distrust(_)) && !it.is_token_refused())
@@ -83,9 +83,8 @@ impl<'a> Delivery<'a> {
         let shut_out = self.targets.iter().copied().filter(is_shut_out);
         let cause = "it runs with a key that the revision doesn't accept; give it its new secret";
         let mut refusals = Vec::from_iter(shut_out.map(|node| (node, cause.to_owned())));
-        let nodes = Vec::from_iter(self.awaited().into_iter().filter(|it| self.knows_signer(it)));
         let bar = progress("Checking", nodes.len());
-        self.client.offer(&nodes, &offer(&self.revision, true), |node, answer| {
+        self.client.offer(nodes, &offer(&self.revision, true), |node, answer| {
             bar.inc(1);
             if let Err(ClientError::Refused(cause)) = answer {
                 refusals.push((node, cause));
@@ -171,6 +170,7 @@ impl<'a> Delivery<'a> {
     fn lacking(&self) -> Vec<(&'a str, String)> {
         let cause = |node: &str| match (self.answers.get(node), self.standings.get(node)) {
             (Some(Ok(_)), _) => None,
+            (_, Some(Ok(standing))) if standing.revision == Some(self.revision.id()) => None,
             (Some(Err(error)), _) | (None, Some(Err(error))) => Some(error.to_string()),
             (None, _) => Some("it has yet to be asked".into()),
         };

@@ -49,6 +49,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let targets = nodes_of(&plant, args.hall.as_deref())?;
     let client = Client::signer(&keys::with_keyed_nodes(&plant))
         .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
+    let can_sign = TokenSecret::signers(&plant)?.iter().any(|it| it.signing_key().is_some());
+    ensure!(can_sign, "the token in QGATE_TOKEN doesn't have the role admin");
     let standings = client.standings();
     let lineage = Lineage::fetch(&plant, &client, &standings)?;
     lineage.require_seen(&plant, &args.after)?;

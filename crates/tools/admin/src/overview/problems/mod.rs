@@ -80,8 +80,8 @@ pub(super) fn find(
             found.lossy_way(views, node, view, reports);
         }
         for node in views.absentees(reports) {
-            let advice = "The cell has no spare, so stop none of its other nodes. Run `qgate init \
-                          PLANT`, give the node its new bundle, and have it reload.";
+            let advice = "The cell has no spare, so stop none of its other nodes. Give the node \
+                          the newest files, by a revision or by its bundle and a reload.";
             let problem =
                 found.add(Health::Warning, "A running node lacks one of its cells", advice);
             problem.node(node).cell(&views.cell.name);
