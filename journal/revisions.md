@@ -60,3 +60,17 @@ So a node runs such a revision with its old values for those few settings, and s
 Peers already tell each other a fingerprint when a link comes up, and now it is the revision's hash. A node that hears another asks that peer's admin port, where the
 routes for `qgate revisions` already are. A node asks only peers with which it shares a cell. Asking any node would also mend a cell whose three nodes all missed a change,
 but `--hall` could then hold nothing back.
+
+## Figures
+`crates/qgate/examples/apply_at_scale.rs` applies one new rule after another under load. These runs used an optimised debug build, on 32 cores that other work shared.
+
+| plant | data on | each `apply` | writes lost |
+| --- | --- | --- | --- |
+| 3 nodes, 42 cells, 2,800 writes a second, 50 ms deadline; two runs of 20 revisions | memory | 0.4 to 0.6 s | 0 of 83,888 |
+| 300 nodes, 100 cells, 1,000 writes a second, 3 s deadline; 5 revisions, before the chains had their record | memory | 4.2 to 6.7 s | 0 of 39,714 |
+| The same with the record, at a load average of 48 before the run | disk | 5.9 to 8.4 s | 0 of 39,714 |
+
+In the last run the machine was so full that writes took up to 1.8 s, and 2,327 got no answer. The time is the nodes' own: each parses and checks the whole plant twice,
+once for the rehearsal. With a file of 1,140 nodes that took one node about 0.65 s of CPU, which separate machines spend side by side.
+
+At that size a revision is 70 kB. All bundles together have 13,680 files and take 0.56 GiB, where they had 1.3 million and took 5.4 GiB.

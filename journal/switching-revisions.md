@@ -36,6 +36,12 @@ A node is killed, paused or cut off at a random moment of each `apply`. The chec
 | Kills and pauses, 8 revisions | 3,980 | 698 | 47 | 19 |
 | Cuts, 6 revisions | 3,233 | 332 | 132 | 14 |
 
+With the leader's judgement taken out, the checker failed at the first change in both runs. Without the handover, a leader that lacked the rules kept the lead.
+
+## What it costs
+In a hall's flood with one station rule, `perf` gave the second judgement 0.35% of the event loops' samples, in a build without link-time optimisation.
+I first compared whole floods with and without revisions, but on a shared disk those without lost between 863 and 36,667 writes, which hid any difference.
+
 ## What is left
 Polls are judged only where they arrive. A search still reads every record with the newest tags. `Layout` and `Listing` stay, because a plant may go on with
 files and reloads, and because a node's controllers still change when it takes up a revision and not at the record.

@@ -58,8 +58,6 @@ pub(crate) struct CellPlan {
     pub(crate) cell: Cell,
     /// What the disk holds, if the cell is new to the loop.
     pub(crate) restored: Option<Restored>,
-    /// What the chain must be told about changes to the station rules.
-    pub(crate) rule_notes: Vec<String>,
     /// The sockets for each of the cell's controllers.
     pub(crate) listeners: Vec<Vec<Arc<Listener>>>,
     /// It only replicates, with no station's connection and no line.

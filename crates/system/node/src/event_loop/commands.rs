@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
 use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, DeviceId, Now, WriteSource};
-use qgate_chain::{Members, Topic};
+use qgate_chain::Members;
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
 use qgate_device::allows_further_connections;
@@ -72,7 +72,7 @@ impl System {
         // A node on another machine would reach even a loopback controller over a wire.
         let mut hosts = setup.plant.nodes.iter().filter_map(|node| node.host.parse().ok());
         let local_fence = hosts.all(qgate_netlink::is_own).then(|| self.fence.clone());
-        for CellPlan { cell, restored, rule_notes, released_since, .. } in &mut cells {
+        for CellPlan { cell, restored, released_since, .. } in &mut cells {
             let id = CellId::of(&cell.name);
             let configure = |it| engine_controller(&setup.plant, local_fence.as_ref(), cell, it);
             let controllers = cell.controllers.iter().map(configure).collect();
@@ -95,9 +95,6 @@ impl System {
             shard.engine.set_revision(now, id, setup.keys.revision());
             shard.engine.set_past(now, id, setup.past_of(&cell.name));
             shard.engine.set_released(now, id, *released_since);
-            for text in rule_notes {
-                shard.engine.handle_note(now, id, Topic::RulesChanged, text);
-            }
             let changed = removed.remove(&id).is_some_and(|before| before.changed);
             let change_log = Throttle::default();
             let (cell, is_released) = (cell.clone(), released_since.is_some());

@@ -229,7 +229,7 @@ impl Supervisor {
 
     /// Has the loop serve exactly the cells that aren't released.
     pub(crate) fn follow_releases(&mut self) -> Result<(), Error> {
-        let (plan, listeners) = self.plan(&self.setup(), &NotedRules::load(&self.options.data))?;
+        let (plan, listeners) = self.plan(&self.setup())?;
         self.run_plan(plan, listeners);
         Ok(())
     }
@@ -269,8 +269,7 @@ impl Supervisor {
         let reduced = Arc::new(new.with_only(&self.cells));
         let current = self.setup();
         if reduced.roster != current.roster || reduced.left != current.left {
-            let noted = NotedRules::load(&self.options.data);
-            match self.plan(&reduced, &noted) {
+            match self.plan(&reduced) {
                 Ok((plan, listeners)) => self.run_plan(plan, listeners),
                 Err(error) => self.set_move_error(Some(error.to_string())),
             }
@@ -303,8 +302,7 @@ impl Supervisor {
         let kept = old.plant.cells_of(&old.name).filter(is_kept);
         let kept: HashSet<_> = kept.map(|cell| CellId::of(&cell.name)).collect();
         if !self.cells.is_subset(&kept) {
-            let noted = NotedRules::load(&self.options.data);
-            let (plan, listeners) = self.plan(&Arc::new(old.with_only(&kept)), &noted)?;
+            let (plan, listeners) = self.plan(&Arc::new(old.with_only(&kept)))?;
             self.run_plan(plan, listeners);
         }
         Ok(())
@@ -316,13 +314,14 @@ impl Supervisor {
             setup.save_in(&self.options.data)?;
             Ok::<_, Error>(planned)
         };
-        let noted = NotedRules::load(&self.options.data);
-        let (plan, listeners) = self.plan(setup, &noted).and_then(pin).inspect_err(|_| {
+        let (plan, listeners) = self.plan(setup).and_then(pin).inspect_err(|_| {
             let store = &self.surroundings.store;
             setup.cell_ids().difference(&self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.run_plan(plan, listeners);
-        if let Err(error) = noted.replace(&self.options.data, setup.served()) {
+        if let Err(error) =
+            NotedRules::load(&self.options.data).replace(&self.options.data, setup.served())
+        {
             tracing::warn!(
                 "can't remember the station rules, so they will be noted again: {error}"
             );
@@ -333,19 +332,22 @@ impl Supervisor {
     }
 
     /// Gives the loop a plan, and closes what the plan leaves out.
-    fn run_plan(&mut self, mut plan: LoopPlan, listeners: Listeners) {
+    fn run_plan(&mut self, plan: LoopPlan, listeners: Listeners) {
         let Surroundings { setup, addresses, store, .. } = &self.surroundings;
-        let notes = plan
-            .cells
-            .iter_mut()
-            .map(|it| (&*it.cell.name, it.restored.is_some(), std::mem::take(&mut it.rule_notes)));
+        let (noted, new) = (NotedRules::load(&self.options.data), plan.setup.clone());
+        let notes = plan.cells.iter().map(|CellPlan { cell, restored, .. }| {
+            let notes = match new.is_removed(&cell.name) {
+                true => Vec::new(),
+                false => noted.notes(new.served(), &cell.name),
+            };
+            (&*cell.name, restored.is_some(), notes)
+        });
         let due = self.owed_notes.keep(store, &plan.setup.name, notes);
         let wanted = plan.setup.cell_ids();
         setup.replace(plan.setup.clone());
         addresses
             .release(plan.cells.iter().filter(|it| it.released_since.is_some()).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
-        let new = plan.setup.clone();
         self.loops.apply(plan, || {
             if let Some(revision) = &new.revision {
                 revisions::give(&self.loops, &new, (revision, &new.file), Engine::run_revision);
@@ -357,7 +359,7 @@ impl Supervisor {
     }
 
     /// Opens the sockets and the cells that are new in `setup`.
-    fn plan(&self, setup: &Arc<Setup>, noted: &NotedRules) -> Result<(LoopPlan, Listeners), Error> {
+    fn plan(&self, setup: &Arc<Setup>) -> Result<(LoopPlan, Listeners), Error> {
         let mut plan = LoopPlan { setup: setup.clone(), cells: Vec::new() };
         let mut open = Listeners::new();
         // Opening a cell makes its folder, so every port must be had before the first cell is.
@@ -374,12 +376,8 @@ impl Supervisor {
             let restore = || self.surroundings.store.restore(&cell.name);
             let is_new = !self.cells.contains(&CellId::of(&cell.name));
             let restored = is_new.then(restore).transpose()?;
-            let rule_notes = match setup.is_removed(&cell.name) {
-                true => Vec::new(),
-                false => noted.notes(setup.served(), &cell.name),
-            };
             let (cell, released_since) = (cell.clone(), self.releases.since(&cell.name));
-            plan.cells.push(CellPlan { cell, restored, rule_notes, listeners, released_since });
+            plan.cells.push(CellPlan { cell, restored, listeners, released_since });
         }
         Ok((plan, open))
     }
