@@ -123,14 +123,18 @@ impl<J: Journal, N: Network> Shard<J, N> {
                 Ready::Port(_) | Ready::PingAnswered => {}
             }
         }
+        let mut known = None;
+        let mut now = || *known.get_or_insert_with(|| io.instant());
         for news in ready.drain(..) {
             match news {
                 Ready::Line { line, socket, is_ending } => {
                     self.lines.handle_ready(line, socket, is_ending);
                 }
                 Ready::Port(slot) => self.stations.handle_port_event(slot, *quiet_at),
-                Ready::Station(slot, news) => self.stations.handle_news(slot, news, *quiet_at),
-                Ready::PingAnswered => self.stations.handle_ping_answered(io.instant()),
+                Ready::Station(slot, news) => {
+                    self.stations.handle_news(now(), slot, news, *quiet_at)
+                }
+                Ready::PingAnswered => self.stations.handle_ping_answered(now()),
             }
         }
         *quiet_at = *asked_at;

@@ -151,7 +151,13 @@ impl<N: Network> Stations<N> {
     }
 
     /// Notes what has happened to a connection since `quiet_at`.
-    pub(crate) fn handle_news(&mut self, slot: usize, news: StationNews, quiet_at: Now) {
+    pub(crate) fn handle_news(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        news: StationNews,
+        quiet_at: Now,
+    ) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         let hung_up = news.hung_up || news.is_broken;
         // A read would be no evidence: a node that is behind reads what came long ago.
@@ -162,6 +168,7 @@ impl<N: Network> Stations<N> {
             connection.handle_readable(quiet_at, hung_up);
             self.ports[connection.port].prefetch();
         }
+        self.queue_to_read(slot, |_| now);
         self.schedule(slot);
     }
 
@@ -331,12 +338,16 @@ impl<N: Network> Stations<N> {
     }
 
     fn schedule_read(&mut self, slot: usize) {
+        self.queue_to_read(slot, N::instant);
+    }
+
+    fn queue_to_read(&mut self, slot: usize, now: impl FnOnce(&N) -> Instant) {
         let connection = &mut self.connections[slot];
         if connection.session.wants_read()
             && !std::mem::replace(&mut connection.queued_to_read, true)
         {
             let place = (connection.station.ip(), connection.port);
-            self.intake.push(self.network.instant(), place, connection.id, &connection.admission);
+            self.intake.push(now(&self.network), place, connection.id, &connection.admission);
         }
     }
 
