@@ -16,20 +16,35 @@ The manual had only ever thought of a watchdog that trips wrongly.
 | A device connection for each station connection | It is exact, but writes on several connections have no order, and a takeover ends only the connection from the shared port. It also shuts out the devices that take one client, which is why many people use a proxy. |
 | Replace the one connection when its writer falls silent | It needs no second connection, but the gate doesn't know the device's limit. A station that pauses for less would come back on a connection that has never written, and its polls would feed nothing. |
 | All polls on a second connection, always | A station that writes once and then feeds the watchdog by polling would trip it. A flood would lose the packets that writes and polls share. |
-| **The connection for writes stands for the station that wrote last** | Chosen. Its polls stay there. Others' leave while it is silent, and the connection ends when the station's does. |
+| The connection for writes stands for the station that wrote last | Built first, and wrong, as the next section tells. |
+| **It stands for every station that depends on it** | Chosen. Their polls stay there, and it ends when the last has left. |
 
-Only the last was built. The others fail by argument, and not by degree.
+Only the last two were built. The others fail by argument, and not by degree.
 
-## Which station
-With two writers, no rule is right for every device. Let A write, B write and leave, and A poll on. A device that follows its last writer must trip, and one that follows its first must not, and both have had the same bytes on one connection.
-"Any writer that is still connected" never trips wrongly, but one screen that once changed a parameter would keep the drive running for good. "The last writer" errs towards stopping, and is right whenever the commanding station writes in a cycle, as I/O scanners do.
-We also thought of the station with the most writes, and dropped that as a guess.
+## Who depends on the connection
+Our first guess was that the last writer is the one that matters, and that a new connection costs nothing. A model that had written none of it showed both to be wrong, with no fault at all.
+
+| what happened | with the last writer | now |
+| --- | --- | --- |
+| A station connects for each pair of writes to a device with `settle_ms` | 20 of 80 writes dropped | None |
+| A visitor writes once and leaves, while another station awaits the answer after exception 5 | That answer is lost, and the command is sent again | It arrives |
+
+The same visitor would stop a drive whose own station was alive. So the rule is now that the gate ends its connection only when nobody can lose by that.
+
+- A writer depends on it until it leaves, or until a later writer has taken over. The evidence for that is a further request, 250 ms or more after the newcomer's first write. Without this, one screen that once changed a parameter would keep the drive running for good.
+- A station that is owed an answer depends on it. Many devices say nothing after exception 5, so that counts for 30 s.
+- The next writer depends on it if a new connection would not be ready within a write's deadline. That is the round trip, `settle_ms`, and the probe's time if the device is short of connections.
+
+The test of that last point found one more fault of the first version. A hang-up that the line declined ended its turn, so a request behind it waited for the next event.
+
+One case can't be decided. Let A write once and poll on, and B write, poll for a while and leave. A device that follows its last writer must trip, and one that follows its first must not, and both have had the same bytes. The gate errs towards stopping.
 
 ## The grace of 250 ms
 Nothing changes until the writer has been silent or gone for 250 ms. That is all that the gate adds to a watchdog's time. In return a flood stays on one connection, and stations that connect for each write cost the device at most four handshakes a second.
 
-## A second connection that nobody has allowed
-`max_connections` is usually unset, and the protection must not depend on it. So the line tries. Three things keep the trial harmless.
+## The second connection
+A station that hangs with its connection open can be shown only by moving the screens' polls to another. At first the line tried that even without `max_connections`. That broke the promise that a healthy cell then holds one connection, and a device that closes its oldest for a new one would lose the very connection that it watches, with any answer that it still owed.
+So it takes `max_connections` of 2 or more. Three things keep it harmless if that figure is wrong.
 
 - It begins only while the first connection is idle, with a probe, and polls wait for it for 50 ms at most. Devices that refuse a second client, close the first for it, or leave it in their backlog each lost none of about 350 requests in the line's model.
 - The pause after a failure grows fourfold, from 1 s to 68 minutes. No failure is reported: such a device never had a screen beside its station.
@@ -38,8 +53,6 @@ Nothing changes until the writer has been silent or gone for 250 ms. That is all
 One trial did cost a poll, in the fault case for exception 5. That device acknowledged the probe too, and the poll timed out behind it. Such an answer now ends the trials.
 
 We first meant to reuse the pool of a slow controller's connections. It differs in all three points, so the second connection has a module of its own.
-
-A device that needs `settle_ms` gets no trial, since each eviction would cost it that long. A station that stayed for less than that time is not mirrored either, because on its own connection the device would never have heard it.
 
 ## After the hang-up
 Connecting again at once would hide the loss from a device that counts its clients. So the next connection waits for a request, where a handshake fits in the margin that a write leaves for the wire.

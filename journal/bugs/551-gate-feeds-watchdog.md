@@ -10,10 +10,10 @@ Directly, each drive stopped within its limit of 1.5 or 3 s. Through the gate it
 The gate's connection outlived every station, and carried all their polls and its own reads.
 
 ## Fix
-That connection now stands for the station that wrote last. [watchdogs.md](../watchdogs.md) has the design and its limits.
+That connection now ends when the last station that depends on it has left. The first fix followed the last writer alone, which cost other stations writes and answers. [watchdogs.md](../watchdogs.md) has the design and its limits.
 
 ## Test
-`model/watchdogs.rs` in the line's tests, two tests of the queue, and the fault case `gate_feeds_watchdog`.
+`model/watchdogs.rs` in the line's tests, the queue's tests, and the fault case `gate_feeds_watchdog`.
 
 ## Cost
-A device that has screens gets a second connection, and sees a new one for writes after its last writer has left.
+A device sees a new connection after its last writer has left. With `max_connections` of 2 or more, screens may use a second.

@@ -1,8 +1,7 @@
 """A station commands a drive through a follower, while a screen on the same host polls it. The
-station goes on with polls alone, then hangs, and at last closes its connection.
+station goes on with polls alone, a visitor writes once and leaves, and at last the station closes.
 
-The right result is what the drive would see directly. The connection that wrote carries the
-station's polls, falls silent when it hangs, and ends when it closes.
+The right result is that the drive has one connection until then, which ends with the station's.
 """
 
 import time
@@ -25,15 +24,16 @@ def run(trigger: bool) -> None:
     station, screen = plant.station(follower), plant.station(follower)
     require(station.ask(write(1)), "the command was not confirmed")
     commanding = drive.receipts[-1].connection
+    visitor = plant.station(follower)
+    require(visitor.ask(write(2)), "the visitor's write was not confirmed")
+    visitor.sock.close()
 
-    def is_screen_elsewhere() -> bool:
+    for _ in range(3):
+        time.sleep(0.5)
         require(not trigger or screen.ask(read(7)), "the screen got no answer")
-        return not trigger or drive.receipts[-1].connection is not commanding
-
-    time.sleep(0.5)
-    is_silent = within(20, is_screen_elsewhere) and all(is_screen_elsewhere() for _ in range(20))
-    is_fed = bool(station.ask(read(7))) and drive.receipts[-1].connection is commanding
+        require(station.ask(read(7)), "the station got no answer")
+    is_fed = all(it.connection is commanding for it in drive.receipts[-3:])
     station.sock.close()
     has_ended = within(20, lambda: commanding.fileno() < 0)
-    figure = f"silent under a screen: {is_silent}, fed by its station: {is_fed}, ended: {has_ended}"
-    verdict(not (is_silent and is_fed and has_ended and is_screen_elsewhere()), figure)
+    require(not trigger or screen.ask(read(7)), "the screen got no answer")
+    verdict(not (is_fed and has_ended), f"fed on one connection: {is_fed}, ended: {has_ended}")

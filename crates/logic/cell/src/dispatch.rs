@@ -19,7 +19,7 @@ pub enum Accepts {
     Polls(usize),
     /// Only writes, because polls have other connections.
     Writes,
-    /// Anything but the polls that would hide the silence of the station which wrote last.
+    /// Anything but the polls that would hide the silence of the stations that write.
     Commands,
     /// Only those polls, on the connection with this number, and only in their turn.
     Onlookers(usize),
@@ -95,7 +95,7 @@ pub enum Dispatch<W = Permit, P = Poll> {
     /// Another node's write may still be in transit. If a new handshake would prove that node's
     /// connection dead, make one and report it with `Engine::handle_handshake`.
     Reconnect,
-    /// The station that wrote last has gone. End the connection for writes, as its own would have ended.
+    /// The last station that depended on the connection for writes has gone. End it, as its own has.
     HangUp {
         /// How long that station stayed after its first write.
         stayed: Duration,
@@ -128,6 +128,7 @@ pub struct Permit {
     pub(crate) unit: u8,
     pub(crate) pdu: Pdu,
     pub(crate) requester: Requester,
+    pub(crate) station: StationKey,
 }
 
 /// A read on its way to a controller. Its answer goes to every station that shares it.

@@ -1,9 +1,8 @@
 //! The second connection, for polls that would feed a watchdog in a silent station's place.
 //!
 //! It takes turns with the connection for writes, so the device gets the same requests in the same
-//! order as it would on one. Few plant files say whether their device takes a second connection.
-//! One that doesn't could never have had a screen beside its station, and so loses nothing when the
-//! polls stay on the first.
+//! order as it would on one. Only `max_connections` allows it, since a device may close another
+//! connection to make room. If the device won't serve it after all, the polls stay on the first.
 
 use qgate_cell::{Accepts, Instant};
 
@@ -101,8 +100,7 @@ impl<Q: RequestSource> Onlookers<Q> {
 /// A slow controller's polls have connections of their own already.
 fn is_allowed<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
     let settings = step.settings();
-    // If it needs to settle, losing the first connection to a trial would cost writes.
-    settings.max_connections.map_or(settings.settle.is_zero(), |limit| limit > 1)
+    settings.max_connections.is_some_and(|limit| limit > 1)
         && allows_further_connections(settings)
         && step.device.can_vet_connections()
         && pollers::limit(step) == 0

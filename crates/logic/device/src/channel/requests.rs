@@ -100,15 +100,15 @@ impl<Q: RequestSource> Channel<Q> {
                 Accepts::Polls(self.dialer.socket.0)
             };
             match step.queue.next_request(step.now, step.key, accepts) {
-                Some(
-                    it @ (Dispatch::Write(_)
-                    | Dispatch::Poll(_)
-                    | Dispatch::Reconnect
-                    | Dispatch::HangUp { .. }),
-                ) => {
+                Some(it @ (Dispatch::Write(_) | Dispatch::Poll(_) | Dispatch::Reconnect)) => {
                     return accept(step, connection, it);
                 }
-                Some(demand) => _ = accept(step, connection, demand),
+                Some(demand) => {
+                    accept(step, connection, demand);
+                    if self.carries_writes() && step.device.hangs_up.is_some() {
+                        return None;
+                    }
+                }
                 None => return needs_read.then(|| probe(step))?,
             }
         }
@@ -184,13 +184,22 @@ fn accept<Q: RequestSource>(
         }
         Dispatch::ProbeAny => step.device.probe.suggest_drain(step.device.backlog_max()),
         Dispatch::Reconnect => step.device.must_reconnect = true,
-        // On a connection of its own, this station would never have been heard.
-        Dispatch::HangUp { stayed } if stayed < step.settings().settle => {}
+        Dispatch::HangUp { .. } if !can_reconnect_in_time(step) => {}
         Dispatch::HangUp { stayed } => {
             (step.device.hangs_up, step.device.is_deserted) = (Some(stayed), true);
         }
     }
     None
+}
+
+/// Whether a write that came just as the connection ended could still leave on the next.
+fn can_reconnect_in_time<Q: RequestSource>(step: &Step<'_, Q>) -> bool {
+    let (device, timing) = (&*step.device, step.queue.timing_of(step.key));
+    let mut wait = device.round_trip.unwrap_or_default() + device.settings.settle;
+    if device.is_short_of_connections() {
+        wait += device.speed.answer_time() + device.settings.gap;
+    }
+    wait <= timing.cutoff() - timing.wire_margin()
 }
 
 pub(super) fn probe<Q: RequestSource>(step: &Step<'_, Q>) -> Option<Job<Q>> {

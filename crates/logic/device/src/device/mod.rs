@@ -59,7 +59,7 @@ pub(crate) struct Device {
     pub(crate) has_evicted: bool,
     /// The queue has asked for a new handshake on the write connection.
     pub(crate) must_reconnect: bool,
-    /// The write connection is to end, since the station that wrote last has left after so long.
+    /// The write connection is to end, since the last of its stations has left after so long.
     pub(crate) hangs_up: Option<Duration>,
     /// Nothing has been written since then, so a watchdog may be waiting for silence.
     pub(crate) is_deserted: bool,

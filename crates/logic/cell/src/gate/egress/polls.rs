@@ -33,7 +33,12 @@ impl Egress {
             let worked = worked.saturating_sub(in_vain.unwrap_or_default());
             self.reply_to_poll(host, asker, answer.map(|pdu| (pdu, worked)));
             if let Some(pdu) = answer {
-                self.expect_sequel(host, slot, (RequestId::Poll(poll.turn), asker.requester), pdu);
+                self.expect_sequel(
+                    host,
+                    slot,
+                    (RequestId::Poll(poll.turn), asker.requester, asker.station),
+                    pdu,
+                );
             }
         }
     }

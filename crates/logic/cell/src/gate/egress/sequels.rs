@@ -9,6 +9,7 @@ use qgate_consensus::micros;
 use super::Egress;
 use crate::dispatch::{RequestId, Requester};
 use crate::host::Host;
+use crate::station_key::StationKey;
 use crate::wire::{Message, Relayed};
 
 /// One station's part in a request. A shared poll has several.
@@ -25,9 +26,10 @@ impl Egress {
         &mut self,
         host: &Host,
         slot: usize,
-        (request, requester): (RequestId, Requester),
+        (request, requester, station): (RequestId, Requester, StationKey),
         answer: &[u8],
     ) {
+        self.controllers[slot].queue.expect_sequel(host.instant(), (request, station), answer);
         let work = &self.controllers[slot].work;
         self.acknowledged.note(answer, || WayBack { request, requester, worked: work.read(host) });
     }
@@ -39,6 +41,7 @@ impl Egress {
         request: RequestId,
         pdu: &[u8],
     ) {
+        self.controllers[slot].queue.handle_sequel(request, pdu);
         let worked = self.controllers[slot].work.read(host);
         self.acknowledged.follow(
             pdu,

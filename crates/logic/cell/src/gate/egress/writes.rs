@@ -139,7 +139,7 @@ impl Egress {
                 self.expect_sequel(
                     host,
                     controller.slot,
-                    (RequestId::Write(write), requester),
+                    (RequestId::Write(write), requester, permit.station),
                     pdu,
                 );
                 forwarded(sent_at, Answer::of(&permit.pdu, pdu))

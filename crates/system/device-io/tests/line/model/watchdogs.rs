@@ -7,7 +7,6 @@ use qgate_cell::Dispatch;
 
 use super::clock::{now, sleep, until};
 use super::device::{Device, Peer};
-use super::slow::evicting;
 use super::{Rig, TIMEOUT};
 use crate::rig::{AMPLE, Fate, MS, Order, WATCHED};
 
@@ -15,9 +14,42 @@ fn connection_of(device: &Device, order: &Order) -> usize {
     device.log.receipts(order)[0].connection
 }
 
+/// A line that may have further connections, and has found its device too quick to need them.
+fn with_room(device: &Device) -> Rig {
+    let mut rig = Rig::new(device.address, |it| it.max_connections = Some(3));
+    assert_eq!([rig.write(1), rig.write(1)], [Fate::Answered, Fate::Answered]);
+    rig
+}
+
+/// Each takes one client. A second is refused, takes the first one's place, or has to wait.
+fn devices_for_one_client() -> [Device; 3] {
+    let is_taken = Cell::new(false);
+    let queueing = Device::on_connection(async move |peer| {
+        until(|| !is_taken.get()).await;
+        is_taken.set(true);
+        peer.behave().await;
+        is_taken.set(false);
+    });
+    let served = Cell::new(None);
+    let evicting = Device::on_connection(async move |peer| {
+        if let Some(former) = served.replace(Some(peer.stream.clone())) {
+            former.hang_up();
+        }
+        peer.behave().await;
+    });
+    [Device::refusing_a_second_client(), evicting, queueing]
+}
+
 fn hang_up(rig: &mut Rig, stayed: Duration) {
     rig.queue.waiting.push_back(Dispatch::HangUp { stayed });
     rig.run_for(1000 * MS);
+}
+
+fn write_amid_a_hang_up(rig: &mut Rig, stayed: Duration) -> Fate {
+    rig.run_for(1000 * MS);
+    rig.queue.waiting.push_back(Dispatch::HangUp { stayed });
+    let write = rig.queue_write(1, 45 * MS);
+    rig.fate(&write)
 }
 
 #[test]
@@ -25,11 +57,11 @@ fn an_onlooker_gets_a_second_connection_which_takes_turns_with_the_first() {
     let is_busy = Cell::new(false);
     let device = Device::on_request(async move |peer, request| {
         assert!(!is_busy.replace(true), "it has two requests at once");
-        sleep(5 * MS).await;
+        sleep(MS).await;
         is_busy.set(false);
         peer.answer(&request);
     });
-    let mut rig = Rig::new(device.address, |_| {});
+    let mut rig = with_room(&device);
     assert_eq!(rig.write(1), Fate::Answered);
     for _ in 0..3 {
         let onlookers = rig.queue_poll(WATCHED, 1);
@@ -47,15 +79,8 @@ fn an_onlooker_gets_a_second_connection_which_takes_turns_with_the_first() {
 
 #[test]
 fn a_device_that_takes_one_client_loses_no_request_to_the_trials_of_a_second() {
-    let is_taken = Cell::new(false);
-    let queueing = Device::on_connection(async move |peer| {
-        until(|| !is_taken.get()).await;
-        is_taken.set(true);
-        peer.behave().await;
-        is_taken.set(false);
-    });
-    for device in [Device::refusing_a_second_client(), evicting(1), queueing] {
-        let (mut rig, end) = (Rig::new(device.address, |_| {}), now() + 4 * AMPLE);
+    for device in devices_for_one_client() {
+        let (mut rig, end) = (with_room(&device), now() + 4 * AMPLE);
         while now() < end {
             assert_eq!([rig.write(1), rig.read(WATCHED)], [Fate::Answered, Fate::Answered]);
             assert_eq!(rig.queue.reached, Some(true));
@@ -68,8 +93,10 @@ fn a_device_that_takes_one_client_loses_no_request_to_the_trials_of_a_second() {
 }
 
 #[test]
-fn a_device_that_is_known_to_take_one_client_or_must_settle_gets_no_trial() {
-    for (max_connections, settle) in [(Some(1), Duration::ZERO), (None, 100 * MS)] {
+fn a_device_gets_one_connection_unless_the_plant_file_allows_more() {
+    for (max_connections, settle) in
+        [(Some(1), Duration::ZERO), (None, Duration::ZERO), (None, 100 * MS)]
+    {
         let device = Device::on_connection(Peer::behave);
         let mut rig = Rig::new(device.address, |it| {
             (it.max_connections, it.settle) = (max_connections, settle)
@@ -88,7 +115,7 @@ fn the_connection_for_writes_ends_with_its_station_and_the_next_waits_for_a_requ
         peer.behave().await;
         count.update(|it| it - 1);
     });
-    let mut rig = Rig::new(device.address, |_| {});
+    let mut rig = with_room(&device);
     assert_eq!(rig.write(1), Fate::Answered);
     hang_up(&mut rig, AMPLE);
     assert_eq!(clients.get(), 0);
@@ -102,15 +129,29 @@ fn the_connection_for_writes_ends_with_its_station_and_the_next_waits_for_a_requ
 }
 
 #[test]
-fn a_station_that_stayed_for_less_than_settle_ms_costs_no_connection() {
-    let device = Device::on_connection(Peer::behave);
-    let mut rig = Rig::new(device.address, |it| it.settle = 500 * MS);
-    let connects = [499 * MS, 500 * MS].map(|stayed| {
+fn the_line_hangs_up_only_if_a_write_could_wait_for_the_next_connection() {
+    for (settle, gap, connects) in [(10, 0, 2), (500, 0, 1), (0, 10, 2), (0, 100, 1)] {
+        let device = Device::on_connection(Peer::behave);
+        let mut rig = Rig::new(device.address, |it| {
+            (it.settle, it.gap, it.max_connections) = (settle * MS, gap * MS, Some(1))
+        });
         assert_eq!(rig.write(1), Fate::Answered);
-        hang_up(&mut rig, stayed);
-        rig.report().connects
-    });
-    assert_eq!(connects, [1, 2]);
+        assert_eq!(write_amid_a_hang_up(&mut rig, AMPLE), Fate::Answered);
+        assert_eq!(rig.report().connects, connects);
+    }
+}
+
+#[test]
+fn a_device_that_takes_one_client_loses_nothing_to_stations_that_connect_for_each_write() {
+    for device in devices_for_one_client() {
+        let mut rig = Rig::new(device.address, |_| {});
+        assert_eq!(rig.write(1), Fate::Answered);
+        for stayed in [MS, AMPLE, MS, AMPLE] {
+            assert_eq!(write_amid_a_hang_up(&mut rig, stayed), Fate::Answered);
+            assert_eq!(rig.read(WATCHED), Fate::Answered);
+        }
+        assert_eq!(rig.report().connects, 5);
+    }
 }
 
 #[test]

@@ -3,11 +3,11 @@
 //! Writes leave in chain order, once committed, and never after their deadline. They go ahead of
 //! polls, but never starve them. The node where a request arrives keeps its connection's order.
 
-mod commander;
 mod in_flight;
 mod polls;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use std::time::Duration;
 
@@ -15,9 +15,9 @@ use qgate_chain::{DropReason, WriteRef};
 use qgate_consensus::{Fifo, Instant, PeerId, RETRY_GAP, Timing};
 use qgate_types::Pdu;
 
-use self::commander::Commander;
 use self::in_flight::InFlight;
 use self::polls::{Returning, WaitingPoll};
+use self::writers::Writers;
 use crate::config::ControllerId;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
 use crate::host::Host;
@@ -42,7 +42,7 @@ pub(super) struct Queue {
     polls: Fifo<WaitingPoll>,
     in_flight: InFlight,
     returning: Returning,
-    commander: Option<Commander>,
+    writers: Writers,
     /// The next poll was last found to need another connection than the one for writes.
     has_onlooker: bool,
     /// Until then the polls wait for others to share their packet.
@@ -243,9 +243,9 @@ impl Queue {
         self.answer_time = (time >= SLOW).then_some(time);
     }
 
-    /// Forgets the polls, and who wrote last, since another leader takes over from here.
+    /// Forgets the polls, and who has written, since another leader takes over from here.
     pub(super) fn clear_polls(&mut self) {
-        (self.commander, self.has_onlooker) = (None, false);
+        (self.writers, self.has_onlooker) = Default::default();
         self.polls.clear();
         self.wake();
     }
@@ -303,7 +303,7 @@ impl Queue {
             return None;
         }
         let place = self.first_ready_poll(at.now, accepts.connection())?;
-        self.has_onlooker = self.is_onlooker(at.now, self.polls[place].station());
+        self.has_onlooker = self.writers.is_onlooker(at.now, self.polls[place].station());
         let is_its_own = match accepts {
             Accepts::Commands => !self.has_onlooker,
             Accepts::Onlookers(_) => self.has_onlooker,
@@ -325,7 +325,7 @@ impl Queue {
             is_farewell,
             ..
         } = self.writes.pop_front()?;
-        self.note_command(at.now, station);
+        self.writers.note_write(at.now, station);
         if is_farewell {
             self.handle_station_left(at.now, station);
         }
@@ -339,7 +339,18 @@ impl Queue {
         self.polls_gather_until = Instant::default();
         self.in_flight.push_write(write);
         let send_by = deadline.min(at.leased_until);
-        Some(Permit { controller, write, deadline, send_by, arrival, worked, unit, pdu, requester })
+        Some(Permit {
+            controller,
+            write,
+            deadline,
+            send_by,
+            arrival,
+            worked,
+            unit,
+            pdu,
+            requester,
+            station,
+        })
     }
 
     fn is_write_free(&mut self, at: Readiness) -> bool {

@@ -151,15 +151,15 @@ impl Queue {
             unit: it.unit,
             pdu: it.pdu.clone(),
         };
-        self.note_poll(at, first.asker.station);
+        self.writers.note_request(at, first.asker.station);
         self.in_flight.push_poll(part(&first));
         let mut next = place;
         while let Some(twin) = (next..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
             self.polls[other].poll.is_twin_of(&first)
                 && self.is_in_order(other, connection)
-                && (!is_aside || self.is_onlooker(at, self.polls[other].station()))
+                && (!is_aside || self.writers.is_onlooker(at, self.polls[other].station()))
         }) {
-            self.note_poll(at, self.polls[twin].station());
+            self.writers.note_request(at, self.polls[twin].station());
             self.in_flight.push_poll(part(&self.polls.remove(twin).expect("it waits").poll));
             next = twin;
         }

@@ -1,8 +1,8 @@
 use qgate_chain::Origin;
 
-use super::commander::GRACE;
+use super::writers::{GRACE, SEQUEL_WAIT};
 use super::*;
-use crate::dispatch::{Asker, Poll};
+use crate::dispatch::{Asker, Poll, RequestId};
 
 const MS: Duration = Duration::from_millis(1);
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
@@ -83,6 +83,23 @@ impl Rig {
             leased_until: Instant::NEVER,
         };
         self.queue.next(ControllerId::default(), at, accepts)
+    }
+
+    fn send_write(&mut self, station: u8) -> RequestId {
+        self.write(station);
+        let Some(Dispatch::Write(permit)) = self.next(Accepts::Commands) else {
+            panic!("it waits")
+        };
+        RequestId::Write(permit.write)
+    }
+
+    fn leave(&mut self, station: u8) {
+        self.queue.handle_station_left(self.now, address_of(station));
+    }
+
+    fn hangs_up_after(&mut self, wait: Duration) -> bool {
+        self.now = self.now + wait;
+        matches!(self.next(Accepts::Commands), Some(Dispatch::HangUp { .. }))
     }
 
     /// Answers a request, and gives the numbers of those that get the answer.
@@ -244,7 +261,68 @@ fn the_line_hangs_up_once_for_the_last_writer_unless_another_has_taken_over() {
         std::iter::from_fn(|| rig.next(Accepts::Anything)).count()
     };
     assert_eq!(hang_ups(&[("writes", 1), ("leaves", 1)]), 1);
-    assert_eq!(hang_ups(&[("writes", 2), ("queues", 1), ("leaves", 1)]), 1);
+    assert_eq!(hang_ups(&[("queues", 1), ("leaves", 1)]), 1);
+    assert_eq!(hang_ups(&[("writes", 2), ("queues", 1), ("leaves", 1)]), 0);
+    assert_eq!(hang_ups(&[("writes", 1), ("writes", 2), ("leaves", 1), ("leaves", 2)]), 1);
     assert_eq!(hang_ups(&[("writes", 1), ("writes", 2), ("leaves", 1)]), 0);
     assert_eq!(hang_ups(&[("writes", 1), ("leaves", 1), ("writes", 2)]), 0);
+}
+
+#[test]
+fn stations_that_write_once_take_nothing_from_one_that_feeds_the_watchdog_by_polls() {
+    let mut rig = Rig::new(Duration::ZERO);
+    let is_fed = |rig: &mut Rig| {
+        assert!(!rig.hangs_up_after(4 * GRACE));
+        rig.poll(1, &BLOCK);
+        rig.serve(Accepts::Commands, MS) == [rig.requests]
+    };
+    (1..20).for_each(|station| _ = rig.send_write(station));
+    assert!(is_fed(&mut rig));
+    (2..20).for_each(|station| rig.leave(station));
+    assert!(is_fed(&mut rig));
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE));
+}
+
+#[test]
+fn a_screen_that_once_wrote_does_not_hide_the_loss_of_a_station_that_has_taken_over() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.send_write(2);
+    rig.send_write(1);
+    for station in [2, 1, 2] {
+        rig.poll(station, &BLOCK);
+        rig.serve(Accepts::Anything, GRACE);
+    }
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE));
+}
+
+#[test]
+fn a_station_s_loss_is_shown_even_if_its_last_write_is_dropped() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.send_write(1);
+    rig.write(1);
+    rig.leave(1);
+    assert!(rig.queue.pop_write_if(|_| true).is_some() && rig.hangs_up_after(GRACE));
+}
+
+#[test]
+fn a_hang_up_waits_while_a_station_may_get_the_answer_that_follows_exception_5() {
+    for end in ["it comes", "its station leaves", "it never comes"] {
+        let mut rig = Rig::new(Duration::ZERO);
+        let slow = rig.send_write(1);
+        rig.queue.expect_sequel(rig.now, (slow, address_of(1)), &[0x86, 5]);
+        for _ in 0..2 {
+            rig.send_write(2);
+            rig.now = rig.now + GRACE;
+        }
+        rig.leave(2);
+        assert!(!rig.hangs_up_after(SEQUEL_WAIT / 2));
+        match end {
+            "it comes" => rig.queue.handle_sequel(slow, &[6, 0, 0, 0, 0]),
+            "its station leaves" => rig.leave(1),
+            _ => rig.now = rig.now + SEQUEL_WAIT / 2,
+        }
+        assert!(rig.hangs_up_after(MS), "{end}");
+    }
 }
