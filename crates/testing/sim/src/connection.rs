@@ -1,4 +1,4 @@
-//! TCP between the stations and the nodes. A segment takes no time, unless a cut loses it or a
+//! TCP between the stations and the nodes. A segment takes no time, unless it is lost or a
 //! stalled cable keeps it. Everything here goes on while a process is paused.
 
 use std::cell::RefCell;
@@ -96,6 +96,9 @@ impl Env {
 
     /// Sends a keepalive with one old byte, which a station in reach reports as a duplicate.
     pub(crate) fn probe_station(&mut self, connection: usize) {
+        if self.loses_station_packet(self.connections[connection].node) {
+            return;
+        }
         let state = &self.connections[connection];
         if self.network.stations_reach(state.node, self.now) {
             let mut end = state.end.borrow_mut();
@@ -107,7 +110,7 @@ impl Env {
             (end.heard_at, end.announced) = (self.now, end.received + sent.sum::<u64>());
             end.counts.bare_segments += 1;
             end.counts.duplicates += 1;
-        } else if !self.network.are_stations_cut(state.node, self.now) {
+        } else {
             let action = Action::StationTcp(connection, StationTcp::Probe);
             self.at(self.network.cable_stalled_until[state.node], action);
         }
@@ -186,8 +189,8 @@ impl Env {
     }
 
     /// If a segment doesn't pass now, when TCP tries again, and how long it would wait after that.
-    fn next_try(&self, node: NodeIndex, timeout: Duration) -> Option<(Time, Duration)> {
-        if self.network.are_stations_cut(node, self.now) {
+    fn next_try(&mut self, node: NodeIndex, timeout: Duration) -> Option<(Time, Duration)> {
+        if self.loses_station_packet(node) {
             return Some((self.now + timeout, RETRANSMIT_AFTER_MAX.min(timeout * 2)));
         }
         Some((self.network.cable_stalled_until[node], timeout)).filter(|it| self.now < it.0)

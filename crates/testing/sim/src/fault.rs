@@ -69,6 +69,8 @@ pub enum Fault {
     CutController(NodeIndex, usize),
     /// So many in 100 of the packets to and from each controller are lost.
     LosePackets(u8),
+    /// The same for the packets to and from each station.
+    LoseStationPackets(u8),
     /// The same as [`Self::StallCable`], for the packets between this node and the controllers.
     StallPath(NodeIndex),
     /// The same, for all packets to and from a controller.
@@ -149,6 +151,7 @@ impl Fault {
             | Self::MuteController(_)
             | Self::CutController(..)
             | Self::LosePackets(_)
+            | Self::LoseStationPackets(_)
             | Self::HangUp(_)
             | Self::Unlist(..) => false,
         }
@@ -223,6 +226,9 @@ impl World {
             Fault::Degrade(links) => self.env.network.degraded = Some((links, until)),
             Fault::StallController(plc) => self.env.field.controllers[plc].stall(until),
             Fault::MuteController(plc) => self.env.field.controllers[plc].silent_until = until,
+            Fault::LoseStationPackets(percent) => {
+                self.env.network.station_loss = (f64::from(percent) / 100.0, until)
+            }
             Fault::LosePackets(percent) => {
                 self.env.field.loss = (f64::from(percent) / 100.0, until)
             }

@@ -262,6 +262,15 @@ impl History {
         self.faults_in(span.clone()).any(|(fault, _)| fault.can_part(one, other))
     }
 
+    /// Whether packets between a node and its stations may have been lost or kept in a span.
+    pub fn may_be_cut_from_stations(&self, node: NodeIndex, span: Range<Time>) -> bool {
+        self.faults_in(span).any(|(fault, _)| match fault {
+            Fault::CutStations(it) | Fault::Unplug(it) | Fault::StallCable(it) => it == node,
+            Fault::LoseStationPackets(percent) => percent > 0,
+            _ => false,
+        })
+    }
+
     /// When the engine's answer to a request reached its station's socket, if it did.
     pub fn delivered_at(&self, request: &Request) -> Option<Time> {
         let (answer, (given_at, _)) = (request.answer()?, request.replies.first()?);

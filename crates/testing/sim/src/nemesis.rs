@@ -47,7 +47,7 @@ fn behind_gateways(plant: Settings) -> Settings {
     Settings { lacks_ids: true, window: 1, controller_timeout, service_time, wire_time, ..plant }
 }
 
-/// Like one of those three, but with nodes that repair lost packets, and controllers that lose some
+/// Like one of those three, but with nodes that repair lost packets, and a network that loses some
 /// for as long as faults come.
 pub fn lossy_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, |plant| match seed % 3 {
@@ -159,6 +159,12 @@ impl Nemesis {
         }
         if nemesis.world.env.settings.repairs {
             nemesis.one_of(&[0, 2, 10, 30].map(Fault::LosePackets), length);
+            nemesis.one_of(&[0, 0, 2, 10].map(Fault::LoseStationPackets), length);
+            if nemesis.rng.u8(..3) == 0 {
+                let loss = pick(&mut nemesis.rng, &[0.001, 0.01, 0.05]);
+                let links = LinkQuality { loss, ..nemesis.world.env.settings.links };
+                nemesis.world.inject(Fault::Degrade(links), length);
+            }
         }
         let end = nemesis.world.now() + length;
         while nemesis.world.now() < end {

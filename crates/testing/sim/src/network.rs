@@ -38,6 +38,8 @@ pub(crate) struct Network {
     pub(crate) cable_stalled_until: [Time; 3],
     /// Until then, no packet passes between a node and the stations.
     pub(crate) stations_cut_until: [Time; 3],
+    /// The share of the stations' packets that is lost, until some time.
+    pub(crate) station_loss: (f64, Time),
     /// A quality that replaces the usual until some time.
     pub(crate) degraded: Option<(LinkQuality, Time)>,
 }
@@ -103,6 +105,12 @@ impl Network {
 }
 
 impl Env {
+    /// Decides whether the next packet between a node and a station is lost.
+    pub(crate) fn loses_station_packet(&mut self, node: NodeIndex) -> bool {
+        let (share, until) = self.network.station_loss;
+        self.network.are_stations_cut(node, self.now) || self.now < until && self.chance(share)
+    }
+
     /// Puts a packet on a link, whose quality decides its fate.
     pub(crate) fn send_packet(&mut self, from: Caller, to: Name, mut bytes: Vec<u8>) {
         let links = match self.network.degraded {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use qgate_modbus::Exception;
 
-use super::resends::key;
+use super::resends::{Key, key};
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::history::{Delivery, History, Request, Seen};
+use crate::station::Ids;
 
 /// No station times out sooner, so what follows within this is neither a retry nor a farewell to one.
 const PROMPT: Duration = ms(100);
@@ -21,66 +22,106 @@ const COUNTING: (Duration, u32) = (ms(60_000), 256);
 
 /// Whatever a station takes for a request's reply is true of that request.
 pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
-    let history = evidence.history;
-    let mut runs = HashMap::<_, Vec<_>>::new();
-    for (number, request, got) in evidence.forwarded() {
-        runs.entry((request.source.ip(), &*request.pdu)).or_default().push((number, request, got));
-    }
+    let (history, mut runs) = (evidence.history, Runs::of(evidence));
     let reads = history.deliveries.iter().filter(|it| it.write.is_none());
     let reads: HashSet<_> = reads.map(|it| (it.controller, &it.pdu, it.answer.as_ref())).collect();
-    let (mut claims, mut borrowers) = (HashMap::new(), Vec::new());
-    let runs_behind = |request: &'_ Request, seen: &'_ Seen| {
-        let alike = runs.get(&(request.source.ip(), &*request.pdu)).into_iter().flatten();
-        let behind =
-            alike.filter(|it| it.2.ran <= seen.at && it.2.answer.as_ref() == Some(&seen.pdu));
-        Vec::from_iter(behind.map(|it| it.0))
-    };
     for (number, request, seen) in taken_replies(history) {
         let pdu = &*seen.pdu;
         if pdu == Exception::GATEWAY_NO_PATH.reply_to(request.pdu[0]) {
             let has_run = evidence.write_of(number).is_some_and(|it| it.delivery.is_some());
             ensure!(!has_run, "request {number} ran, and its station was told that it was dropped");
-        } else if !request.is_write {
+        } else if request.is_write {
+            ensure!(
+                runs.confirm(request, seen),
+                "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
+            );
+        } else {
             // `RightReplies` judges the engine's own answer.
             let is_true = request.answer() == Some(pdu)
                 || reads.contains(&(request.controller, &request.pdu, Some(&seen.pdu)));
             ensure!(is_true, "a station took {pdu:02x?} for the answer to poll {number}");
-        } else {
-            let behind = runs_behind(request, seen);
-            let own =
-                behind.iter().filter(|&&run| history.requests[run].command == request.command);
-            match own.max_by_key(|&&run| (claims.contains_key(&run), run == number)) {
-                Some(&run) => _ = claims.insert(run, request.command),
-                None => borrowers.push((number, request, pdu, behind)),
-            }
         }
-    }
-    // A frame that equals one whose run has confirmed nothing is that one's retry, whatever
-    // its station meant by it. So it may have that run, but no other command may then have it.
-    borrowers.sort_by_key(|it| it.3.len());
-    for (number, request, pdu, behind) in borrowers {
-        let mut equal = behind.iter().filter(|&&run| key(&history.requests[run]) == key(request));
-        ensure!(
-            equal.any(|&run| *claims.entry(run).or_insert(request.command) == request.command),
-            "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
-        );
     }
     Ok(())
 }
 
-/// Each reply that a station took for some request's. The manual assumes that no cut keeps a reply
-/// from a station without ids until that has given up, so nothing counts on a connection after that.
+/// Gives each confirmed command a run that confirms no other. That is the run of one of its tries,
+/// or of a frame that equals one, since no gate can tell those apart.
+#[derive(Default)]
+struct Runs<'a> {
+    /// Each run is named by the number of its request.
+    by_command: HashMap<usize, Vec<(usize, &'a Delivery)>>,
+    by_frame: HashMap<Key<'a>, Vec<(usize, &'a Delivery)>>,
+    /// The confirmation that each run stands for so far.
+    claims: HashMap<usize, (&'a Request, &'a Seen)>,
+}
+
+impl<'a> Runs<'a> {
+    fn of(evidence: &Evidence<'a>) -> Self {
+        let mut runs = Self::default();
+        for (number, request, got) in evidence.forwarded() {
+            runs.by_command.entry(request.command).or_default().push((number, got));
+            runs.by_frame.entry(key(request)).or_default().push((number, got));
+        }
+        runs
+    }
+
+    fn confirm(&mut self, request: &'a Request, seen: &'a Seen) -> bool {
+        self.claim(request, seen, &mut HashSet::new())
+    }
+
+    /// Takes a free run, or else one whose confirmation can move to another that isn't `tried`.
+    fn claim(&mut self, request: &'a Request, seen: &'a Seen, tried: &mut HashSet<usize>) -> bool {
+        let runs = self
+            .by_command
+            .get(&request.command)
+            .into_iter()
+            .chain(self.by_frame.get(&key(request)));
+        let fits = |got: &Delivery| got.ran <= seen.at && got.answer.as_ref() == Some(&seen.pdu);
+        let runs = runs.flatten().filter(|(_, got)| fits(got)).map(|&(run, _)| run);
+        let is_free =
+            |run: &usize| self.claims.get(run).is_none_or(|it| it.0.command == request.command);
+        let run = match runs.clone().find(|run| is_free(run) && !tried.contains(run)) {
+            Some(free) => Some(free),
+            None => Vec::from_iter(runs).into_iter().find(|&run| {
+                let (other, seen) = self.claims[&run];
+                tried.insert(run) && self.claim(other, seen, tried)
+            }),
+        };
+        run.inspect(|&run| _ = self.claims.insert(run, (request, seen))).is_some()
+    }
+}
+
+/// Each reply that a station took for some request's, until its connection broke one of the manual's
+/// assumptions about stations without ids.
 fn taken_replies(history: &History) -> impl Iterator<Item = (usize, &Request, &Seen)> {
     history.connections.iter().flat_map(move |connection| {
         let replies = connection.replies.iter();
         let taken =
             replies.filter_map(|it| Some((it.request?, &history.requests[it.request?], it)));
-        taken.take_while(|(_, request, seen)| {
-            !(connection.ids.are_reused()
-                && seen.written_at < request.arrived
-                && seen.written_at < seen.at)
+        taken.take_while(move |&(number, request, seen)| {
+            !(connection.ids.are_reused() && has_outlasted_a_cut(history, request, seen)
+                || connection.ids == Ids::ByOrder && was_dropped_alone(history, number))
         })
     })
+}
+
+/// Whether a reply left before the request that it was taken for had come, which takes a cut that
+/// keeps one of the two for longer than the station waits.
+fn has_outlasted_a_cut(history: &History, request: &Request, seen: &Seen) -> bool {
+    seen.written_at < request.arrived
+        && (seen.written_at < seen.at || request.sent < seen.written_at)
+        && history.may_be_cut_from_stations(history.node_of(request), Time::ZERO..seen.at)
+}
+
+/// Whether a request got no answer before its node had ever had two of its connection open. To the
+/// node, its station then sends on a timer.
+fn was_dropped_alone(history: &History, number: usize) -> bool {
+    let request = &history.requests[number];
+    let own = || history.requests.iter().filter(|it| it.source == request.source);
+    let mut pairs = own().zip(own().skip(1)).take(request.earlier as usize + 1);
+    request.answer().is_none()
+        && pairs.all(|(it, next)| it.replies.first().is_some_and(|(at, _)| *at < next.arrived))
 }
 
 /// No frame runs while an equal one that has run is unsettled, and inside the window.

@@ -26,7 +26,7 @@ const NOTED_WITHIN: Duration = ms(500);
 const ELECTED_WITHIN: Duration = ms(500);
 
 /// What a resend has in common with its original.
-type Key<'a> = (IpAddr, usize, u16, &'a [u8]);
+pub(super) type Key<'a> = (IpAddr, usize, u16, &'a [u8]);
 
 pub(super) fn only_resends_absorbed(evidence: &Evidence<'_>) -> Finding {
     let (history, mut confirmed) = (evidence.history, HashMap::new());
@@ -312,10 +312,6 @@ fn was_kept_back(history: &History, number: usize) -> bool {
         return false;
     };
     let dropped_at = connection.dropped_at.unwrap_or(Time::MAX);
-    let is_cut = |(fault, _)| {
-        matches!(fault, Fault::CutStations(node) | Fault::Unplug(node) | Fault::StallCable(node)
-            if node == history.node_of(write))
-    };
     let is_rival = |(other, it): (usize, &Request)| {
         other != number
             && (it.source, it.ticket.transaction) == (write.source, write.ticket.transaction)
@@ -324,7 +320,7 @@ fn was_kept_back(history: &History, number: usize) -> bool {
     };
     history.delivered_at(write).is_none()
         && (dropped_at <= *given_at
-            || history.faults_in(*given_at..dropped_at).any(is_cut)
+            || history.may_be_cut_from_stations(history.node_of(write), *given_at..dropped_at)
             || history.requests.iter().enumerate().any(is_rival))
 }
 

@@ -57,6 +57,12 @@ impl World {
         self.env.stations[station].connection = None;
     }
 
+    /// Has a request's station give it up, and keep its connection.
+    pub fn stop_waiting(&mut self, request: usize) {
+        let connection = self.env.history.requests[request].connection();
+        self.env.connections[connection].awaited.retain(|&it| it != request);
+    }
+
     /// Has the stations that went elsewhere while their node was down connect to it again.
     pub fn send_stations_home(&mut self) {
         let Env { stations, connections, history, .. } = &mut self.env;

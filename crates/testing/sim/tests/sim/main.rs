@@ -21,6 +21,7 @@ mod retries;
 mod seeds;
 mod service;
 mod stalls;
+mod stations;
 mod takeovers;
 mod unread;
 

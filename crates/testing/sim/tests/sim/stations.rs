@@ -1,0 +1,162 @@
+//! What stations of each kind really see, and the two checkers that go by that alone.
+
+use std::collections::HashSet;
+
+use qgate_sim::check::Promise;
+use qgate_sim::{Fault, History, Ids, Moment, Parting, Settings, ms, run_seed};
+
+use crate::resends::{plant_with, write_in_flight};
+use crate::{B, C, FOR_GOOD, passes, plant};
+
+const OTHER_WRITE: [u8; 5] = [6, 0, 30, 0, 1];
+
+#[test]
+fn the_seeds_have_each_kind_of_station_retry_and_retries_of_each_kind() {
+    let kinds = [Ids::Continuing, Ids::Constant, Ids::ByMessage, Ids::Rtu, Ids::ByOrder];
+    let (mut missing, mut ways) = (kinds.to_vec(), HashSet::new());
+    for history in (0..2_000).filter_map(|seed| run_seed(seed, false).ok()) {
+        for (number, retry) in history.requests.iter().enumerate() {
+            let first = &history.requests[retry.command];
+            if retry.command != number && retry.heard {
+                missing.retain(|&ids| ids != history.connections[retry.connection()].ids);
+                let keeps_id = retry.ticket.transaction == first.ticket.transaction;
+                ways.insert((retry.connection() == first.connection(), keeps_id));
+            }
+        }
+        if missing.is_empty() && ways.len() == 4 {
+            return;
+        }
+    }
+    panic!("no retry of {missing:?} was confirmed, and the others had the ways {ways:?}");
+}
+
+#[test]
+fn write_that_passes_a_poll_under_one_id_is_answered_after_it() {
+    let mut world = plant_with(&[Ids::ByOrder]);
+    world.inject(Fault::StallController(0), ms(30));
+    let first = world.poll(B, 0).unwrap();
+    let poll = world.follow(first, &[3, 0, 40, 0, 1]).unwrap();
+    let write = world.follow(first, &[6, 0, 90, 0, 1]).unwrap();
+    world.run_for(ms(100));
+    let history = passes(world);
+    assert!(history.requests[write].replies[0].0 < history.requests[poll].replies[0].0);
+    assert!([first, poll, write].iter().all(|&it| history.requests[it].heard));
+}
+
+#[test]
+fn pipeline_under_one_id_is_closed_where_a_reply_is_missing() {
+    let mut world = plant_with(&[Ids::ByOrder]);
+    let writes = [(); 3].map(|()| world.write(B, 0).unwrap());
+    world.refuse(writes[1]);
+    world.run_for(ms(400));
+    assert!(world.history().connections[0].dropped_at.is_some());
+    let history = passes(world);
+    assert_eq!(writes.map(|it| history.requests[it].heard), [true, false, false]);
+}
+
+#[test]
+fn rtu_station_gets_no_answer_that_it_has_given_up() {
+    let mut world = plant_with(&[Ids::Rtu]);
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::Pause(B, Moment::Now), ms(200));
+    world.run_for(ms(190));
+    world.stop_waiting(first);
+    let second = world.follow(first, &OTHER_WRITE).unwrap();
+    let history = passes(world);
+    assert_eq!(history.requests[second].connection(), history.requests[first].connection());
+    assert!(history.requests[first].answer().is_some());
+    assert_eq!(history.delivered_at(&history.requests[first]), None);
+}
+
+/// Two equal commands of a station with one id, each of which ran and was confirmed.
+fn two_equal_commands() -> History {
+    let mut world = plant_with(&[Ids::Constant]);
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(200));
+    assert_eq!([Some(first), world.repeat(first)], [Some(0), Some(1)]);
+    world.run_for(ms(200));
+    let history = passes(world);
+    Promise::RepeatsHeldBack.check(&history).unwrap();
+    history
+}
+
+#[test]
+fn false_confirmations_are_found() {
+    let flaws: [fn(&mut History); 4] = [
+        // The first command's run can't confirm the second too.
+        |history| {
+            history.connections[0].replies[1].pdu = history.connections[0].replies[0].pdu.clone();
+            history.deliveries.remove(1);
+        },
+        |history| history.connections[0].replies[1].pdu = OTHER_WRITE.into(),
+        |history| history.connections[0].replies[1].pdu = [0x90, 10].into(),
+        |history| history.deliveries[1].ran += ms(100),
+    ];
+    for (number, flaw) in flaws.into_iter().enumerate() {
+        let mut history = two_equal_commands();
+        flaw(&mut history);
+        assert!(Promise::TrueConfirmations.check(&history).is_err(), "flaw {number}");
+    }
+}
+
+#[test]
+fn only_a_receipt_lets_an_equal_frame_run() {
+    let mut history = two_equal_commands();
+    let answered = history.connections[0].replies[0].at;
+    history.connections[0].replies.clear();
+    for (closed_after, is_settled) in [(None, false), (Some(90), true), (Some(110), false)] {
+        history.connections[0].closed_at = closed_after.map(|it| answered + ms(it));
+        assert_eq!(
+            Promise::RepeatsHeldBack.check(&history).is_ok(),
+            is_settled,
+            "{closed_after:?}"
+        );
+    }
+}
+
+#[test]
+fn retry_is_held_back_after_its_node_was_killed() {
+    for ids in
+        [&[Ids::Continuing], &[Ids::Constant], &[Ids::ByMessage], &[Ids::Rtu], &[Ids::ByOrder]]
+    {
+        let mut world = plant_with(ids);
+        let first = write_in_flight(&mut world);
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        world.run_for(ms(200));
+        world.resend_through(C, first).unwrap();
+        world.run_for(ms(1_000));
+        Promise::RepeatsHeldBack
+            .check(&world.finish())
+            .unwrap_or_else(|it| panic!("{ids:?}: {it}"));
+    }
+}
+
+/// This is a known issue, bug 502. Once it passes, add the promise to `Promise::ALL`.
+#[test]
+#[should_panic(expected = "RepeatsHeldBack")]
+fn retry_is_held_back_while_a_cut_from_its_station_keeps_the_answer() {
+    let mut world = plant_with(&[Ids::Continuing]);
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::CutStations(B), ms(1_000));
+    world.run_for(ms(500));
+    world.part(first, Parting::Closes);
+    world.resend_through(C, first).unwrap();
+    world.run_for(ms(1_000));
+    Promise::RepeatsHeldBack.check(&passes(world)).unwrap_or_else(|it| panic!("{it}"));
+}
+
+/// This is a known issue, bug 503.
+#[test]
+#[should_panic(expected = "its station was told that it was dropped")]
+fn retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept() {
+    let mut world = plant(Settings { tells_of_drops: true, ..Settings::default() }, 0);
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    let first = world.write(B, 0).unwrap();
+    world.refuse(first);
+    world.inject(Fault::CutStations(B), ms(180));
+    world.run_for(ms(150));
+    world.resend(first);
+    world.run_for(ms(500));
+    passes(world);
+}
