@@ -45,7 +45,7 @@ pub enum Progress {
 
 /// The clocks, the sockets, the disk and the other threads around one shard.
 ///
-/// Only [`Self::rest`] and [`Self::wait`] may block. Each is the last call of its
+/// Only [`Self::rest`] and [`Self::wait`] may block. A call that may take time ends its
 /// [step](Shard::step), so a simulator can return at once, and put off the next step instead.
 pub trait Io<J: Journal> {
     /// What ends the shard, such as a failed disk.

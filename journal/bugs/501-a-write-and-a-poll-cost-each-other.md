@@ -1,0 +1,22 @@
+# 501: a write and a poll on one connection cost each other
+
+## Found by
+The simulator. Two tests with one seed each failed once its stations sent real bytes, and other seeds showed that both had been lucky.
+
+## How it showed
+| case | with ready-made requests | with real bytes |
+| --- | --- | --- |
+| A healthy cell with flushes of 5 ms, for 20 s: seeds that lose a poll | 2 of 16, with 4 polls | 5 of 16, with 6 polls |
+| A hall that is offered twice what it can take, four fifths in polls: writes lost of about 1,560, in 8 seeds | 5 to 16 | 10 to 23 |
+
+## Cause
+In the first case, a write has waited 27 ms for a poll of its registers, and passes it. That poll is then given up, as [connection-order.md](../connection-order.md) decided.
+In the second, nearly all the writes were dropped as `late`. They were not traced one by one, and we suppose that they spent those 27 ms behind a poll.
+Real bytes add to both, since requests that are read together are dated from when the node last looked.
+
+## Fix
+None. It costs availability only, and earlier fixes of this trade-off moved the loss from one side to the other.
+
+## Test
+`slow_disks_cost_a_healthy_cell_no_poll` and `too_many_polls_cost_under_one_percent_of_the_writes` keep the former limits over many seeds, as expected failures.
+The tests beside them bound the loss at four polls and no write, and at 2% of the writes.
