@@ -113,7 +113,7 @@ impl<B: AsRef<[u8]>> Outcome<B> {
         self.map(|pdu| pdu.as_ref().into())
     }
 
-    /// Adds this outcome of the write at `index` to a list, for [`Outcomes::parse`].
+    /// Adds this outcome of the write at `index` to a list, for [`crate::Outcomes::parse`].
     pub fn encode(&self, index: u64, list: &mut Vec<u8>) {
         list.extend(index.to_be_bytes());
         match self {

@@ -50,6 +50,10 @@ pub(crate) struct Pending {
     pub(crate) awaits: Awaits,
     pub(crate) record: Outgoing,
     pub(crate) late_at: LateAt,
+    /// Its controller can't have timed out before this.
+    pub(crate) timed_out_from: Instant,
+    /// For how long its controller was at work on it, or on the requests before it.
+    pub(crate) worked_us: u32,
     /// When a write arrived.
     pub(crate) time: WallTime,
     /// The length of a write's PDU, with which its body ends.
@@ -139,6 +143,8 @@ impl Pending {
                 device: DeviceId::default(),
             },
             late_at: LateAt::NEVER,
+            timed_out_from: Instant::NEVER,
+            worked_us: 0,
             time: WallTime(0),
             pdu_len: 0,
             style: IdStyle::Opening,

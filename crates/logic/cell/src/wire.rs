@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use qgate_chain::{Answer, DropReason, LONG_PDU_BYTES_MAX, Outcome, WriteRef};
+use qgate_chain::{Answer, DropReason, LONG_PDU_BYTES_MAX, Outcome, Receipts, WriteRef};
 use qgate_consensus::wire::{self, Item, LogMessage, PacketError};
 use qgate_consensus::{Instant, Lateness, Status};
 use qgate_modbus::{Access, Dialect};
@@ -39,6 +39,8 @@ pub(crate) enum Message<'a> {
     Withdrawn { sequence: u64 },
     /// The network has lost the answer to the write at `index`, and the sender won't wait for it.
     AnswerLost { sequence: u64, index: u64 },
+    /// Asks the leader to log these receipts. They come ahead of the sender's later proposals.
+    Receipts(Receipts),
     /// Asks the leader to read from a controller.
     Poll(#[serde(borrow)] RelayedPoll<'a>),
     /// The end of a poll.

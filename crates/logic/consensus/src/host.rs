@@ -9,7 +9,7 @@ use crate::link::Link;
 use crate::status::Fitness;
 
 /// Who this process is.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Identity {
     /// The node's name.
     pub name: String,
@@ -18,6 +18,8 @@ pub struct Identity {
     /// A random number that the store keeps for exactly as long as the boot memo vouches for the
     /// disk. Under a new number, every cell recovers.
     pub boot: u64,
+    /// Drawn at random for each engine, and never shown. The seeds of its terms follow from it.
+    pub secret: [u8; 32],
 }
 
 /// The journal comes last so that cells can take `&mut Host` whatever its type.

@@ -105,7 +105,8 @@ impl Machine {
             }
         }
         let name = self.name.to_string();
-        let identity = Identity { name, incarnation: env.rng.u64(..), boot: self.boot };
+        let identity =
+            Identity { name, incarnation: env.rng.u64(..), boot: self.boot, secret: [0; 32] };
         let (notes, noted_eras) = (std::mem::take(&mut self.notes), self.noted_eras.clone());
         let journal = Journal { notes, noted_eras, ..Journal::default() };
         let caller = Caller { process: number, node, name: self.name, clock: self.clock };

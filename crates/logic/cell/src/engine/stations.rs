@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use qgate_chain::DropReason;
 use qgate_consensus::{CellId, Journal, Now};
-use qgate_types::{Reply, Ticket};
+use qgate_types::{Delivery, Reply, Ticket};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -85,6 +85,21 @@ impl<J: Journal> Engine<J> {
         if let Some(&answer) = self.host.leaving.iter().find(|it| it.ticket == ticket) {
             self.traffic_by_id(now, answer.cell.id, |it, host| {
                 it.gate.ingress.handle_kept_back(host, answer)
+            });
+        }
+    }
+
+    /// Takes a connection's word on what has become of its writes' answers, from which they get their
+    /// receipts. Hand it in before that connection's next request.
+    pub fn handle_deliveries(
+        &mut self,
+        now: Now,
+        controller: ControllerId,
+        deliveries: &[(Ticket, Delivery)],
+    ) {
+        if !deliveries.is_empty() {
+            self.traffic(now, controller.cell.number, |it, _| {
+                it.gate.handle_deliveries(now.instant, deliveries)
             });
         }
     }

@@ -20,6 +20,7 @@ use qgate_consensus::{
     CellKey, Consensus, Instant, Link, Log, PEERS, PeerId, PeerIndex, Priority, third,
 };
 use qgate_prefetch::prefetch;
+use qgate_types::{Delivery, Ticket};
 
 use self::addresses::Addresses;
 pub(crate) use self::egress::Controllers;
@@ -127,6 +128,10 @@ impl Gate {
                 egress.learn(log, write, outcome, !is_from_leader);
                 return Ok(if is_routine { Sequel::Sweep } else { Sequel::Traffic });
             }
+            Message::Receipts(told) => {
+                ingress.relay.receipts.handle_told(told);
+                return Ok(Sequel::Sweep);
+            }
             Message::Unreported(write) => ingress.handle_unreported(host, write)?,
             Message::Answering { .. } | Message::Cleared { .. } | Message::Owed { .. } => {
                 ingress.handle_handing(host, consensus, from, message);
@@ -233,10 +238,13 @@ impl Gate {
                 Outcomes::of_valid(entry.body).map_or_else(|| entry.record(), Record::Outcomes);
             egress.count(log, index, &record);
             match (record, record.origin()) {
-                (Record::Outcomes(list), _) => list.for_each(|(write, outcome)| {
-                    egress.apply_outcome(log, write, outcome);
-                    ingress.relay.handle_committed_outcome(host, write, outcome);
-                }),
+                (Record::Outcomes(list), _) => {
+                    ingress.relay.receipts.handle_committed(list);
+                    list.for_each(|(write, outcome)| {
+                        egress.apply_outcome(log, write, outcome);
+                        ingress.relay.handle_committed_outcome(host, write, outcome);
+                    });
+                }
                 (Record::Address { .. }, _) => host.advance_soon(),
                 (Record::Resend { origin, of, .. }, _) => {
                     if let Some(it) = ingress.relay.handle_committed(host, index, origin, Some(of))
@@ -254,6 +262,23 @@ impl Gate {
         egress.handle_commit(host, log.commit_len());
     }
 
+    /// Takes a connection's word on what has become of its writes' answers.
+    pub(crate) fn handle_deliveries(&mut self, now: Instant, deliveries: &[(Ticket, Delivery)]) {
+        for &(ticket, delivery) in deliveries {
+            self.ingress.relay.receipts.handle_delivery(now, ticket, delivery);
+        }
+    }
+
+    /// Whether it knows an outcome or a receipt that the leader's log may lack.
+    pub(crate) fn has_untold_statements(&self) -> bool {
+        self.egress.has_untold_outcomes() || self.ingress.relay.receipts.has_untold()
+    }
+
+    /// Appends those, if this node leads.
+    pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
+        self.egress.log_outcomes(host, consensus, &mut self.ingress.relay.receipts);
+    }
+
     /// Notes that the records from index `len` on are gone.
     pub(crate) fn handle_truncated(&mut self, host: &mut Host, log: &Log, len: u64) {
         self.egress.handle_truncated(host, log, len);
@@ -263,6 +288,7 @@ impl Gate {
     /// Notes that committed records may be lost.
     pub(crate) fn handle_possible_loss(&mut self, host: &mut Host, log: &Log) {
         self.ingress.relay.doubt_proposed(host);
+        self.ingress.relay.receipts.handle_possible_loss();
         self.egress.handle_possible_loss(log);
     }
 
@@ -332,6 +358,14 @@ impl Gate {
         self.settle_doubts(host, consensus);
         let deadline_max = self.egress.controllers.deadline_max(host);
         self.ingress.sweep(host, consensus, deadline_max);
+        // Receipts that no proposal has taken along can wait for the next packet.
+        if let Route::Leader { peer: Some(leader), .. } = self.route()
+            && self.ingress.relay.receipts.has_untold()
+            && let link = host.link_mut(consensus.peer_id(leader))
+            && link.is_flowing()
+        {
+            self.ingress.relay.receipts.write_untold(self.cell, link.outbox(Priority::Lazy));
+        }
     }
 
     /// Does what takes time in proportion to what is remembered, and gives back the room that a
@@ -379,6 +413,7 @@ impl Gate {
     ) {
         if let Some(term) = self.route().term_at(peer) {
             self.egress.outcomes.write_untold(self.cell, out);
+            self.ingress.relay.receipts.write_untold(self.cell, out);
             self.ingress.write_proposals(host, host.link(link).clock(), term, out, limit);
         }
     }
@@ -406,9 +441,11 @@ impl Gate {
         self.egress.is_steady(is_leader) && !self.ingress.is_screening()
     }
 
-    /// Whether it holds no request that could run out of time.
+    /// Whether it holds no request that could run out of time, and no receipt to pass on.
     pub(crate) fn is_idle(&self, host: &Host) -> bool {
-        self.ingress.is_idle(host) && self.controllers().are_idle()
+        self.ingress.is_idle(host)
+            && !self.ingress.relay.receipts.has_untold()
+            && self.controllers().are_idle()
     }
 
     /// Whether it has no write to send or in transit, and no reply to give.

@@ -267,16 +267,14 @@ impl Replica {
     fn log_due_outcomes(&mut self, host: &mut Host) {
         if host.instant() >= self.outcomes_due_at(host) {
             self.outcomes_logged_at = host.instant();
-            self.gate.egress.log_outcomes(host, &mut self.consensus);
+            self.gate.log_outcomes(host, &mut self.consensus);
         }
     }
 
     /// When this node must log the outcomes that its log lacks. While it has holds it logs them
     /// sooner, since other nodes' holds may wait for them.
     fn outcomes_due_at(&self, host: &Host) -> Instant {
-        if !self.gate.egress.has_untold_outcomes()
-            || !self.consensus.is_open_in(self.consensus.term())
-        {
+        if !self.gate.has_untold_statements() || !self.consensus.is_open_in(self.consensus.term()) {
             return Instant::NEVER;
         }
         let is_calm = self.gate.controllers().are_steady(true);
@@ -522,7 +520,7 @@ impl Replica {
         if let Some(successor) = preferred.or_else(any) {
             // The successor would otherwise hold the controllers for writes that are over.
             self.gate.egress.drop_unreachable_writes(host, &self.consensus);
-            self.gate.egress.log_outcomes(host, &mut self.consensus);
+            self.gate.log_outcomes(host, &mut self.consensus);
             self.consensus.hand_over(host, successor);
             self.handed_over_at = host.instant();
             self.handovers += 1;

@@ -8,12 +8,14 @@ use qgate_cell::{
     Accepts, CellConfig, CellId, ControllerConfig, ControllerId, Dispatch, Engine, Event, Identity,
     Instant, NoDisk, Now, Reply, Request, Restored, Ticket, Timing, WriteResult,
 };
+use qgate_types::Delivery;
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 const CELLS: usize = 42;
 const CONTROLLERS: [&str; 4] = ["oven", "dryer", "mixer", "press"];
 const DEADLINE: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_micros(500);
+const LOOK_GAP_NS: u64 = 250_000_000;
 const WRITE: &[u8] = &[16, 0, 40, 0, 4, 8, 1, 2, 3, 4, 5, 6, 7, 8];
 
 pub(crate) struct Hall {
@@ -21,6 +23,8 @@ pub(crate) struct Hall {
     engines: [Engine<NoDisk>; 3],
     controllers: Vec<ControllerId>,
     packet: Vec<u8>,
+    /// The answers to writes that await the next look at their connections.
+    sent: Vec<Ticket>,
     pub(crate) answered: u64,
     /// Of all the packets so far.
     pub(crate) bytes: usize,
@@ -30,7 +34,12 @@ impl Hall {
     pub(crate) fn new() -> Self {
         let now = Now { instant: Instant(1_000_000_000), ..Now::default() };
         let mut engines = [0, 1, 2].map(|node| {
-            let identity = Identity { name: NODES[node].into(), incarnation: node as u64, boot: 1 };
+            let identity = Identity {
+                name: NODES[node].into(),
+                incarnation: node as u64,
+                boot: 1,
+                secret: [0; 32],
+            };
             Engine::new(now, identity, Timing::new(DEADLINE), NoDisk)
         });
         let mut controllers = Vec::new();
@@ -40,7 +49,15 @@ impl Hall {
             controllers
                 .extend(CONTROLLERS.iter().filter_map(|name| engines[0].controller(id, name)));
         }
-        Self { now, engines, controllers, packet: Vec::new(), answered: 0, bytes: 0 }
+        Self {
+            now,
+            engines,
+            controllers,
+            packet: Vec::new(),
+            sent: Vec::new(),
+            answered: 0,
+            bytes: 0,
+        }
     }
 
     pub(crate) fn request(&mut self, number: u64, is_write: bool) {
@@ -51,7 +68,7 @@ impl Hall {
         let request = Request {
             ticket: Ticket {
                 connection: connection as u64,
-                number: 0,
+                number: number as u32,
                 transaction,
                 unit: 1,
                 function: pdu[0],
@@ -79,6 +96,17 @@ impl Hall {
 
     pub(crate) fn turn(&mut self) {
         self.now.instant = self.now.instant + TURN;
+        if self.now.instant.0.is_multiple_of(LOOK_GAP_NS) {
+            for ticket in self.sent.drain(..) {
+                let (connection, delivered) =
+                    (ticket.connection as usize, [(ticket, Delivery::Delivered)]);
+                self.engines[connection % 3].handle_deliveries(
+                    self.now,
+                    self.controllers[connection / 3],
+                    &delivered,
+                );
+            }
+        }
         for node in 0..3 {
             self.engines[node].handle_time(self.now);
             self.handle_events(node);
@@ -112,7 +140,10 @@ impl Hall {
         let (engine, now) = (&mut self.engines[node], self.now);
         while let Some(event) = engine.poll_event() {
             match event {
-                Event::Reply { reply: Reply::Answer(_), .. } => self.answered += 1,
+                Event::Reply { reply: Reply::Answer(_), ticket, .. } => {
+                    self.answered += 1;
+                    self.sent.extend((ticket.function == WRITE[0]).then_some(ticket));
+                }
                 Event::Attend(controller) => {
                     while let Some(next) = engine.next_request(now, controller, Accepts::Anything) {
                         match next {

@@ -8,7 +8,7 @@
 
 use std::cmp::Reverse;
 
-use qgate_chain::{FORMAT_VERSION, Record};
+use qgate_chain::{FORMAT_VERSION, Hash, Record};
 use qgate_types::{Instant, PEERS, PeerIndex};
 
 use super::{Change, Consensus, Lead, State};
@@ -235,7 +235,11 @@ impl Consensus {
             self.propose_record(host, &Record::Genesis { version, cell });
         }
         let (term, leader) = (self.term(), &host.identity.name.clone());
-        self.propose_record(host, &Record::Term { term, time: now.wall, seed: None, leader });
+        let seed = Hash(host.identity.secret).link(self.name.as_bytes()).link(&term.to_be_bytes());
+        self.propose_record(
+            host,
+            &Record::Term { term, time: now.wall, seed: Some(seed.0), leader },
+        );
         self.timeouts = 0;
         self.changes.push_back(Change::Elected);
     }

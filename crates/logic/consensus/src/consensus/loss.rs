@@ -255,7 +255,7 @@ mod tests {
         let records = vec![Record::Genesis { version, cell: "oven" }.to_body().into()];
         let ballot = Ballot { term: 7, ..Ballot::default() };
         let restored = Restored { records, committed: 1, ballot, ..Restored::default() };
-        let identity = Identity { name: "b".into(), incarnation: 1, boot: 1 };
+        let identity = Identity { name: "b".into(), incarnation: 1, boot: 1, secret: [0; 32] };
         let deadline = Duration::from_millis(50);
         let host = &mut Host::new(Now::default(), identity, Timing::new(deadline), NoDisk);
         let cell = CellKey { id: CellId::of("oven"), number: CellNumber(0) };

@@ -499,7 +499,7 @@ mod tests {
             Ballot { term: 2, recovered_in: Some(1), flags: 1.into(), ..Ballot::default() };
         let records = vec![genesis.into(), term(own_term).into()];
         let restored = Restored { records, ballot, ..Restored::default() };
-        let identity = Identity { name: "b".into(), incarnation: 1, boot: 1 };
+        let identity = Identity { name: "b".into(), incarnation: 1, boot: 1, secret: [0; 32] };
         let host = &mut Host::new(Now::default(), identity, Timing::new(deadline), NoDisk);
         let cell = CellKey { id: CellId::of("oven"), number: CellNumber(0) };
         let nodes = ["a", "b", "c"].map(String::from);

@@ -18,7 +18,7 @@ const DEADLINE: Duration = Duration::from_millis(50);
 
 /// Only an engine can number a controller.
 fn some_controller() -> ControllerId {
-    let identity = Identity { name: "a".to_owned(), incarnation: 1, boot: 1 };
+    let identity = Identity { name: "a".to_owned(), incarnation: 1, boot: 1, secret: [0; 32] };
     let mut engine = Engine::new(loopback::now(), identity, Timing::new(DEADLINE), NoDisk);
     let controllers = vec![ControllerConfig {
         name: "oven".into(),

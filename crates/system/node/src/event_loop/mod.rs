@@ -105,7 +105,9 @@ impl EventLoop {
         let addresses = CellAddresses::new(addresses, move || waker.wake());
         let (name, timing) = (setup.current().name.clone(), setup.current().timing());
         let incarnation = getrandom::u64().map_err(std::io::Error::other)?;
-        let identity = Identity { name, incarnation, boot: store.boot() };
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret).map_err(std::io::Error::other)?;
+        let identity = Identity { name, incarnation, boot: store.boot(), secret };
         let engine = Engine::new(now, identity, timing, MeteredLog::new(log));
         let stations = StationSockets(registry.try_clone()?);
         let shard = Shard::new(engine, stations, room, Pace::new(timing.deadline));

@@ -16,6 +16,7 @@ use super::queue::{QueuedWrite, Readiness};
 use super::{DeferredReply, Egress};
 use crate::config::{ControllerConfig, ControllerId};
 use crate::dispatch::{Accepts, Dispatch, Permit, RequestId, Requester, WriteResult};
+use crate::gate::ingress::ReceiptBook;
 use crate::host::Host;
 use crate::request::DELAY_MAX;
 use crate::station_key::StationKey;
@@ -188,17 +189,23 @@ impl Egress {
         self.deferred.retain(|deferred| deferred.write.index < len);
     }
 
-    /// Appends the outcomes that the leader knows and its log lacks.
-    pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
+    /// Appends the outcomes and receipts that the leader knows and its log lacks.
+    pub(in crate::gate) fn log_outcomes(
+        &mut self,
+        host: &mut Host,
+        consensus: &mut Consensus,
+        receipts: &mut ReceiptBook,
+    ) {
         let Host { buffers: [list, body], base: host, .. } = host;
         while consensus.is_open_in(consensus.term())
             && !consensus.must_note_loss()
-            && self.outcomes.has_untold()
+            && (self.outcomes.has_untold() || receipts.has_untold())
             && !self.outcomes.marks.has_unlogged()
             && let Some(tip) = consensus.tip()
         {
             list.clear();
             self.outcomes.list_untold(tip, list);
+            receipts.list_untold(list);
             if !list.is_empty() {
                 let record = Record::Outcomes(Outcomes::parse(list).expect("just encoded"));
                 body.clear();

@@ -23,6 +23,7 @@ use qgate_types::{Pdu, Reply, Ticket};
 
 use self::kept::OnDisk;
 use self::order::{ConnectionOrder, Release, Turn, WaitingWrite};
+pub(super) use self::relay::ReceiptBook;
 use self::relay::Relay;
 use self::resends::{Knowledge, Resends, Screening};
 use self::sequels::Unfinished;
@@ -398,6 +399,7 @@ impl Ingress {
     pub(in crate::gate) fn tidy(&mut self, now: Instant) {
         self.order.tidy(now);
         self.relay.shrink();
+        self.relay.receipts.tidy(now);
         self.resends.shrink();
     }
 

@@ -8,9 +8,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{IdStyle, Origin};
+use qgate_chain::{IdStyle, Origin, Receipt};
 use qgate_consensus::{Instant, Log, RESEND_WINDOW};
-use qgate_types::{Pdu, Reply, Ticket};
+use qgate_types::{DELAY_MAX, Pdu, Reply, Ticket};
 
 use super::Relay;
 use super::waking::Entrance;
@@ -37,6 +37,9 @@ pub(super) struct Ending {
     pub(super) index: Option<u64>,
     pub(super) entrance: Option<Entrance>,
     late_at: LateAt,
+    /// By then the gate has held it up for as long as its station is likely to wait.
+    overdue_at: Instant,
+    timed_out_from: Instant,
 }
 
 impl Ending {
@@ -53,6 +56,8 @@ impl Ending {
             waited,
             index: None,
             late_at: write.late_at,
+            overdue_at: arrival + Duration::from_micros(write.worked_us.into()) + DELAY_MAX,
+            timed_out_from: write.timed_out_from,
             entrance: match write.record.condition {
                 Condition::Floating { epoch } => {
                     Some(Entrance { slot: write.record.slot, epoch, held_at: arrival })
@@ -140,9 +145,22 @@ impl Relay {
         if is_over {
             self.ended.push(((ending.ticket.connection, ending.sequence), true));
         }
+        if let Some(index) = ending.index.or_else(|| self.index_of(ending.sequence)) {
+            let timed_out = self.has_timed_out(host, &ending).then_some(Receipt::TimedOut);
+            let earned = if is_over { Some(Receipt::Broadcast) } else { timed_out };
+            self.receipts.handle_silence(host.instant(), ending.ticket, index, earned);
+        }
         let event =
             Event::Reply { ticket: ending.ticket, reply: Reply::Silence, waited: ending.waited };
         self.emit(host, ending.sequence, event);
+    }
+
+    /// Whether a write's controller had it for its whole timeout, with no fault that could hide an answer.
+    fn has_timed_out(&self, host: &Host, ending: &Ending) -> bool {
+        ending.waited.is_some()
+            && ending.timed_out_from <= host.instant()
+            && !self.was_disturbed(host, ending.arrival)
+            && self.told_handing(ending.sequence).is_none()
     }
 
     /// Gives up on the answers that no leader has cleared in time.
@@ -335,6 +353,7 @@ impl Relay {
         self.is_report_urgent |=
             has_opening_id(style) && !matches!(self.route, Route::Leader { peer: None, .. });
         let (cell, index) = (self.cell, ending.index.expect("its outcome has come"));
+        self.receipts.handle_answer(now, ticket, index, now < ending.overdue_at);
         let subject = Offered::Write { sequence, index, is_counting: style == IdStyle::Counting };
         let event = if may_have_left {
             Event::Offer(Box::new(Offer { ticket, answer, waited, cell, subject, arrival }))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, Outcome, Summary};
 use qgate_consensus::MEMORY;
-use qgate_types::{Reply, Ticket};
+use qgate_types::{DELAY_MAX, Reply, Ticket};
 
 use super::answers::Ending;
 use super::{EXPIRED_MAX, Listed, Relay};
@@ -49,6 +49,8 @@ impl Relay {
             return Some(subject);
         }
         let arrival = write.record.deadline.arrival;
+        let is_prompt = host.instant() < arrival + DELAY_MAX;
+        self.receipts.handle_answer(host.instant(), ticket, of, is_prompt);
         let offer = Offer { ticket, answer, waited: None, cell: self.cell, subject, arrival };
         self.emit(host, sequence, Event::Offer(Box::new(offer)));
         None
@@ -79,6 +81,7 @@ impl Relay {
     ) -> Option<(Ticket, LateAt)> {
         let handle = self.pending[self.place_of(sequence)?].handle;
         host.records[handle].late_at.excuse(host.base.instant(), worked_us);
+        host.records[handle].worked_us = worked_us;
         Some((host.records[handle].ticket?, host.records[handle].late_at))
     }
 

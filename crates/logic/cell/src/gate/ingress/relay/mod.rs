@@ -7,6 +7,7 @@
 mod answers;
 mod endings;
 mod forbidden;
+mod receipts;
 mod refusals;
 mod waking;
 
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 use self::answers::HeldAnswer;
 use self::forbidden::ForbiddenBudget;
+pub(in crate::gate) use self::receipts::ReceiptBook;
 use self::refusals::Refusals;
 use self::waking::Inquiry;
 use super::sequences::Sequences;
@@ -57,6 +59,7 @@ pub(in crate::gate) struct Relay {
     /// How long the oldest that had been in time had then waited for its commit.
     commit_wait: Duration,
     sweep_at: Instant,
+    pub(in crate::gate) receipts: ReceiptBook,
     forbidden: ForbiddenBudget,
     refusals: Option<Refusals>,
     /// The writes whose stations have been handed their replies, as the peers are told.
@@ -114,6 +117,7 @@ impl Relay {
             expired: 0,
             commit_wait: Duration::ZERO,
             sweep_at: now,
+            receipts: ReceiptBook::default(),
             forbidden: ForbiddenBudget::new(),
             refusals: None,
             replied,
@@ -146,6 +150,7 @@ impl Relay {
         prefetch_all!(self.route, self.pending, self.next_sequence, self.cursor, self.ended);
         prefetch_all!(self.expired, self.replied, self.unsent, self.counters.writes);
         prefetch_all!(self.held, self.untold_owed, self.duplicates, self.rerouted_at);
+        prefetch(&self.receipts);
     }
 
     pub(super) fn prefetch_buffers(&self, host: &Host) {
@@ -156,6 +161,7 @@ impl Relay {
         (self.route, self.cursor, self.searched, self.rerouted_at) = (route, 0, 0, now);
         self.held.iter_mut().for_each(|it| it.is_asked = false);
         self.restart_inquiry();
+        self.receipts.tell_all();
     }
 
     pub(super) fn handle_stranded(&mut self, now: Instant) {
@@ -516,6 +522,8 @@ pub(super) fn keep_write(
         record,
         late_at: LateAt::of(request, &controller.timing()),
         time,
+        timed_out_from: request.came_at + controller.timeout,
+        worked_us: 0,
         pdu_len: pdu.len() as u16,
         style,
         earlier: request.earlier,
