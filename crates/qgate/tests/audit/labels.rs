@@ -4,7 +4,10 @@ use std::collections::HashMap;
 use std::fs;
 
 use qgate_audit::search::{Bounds, Filter, Item, Local, Request, Searcher};
-use qgate_chain::{Answer, DropReason, Outcome, Record, Topic, Write, WriteVersion};
+use qgate_chain::{
+    Answer, DropReason, IdStyle, Outcome, Outcomes, Receipt, Receipts, Record, Session, Statement,
+    Topic, Write, WriteVersion,
+};
 use serde_json::{Value, json};
 
 use crate::records::{
@@ -13,6 +16,54 @@ use crate::records::{
 use crate::site::{Site, traffic};
 
 const SET_40: &[u8] = &[6, 0, 40, 0, 3];
+
+fn receipt(index: u64, receipt: Receipt) -> Vec<u8> {
+    let mut list = Vec::new();
+    Statement::Receipts(Receipts::of(index, receipt)).encode(&mut list);
+    Record::Outcomes(Outcomes::parse(&list).unwrap()).to_body()
+}
+
+#[test]
+fn a_write_without_a_receipt_has_its_retries_marked_under_any_id() {
+    let (mut bodies, mut expected) = (traffic(0), Vec::new());
+    let at = |second: i64| Write {
+        session: Some(Session::new(second as u32, 0, IdStyle::Opening)),
+        transaction: second as u16,
+        ..command("oven", second * SECOND, SET_40)
+    };
+    // It is from before the upgrade, and so needs no receipt.
+    settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    let slow = settle(&mut bodies, at(1), CONFIRMED);
+    let lost = settle(&mut bodies, at(2), CONFIRMED);
+    expected.extend([slow, lost].map(|index| json!([index, null])));
+    pad(&mut bodies, 4100);
+    bodies.push(receipt(slow, Receipt::Delivered));
+    pad(&mut bodies, 6 * 4096);
+    let mut log = |write, end, kind: Option<Receipt>, retry_of: Option<u64>| {
+        let index = settle(&mut bodies, write, end);
+        bodies.extend(kind.map(|kind| receipt(index, kind)));
+        expected.push(json!([index, retry_of]));
+        Some(index)
+    };
+    let [delivered, broadcast, closed, timed_out] = Receipt::ALL.map(Some);
+    let unanswered = Outcome::Forwarded { waited_us: 1, answer: Answer::Unknown };
+    log(Write { unit: 2, ..at(61) }, CONFIRMED, delivered, None);
+    log(at(61), DROPPED, None, Some(lost));
+    log(at(62), CONFIRMED, delivered, Some(lost));
+    log(at(63), unanswered, broadcast, None);
+    log(at(64), CONFIRMED, closed, None);
+    let ignored = log(at(65), unanswered, timed_out, None);
+    log(at(66), CONFIRMED, None, ignored);
+    log(at(127), CONFIRMED, delivered, None);
+
+    let site = Site::honest(&["a"], &bodies);
+    let labels = |words: &str| {
+        let lines = site.qgate(&format!("log a --cell paint --format jsonl {words}")).json();
+        Vec::from_iter(lines.iter().map(|line| json!([line["index"], line["retry_of"]])))
+    };
+    assert_eq!(labels("--from 2027-01-01T00:00:01Z"), expected);
+    assert_eq!(labels("--outcome dropped"), expected[3..4]);
+}
 
 #[test]
 fn a_retry_names_its_first_attempt_whatever_the_search() {

@@ -8,6 +8,7 @@ use qgate_chain::{Answer, Category, Outcome, Record};
 use qgate_history::{BLOCK_RECORDS, Records, Scope, block_of};
 
 use super::item::{Entry, Late, Resolution};
+use super::retries::{Attempts, RUNS_BEFORE_MAX};
 use crate::cache::RunCache;
 use crate::chain::Chain;
 use crate::error::Error;
@@ -16,6 +17,7 @@ use crate::error::Error;
 pub(super) struct Resolver {
     pub(super) chain: Chain,
     statements: RunCache<Statements>,
+    attempts: RunCache<Attempts>,
     /// The few runs that speak of writes further back than the run before, and how far back.
     amending: Vec<(u64, u64)>,
 }
@@ -46,6 +48,7 @@ impl Resolver {
         Self {
             chain: chain.keeping_runs(runs),
             statements: RunCache::new(runs),
+            attempts: RunCache::new(runs + RUNS_BEFORE_MAX),
             amending: Vec::new(),
         }
     }
@@ -70,11 +73,17 @@ impl Resolver {
     pub(super) fn forget_runs(&self) {
         self.chain.forget_runs();
         self.statements.clear();
+        self.attempts.clear();
     }
 
     /// The statements of the run that holds record `index`.
     pub(super) fn statements(&self, index: u64) -> Result<Arc<Statements>, Error> {
         self.statements.get(block_of(index), || Ok(Statements::of(&*self.chain.run(index)?)))
+    }
+
+    /// The attempts in the run that holds record `index`.
+    pub(super) fn attempts(&self, index: u64) -> Result<Arc<Attempts>, Error> {
+        self.attempts.get(block_of(index), || Ok(Attempts::of(&*self.chain.run(index)?)))
     }
 
     /// Reads every run that may speak of the writes in `run`.
@@ -197,6 +206,6 @@ impl Resolved {
     }
 }
 
-fn is_answered(outcome: &Outcome<&[u8]>) -> bool {
+pub(super) fn is_answered(outcome: &Outcome<&[u8]>) -> bool {
     matches!(outcome, Outcome::Forwarded { answer: Answer::Echo | Answer::Pdu(_), .. })
 }

@@ -1,4 +1,4 @@
-//! Works out `retry_of` for writes in record format 2.
+//! Works out `retry_of` for writes in record formats 2 to 4, which have no receipts.
 //!
 //! Two writes are *alike* if they have the same host, controller, unit, transaction id and PDU. A
 //! write is a retry if the last one like it went unanswered: it was dropped, was ever in doubt, or
@@ -11,35 +11,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use qgate_chain::{Record, WallTime, Write, WriteVersion};
+use qgate_chain::{Record, WallTime};
 use qgate_history::{BLOCK_RECORDS, Records, block_of};
 
-use super::item::Entry;
-use super::outcomes::Resolver;
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::search::item::Entry;
+use crate::search::outcomes::Resolver;
 
 const TIME_MAX: Duration = Duration::from_secs(10);
 const RECORDS_MAX: u64 = 4 * BLOCK_RECORDS;
 
 type Likeness<'a> = (IpAddr, &'a str, u8, u16, &'a [u8]);
 
-/// Labels `entries`, which lie in `run`. It reads the same runs whatever the search was for.
+/// Labels entries that lie in `run`.
 pub(super) fn label(
     resolver: &Resolver,
     run: &Arc<Records>,
-    entries: &mut [Entry],
+    mut unlabelled: Vec<&mut Entry>,
 ) -> Result<(), Error> {
-    let mut unlabelled = Vec::new();
-    for entry in entries {
-        match entry.record() {
-            Record::Write(Write { version: WriteVersion::V1 { retry_of, .. }, .. }) => {
-                entry.retry_of = retry_of.map(u64::from);
-            }
-            Record::Write(_) => unlabelled.push(entry),
-            _ => {}
-        }
-    }
     if unlabelled.is_empty() {
         return Ok(());
     }
