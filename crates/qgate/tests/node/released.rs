@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use qgate_cell::Phase;
+use qgate_chain::Record;
 use qgate_config::Plant;
 use qgate_history::synthetic::Traffic;
 use qgate_history::{BLOCK_RECORDS, History, Snapshot};
@@ -55,15 +56,28 @@ fn commit_49e09ef_opens_whole_and_takes_more_writes() {
         writes: 3414,
         fingerprint: "29d0049a4c63",
         last_record: (4600, "50af61f4dc00adec68b52eafa40668dd46e9ceaba92cdb46b33881ea9165f0cd"),
-        while_running: |dir| {
-            output(dir, "witness plant.toml witness.jsonl --once");
-            output(dir, "verify plant.toml a b c archive --witness witness.jsonl");
-            output(dir, "archive plant.toml a --to archive");
-            let fed = parse(&output(dir, "feed plant.toml --once --state feed.json"));
-            let writes = fed.iter().filter(|line| line["outcome"] == "forwarded");
-            assert_eq!(Vec::from_iter(writes.map(|it| &it["values"][0])), [0, 1, 2, 7]);
-        },
+        while_running: take_up_readers_files,
     });
+}
+
+#[test]
+fn commit_ba558648_opens_whole_and_takes_more_writes() {
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "ba558648",
+        writes: 4207,
+        fingerprint: "c7cf8c42554d",
+        last_record: (4245, "84b1d035413f11ec9dcefc660279c9e7de9dbbea5ff073204774a93699114a08"),
+        while_running: take_up_readers_files,
+    });
+}
+
+fn take_up_readers_files(dir: &Path) {
+    output(dir, "witness plant.toml witness.jsonl --once");
+    output(dir, "verify plant.toml a b c archive --witness witness.jsonl");
+    output(dir, "archive plant.toml a --to archive");
+    let fed = parse(&output(dir, "feed plant.toml --once --state feed.json"));
+    let writes = fed.iter().filter(|line| line["outcome"] == "forwarded");
+    assert_eq!(Vec::from_iter(writes.map(|it| &it["values"][0])), [0, 1, 2, 7]);
 }
 
 /// This is a known issue.
@@ -101,7 +115,7 @@ fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn the_independent_verifier_accepts_the_exports_of_each_release() {
-    for commit in ["36dc325", "b841f23", "49e09ef"] {
+    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648"] {
         let (copy, mut python) = (copy_of(commit), Command::new("python3"));
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
         python.args(["export.jsonl", "--keys", "keys"]).current_dir(copy.path());
@@ -140,7 +154,10 @@ fn copy_of(commit: &str) -> TempDir {
         Command::new("cp").args(["-R", &original]).arg(copy.path()).status().unwrap().success()
     );
     // From format 3 on, a log file that lacks its zeros counts as cut.
-    let logs = NODES.iter().filter(|_| commit == "49e09ef").map(|it| copy.path().join(it));
+    let logs = NODES
+        .iter()
+        .filter(|_| matches!(commit, "49e09ef" | "ba558648"))
+        .map(|it| copy.path().join(it));
     for entry in logs.flat_map(|node| fs::read_dir(node.join("log")).unwrap()) {
         let path = entry.unwrap().path();
         if path.extension().is_some_and(|it| it == "wal") {
@@ -178,7 +195,11 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     Station::connect(plant.nodes[0].address(controller.port).resolve().unwrap()).set(7);
     assert_eq!(device.values(), [7]);
     let reads = device.received().iter().take_while(|pdu| pdu[0] == 3).count();
-    assert!(reads >= 3, "an unread write from before the upgrade could pass after {reads} reads");
+    // Format 4 lists the writes that may lie unread.
+    assert!(
+        reads >= 3 || release.commit == "ba558648",
+        "an unread write from before the upgrade could pass after {reads} reads"
+    );
     for node in NODES {
         eventually(|| match &lines(dir, node, "jsonl")[release.writes..] {
             [write] if write["outcome"] == "forwarded" => Ok(()),
@@ -187,7 +208,11 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     }
     // The older records don't say which device a name meant, and the upgrade may have swapped two.
     let change = parse(&output(dir, "log a --cell paint --changes --last 1 --format jsonl"));
-    assert_eq!(change[0]["old_values"].to_string(), "[null]");
+    let old_values = if release.commit == "ba558648" { "[2]" } else { "[null]" };
+    assert_eq!(change[0]["old_values"].to_string(), old_values);
+    let term = lines(dir, "a", "raw").into_iter().rfind(|line| line["kind"] == "term");
+    let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
+    assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));
     (release.while_running)(dir);
     drop(running);
 
