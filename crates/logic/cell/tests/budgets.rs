@@ -40,7 +40,7 @@ fn check(is_write: bool, per_turn: u64, budgets: [f64; 7]) {
 
 #[test]
 fn a_write_keeps_to_its_budget() {
-    check(true, 8, [1.6, 0.1, 0.0, 3.5, 3.6, 0.5, 354.0]);
+    check(true, 8, [1.6, 0.1, 0.0, 3.5, 3.6, 0.5, 357.0]);
 }
 
 /// The passes that remain are each cell's four reviews a second, which no request causes.

@@ -208,8 +208,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     }
     // The older records don't say which device a name meant, and the upgrade may have swapped two.
     let change = parse(&output(dir, "log a --cell paint --changes --last 1 --format jsonl"));
-    let old_values = if release.commit == "ba558648" { "[2]" } else { "[null]" };
-    assert_eq!(change[0]["old_values"].to_string(), old_values);
+    assert_eq!(change[0]["old_values"].to_string(), "[null]");
     let term = lines(dir, "a", "raw").into_iter().rfind(|line| line["kind"] == "term");
     let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
     assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));

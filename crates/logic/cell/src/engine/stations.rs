@@ -95,9 +95,9 @@ impl<J: Journal> Engine<J> {
         &mut self,
         now: Now,
         controller: ControllerId,
-        deliveries: &[(Ticket, Delivery)],
+        deliveries: impl ExactSizeIterator<Item = (Ticket, Delivery)>,
     ) {
-        if !deliveries.is_empty() {
+        if deliveries.len() > 0 {
             self.traffic(now, controller.cell.number, |it, _| {
                 it.gate.handle_deliveries(now.instant, deliveries)
             });

@@ -263,8 +263,12 @@ impl Gate {
     }
 
     /// Takes a connection's word on what has become of its writes' answers.
-    pub(crate) fn handle_deliveries(&mut self, now: Instant, deliveries: &[(Ticket, Delivery)]) {
-        for &(ticket, delivery) in deliveries {
+    pub(crate) fn handle_deliveries(
+        &mut self,
+        now: Instant,
+        deliveries: impl Iterator<Item = (Ticket, Delivery)>,
+    ) {
+        for (ticket, delivery) in deliveries {
             self.ingress.relay.receipts.handle_delivery(now, ticket, delivery);
         }
     }

@@ -103,7 +103,7 @@ impl Hall {
                 self.engines[connection % 3].handle_deliveries(
                     self.now,
                     self.controllers[connection / 3],
-                    &delivered,
+                    delivered.into_iter(),
                 );
             }
         }

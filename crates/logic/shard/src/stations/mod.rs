@@ -24,6 +24,7 @@ use qgate_backlog::NetworkContact;
 use qgate_cell::{ControllerId, Engine, Instant, Journal, Leaving, Now, Reply, Ticket, Timing};
 use qgate_load::Intake;
 use qgate_session::Scratch;
+use qgate_types::Delivery;
 use slab::Slab;
 
 use self::connection::Connection;
@@ -60,6 +61,8 @@ pub struct Stations<N: Network> {
     kept_back: Vec<Ticket>,
     /// Likewise, the answers that a close has thrown away, and whether a cut is known to be why.
     discarded: Vec<(Leaving, bool)>,
+    /// Likewise, what has become of the answers to writes.
+    deliveries: Vec<(ControllerId, (Ticket, Delivery))>,
     /// The connections whose answers to polls are gathering, and when those leave.
     gathering: Vec<u64>,
     gathers_until: Option<Instant>,
@@ -113,6 +116,7 @@ impl<N: Network> Stations<N> {
             to_write: VecDeque::new(),
             kept_back: Vec::new(),
             discarded: Vec::new(),
+            deliveries: Vec::new(),
             gathering: Vec::new(),
             pausing: BTreeSet::new(),
             gathers_until: None,
@@ -278,6 +282,7 @@ impl<N: Network> Stations<N> {
         while let Some((answer, was_cut)) = self.discarded.pop() {
             engine.handle_discarded(self.network.now(), answer, was_cut);
         }
+        self.report_deliveries(engine);
         engine.handle_replies_sent();
         for (controller, writes) in std::mem::take(&mut self.unread_writes) {
             engine.handle_overload(self.network.now(), controller, writes, 0);
@@ -304,7 +309,8 @@ impl<N: Network> Stations<N> {
             if let Err(error) = connection.session.sweep(now, &mut connection.socket) {
                 self.ports[connection.port].count_unreadable(now, connection.station, error);
             }
-            connection.session.deliveries().for_each(drop);
+            let controller = self.ports[connection.port].plan.controller;
+            self.deliveries.extend(connection.session.deliveries().map(|it| (controller, it)));
             ended.extend(connection.is_finished().then_some(slot));
         }
         ended.into_iter().for_each(|slot| self.schedule(slot));
@@ -351,10 +357,20 @@ impl<N: Network> Stations<N> {
         }
     }
 
+    fn report_deliveries(&mut self, engine: &mut Engine<impl Journal>) {
+        let mut now = None;
+        for batch in self.deliveries.chunk_by(|one, next| one.0 == next.0) {
+            let now = *now.get_or_insert_with(|| self.network.now());
+            engine.handle_deliveries(now, batch[0].0, batch.iter().map(|it| it.1));
+        }
+        self.deliveries.clear();
+    }
+
     /// Takes what a session has to say of its answers.
     fn collect(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
-        connection.session.deliveries().for_each(drop);
+        let controller = self.ports[connection.port].plan.controller;
+        self.deliveries.extend(connection.session.deliveries().map(|it| (controller, it)));
         for ticket in Vec::from_iter(connection.session.kept_back()) {
             match connection.take_answer(ticket) {
                 Some(answer) => self.discarded.push((answer, false)),

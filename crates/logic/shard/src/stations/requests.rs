@@ -156,6 +156,8 @@ impl<N: Network> Stations<N> {
         reading: Reading,
     ) {
         self.prepare_read(now.instant, slot);
+        // A receipt goes ahead of any later write, which could otherwise pass for a retry.
+        self.report_deliveries(engine);
         let connection = &mut self.connections[slot];
         let (port, station) = (&mut self.ports[connection.port], connection.station);
         let (controller, epoch) = (port.plan.controller, port.epoch);
@@ -173,6 +175,7 @@ impl<N: Network> Stations<N> {
         let source = (controller, epoch, station, identity.name.as_str());
         let mut take = |arrived: Arrived<'_>, has_time: bool| {
             engine.prefetch_for_station(controller);
+            engine.handle_deliveries(now, controller, arrived.deliveries.iter().copied());
             let mut request = request_of(&arrived, source);
             let (ticket, at) = (request.ticket, arrived.at);
             // The request may have arrived after `now` was read.

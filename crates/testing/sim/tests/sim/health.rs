@@ -89,6 +89,8 @@ fn follower_that_comes_back_starts_no_election() {
 fn idle_chain_does_not_grow() {
     let mut world = plant(Settings::default(), 0);
     assert!(forwards(&mut world, B));
+    // The write's receipt follows within a quarter of a second.
+    world.run_for(ms(300));
     let lengths = |world: &World| NODES.map(|node| world.status(node, 0).unwrap().len);
     let before = lengths(&world);
     world.run_for(ms(30_000));

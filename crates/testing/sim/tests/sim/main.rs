@@ -14,6 +14,7 @@ mod model;
 mod moves;
 mod outcomes;
 mod overload;
+mod receipts;
 mod recovery;
 mod rejoining;
 mod resends;

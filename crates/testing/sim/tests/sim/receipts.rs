@@ -1,0 +1,55 @@
+//! Which writes get a receipt in the chain, and which must not.
+
+use qgate_chain::{Receipt, Record};
+use qgate_sim::{Fault, History, Moment, World, ms};
+
+use crate::resends::write_in_flight;
+use crate::{A, B, C, FOR_GOOD, logged, on_one_cell, outcomes, passes, records, write};
+
+fn ending(mut world: World) -> History {
+    world.run_for(ms(2_000));
+    passes(world)
+}
+
+fn receipts(history: &History, request: usize) -> Vec<Receipt> {
+    let (write, _) = logged(history, request).expect("the write is logged");
+    let all = records(history).filter_map(|(_, record)| match record {
+        Record::Outcomes(list) => Some(list.receipts()),
+        _ => None,
+    });
+    all.flatten().filter(|it| it.0 == write).map(|it| it.1).collect()
+}
+
+#[test]
+fn an_answer_that_reaches_its_station_gets_one_receipt_through_any_node() {
+    on_one_cell(|mut world| {
+        let requests = [A, B, C, B].map(|node| write(&mut world, node));
+        let history = ending(world);
+        assert_eq!(requests.map(|it| receipts(&history, it)), [[Receipt::Delivered]; 4]);
+    });
+}
+
+#[test]
+fn a_receipt_outlives_a_leader_that_is_lost_at_any_moment() {
+    for wait in (0..400).step_by(20) {
+        on_one_cell(|mut world| {
+            let request = write(&mut world, B);
+            world.run_for(ms(wait));
+            world.inject(Fault::Pause(A, Moment::Now), FOR_GOOD);
+            assert!(receipts(&ending(world), request).contains(&Receipt::Delivered), "{wait} ms");
+        });
+    }
+}
+
+#[test]
+fn an_answer_that_is_lost_or_held_up_with_its_node_gets_none() {
+    for fault in [Fault::Kill, Fault::Pause] {
+        on_one_cell(|mut world| {
+            let request = write_in_flight(&mut world);
+            world.inject(fault(B, Moment::Now), ms(400));
+            let history = ending(world);
+            assert_eq!(outcomes(&history, request), ["forwarded"]);
+            assert_eq!(receipts(&history, request), []);
+        });
+    }
+}
