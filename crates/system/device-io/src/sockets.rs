@@ -51,6 +51,8 @@ struct Open {
     traffic: Traffic,
     /// There is none until a request has been overdue.
     repairer: Option<Box<Repairer>>,
+    /// Whether it is at work. A healthy write would wait for memory to find that out.
+    is_repairing: bool,
     /// [`sys::busy_time`] before the last send that was timed.
     busy_before: Duration,
     route: Route,
@@ -162,6 +164,7 @@ impl TcpSockets {
             departure: Departure::default(),
             traffic: Traffic { sent: 0, received: 0, mark: Mark::NONE, interface },
             repairer: None,
+            is_repairing: false,
             busy_before: Duration::ZERO,
             route,
             is_shared: dial.is_shared,
@@ -232,8 +235,8 @@ impl Sockets for TcpSockets {
             Instant::NEVER => (limit, Mark::NONE),
             _ => (limit - slew_max(limit.since(self.now())), Mark::until(limit.0)),
         };
-        let Open { stream, traffic, repairer, .. } = self.get_mut(id);
-        repairer.iter_mut().for_each(|it| it.recall_copies());
+        let Open { stream, traffic, repairer, is_repairing, .. } = self.get_mut(id);
+        repairer.iter_mut().filter(|_| *is_repairing).for_each(|it| it.recall_copies());
         SockRef::from(&*stream).set_mark(mark.bits())?;
         traffic.mark = mark;
         Ok(passes_until)
@@ -288,7 +291,9 @@ impl Sockets for TcpSockets {
     }
 
     fn interject(&mut self, id: SocketId, segment: Segment<'_>) -> io::Result<()> {
-        let Open { stream, traffic, repairer, .. } = self.open[id.0].as_mut().expect(DIALLED);
+        let Open { stream, traffic, repairer, is_repairing, .. } =
+            self.open[id.0].as_mut().expect(DIALLED);
+        *is_repairing = true;
         let unprivileged = |error: io::Error| match error.kind() {
             io::ErrorKind::PermissionDenied => io::ErrorKind::Unsupported.into(),
             _ => error,
@@ -307,7 +312,9 @@ impl Sockets for TcpSockets {
     }
 
     fn stop_overhearing(&mut self, id: SocketId) {
-        self.get_mut(id).repairer.iter_mut().for_each(|it| it.rest());
+        let open = self.get_mut(id);
+        open.repairer.iter_mut().for_each(|it| it.rest());
+        open.is_repairing = false;
     }
 
     fn unacknowledged_bytes(&self, id: SocketId) -> u64 {

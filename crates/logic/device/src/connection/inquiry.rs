@@ -23,7 +23,7 @@ use crate::timing::ACK_POLL;
 /// What has been heard since a request became overdue.
 #[derive(Default)]
 pub(super) struct Inquiry {
-    /// When the latest question was sent, and whether copies have followed it.
+    /// When the latest question was sent, and whether copies of all requests have followed it.
     asked_at: Instant,
     has_copied: bool,
     /// The furthest start and end of the device's segments.
@@ -97,26 +97,32 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.is_readable = true;
         self.receive(step)?;
         self.stream.refresh_acknowledged(step.sockets);
-        let lacks_request = self.inquiry.as_ref().filter(|_| {
-            let oldest = self.unacknowledged().next().filter(|it| it.trail.was_asked_about);
-            oldest.zip(told).is_some_and(|(flight, told)| told < flight.bytes.end)
-        });
+        let lacks_request = self
+            .inquiry
+            .as_ref()
+            .filter(|_| self.oldest_asked_about().zip(told).is_some_and(|(end, told)| told < end));
         match lacks_request {
             // Only a reset gets it out of the socket.
             Some(it) if it.asked_at >= self.fence_limit() => return Err(Trouble::Unacknowledged),
-            Some(it) if !it.has_copied => self.copy(step)?,
+            Some(it) if !it.has_copied => self.copy(step, self.stream.written)?,
             _ => {}
         }
         self.recover_answers(step)?;
         if now >= self.ask_at() {
-            // The last question, or its answer, may have been lost too.
-            let is_repeat = self.unacknowledged().any(|it| it.trail.was_asked_about);
+            // The last question, or its answer, may have been lost too. So may everything, and then
+            // one copy is waste enough.
+            let unheard_of = self.oldest_asked_about();
             self.ask(step);
-            if is_repeat {
-                self.copy(step)?;
+            if let Some(end) = unheard_of {
+                self.copy(step, end)?;
             }
         }
         Ok(())
+    }
+
+    /// The end of the oldest unacknowledged request, if a question has followed it.
+    fn oldest_asked_about(&self) -> Option<u64> {
+        self.unacknowledged().next().filter(|it| it.trail.was_asked_about).map(|it| it.bytes.end)
     }
 
     /// Takes note of the device's segments. Returns what the last empty one acknowledged.
@@ -164,19 +170,19 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         self.interject(step, Segment::Question { acknowledged: self.stream.acknowledged });
     }
 
-    /// Repeats the unacknowledged requests, each in a segment of its own.
+    /// Repeats the unacknowledged requests up to `end`, each in a segment of its own.
     ///
     /// Only bytes that the kernel has sent are copied, so none that is later called unsent. They
     /// keep their numbers, so the device takes them once. All share the fence's one deadline, since
     /// a late read could release a write that waits behind it in the device.
-    fn copy(&mut self, step: &mut Step<'_, Q>) -> Result<(), Trouble> {
+    fn copy(&mut self, step: &mut Step<'_, Q>, end: u64) -> Result<(), Trouble> {
         let (limit, now) = (self.fence_limit(), step.sockets.now());
         if now >= limit {
             return Ok(());
         }
         self.stream.fence_by(step.sockets, limit, now)?;
-        self.inquiry.get_or_insert_default().has_copied = true;
-        let (departed, mut frame) = (self.stream.departed(step.sockets), Vec::new());
+        self.inquiry.get_or_insert_default().has_copied = end == self.stream.written;
+        let (departed, mut frame) = (self.stream.departed(step.sockets).min(end), Vec::new());
         for place in 0..self.flights.len() {
             let (flight, acknowledged) = (&self.flights[place], self.stream.acknowledged);
             if acknowledged < flight.bytes.end && flight.bytes.end <= departed {

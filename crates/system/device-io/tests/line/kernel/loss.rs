@@ -95,8 +95,14 @@ fn a_copy_that_waits_for_arp_leaves_only_in_its_own_time() {
         rig.network.sockets.fence(SOCKET, now() + AMPLE).unwrap();
     };
     let close: Meanwhile = |rig| rig.network.sockets.close(SOCKET);
-    let cases =
-        [(200 * MS, expire, 0), (200 * MS, put_off, 0), (AMPLE, close, 0), (AMPLE, |_| (), 1)];
+    let shut: Meanwhile = |rig| _ = rig.network.sockets.fence(SOCKET, now()).unwrap();
+    let cases = [
+        (200 * MS, expire, 0),
+        (200 * MS, put_off, 0),
+        (AMPLE, close, 0),
+        (AMPLE, shut, 0),
+        (AMPLE, |_| (), 1),
+    ];
     for (life, meanwhile, expected) in cases {
         on_a_way("10.0.0.2:502", None, &|rig, _, node, controller| {
             let address = controller.sh("ip -brief link show wire | awk '{ printf $3 }'");

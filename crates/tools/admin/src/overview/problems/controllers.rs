@@ -4,13 +4,13 @@ use super::{Found, Problem};
 use crate::overview::Health::{Critical, Warning};
 use crate::overview::Reports;
 use crate::overview::views::{Delivery, Outage, Views};
-use crate::{CellSnapshot, ControllerSnapshot, LineState};
+use crate::{ControllerSnapshot, LineState};
 
 /// A single cut loses a packet or two for each of a cell's controllers.
 const LOST_PER_MINUTE_MAX: u64 = 2;
 
 impl Found {
-    pub(super) fn controllers(&mut self, views: &Views<'_>) {
+    pub(super) fn controllers(&mut self, views: &Views<'_>, reports: &Reports) {
         for controller in &views.cell.controllers {
             let name = &*controller.name;
             if views.awaits_cable(name) {
@@ -55,33 +55,32 @@ impl Found {
                 let problem = self.add(Warning, "Node has no path to its controllers", advice);
                 problem.controller(views, name).nodes.extend(cut_off.into_iter().map(Into::into));
             }
-            // A node without a line may still have advice about its stations' requests.
-            let informed = views.of_controller(name).filter(|(_, it)| it.line != LineState::Down);
-            for diagnosis in informed.filter_map(|(_, view)| view.diagnosis.as_deref()) {
-                let advice = "See docs/devices.md for the controller's settings.";
-                let title = format!("Controller misbehaving: {diagnosis}");
-                self.add(Warning, &title, advice).controller(views, name);
+            for (node, view) in views.of_controller(name) {
+                self.line(views, node, view, loses_packets(views, node, view, reports));
             }
         }
     }
 
-    pub(super) fn lossy_way(
-        &mut self,
-        views: &Views<'_>,
-        node: &str,
-        view: &CellSnapshot,
-        reports: &Reports,
-    ) {
-        let recent = reports.get(node).and_then(|it| it.as_ref().ok()?.recent.get(&view.name));
-        let most = LOST_PER_MINUTE_MAX * view.controllers.len() as u64;
-        if recent.is_none_or(|it| it.minute.lost_packets <= most) {
-            return;
-        }
-        for lossy in view.controllers.iter().filter(|it| it.lost_requests + it.lost_answers > 0) {
+    fn line(&mut self, views: &Views<'_>, node: &str, view: &ControllerSnapshot, is_lossy: bool) {
+        if is_lossy {
             let title = "Packets lost between nodes and controllers in the last minute";
             let advice = "The nodes repair most of that. Check the cables, ports and switches that \
-                          these have in common, before you change any controller's settings.";
-            self.add(Warning, title, advice).controller(views, &lossy.name).node(node);
+                          these have in common.";
+            self.add(Warning, title, advice).controller(views, &view.name).node(node);
+        }
+        // A node without a line may still have advice about its stations' requests.
+        if let Some(diagnosis) = view.diagnosis.as_ref().filter(|_| view.line != LineState::Down) {
+            let (subject, advice) = match is_lossy {
+                true => (
+                    "Trouble on a link that loses packets",
+                    "Mend the link first, and change a setting only if this goes on.",
+                ),
+                false => {
+                    ("Controller misbehaving", "See docs/devices.md for the controller's settings.")
+                }
+            };
+            self.add(Warning, &format!("{subject}: {diagnosis}"), advice)
+                .controller(views, &view.name);
         }
     }
 
@@ -122,6 +121,18 @@ impl Found {
         };
         self.add(Critical, &title, advice)
     }
+}
+
+fn loses_packets(
+    views: &Views<'_>,
+    node: &str,
+    view: &ControllerSnapshot,
+    reports: &Reports,
+) -> bool {
+    let recent = reports.get(node).and_then(|it| it.as_ref().ok()?.recent.get(&views.cell.name));
+    let most = LOST_PER_MINUTE_MAX * views.cell.controllers.len() as u64;
+    view.lost_requests + view.lost_answers > 0
+        && recent.is_some_and(|it| it.minute.lost_packets > most)
 }
 
 impl Problem {

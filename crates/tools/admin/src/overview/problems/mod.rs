@@ -71,13 +71,12 @@ pub(super) fn find(
         if views.released_on().next().is_some() {
             found.release(views);
         } else {
-            found.controllers(views);
+            found.controllers(views, reports);
             found.addresses(views);
         }
         for &(node, view) in &views.by_node {
             found.replica(node, view);
             found.links(views, node, reports);
-            found.lossy_way(views, node, view, reports);
         }
         for node in views.absentees(reports) {
             let advice = "The cell has no spare, so stop none of its other nodes. Give the node \
