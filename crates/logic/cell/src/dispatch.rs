@@ -129,6 +129,7 @@ pub struct Permit {
     pub(crate) pdu: Pdu,
     pub(crate) requester: Requester,
     pub(crate) station: StationKey,
+    pub(crate) has_own_id: bool,
 }
 
 /// A read on its way to a controller. Its answer goes to every station that shares it.
@@ -205,6 +206,11 @@ impl Asker {
 }
 
 impl Permit {
+    /// Whether its station gave it an id of its own, which tells a retry from a new command.
+    pub fn has_own_id(&self) -> bool {
+        self.has_own_id
+    }
+
     /// No byte of the write may leave the machine after this.
     pub fn deadline(&self) -> Instant {
         self.deadline

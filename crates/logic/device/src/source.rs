@@ -54,6 +54,10 @@ pub trait Sendable {
     fn unit(&self) -> u8;
     /// The function code and its data.
     fn pdu(&self) -> &[u8];
+    /// Whether a retry of it could be told from a new command.
+    fn has_own_id(&self) -> bool {
+        true
+    }
     /// No byte of it may leave after this. A read has [`Instant::NEVER`].
     fn deadline(&self) -> Instant;
     /// Nor after this, which is earlier for a write whose lease ends first.
@@ -147,6 +151,10 @@ impl<J: Journal> RequestSource for Engine<J> {
 }
 
 impl Sendable for Permit {
+    fn has_own_id(&self) -> bool {
+        self.has_own_id()
+    }
+
     fn unit(&self) -> u8 {
         self.unit()
     }

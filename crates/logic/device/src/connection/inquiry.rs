@@ -41,6 +41,8 @@ pub(crate) struct Trail {
     pub(super) is_delayed: bool,
     /// The device has answered it by this place in its stream, but the answer has yet to come.
     pub(super) answered_by: Option<u64>,
+    /// It's a read behind one that is to be asked again, and must not get older values than that.
+    pub(super) goes_again: bool,
 }
 
 impl Trail {
@@ -63,6 +65,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             was_asked_about: false,
             is_delayed: self.gap().is_some(),
             answered_by: None,
+            goes_again: false,
         }
     }
 

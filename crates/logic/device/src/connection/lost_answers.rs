@@ -4,6 +4,7 @@
 //! be given the next. The kernel holds back all that follows the gap, though. So the line coaxes
 //! the device into repeating itself, and if that would keep a write waiting, gives the answer up.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use qgate_cell::{Instant, WriteResult};
@@ -15,7 +16,7 @@ use crate::device::Device;
 use crate::flight::{Flight, Job};
 use crate::health::Trouble;
 use crate::sockets::Segment;
-use crate::source::RequestSource;
+use crate::source::{RequestSource, Sendable};
 use crate::step::Step;
 use crate::timing::{ACK_DELAY_USUAL, ACK_POLL};
 
@@ -40,6 +41,26 @@ pub(super) struct Gap {
     complaint_rounds: u8,
 }
 
+/// Reads to send again, in their first order.
+pub(super) struct Repeats<Q: RequestSource> {
+    reads: VecDeque<Job<Q>>,
+    /// How many have come since one last left. Those that are left over from then follow them.
+    fresh: usize,
+    /// How often answers have been given up for that since a request last got one.
+    pub(super) rounds: u8,
+}
+
+impl<Q: RequestSource> Repeats<Q> {
+    pub(super) fn new() -> Self {
+        Self { reads: VecDeque::new(), fresh: 0, rounds: 0 }
+    }
+
+    pub(super) fn push(&mut self, read: Job<Q>) {
+        self.reads.insert(self.fresh, read);
+        self.fresh += 1;
+    }
+}
+
 impl<Q: RequestSource> DeviceConnection<Q> {
     pub(super) fn gap(&self) -> Option<Gap> {
         self.inquiry.as_ref()?.gap.filter(|gap| gap.start == self.stream.received())
@@ -47,11 +68,12 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// A read whose answer was given up. It goes before any other request.
     pub(crate) fn take_repeat(&mut self) -> Option<Job<Q>> {
-        self.repeats.pop_front()
+        self.repeats.fresh = 0;
+        self.repeats.reads.pop_front()
     }
 
     pub(super) fn drop_repeats(&mut self, step: &mut Step<'_, Q>) {
-        self.repeats.drain(..).for_each(|read| read.finish(step, WriteResult::Unknown));
+        self.repeats.reads.drain(..).for_each(|read| read.finish(step, WriteResult::Unknown));
     }
 
     /// When [`Self::recover_answers`] next has something to do, given that it has run at `now`.
@@ -149,14 +171,19 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             || now >= for_write && backlog.writes > 0 && self.room(now, step.device) == 0
             || now >= for_any && (holds_back_others || backlog.writes + backlog.polls > 0)
             || now >= for_none;
+        // The gate would have to run its retry, or else stop the station's like commands for a while.
+        let is_needed = |it: &Flight<Q>| {
+            it.trail.answered_by == Some(end)
+                && matches!(&it.job, Job::Write(permit, _) if !permit.has_own_id())
+        };
         // A firewall may have stopped the last filler.
-        is_due && !self.stream.awaits_filler()
+        is_due && !self.flights.iter().any(is_needed) && !self.stream.awaits_filler()
     }
 
     /// Whether a read may be asked again. One that a write has followed must not see that write.
     fn can_repeat(&self, device: &Device) -> bool {
         self.flights.iter().all(|it| !it.job.is_write())
-            && self.repeat_rounds < REPEATS_MAX
+            && self.repeats.rounds < REPEATS_MAX
             && !device.is_single_use()
     }
 
@@ -173,9 +200,11 @@ impl<Q: RequestSource> DeviceConnection<Q> {
 
     /// Closes the gap up to `end`, and ends the requests whose answers lay there.
     fn give_up(&mut self, step: &mut Step<'_, Q>, end: u64) -> Result<(), Trouble> {
+        let repeated = self.repeats.fresh;
         while let Some(flight) = self.flights.pop_front_if(|it| it.trail.answered_by == Some(end)) {
             if !flight.job.is_write() && self.can_repeat(step.device) {
-                self.repeats.push_back(flight.job);
+                self.repeats.push(flight.job);
+                self.flights.iter_mut().for_each(|later| later.trail.goes_again = true);
                 continue;
             }
             if let Job::Write(permit, _) = &flight.job {
@@ -184,8 +213,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             }
             flight.finish_arrived(step, None);
         }
-        self.repeat_rounds +=
-            u8::from(!self.repeats.is_empty() && self.repeat_rounds < REPEATS_MAX);
+        self.repeats.rounds += u8::from(self.repeats.fresh > repeated);
         self.input.clear();
         (self.padding, self.short_reply_at, self.active_at) = (0, Instant::NEVER, step.instant());
         step.device.shapes.forget_replies();

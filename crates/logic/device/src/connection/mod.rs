@@ -24,7 +24,7 @@ use qgate_prefetch::prefetch_end;
 
 use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
-use self::lost_answers::HELD_BACK_MAX;
+use self::lost_answers::{HELD_BACK_MAX, Repeats};
 use self::order::Verdict;
 use self::sequels::Sequels;
 use self::timers::Overdue;
@@ -99,9 +99,7 @@ pub(crate) struct DeviceConnection<Q: RequestSource> {
     can_interject: bool,
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
-    /// Reads to send again, and how often there have been some since the last answer.
-    repeats: VecDeque<Job<Q>>,
-    repeat_rounds: u8,
+    repeats: Repeats<Q>,
     sequels: Sequels,
 }
 
@@ -148,8 +146,7 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             doubted: None,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
-            repeats: VecDeque::new(),
-            repeat_rounds: 0,
+            repeats: Repeats::new(),
             sequels: Sequels::default(),
         }
     }
@@ -165,6 +162,9 @@ impl<Q: RequestSource> DeviceConnection<Q> {
         // The fence covers the whole socket, so a new request would either revive an expiring write
         // or be stopped with it.
         if now < self.ready_at(device) || self.fence_limit() <= now + ACK_POLL {
+            return 0;
+        }
+        if self.flights.back().is_some_and(|it| it.trail.goes_again) {
             return 0;
         }
         let settings = &device.settings;

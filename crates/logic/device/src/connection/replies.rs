@@ -182,7 +182,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
             // The id came back, so the request and all before it have arrived.
             self.stream.acknowledged = self.stream.acknowledged.max(flight.bytes.end);
             self.note_answer(step, &flight, reply.pdu);
-            flight.finish_arrived(step, Some(reply.pdu));
+            match flight.trail.goes_again {
+                true => self.repeats.push(flight.job),
+                false => flight.finish_arrived(step, Some(reply.pdu)),
+            }
             return true;
         }
         match self.abandoned.iter().position(|&(id, _)| id == reply.transaction) {
@@ -202,7 +205,10 @@ impl<Q: RequestSource> DeviceConnection<Q> {
     /// Learns what a reply shows even if it may be another request's: the device serves this connection.
     pub(super) fn note_life(&mut self, step: &mut Step<'_, Q>, flight: &Flight<Q>) {
         let (now, device) = (step.instant(), &mut *step.device);
-        (self.answers, self.repeat_rounds) = (self.answers + 1, 0);
+        self.answers += 1;
+        if !flight.trail.goes_again {
+            self.repeats.rounds = 0;
+        }
         self.active_at = now;
         self.first_answer_at.get_or_insert(now);
         (self.silences, self.stray_bytes, self.stray_transaction) = (0, 0, None);

@@ -19,6 +19,9 @@ pub(crate) const AMPLE: Duration = Duration::from_secs(15);
 /// Polls of this unit stand for a screen's, while the station that wrote last is silent.
 pub(crate) const WATCHED: u8 = 177;
 
+/// The writes to this unit come from a station that always sends the same id.
+pub(crate) const FIXED_ID_UNIT: u8 = 40;
+
 /// A line's sockets, with their clock and their events.
 pub(crate) trait Network {
     type Sockets: Sockets;
@@ -334,6 +337,10 @@ impl Sendable for Order {
 }
 
 impl Sendable for Permit {
+    fn has_own_id(&self) -> bool {
+        self.0.unit != FIXED_ID_UNIT
+    }
+
     fn unit(&self) -> u8 {
         self.0.unit
     }

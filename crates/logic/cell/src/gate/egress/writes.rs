@@ -420,6 +420,7 @@ impl Egress {
                     pdu,
                     requester,
                     station: record.station.into(),
+                    has_own_id: record.session.is_some_and(|it| it.ids.has_ids()),
                     is_farewell: false,
                     leases: is_leased.then_some(links),
                 },

@@ -85,6 +85,7 @@ pub(super) struct QueuedWrite {
     pub(super) pdu: Pdu,
     pub(super) requester: Requester,
     pub(super) station: StationKey,
+    pub(super) has_own_id: bool,
     /// Its station has left since.
     pub(super) is_farewell: bool,
     /// The links whose leases it needs.
@@ -314,6 +315,7 @@ impl Queue {
 
     fn take_write(&mut self, controller: ControllerId, at: Readiness) -> Option<Permit> {
         let QueuedWrite {
+            has_own_id,
             write,
             deadline,
             arrival,
@@ -350,6 +352,7 @@ impl Queue {
             pdu,
             requester,
             station,
+            has_own_id,
         })
     }
 

@@ -25,6 +25,7 @@ fn write_of(station: u8, index: u64) -> QueuedWrite {
         pdu: Pdu::new(),
         requester: Requester { peer: None, origin: Origin { incarnation: 1, sequence: index } },
         station: address_of(station),
+        has_own_id: true,
         is_farewell: false,
         leases: None,
     }

@@ -171,7 +171,9 @@ fn judge(rig: &mut Rig, device: &Device, requests: &[(Order, Option<Instant>)]) 
         assert!(is_answered || !matches!(fate, Fate::AnsweredWith(_)), "{order:?} got {fate:?}");
         if cutoff.is_none() {
             lost_polls += usize::from(!is_answered);
-            last_seen = last_seen.max(places.last().filter(|_| is_answered));
+            if let Some(place) = places.last().filter(|_| is_answered) {
+                assert!(last_seen.replace(place) < Some(place), "{order:?} passed another request");
+            }
             continue;
         }
         match (places, &fate) {

@@ -15,7 +15,7 @@ use self::link::{Kind, Link};
 use self::tcp::{LINUX, LWIP, NAGLE, Stack};
 use super::clock::{now, sleep};
 use super::device::{Device, Peer};
-use crate::rig::{Fate, MS, Order};
+use crate::rig::{FIXED_ID_UNIT, Fate, MS, Order};
 
 type Rig = crate::rig::Rig<Link>;
 
@@ -111,6 +111,14 @@ fn a_write_s_answer_is_given_up_only_for_another_write() {
     let fates = [(&first, Fate::Delivered), (&second, Fate::Answered), (&third, Fate::Answered)];
     rig.assert_fates(fates, 25 * MS);
     assert_eq!((rig.report().connects, rig.report().diagnosis), (1, None));
+}
+
+#[test]
+fn a_write_keeps_its_answer_if_its_retry_would_look_like_a_new_command() {
+    let mut rig = Rig::warm(&healthy(), NAGLE, |_| {});
+    rig.lose(&[Kind::Answer]);
+    let [first, ..] = [FIXED_ID_UNIT, 1, 1].map(|unit| rig.queue_write(unit, CUTOFF));
+    rig.assert_fates([(&first, Fate::Answered)], 250 * MS);
 }
 
 #[test]
