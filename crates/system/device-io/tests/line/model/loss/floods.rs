@@ -19,6 +19,7 @@ use crate::requests::answer_to;
 use crate::rig::{Fate, MS, Order};
 
 const REQUESTS: usize = 3000;
+const PIPELINE: usize = 4;
 const SCAN: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,6 +54,8 @@ struct Score {
     missed_writes: f64,
     unconfirmed_writes: f64,
     lost_polls: f64,
+    /// Those that no write followed closely enough to be in the same pipeline.
+    polls_lost_needlessly: f64,
     extra_segments: f64,
 }
 
@@ -75,9 +78,12 @@ fn one_lost_packet_in_100_costs_next_to_no_write() {
 fn one_lost_packet_in_20_costs_few_writes() {
     for_each_device(Loss::PerMille(50), |stack, quirk, score| {
         // No answer can be coaxed out from under Nagle's rule, and a poll's may have to make way.
-        let (writes_max, polls_max) = if stack.has_nagle { (1.0, 2.0) } else { (0.5, 1.0) };
-        is_beyond_repair(stack, quirk)
-            || score.missed_writes <= writes_max && score.lost_polls <= polls_max
+        let writes_max = if stack.has_nagle { 1.0 } else { 0.5 };
+        let keeps_polls = match stack.has_nagle && quirk == Quirk::Pipelines {
+            true => score.polls_lost_needlessly == 0.0 && score.lost_polls <= 3.0,
+            false => score.lost_polls <= 1.0,
+        };
+        is_beyond_repair(stack, quirk) || score.missed_writes <= writes_max && keeps_polls
     });
 }
 
@@ -127,7 +133,7 @@ fn for_each_device(loss: Loss, is_good: impl Fn(Stack, Quirk, &Score) -> bool + 
 fn run(stack: Stack, quirk: Quirk, loss: Loss, seed: u64) -> Score {
     let is_serial = matches!(quirk, Quirk::IsSerial | Quirk::Echoes);
     let protocol = if is_serial { Protocol::RtuOverTcp } else { Protocol::Tcp };
-    let max_in_flight = if quirk == Quirk::Pipelines { 4 } else { 1 };
+    let max_in_flight = if quirk == Quirk::Pipelines { PIPELINE } else { 1 };
     let most_in_hand = Rc::new(Cell::new(0));
     let device = device(protocol, quirk, most_in_hand.clone());
     let mut rig = Rig::warm(&device, stack, |it| {
@@ -165,11 +171,15 @@ fn judge(rig: &mut Rig, device: &Device, requests: &[(Order, Option<Instant>)]) 
     let (log, mut receipts) = (device.log.all(), HashMap::<_, Vec<_>>::new());
     log.iter().enumerate().for_each(|(place, it)| receipts.entry(&it.pdu).or_default().push(place));
     let (mut missed, mut unconfirmed, mut lost_polls, mut last_seen) = (0, 0, 0, None);
+    let mut needless = 0;
     for ((order, cutoff), fate) in requests.iter().zip(fates) {
         let places = receipts.get(&order.pdu).map_or(&[][..], Vec::as_slice);
         let is_answered = fate == Fate::Answered || fate == Fate::AnsweredWith(answer(&order.pdu));
         assert!(is_answered || !matches!(fate, Fate::AnsweredWith(_)), "{order:?} got {fate:?}");
         if cutoff.is_none() {
+            let next = places.last().map_or(&[][..], |&place| &log[place..]);
+            let made_way = next.iter().take(2 * PIPELINE).any(|it| it.pdu[0] == 6);
+            needless += usize::from(!is_answered && !made_way);
             lost_polls += usize::from(!is_answered);
             if let Some(place) = places.last().filter(|_| is_answered) {
                 assert!(last_seen.replace(place) < Some(place), "{order:?} passed another request");
@@ -195,6 +205,7 @@ fn judge(rig: &mut Rig, device: &Device, requests: &[(Order, Option<Instant>)]) 
         missed_writes: share(missed, writes),
         unconfirmed_writes: share(unconfirmed, writes),
         lost_polls: share(lost_polls, REQUESTS - writes),
+        polls_lost_needlessly: share(needless, REQUESTS - writes),
         extra_segments: share(rig.report().losses.extra_segments as usize, REQUESTS),
     }
 }
