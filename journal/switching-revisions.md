@@ -38,6 +38,13 @@ A node is killed, paused or cut off at a random moment of each `apply`. The chec
 
 With the leader's judgement taken out, the checker failed at the first change in both runs. Without the handover, a leader that lacked the rules kept the lead.
 
+The simulator checks the same in `crates/testing/sim/tests/revisions.rs`, with twelve revisions in 600 ms among kills, power cuts, pauses, stops and cuts. 5,000 seeds passed.
+Its nodes refuse nothing on arrival, so only the real processes test that path.
+
+It first failed on many seeds, for a mistake that both checkers shared. They wanted every write to bear its revision's name for the station, but a leader that lacks the rules
+can't know that name. They now demand it of each write that ran or was denied. Nineteen more seeds failed because my script left nodes stopped. I first blamed a leader that
+gave up the lead before it had logged the revision that it runs. That changed no seed, but the order was wrong, and it now logs first.
+
 ## What it costs
 In a hall's flood with one station rule, `perf` gave the second judgement 0.35% of the event loops' samples, in a build without link-time optimisation.
 I first compared whole floods with and without revisions, but on a shared disk those without lost between 863 and 36,667 writes, which hid any difference.

@@ -58,10 +58,11 @@ fn check(log: &[Value], received: &BTreeSet<String>) -> Result<BTreeMap<String, 
         let is_labelled = line["station_name"] == format!("r{revision}-{host}")
             && (line["denied"] == true) == (is_forbidden && is_reported);
         let is_right = match fate {
-            "revised" => !has_run,
             "denied" => is_labelled && is_forbidden && !is_reported && !has_run,
-            "duplicate" => is_labelled && !has_run,
-            _ => is_labelled && (!is_forbidden || is_reported),
+            _ if has_run && line["outcome"] == "dropped" => false,
+            _ if has_run || fate == "forwarded" => is_labelled && (!is_forbidden || is_reported),
+            // A leader that lacks the rules judges nothing, and so lets nothing through.
+            _ => true,
         };
         if !is_right {
             return Err(format!("under revision {revision}: {line}"));

@@ -30,6 +30,7 @@ mod network;
 mod peers;
 mod ping;
 mod process;
+mod revision;
 mod settings;
 mod station;
 mod tcp;
@@ -42,6 +43,7 @@ pub use nemesis::{
     Failure, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, run_seed, scan_seed,
 };
 pub use network::LinkQuality;
+pub use revision::Revision;
 pub use settings::{Load, Settings};
 pub use station::{Ids, Parting};
 pub use world::World;

@@ -156,6 +156,8 @@ impl Replica {
         self.hear_of_release(host);
         self.consensus.advance(host);
         self.follow_consensus(host);
+        // A new leader may lack the chain's revision only because it runs the next.
+        self.gate.revisions.advance(host, &mut self.consensus);
         self.place_lead(host);
         let is_stuck = self.is_stuck(host);
         self.gate.choose_route(host, &self.consensus, is_stuck, self.may_relay());
@@ -163,7 +165,6 @@ impl Replica {
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.announce(host);
         self.gate.controllers().log_first_layout(host, &mut self.consensus);
-        self.gate.revisions.advance(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
         if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {

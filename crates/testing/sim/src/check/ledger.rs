@@ -128,7 +128,10 @@ fn may_be_why(
     let is_term = |it: &&Record<'_>| matches!(it, Record::Term { .. });
     let terms = |from: u64| evidence.records[cell][from as usize..].iter().filter(is_term).count();
     match reason {
-        DropReason::Denied => false,
+        DropReason::Denied | DropReason::Revised => {
+            let before = &evidence.records[cell][..logged.id.index as usize];
+            before.iter().any(|record| matches!(record, Record::Revision(_)))
+        }
         DropReason::AddressMoved => request.epoch.is_some(),
         DropReason::LeaderLost => terms(logged.id.index) > 0,
         DropReason::Held => terms(0) > 1 || !evidence.history.faults.is_empty(),

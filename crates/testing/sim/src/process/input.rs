@@ -60,6 +60,8 @@ pub(crate) enum Input {
     },
     Members(Members),
     Inherit(Parting),
+    RunRevision(crate::Revision),
+    ConsultRevision(crate::Revision),
     Reload {
         without: Option<usize>,
     },
@@ -96,6 +98,8 @@ impl Input {
             | Self::Replace { .. }
             | Self::Members(_)
             | Self::Inherit(_)
+            | Self::RunRevision(_)
+            | Self::ConsultRevision(_)
             | Self::Reload { .. } => Source::Commands,
             Self::Packet { .. } | Self::LinkDown { .. } => Source::Peers,
             Self::Standing { .. } => Source::Addresses,
@@ -176,6 +180,18 @@ impl System<'_> {
                 engine.set_members(now, self.env.cell_ids[0], members, rank(self.caller, 0));
             }
             Input::Inherit(parting) => engine.inherit(now, self.env.cell_ids[0], parting),
+            Input::RunRevision(revision) => {
+                for &cell in &self.env.cell_ids {
+                    // Only a node with a roster tells its peers what it runs.
+                    engine.set_revision(now, cell, 1);
+                    engine.run_revision(now, cell, Box::new(revision));
+                }
+            }
+            Input::ConsultRevision(revision) => {
+                for &cell in &self.env.cell_ids {
+                    engine.consult_revision(now, cell, Box::new(revision));
+                }
+            }
             Input::Reload { without } => {
                 for (number, &cell) in self.env.cell_ids.iter().enumerate() {
                     let mut listed = self.env.settings.controller_configs(number);
