@@ -54,6 +54,10 @@ One trial did cost a poll, in the fault case for exception 5. That device acknow
 
 We first meant to reuse the pool of a slow controller's connections. It differs in all three points, so the second connection has a module of its own.
 
+## News that a cut loses
+A follower first told the leader of a station's leaving only once. The same model closed a station during a cut of 0.5 s, and the drive's connection stayed open in 3 runs of 3.
+Now the follower repeats its last 64 departures of the past ten minutes whenever it finds the leader again, which needs no acknowledgements. Each comes with its age, since a station may be back from the same port.
+
 ## After the hang-up
 Connecting again at once would hide the loss from a device that counts its clients. So the next connection waits for a request, where a handshake fits in the margin that a write leaves for the wire.
 It doesn't wait behind a station that stayed for under 250 ms, whose next write will come in the same way.

@@ -102,7 +102,12 @@ pub(crate) enum Message<'a> {
         worked_us: u32,
     },
     /// The connection of a station that has written to this device has ended.
-    StationLeft { device: DeviceId, station: StationKey },
+    StationLeft {
+        device: DeviceId,
+        station: StationKey,
+        /// How long ago that was, if this is a reminder.
+        ago_us: Option<u32>,
+    },
 }
 
 /// A request, as the node where it arrived numbers it.

@@ -7,6 +7,7 @@
 //! The gate proposes records to [`Consensus`] and reads its log, and changes nothing else of it.
 
 mod addresses;
+mod departures;
 mod egress;
 mod ingress;
 mod proposals;
@@ -23,6 +24,7 @@ use qgate_prefetch::prefetch;
 use qgate_types::{Delivery, Ticket};
 
 use self::addresses::Addresses;
+use self::departures::Departures;
 pub(crate) use self::egress::Controllers;
 use self::egress::Egress;
 use self::ingress::{Ingress, Local};
@@ -40,6 +42,7 @@ pub(crate) struct Gate {
     pub(crate) egress: Egress,
     pub(crate) addresses: Addresses,
     pub(crate) revisions: Revisions,
+    departures: Departures,
     cell: CellKey,
     /// How many committed records have been acted on.
     applied: u64,
@@ -57,6 +60,7 @@ impl Gate {
             egress: Egress::new(cell, controllers),
             addresses: Addresses::new(cell),
             revisions: Revisions::default(),
+            departures: Departures::default(),
             cell,
             applied: 0,
         }
@@ -141,9 +145,9 @@ impl Gate {
             }
             // A move that only the leader had is committed once this node has it too.
             Message::Length { at, len } => ingress.relay.handle_length(at, len.max(log.len())),
-            Message::StationLeft { device, station } => {
+            Message::StationLeft { device, station, ago_us } => {
                 if let Some(slot) = egress.controllers.slot_of_device(device) {
-                    egress.handle_station_left(host.instant(), slot, station);
+                    egress.handle_station_left(host.instant(), slot, station, ago_us);
                 }
             }
             Message::Unanswered(told) => egress.handle_unanswered(host, log, told),
@@ -160,10 +164,12 @@ impl Gate {
         slot: usize,
         station: StationKey,
     ) {
+        let device = self.controllers()[slot].config.id;
+        self.departures.note(host.instant(), device, station);
         let Route::Leader { peer: Some(leader), .. } = self.route() else {
-            return self.egress.handle_station_left(host.instant(), slot, station);
+            return self.egress.handle_station_left(host.instant(), slot, station, None);
         };
-        let left = Message::StationLeft { device: self.controllers()[slot].config.id, station };
+        let left = Message::StationLeft { device, station, ago_us: None };
         host.link_mut(consensus.peer_id(leader)).post(self.cell, &left);
     }
 
@@ -310,6 +316,11 @@ impl Gate {
         self.ingress.set_stranded(host, is_stranded);
         if new != self.route() {
             self.reroute(host.instant(), new);
+            if let Route::Leader { peer: Some(leader), .. } = new {
+                for left in self.departures.reminders(host.instant()) {
+                    host.link_mut(consensus.peer_id(leader)).post(self.cell, &left);
+                }
+            }
             // A new leader ends its predecessor's connections, and with them the answers they owe.
             if self.addresses.has_source() {
                 self.ingress.relay.handle_peer_lost(host.instant());

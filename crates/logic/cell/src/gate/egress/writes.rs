@@ -165,8 +165,13 @@ impl Egress {
         now: Instant,
         slot: usize,
         station: StationKey,
+        ago_us: Option<u32>,
     ) {
-        self.controllers[slot].queue.handle_station_left(now, station);
+        let queue = &mut self.controllers[slot].queue;
+        match ago_us {
+            None => queue.handle_station_left(now, station),
+            Some(ago) => queue.handle_reminder(now, station, Duration::from_micros(ago.into())),
+        }
     }
 
     pub(crate) fn handle_silence(&mut self, slot: usize, from: Instant) {

@@ -327,3 +327,15 @@ fn a_hang_up_waits_while_a_station_may_get_the_answer_that_follows_exception_5()
         assert!(rig.hangs_up_after(MS), "{end}");
     }
 }
+
+#[test]
+fn a_reminder_of_a_station_s_leaving_counts_unless_it_has_been_heard_since() {
+    let hang_ups = [GRACE / 2, 2 * GRACE].map(|ago| {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.send_write(1);
+        rig.now = rig.now + GRACE;
+        rig.queue.handle_reminder(rig.now, address_of(1), ago);
+        rig.hangs_up_after(GRACE)
+    });
+    assert_eq!(hang_ups, [true, false]);
+}

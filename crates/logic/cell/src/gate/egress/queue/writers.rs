@@ -35,6 +35,7 @@ pub(super) struct Writers {
 struct Writer {
     station: StationKey,
     since: Instant,
+    heard_at: Instant,
 }
 
 struct OwedSequel {
@@ -46,7 +47,7 @@ struct OwedSequel {
 impl Writers {
     /// Notes that a write of `station` goes to the controller.
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
-        let writer = self.remove(station).unwrap_or(Writer { station, since: now });
+        let writer = self.remove(station).unwrap_or(Writer { station, since: now, heard_at: now });
         if self.present.len() == WRITERS_MAX {
             self.present.remove(1);
         }
@@ -58,7 +59,7 @@ impl Writers {
     /// The same for any request.
     pub(super) fn note_request(&mut self, now: Instant, station: StationKey) {
         let Some(place) = self.place_of(station) else { return };
-        self.heard_at = Some(now);
+        (self.heard_at, self.present[place].heard_at) = (Some(now), now);
         if now >= self.present[place].since + GRACE {
             self.present.drain(..place);
         }
@@ -89,6 +90,19 @@ impl Queue {
             writers.left = Some((now, now.since(last.since)));
         }
         self.has_news |= writers.left.is_some();
+    }
+
+    /// The same for a station that left some time `ago`, and may since be back from the same port.
+    pub(in crate::gate) fn handle_reminder(
+        &mut self,
+        now: Instant,
+        station: StationKey,
+        ago: Duration,
+    ) {
+        let is_gone = |it: &Writer| it.station == station && now.since(it.heard_at) >= ago;
+        if self.writers.present.iter().any(is_gone) {
+            self.handle_station_left(now, station);
+        }
     }
 
     /// Keeps the connection for `station`, if more may follow `answer`.
