@@ -44,15 +44,16 @@ Nothing changes until the writer has been silent or gone for 250 ms. That is all
 
 ## The second connection
 A station that hangs with its connection open can be shown only by moving the screens' polls to another. At first the line tried that even without `max_connections`. That broke the promise that a healthy cell then holds one connection, and a device that closes its oldest for a new one would lose the very connection that it watches, with any answer that it still owed.
-So it takes `max_connections` of 2 or more. Three things keep it harmless if that figure is wrong.
+So it takes `max_connections` of 2 or more. Four things keep it harmless if that figure is wrong, or a cut-off leader still holds a slot.
 
+- It gives way to the connection for writes. At first it could wait in a device's backlog, get the slot that a hang-up freed, and keep it: 1 write of 8 then got through.
 - It begins only while the first connection is idle, with a probe, and polls wait for it for 50 ms at most. Devices that refuse a second client, close the first for it, or leave it in their backlog each lost none of about 350 requests in the line's model.
 - The pause after a failure grows fourfold, from 1 s to 68 minutes. No failure is reported: such a device never had a screen beside its station.
 - The two connections take turns. Our first plan let them run side by side, as a slow controller's do. But a serial gateway would then hold a write behind a poll, after the gate had let it go, and run it late where it used to be dropped.
 
 One trial did cost a poll, in the fault case for exception 5. That device acknowledged the probe too, and the poll timed out behind it. Such an answer now ends the trials.
 
-We first meant to reuse the pool of a slow controller's connections. It differs in all three points, so the second connection has a module of its own.
+We first meant to reuse the pool of a slow controller's connections. It differs in all these points, so the second connection has a module of its own.
 
 ## News that a cut loses
 A follower first told the leader of a station's leaving only once. The same model closed a station during a cut of 0.5 s, and the drive's connection stayed open in 3 runs of 3.

@@ -61,6 +61,11 @@ impl<Q: RequestSource> Onlookers<Q> {
         }
         let Some(since) = self.since else { return };
         let has_served = self.is_proven() && now >= since + RETEST_AFTER;
+        // It must not take or keep a slot that the connection for writes needs.
+        let is_in_the_way = match &writes.connection {
+            Some(first) => first.is_unserved() || first.opened_at > since && !self.is_proven(),
+            None => !self.is_proven(),
+        };
         let mode = if is_wanted && is_allowed(step) && step.backlog().leads {
             SERVE
         } else {
@@ -68,6 +73,7 @@ impl<Q: RequestSource> Onlookers<Q> {
         };
         step.device.in_flight_elsewhere = writes.in_flight();
         let has_failed = std::mem::take(&mut step.device.has_evicted)
+            || is_in_the_way
             || now >= self.proof_due_at(step.device)
             || !self.channel.drive_once(step, mode);
         if has_failed {

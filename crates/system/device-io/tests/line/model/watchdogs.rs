@@ -93,6 +93,16 @@ fn a_device_that_takes_one_client_loses_no_request_to_the_trials_of_a_second() {
 }
 
 #[test]
+fn a_second_connection_that_waits_for_a_slot_does_not_take_the_one_for_writes() {
+    let [_, _, queueing] = devices_for_one_client();
+    let mut rig = with_room(&queueing);
+    assert_eq!(rig.read(WATCHED), Fate::Answered);
+    hang_up(&mut rig, AMPLE);
+    let write = rig.queue_write(1, 45 * MS);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
 fn a_device_gets_one_connection_unless_the_plant_file_allows_more() {
     for (max_connections, settle) in
         [(Some(1), Duration::ZERO), (None, Duration::ZERO), (None, 100 * MS)]
