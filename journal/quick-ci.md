@@ -16,6 +16,7 @@ planted bugs then rebuilt the tree once each.
 | A network namespace for each test | Chosen. The rigs hand out loopback addresses from a counter in the process, and nextest gives each test its own process. |
 | Everything at once: the linters, the simulator, the real nodes, the fault cases and the black boxes | Rejected. On that loaded machine, two tests of service after a fault, the black box's schedule of service and one test of the console failed. The generator of one ran 135 ms late. The limits of those tests are right, so the order had to change. |
 | The linters beside the build, and the simulator after the real nodes | Chosen. Work that computes overlaps, and so does work that waits, but the two kinds don't. All tests then took 192 s. |
+| The black boxes beside the other tests | Rejected, though it saves a minute. At a load average of 100, a node took over 5 s to recover from a rollback, and the schedule wiped a second disk meanwhile. The schedule's later `--accept-loss` then lost records, as it may. |
 | Move the model checks out of CI | Not needed. They end within the simulator's other tests. |
 | Move the planted bugs to a step of their own, `deep` | Chosen. They test the checkers and not the product. |
 
