@@ -55,3 +55,34 @@ impl Request<'_> {
         LateAt::of(self, timing).has_come(now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qgate_chain::IdStyle::{Changing, Counting, Opening, Reused, Rtu};
+    use qgate_types::Ticket;
+
+    use super::*;
+
+    #[test]
+    fn only_a_request_with_an_id_of_its_own_may_get_a_late_reply() {
+        let is_spared = |style| {
+            let request = Request {
+                ticket: Ticket { connection: 0, number: 2, transaction: 7, unit: 1, function: 3 },
+                controller: Default::default(),
+                station: ([10, 0, 0, 1], 1).into(),
+                station_name: "",
+                denied: false,
+                arrival: Default::default(),
+                came_at: Instant(0),
+                early_ms: 0,
+                earlier: 2,
+                style,
+                epoch: None,
+                pdu: &[3],
+            };
+            !LateAt::of(&request, &Timing::new(DELAY_MAX)).is_set()
+        };
+        assert_eq!([Changing, Counting].map(is_spared), [true; 2]);
+        assert_eq!([Opening, Reused, Rtu].map(is_spared), [false; 3]);
+    }
+}

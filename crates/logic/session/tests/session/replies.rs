@@ -230,3 +230,24 @@ fn a_second_answer_leaves_unless_a_later_request_has_its_id() {
         assert_eq!(rig.flush() == command(7, 1), next_id != 7);
     }
 }
+
+#[test]
+fn an_id_that_is_used_again_after_its_reply_loses_nothing_to_a_pause() {
+    let mut rig = Rig::new(SETTINGS);
+    let [first, other] = rig.ask_all([&command(1, 1), &command(2, 2)]);
+    assert_eq!(rig.answer(&first), command(1, 1));
+    rig.pause(200);
+    let [again, _] = rig.ask_all([&command(1, 3), &command(3, 4)]);
+    assert_eq!((again.arrived.barred, rig.answer(&again)), (None, command(1, 3)));
+    assert_eq!(rig.answer(&other), command(2, 2));
+}
+
+#[test]
+fn a_pipeline_that_has_had_all_its_replies_has_no_places_left() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.ask_all([&poll(0, 1), &poll(0, 2), &poll(0, 3)]).iter().for_each(|it| _ = rig.answer(it));
+    let given_up = rig.ask(&poll(0, 4));
+    rig.wait(200);
+    assert_eq!(rig.ask(&command(0, 5)).arrived.barred, Some(DropReason::IdInUse));
+    assert!(rig.answer(&given_up).is_empty());
+}

@@ -37,7 +37,7 @@ fn node_that_has_copied_history_still_knows_a_write_in_doubt() {
         // A comes back on an empty disk, is told of the write, copies history, and leads again.
         world.inject(Fault::Wipe(A), ms(10));
         world.run_for(ms(5_000));
-        assert!(world.run_until(ms(10_000), |it| it.leader(0) == Some(A)));
+        assert_eq!(world.leader(0), Some(A));
         world.resend_through(A, first);
         world.run_for(ms(1_000));
         let history = passes(world);
@@ -117,7 +117,7 @@ fn third_try_does_not_run_on_the_node_that_was_lost_with_the_second_ones_answer(
         }
         world.inject(Fault::PowerCut(A, Moment::Now), ms(50));
         world.run_for(ms(5_000));
-        assert!(world.run_until(ms(10_000), |it| it.leader(0) == Some(A)));
+        assert_eq!(world.leader(0), Some(A));
         world.resend_through(A, first);
         world.run_for(ms(600));
         assert_eq!(deliveries(&passes(world), first), 1);

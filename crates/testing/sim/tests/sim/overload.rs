@@ -83,7 +83,7 @@ fn loss_beside_too_many_polls(seed: u64) -> f64 {
 #[test]
 fn polls_give_way_before_writes() {
     let loss = loss_beside_too_many_polls(0);
-    assert!(loss < 0.02, "{loss} of the writes were lost");
+    assert!(loss < 0.01, "{loss} of the writes were lost");
 }
 
 /// This is a known issue, bug 501.

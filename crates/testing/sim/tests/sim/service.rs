@@ -1,5 +1,7 @@
 //! One slow disk, controller or station must not stop another.
 
+use std::time::Duration;
+
 use qgate_cell::Reply;
 use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms, us};
 
@@ -47,29 +49,46 @@ fn no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing() {
     }
 }
 
-#[test]
-fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
+/// Sends a write, a poll and a write, `gap` apart. Returns the node and the stall of each lost poll.
+fn polls_lost_as_two_slow_disks_come_back(seeds: u64, gap: Duration) -> Vec<(usize, u64)> {
     let mut losses = Vec::new();
-    for (seed, node) in (0..24).zip([A, B, C].into_iter().cycle()) {
+    let pause = |world: &mut World| {
+        if !gap.is_zero() {
+            world.run_for(gap);
+        }
+    };
+    for (seed, node) in (0..seeds).zip([A, B, C].into_iter().cycle()) {
         let mut world = plant(Settings::default(), seed);
         let mut polls = Vec::new();
         for stall in (20..130).step_by(3).chain([450]) {
             [B, C].into_iter().for_each(|node| world.inject(Fault::StallDisk(node), ms(stall)));
             for _ in 0..stall / 20 + 10 {
                 let write = world.write(node, 0).unwrap();
-                // Requests that are read together are dated early, and have less patience.
-                world.run_for(us(100));
+                pause(&mut world);
                 polls.extend(world.follow(write, &[3, 0, 0, 0, 20]).map(|poll| (stall, poll)));
-                world.run_for(us(100));
+                pause(&mut world);
                 world.follow(write, &[6, 0, 0, 0, 1]);
-                world.run_for(us(19_800));
+                world.run_for(ms(20) - 2 * gap);
             }
         }
         let history = passes(world);
         polls.retain(|&(_, poll)| history.requests[poll].answer().is_none());
         losses.extend(polls.iter().map(|&(stall, _)| (node, stall)));
     }
-    assert_eq!(losses, []);
+    losses
+}
+
+#[test]
+fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
+    assert_eq!(polls_lost_as_two_slow_disks_come_back(3, Duration::ZERO), []);
+    assert_eq!(polls_lost_as_two_slow_disks_come_back(24, us(100)), []);
+}
+
+/// This is a known issue, bug 501. Requests that are read together are dated early, and have less patience.
+#[test]
+#[should_panic(expected = "a poll was lost")]
+fn no_poll_that_is_read_together_with_its_writes_is_lost_as_two_slow_disks_come_back() {
+    assert_eq!(polls_lost_as_two_slow_disks_come_back(24, Duration::ZERO), [], "a poll was lost");
 }
 
 #[test]
