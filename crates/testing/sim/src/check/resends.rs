@@ -321,7 +321,7 @@ fn was_kept_back(history: &History, number: usize) -> bool {
     history.delivered_at(write).is_none()
         && (dropped_at <= *given_at
             || history.may_be_cut_from_stations(history.node_of(write), *given_at..dropped_at)
-            || history.requests.iter().enumerate().any(is_rival))
+            || connection.ids.are_reused() && history.requests.iter().enumerate().any(is_rival))
 }
 
 /// From a request's arrival to its reply.

@@ -108,6 +108,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         let is_overdue = it.arrived.saturating_add(TIMEOUT_MIN * 4 / 5) < at
             && history.delivered_at(it).is_none_or(|seen| poll.arrived < seen);
         (it.source, it.ticket.transaction) == (poll.source, poll.ticket.transaction)
+            && history.connections[poll.connection()].ids.are_reused()
             && (is_missing || is_overdue)
     };
     history.may_overload
