@@ -35,7 +35,8 @@ fn kinds(history: &History) -> Vec<String> {
             })
         };
         let outcomes = HashMap::<_, _>::from_iter(lists(0).flatten());
-        let (mut commands, mut has_run) = (Commands::default(), HashMap::new());
+        let receipts = HashMap::<_, _>::from_iter(lists(0).flat_map(|list| list.receipts()));
+        let (mut commands, mut last_sent) = (Commands::default(), HashMap::<_, (u64, u16)>::new());
         for (index, record) in (0..).zip(&chain) {
             commands.apply(index, record);
             let Record::Write(write) = record else { continue };
@@ -48,9 +49,15 @@ fn kinds(history: &History) -> Vec<String> {
             };
             let request = history.requests.iter().find(|it| it.is_named_by(write));
             let command = request.expect("a station sent it").command;
-            let has_run = has_run.entry(command).or_insert(false);
-            let truth = if *has_run { "retry of a sent write" } else { "command yet to run" };
-            *has_run |= was_sent;
+            let truth = match last_sent.get(&command) {
+                None => "command yet to run".into(),
+                Some((_, id)) if *id != write.transaction => "retry under a new id".into(),
+                Some((sent, _)) => {
+                    let receipt = receipts.get(sent).map_or("none", |it| it.name());
+                    format!("resend (its original's receipt: {receipt})")
+                }
+            };
+            last_sent.extend(was_sent.then_some((command, (index, write.transaction))));
             let gate = if was_sent { "sent" } else { "dropped" };
             let verdict = match commands.judge(index, write, Policy::default()) {
                 Verdict::New => "sends",
@@ -60,8 +67,7 @@ fn kinds(history: &History) -> Vec<String> {
                 Verdict::Replay(_) => "replays",
                 Verdict::Ambiguous(_) | Verdict::WaitFor(_) => "drops",
             };
-            let ids = write.session.expect("it's of format 5").ids;
-            kinds.push(format!("{truth}: the gate {gate}, the judge {verdict}, {ids:?}"));
+            kinds.push(format!("{truth}: the gate {gate}, the judge {verdict}"));
         }
     }
     kinds
