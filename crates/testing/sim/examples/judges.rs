@@ -3,8 +3,9 @@
 //! Each write is judged on the chain that the gate made, with what its leader would know by its next
 //! batch of outcomes. The argument is the number of seeds.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use qgate_cell::TIMEOUT_MIN;
 use qgate_chain::{DropReason, Outcome, Record, Statement};
 use qgate_commands::{Commands, Policy, Verdict};
 use qgate_sim::{History, run_seed};
@@ -36,6 +37,8 @@ fn kinds(history: &History) -> Vec<String> {
         };
         let outcomes = HashMap::<_, _>::from_iter(lists(0).flatten());
         let receipts = HashMap::<_, _>::from_iter(lists(0).flat_map(|list| list.receipts()));
+        // The writes whose stations gave up sooner than the manual assumes.
+        let mut hasty = HashSet::new();
         let (mut commands, mut last_sent) = (Commands::default(), HashMap::<_, (u64, u16)>::new());
         for (index, record) in (0..).zip(&chain) {
             commands.apply(index, record);
@@ -48,13 +51,21 @@ fn kinds(history: &History) -> Vec<String> {
                 Some(_) => true,
             };
             let request = history.requests.iter().find(|it| it.is_named_by(write));
-            let command = request.expect("a station sent it").command;
+            let request = request.expect("a station sent it");
+            let (command, closed_at) = (
+                request.command,
+                history.connections[request.ticket.connection as usize].closed_at,
+            );
+            if closed_at.is_some_and(|at| at < request.sent + TIMEOUT_MIN) {
+                hasty.insert(index);
+            }
             let truth = match last_sent.get(&command) {
                 None => "command yet to run".into(),
                 Some((_, id)) if *id != write.transaction => "retry under a new id".into(),
                 Some((sent, _)) => {
                     let receipt = receipts.get(sent).map_or("none", |it| it.name());
-                    format!("resend (its original's receipt: {receipt})")
+                    let pace = if hasty.contains(sent) { "hasty" } else { "patient" };
+                    format!("{pace} station's resend (its original's receipt: {receipt})")
                 }
             };
             last_sent.extend(was_sent.then_some((command, (index, write.transaction))));

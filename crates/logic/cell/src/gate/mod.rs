@@ -284,7 +284,12 @@ impl Gate {
         self.egress.has_untold_outcomes() || self.ingress.relay.receipts.has_untold()
     }
 
-    /// Appends those, if this node leads.
+    /// Whether a receipt that it has just given may still be on its way to the chain.
+    pub(crate) fn awaits_receipt(&self, host: &Host) -> bool {
+        self.ingress.relay.receipts.has_fresh(host.instant())
+    }
+
+    /// Appends the untold statements, if this node leads.
     pub(crate) fn log_outcomes(&mut self, host: &mut Host, consensus: &mut Consensus) {
         self.egress.log_outcomes(host, consensus, &mut self.ingress.relay.receipts);
     }

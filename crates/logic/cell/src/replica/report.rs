@@ -61,10 +61,12 @@ impl Replica {
         // Without both peers the cell stops with this node, so there is no one to hand over to.
         let has_successor = peers.clone().count() == 2 && peers.any(|it| it != Fitness::Leaving);
         let is_needed = match self.gate.route() {
-            Route::Leader { peer: Some(_), .. } => self.gate.egress.has_untold_outcomes(),
+            Route::Leader { peer: Some(_), .. } => {
+                self.gate.has_untold_statements() || self.gate.awaits_receipt(host)
+            }
             // A wait ends within a deadline, and the next leader may lack an outcome.
             Route::Leader { peer: None, .. } | Route::Waiting { .. } => {
-                has_successor || self.gate.egress.has_untold_outcomes()
+                has_successor || self.gate.has_untold_statements()
             }
             Route::Direct => false,
         };

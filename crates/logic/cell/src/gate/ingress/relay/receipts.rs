@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 use qgate_chain::{BODY_BYTES_MAX, Outcomes, Receipt, Receipts, Statement};
 use qgate_consensus::{CellKey, Instant, MEMORY, wire};
-use qgate_types::{Delivery, Ticket};
+use qgate_types::{DELAY_MAX, Delivery, Ticket};
 
 use crate::wire::Message;
 
@@ -107,6 +107,12 @@ impl ReceiptBook {
 
     pub(in crate::gate) fn has_untold(&self) -> bool {
         !self.untold.is_empty()
+    }
+
+    /// Whether one that it has lately given isn't committed yet. An older one may lie in history
+    /// that this node has copied unread.
+    pub(in crate::gate) fn has_fresh(&self, now: Instant) -> bool {
+        self.unchained.values().any(|&(_, at)| now < at + DELAY_MAX)
     }
 
     /// Tells the leader all that it lacks.
