@@ -31,7 +31,8 @@ A reader that went by the chain's order would mark most quick repeats, since a r
 | Takes turns among three open connections | 6 and 8 | 0 |
 
 Holding the feed back by half a second would end those, and wasn't built. A killed leader also takes its last 20 ms of receipts with it, which marked 19 quick repeats in our first test.
-A model that tested planned stops found false marks on 2 to 6 stations of 9, so a node that stops now waits for the receipts that it has given.
+A model that tested planned stops found false marks on 2 to 6 stations of 9. We guessed that the node left before its receipts were chained, and made it wait. That alone changed nothing:
+nobody asked a connection that was handed over for its last verdicts. With both changes, three runs had no false mark. A stop still loses the last quarter second of the connections to a node's own address.
 
 The reader keeps 24 bytes of each write, for at most 32 blocks. Each round of the feed reads those blocks again, where it used to read at most 4. A summary of each block's unanswered writes would spare that.
 

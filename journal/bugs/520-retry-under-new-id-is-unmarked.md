@@ -14,6 +14,7 @@ The chain has [receipts](../repeats-from-the-chain.md), and the mark follows fro
 
 ## Test
 The case `retry_under_new_id_is_unmarked`. It finds all three of its retries unmarked on 0.4.0, and also demands that 60 repeated setpoints have no mark.
+`planned_stop_marks_repeats` demands the same across a handover, which the first form of the fix failed in four runs of five.
 
 ## Cost
 A search reads up to a minute of the chain before its first line, where it read ten seconds.

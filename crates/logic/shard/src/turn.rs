@@ -211,6 +211,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
                         for connection in self.stations.park(controller) {
                             self.engine.hand_over(io.now(), controller, connection);
                         }
+                        self.stations.report_parked(&mut self.engine, controller);
                     }
                     self.stations.serve(controller, epoch);
                 }

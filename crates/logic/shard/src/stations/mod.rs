@@ -357,6 +357,21 @@ impl<N: Network> Stations<N> {
         }
     }
 
+    /// Tells the engine what became of the last answers on a controller's parked connections. The
+    /// node may be gone before its next sweep.
+    pub(crate) fn report_parked(
+        &mut self,
+        engine: &mut Engine<impl Journal>,
+        controller: ControllerId,
+    ) {
+        for (_, it) in &mut self.connections {
+            if it.is_parked() && self.ports[it.port].plan.controller == controller {
+                self.deliveries.extend(it.session.deliveries().map(|it| (controller, it)));
+            }
+        }
+        self.report_deliveries(engine);
+    }
+
     fn report_deliveries(&mut self, engine: &mut Engine<impl Journal>) {
         let mut now = None;
         for batch in self.deliveries.chunk_by(|one, next| one.0 == next.0) {
