@@ -35,7 +35,7 @@ Seeds run differently after any change, and six tests with fixed seeds turned ou
 | test | on other seeds, before the change | what was done |
 | --- | --- | --- |
 | No poll is lost as two slow disks come back | 15 of 30 failed | [Bug 500](bugs/500-a-poll-is-lost-as-a-slow-commit-ends.md) was fixed. |
-| A healthy cell loses nothing, and polls give way before writes | 2 of 16 and 1 of 8 failed | They are [bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md). |
+| A healthy cell loses nothing, and polls give way before writes | 2 of 16 failed, and 1 of 8 was at the limit | They are [bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md). |
 | A planned stop runs six of twelve slow writes | 5 of 16 ran fewer | It has 16 seeds. Each must run four and cut off none, and some must run six. |
 | A wiped node leads again within 5 s | Not tried. With the new turn, 1 of 12 took 7 s. | It waits for that lead, which is only its setting. |
 | The expected failure of bug 119 | Not tried | It repeats its sweep until it meets the moment. |

@@ -15,8 +15,8 @@ A write passes a poll only in a sweep. If that poll waits for another write, the
 
 | change | leaders that lost a poll |
 | --- | --- |
-| None | 11 of 30 |
-| Only the earlier sweep, which was our first guess | 18 of 30 |
+| None | 10 of 30 |
+| Only the earlier sweep, which was our first guess | 17 of 30 |
 | Only passing in a sweep | 3 of 8 |
 | Both | 0 of 8, and none of 16 followers |
 

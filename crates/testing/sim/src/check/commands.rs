@@ -15,6 +15,8 @@ use crate::station::Ids;
 const PROMPT: Duration = ms(100);
 /// A reply that lies in the node's socket for longer than this may have been given up.
 const DELAY_MAX: Duration = ms(300);
+/// Without a fault, the last piece of a burst arrives within this.
+const PIECES_MAX: Duration = ms(20);
 /// For how long an unsettled write's repeats are held back,
 const WINDOW: Duration = ms(10_000);
 /// and for how long if its station had counted so many ids in a row.
@@ -95,33 +97,49 @@ impl<'a> Runs<'a> {
 /// Each reply that a station took for some request's, until its connection broke one of the manual's
 /// assumptions about stations without ids.
 fn taken_replies(history: &History) -> impl Iterator<Item = (usize, &Request, &Seen)> {
-    history.connections.iter().flat_map(move |connection| {
+    let mut sent = vec![Vec::new(); history.connections.len()];
+    history.requests.iter().for_each(|it| sent[it.connection()].push(it));
+    history.connections.iter().zip(sent).flat_map(move |(connection, sent)| {
         let replies = connection.replies.iter();
         let taken =
             replies.filter_map(|it| Some((it.request?, &history.requests[it.request?], it)));
-        taken.take_while(move |&(number, request, seen)| {
-            !(connection.ids.are_reused() && has_outlasted_a_cut(history, request, seen)
-                || connection.ids == Ids::ByOrder && was_dropped_alone(history, number))
+        taken.take_while(move |&(_, request, seen)| {
+            !(has_reused_an_id_in_a_cut(history, &sent, request, seen)
+                || connection.ids == Ids::ByOrder && was_dropped_alone(&sent, request))
         })
     })
 }
 
-/// Whether a reply left before the request that it was taken for had come, which takes a cut that
-/// keeps one of the two for longer than the station waits.
-fn has_outlasted_a_cut(history: &History, request: &Request, seen: &Seen) -> bool {
-    seen.written_at < request.arrived
-        && (seen.written_at < seen.at || request.sent < seen.written_at)
+/// Whether a station had given up another command under this request's id, while TCP kept that
+/// command or this reply. One that goes by order gives up nothing without closing.
+fn has_reused_an_id_in_a_cut(
+    history: &History,
+    sent: &[&Request],
+    request: &Request,
+    seen: &Seen,
+) -> bool {
+    let connection = &history.connections[request.connection()];
+    let was_given_up = |it: &&Request| {
+        let is_its_reply = |reply: &Seen| {
+            reply.at <= request.sent
+                && reply.request.is_some_and(|own| history.requests[own].name() == it.name())
+        };
+        it.ticket.transaction == request.ticket.transaction
+            && it.command != request.command
+            && (seen.written_at < seen.at || it.sent + PIECES_MAX < it.arrived)
+            && !connection.replies.iter().any(is_its_reply)
+    };
+    connection.ids != Ids::ByOrder
         && history.may_be_cut_from_stations(history.node_of(request), Time::ZERO..seen.at)
+        && sent[..request.earlier as usize].iter().any(was_given_up)
 }
 
 /// Whether a request got no answer before its node had ever had two of its connection open. To the
 /// node, its station then sends on a timer.
-fn was_dropped_alone(history: &History, number: usize) -> bool {
-    let request = &history.requests[number];
-    let own = || history.requests.iter().filter(|it| it.source == request.source);
-    let mut pairs = own().zip(own().skip(1)).take(request.earlier as usize + 1);
+fn was_dropped_alone(sent: &[&Request], request: &Request) -> bool {
+    let mut pairs = sent.windows(2).take(request.earlier as usize + 1);
     request.answer().is_none()
-        && pairs.all(|(it, next)| it.replies.first().is_some_and(|(at, _)| *at < next.arrived))
+        && pairs.all(|pair| pair[0].replies.first().is_some_and(|(at, _)| *at < pair[1].arrived))
 }
 
 /// No frame runs while an equal one that has run is unsettled, and inside the window.
