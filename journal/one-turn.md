@@ -29,6 +29,10 @@ After a pause, the simulator's first look at the clock shows the time from befor
 - The lines' next timer is exact when the loop is about to sleep. It used to keep a timer that an answer had called off, which woke the loop for nothing.
 - The writes that lay unread in a closed connection, and a station's departure, are reported at the end of the turn. They used to wait for the next reading, which a node that is stopping never does.
 
+## What it costs
+It was not measured by itself. With the sessions, record format 5 and the repairs of lost packets, three nodes took 10.3, 11.0 and 13.1 CPU seconds where 0.4.0 took 9.6, 9.8 and 10.8, in alternate runs on a crowded machine
+(`qgate plant run --preset hall-flood --seconds 8 --writes 4000 --polls 16000`, without LTO).
+
 ## What the change of timing found
 Seeds run differently after any change, and six tests with fixed seeds turned out to have been lucky. Trying 8 to 30 other seeds on the commit before told luck from a regression within a minute, and we should have done so before guessing at causes.
 

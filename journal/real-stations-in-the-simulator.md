@@ -28,8 +28,8 @@ No seed showed a flaw in the session's rules. Each failure was a station that a 
 | It retried under the same id after 45 ms. That counts as a pipeline, so it got the first try's exception 10, and the retry ran. | | The same. |
 | It sent a batch on a timer behind a lone write that had been dropped. | | The manual assumed that away already, and the checker excuses it. |
 | Its first batch lost its second segment, and its first write was dropped. The node never saw a pipeline. | 1 of the lossy seeds in the tests | The manual names it under the same assumption. |
-| It reused an id while a cut kept the earlier *request*. Bug 403 knew only of a kept reply. | 2 of 20,000 | The manual names it, and the checker excuses the rest of that connection. |
-| It retried while a cut kept the first try's exception 10. | 3 of 20,000 | This is [bug 503](bugs/503-an-old-refusal-is-taken-for-the-retrys.md). It isn't excused, since the station counts its ids. |
+| It reused an id while a cut kept one of the two *requests*. Bug 403 knew only of a kept reply. | 2 of 20,000 | The manual names it, and the checker excuses the rest of that connection. |
+| It retried while a cut kept the first try's exception 10. | 3 of 20,000 | This is [bug 503](bugs/503-an-old-refusal-is-taken-for-the-retrys.md). The manual now assumes it away too. |
 
 ## No repeat runs while its original is unsettled
 `RepeatsHeldBack` works out the receipts from outside. A write is settled once its station's TCP has taken its answer within 300 ms, its station has closed within 100 ms of it or of its answer, or its controller has let the timeout pass.
@@ -62,6 +62,10 @@ Each now meets a path of the node that the simulator had never run.
 | `RightReplies` | A poll may be refused behind a reply under its id that is missing or overdue. | Its connection is being closed. |
 
 Three scripts changed their setting and not their demand. One had 1,000 requests open on a connection, of which a node reads 768. One closed a connection that it meant to keep, which the node had never heard of. One sent a burst to an idle node, which dates it up to 10 ms early.
+
+## What is not traced
+A run of up to 40,000 fresh seeds from 930000000 was stopped before its end. Apart from the kinds above, two seeds failed the former checkers of resends.
+In one, the resend of a write that ran was dropped as `held`, and in the other a write was dropped as `duplicate` with no excuse. One of 20,000 earlier seeds did the latter too.
 
 ## Lost packets
 With `--lossy`, up to 10% of the stations' segments and probes and 5% of the packets between nodes are lost for as long as faults come. The latter reach the engine as gaps, since the simulator doesn't run the peers' transport.

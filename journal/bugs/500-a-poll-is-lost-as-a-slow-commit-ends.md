@@ -5,7 +5,7 @@ The simulator, when it began to run the node's own turn and its timing shifted.
 
 ## How it showed
 A station sent a write, a poll of its registers and another write, while two disks stalled for 26 or 29 ms. The poll got no answer.
-The test of [bug 81](81-*) had passed by luck: with the old turn, 15 of 30 seeds lost that poll too.
+The test of [bug 81](081-polls-lost-without-a-quorum.md) had passed by luck: with the old turn, 15 of 30 seeds lost that poll too.
 
 ## Cause
 A write passes a poll after 27 ms, unless commits have been slow. Only a sweep looks at the commits, and the write could pass in a turn that had had none since the stall grew long.

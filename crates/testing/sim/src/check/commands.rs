@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use qgate_cell::Reply;
 use qgate_modbus::Exception;
 
 use super::resends::{Key, key};
@@ -31,7 +32,17 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
         let pdu = &*seen.pdu;
         if pdu == Exception::GATEWAY_NO_PATH.reply_to(request.pdu[0]) {
             let has_run = evidence.write_of(number).is_some_and(|it| it.delivery.is_some());
-            ensure!(!has_run, "request {number} ran, and its station was told that it was dropped");
+            // The manual assumes that no retry crosses an earlier try's refusal.
+            let was_dropped = |it: &Request| {
+                (it.source, it.command, key(it)) == (request.source, request.command, key(request))
+                    && matches!(it.replies[..], [(at, Reply::Dropped(_))] if at <= seen.written_at)
+            };
+            let is_excused =
+                || has_crossed(request, seen) && history.requests[..number].iter().any(was_dropped);
+            ensure!(
+                !has_run || is_excused(),
+                "request {number} ran, and its station was told that it was dropped"
+            );
         } else if request.is_write {
             ensure!(
                 runs.confirm(request, seen),
@@ -110,8 +121,8 @@ fn taken_replies(history: &History) -> impl Iterator<Item = (usize, &Request, &S
     })
 }
 
-/// Whether a station had given up another command under this request's id, while TCP kept that
-/// command or this reply. One that goes by order gives up nothing without closing.
+/// Whether a station had given up another command under this request's id, while TCP kept either
+/// of the two or this reply. One that goes by order gives up nothing without closing.
 fn has_reused_an_id_in_a_cut(
     history: &History,
     sent: &[&Request],
@@ -126,12 +137,21 @@ fn has_reused_an_id_in_a_cut(
         };
         it.ticket.transaction == request.ticket.transaction
             && it.command != request.command
-            && (seen.written_at < seen.at || it.sent + PIECES_MAX < it.arrived)
+            && (seen.written_at < seen.at || was_kept(it) || has_crossed(request, seen))
             && !connection.replies.iter().any(is_its_reply)
     };
     connection.ids != Ids::ByOrder
         && history.may_be_cut_from_stations(history.node_of(request), Time::ZERO..seen.at)
         && sent[..request.earlier as usize].iter().any(was_given_up)
+}
+
+/// Whether a reply left before the request that it was taken for had come, because TCP kept either.
+fn has_crossed(request: &Request, seen: &Seen) -> bool {
+    seen.written_at < request.arrived && (seen.written_at < seen.at || was_kept(request))
+}
+
+fn was_kept(request: &Request) -> bool {
+    request.sent + PIECES_MAX < request.arrived
 }
 
 /// Whether a request got no answer before its node had ever had two of its connection open. To the
