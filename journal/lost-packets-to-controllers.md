@@ -37,6 +37,14 @@ lost 0.06% of its writes. So the flood's figures under 2% are noise, and the las
 
 Neither half is of much use alone, since either kind of loss shuts the line. At 1% loss, the repairs take about 4% of a flooded node's CPU.
 
+## The floods are not settled
+The targets were 0.01% of a flood's writes at 0.1% loss, 0.05% at 1%, and 1% of its polls. No run had nodes of two cores that carried the flood's polls even without loss.
+We ran three halls side by side on an idle machine of 32 cores, and guessed wrongly that ten cores each would do. The manual's table has those runs, in which the overload hides the loss.
+
+A single hall on a crowded machine met the targets for writes in its best run, with none and 0.008%. It lost 1.7% of its polls without loss, 0.7% at 0.1% and 14% at 1%.
+Its five other windows at 1% lost 0.006%, 0.03%, 1.5%, 1.7% and 4.9% of the writes, and the five without loss between them lost 0 to 0.18%. Other work took the nodes' cores in two of the three bad ones.
+So loss may cost more on a full node than on one with room. One hall alone on an idle machine has yet to be measured.
+
 ## Filler or a new connection
 The kernel passes on nothing behind a gap, so a line must be rid of the gap. The commit "Try freeing the line by a new connection" does it without invented bytes.
 It cost the hall's controllers 590 handshakes a second at 5%, and one was shut for 571 ms, since resets and handshakes get lost too. It would also end a login and
@@ -64,6 +72,7 @@ since the real answer may come a moment before the filler. The model's filler is
   No rule can tell its retry from its next command, so the line never gives up such a write's answer. The pause is 0.31 s again.
 - **A poll that was asked again passed the polls behind it** in a pipeline, so a station could see a value go back. A fault campaign showed nine. Letting such a poll
   go unanswered instead lost 5.4% of polls at 5% loss to a device with Nagle's rule. Asking the later ones again too loses 2.6%, and the wrong order had lost 1.4%.
+  The test's limit for that device went from 2% to 3%, which is weaker. Its check that a write followed each lost poll adds little, since one follows most polls.
 - **The next request behind a gap, without ids,** would confirm the 4% of writes that 5% loss leaves unconfirmed on a Linux gateway. But the rules for odd replies assume one
   request in flight, and seed 1539 of the search over misbehaving devices gave a poll the next one's answer. Without it, 200,000 seeds found nothing. It's in the history as
   "Try sending the next request behind a gap without ids".
