@@ -37,35 +37,39 @@ pub enum Answer<B = Box<[u8]>> {
 /// Why a write was dropped. The numbers are part of the record format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DropReason {
-    /// Its time ran out before a node read it, or on its way to the leader.
+    /// Most of its time passed on the way to the leader, or while there was none. Or its station
+    /// has no ids, and its answer would have come too late to pass on.
     Late = 0,
-    /// Its time ran out while the cell had no leader, or before two disks held it.
+    /// Its time ran out before two disks held it.
     NoQuorum = 1,
-    /// Its time ran out while an earlier leader might still send to the controller.
+    /// Its time ran out while an earlier write might still have been on its way to the controller.
     Held = 2,
     /// Its time ran out behind other requests to the controller.
     ControllerBusy = 3,
-    /// There was no working connection to the controller.
+    /// The leader had no working connection to the controller.
     ControllerDown = 4,
     /// A queue was full.
     Overload = 5,
-    /// The node that logged it crashed or lost the lead before sending it.
+    /// Its leader crashed or lost the lead before sending it, or an operator ran `qgate release`.
     LeaderLost = 6,
-    /// The plant file's rules forbid its station to write that.
+    /// The station rules forbid it.
     Denied = 7,
-    /// It arrived on a floating address that had moved to another node.
+    /// It came through a floating address that had moved to another node.
     AddressMoved = 8,
-    /// It may have resent a write, and no answer was sure to be its own.
+    /// It may repeat an earlier write, and no answer was sure to be its own. The write in its
+    /// `retry_of` shows whether the command ran.
     Duplicate = 9,
     /// Its time ran out behind a request that the controller had neither answered nor acknowledged.
+    /// The link or the device had stalled.
     ControllerSilent = 10,
-    /// Its value lies outside its limits, or couldn't be held against them.
+    /// Its value breaks a limit, or can't be checked against one.
     OutOfRange = 11,
-    /// Another request had long been open under its transaction id, so it ended its connection.
+    /// An unanswered request had long had its transaction id, so it ended its connection.
     IdInUse = 12,
-    /// It repeated a write, whose answer it was given.
+    /// It repeated an earlier write, and its station got the first answer. The command ran once.
     Replayed = 13,
-    /// The plant's revision changed while it was under way.
+    /// Its node refused it under another revision than the chain's, or the leader lacked the
+    /// chain's.
     Revised = 14,
 }
 

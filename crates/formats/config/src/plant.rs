@@ -1,4 +1,6 @@
 //! The settings of a plant file. Each struct's `Default` gives the defaults of its optional ones.
+//!
+//! The first paragraph of each comment is the text of `docs/reference/settings.md`.
 
 use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -20,43 +22,49 @@ pub const FLOATING_PORT: u16 = 502;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Plant {
-    /// How long after its arrival a write may still reach the controller.
+    /// A write is forwarded within this time of its arrival, or never. It can be from 5 to 10,000.
     #[serde(rename = "deadline_ms", with = "millis")]
     pub deadline: Duration,
-    /// The longest that a packet may lie in the network, for cells without a source address.
+    /// The longest that a packet may lie in the network, and so how long a new leader may have to
+    /// wait past an earlier write's deadline. Without it, that is 1000.
+    ///
     /// [`Self::transit_max()`] gives the time in force.
     #[serde(rename = "transit_max_ms", with = "optional_millis")]
     pub transit_max: Option<Duration>,
-    /// How often each node checks its path to each controller. Zero means never.
+    /// How often each node checks its path to each controller. 0 turns that off.
     #[serde(rename = "path_check_ms", with = "millis")]
     pub path_check: Duration,
-    /// After a power cut, two nodes wait this many seconds for the third, and then go on if their disks
-    /// seem current. It is off by default, since a restored snapshot of a disk can pass for current.
-    /// It suits an unattended plant that makes none. See `journal/restart-with-two.md`.
+    /// After a power cut, two nodes wait this long for the third, from 1 to 86,400, and then go on
+    /// if their disks seem current. Never use it where disks are snapshotted.
+    ///
+    /// It is off by default, since a restored snapshot can pass for current. It suits an unattended
+    /// plant that makes none. See `journal/restart-with-two.md`.
     pub restart_with_two_after_s: Option<u64>,
-    /// The key folder. [`Plant::load`] joins it to the file's own folder.
+    /// The key folder, relative to the plant file.
+    ///
+    /// [`Plant::load`] joins the two, here and below.
     pub keys: PathBuf,
     /// The folder of this machine's secrets, if [`Self::keys`] holds only the files of a revision.
     #[serde(skip)]
     pub secrets: Option<PathBuf>,
-    /// A list that gives registers names, types and scales. It is joined like [`Self::keys`].
+    /// A list that gives registers names, types and scales, relative to the plant file.
     pub tags: Option<PathBuf>,
-    /// Where the nodes can read the records that they have released: a path, or `s3://BUCKET/PREFIX`.
+    /// Where the nodes can read archived records: a whole path, or `s3://BUCKET/PREFIX`.
     pub archive: Option<String>,
-    /// The zone of the times in reports, such as `Europe/Berlin`.
+    /// The zone of the times in reports, such as `"Europe/Berlin"`.
     pub time_zone: Option<String>,
-    /// The authorities that sign stations' certificates. It is joined in the same way.
+    /// The authorities that sign stations' certificates, relative to the plant file.
     pub station_ca: Option<PathBuf>,
-    /// Further files, relative to this one, whose nodes, cells and stations are among those below.
+    /// Further files, relative to this one, that hold only nodes, cells and stations.
     #[serde(skip_serializing)]
     pub include: Vec<PathBuf>,
-    /// Where the kernel filter that stops late writes is used.
+    /// Where the fence is used, which is the kernel filter that stops late writes.
     pub fence: FencePolicy,
-    /// No longer used, since a node fits its threads to its load.
+    /// It is ignored, since a node fits its threads to its load.
     pub loops: Option<u64>,
-    /// No longer used, since a node fits its batches to its load.
+    /// It is ignored, since a node fits its batches to its load.
     pub flush_gap_us: Option<u64>,
-    /// Likewise.
+    /// It is ignored for the same reason.
     pub packet_gap_us: Option<u64>,
     /// The machines that guard the cells.
     #[serde(rename = "node")]
@@ -171,15 +179,16 @@ pub enum FencePolicy {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Node {
-    /// Unique in the plant.
+    /// The name for `qgate run --node`, which is unique in the plant.
     pub name: String,
     /// The address or host name where peers and stations reach it.
     pub host: String,
-    /// The address that it listens on.
+    /// The address that it listens on. Set it to `host` if nodes share a machine, or to `"::"` if
+    /// `host` is a name with only IPv6 addresses.
     pub bind: IpAddr,
-    /// For the other nodes.
+    /// The port for the other nodes, which use mutual TLS.
     pub peer_port: u16,
-    /// For status, metrics and the console.
+    /// The port for status, metrics and the console.
     pub admin_port: u16,
 }
 
@@ -214,14 +223,15 @@ impl Default for Node {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cell {
-    /// Unique in the plant.
+    /// The chain is kept under this name, which is unique in the plant.
     pub name: String,
-    /// Groups cells in reports.
+    /// A name that groups cells in reports and in station rules.
     pub hall: Option<String>,
-    /// The names of three different nodes.
+    /// Three different nodes, which choose their leader themselves. A node may guard hundreds of
+    /// cells.
     #[serde(deserialize_with = "crate::values::three_nodes")]
     pub nodes: [String; 3],
-    /// The address from which the cell's leader talks to its controllers.
+    /// The address from which the cell's leader talks to its controllers. Set it wherever you can.
     pub source_address: Option<IpAddr>,
     /// What becomes of a request that the station rules forbid.
     pub rules: RuleMode,
@@ -246,84 +256,110 @@ impl Cell {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Controller {
-    /// Unique in its cell.
+    /// It must be unique in its cell.
     pub name: String,
-    /// The real device.
+    /// The real device, as `"HOST:PORT"`. List a gateway once, however many units it has.
     pub address: Address,
-    /// Stations reach it on this port of any of the cell's nodes.
+    /// Stations reach the controller on this port of any of the cell's nodes.
     pub port: u16,
     /// Stations also reach it at this address, which moves between the nodes.
     /// It may be the device's own address, if stations and controllers are on separate networks.
     pub floating_address: Option<IpAddr>,
-    /// Their port there. [`Self::floating_port()`] gives the one in force.
+    /// Their port at that address. Without it, that is 502, or the device's port if both have one
+    /// IP address.
+    ///
+    /// [`Self::floating_port()`] gives the one in force.
     pub floating_port: Option<std::num::NonZeroU16>,
-    /// Like [`Self::port`], for Modbus/TCP Security. With it, the floating address takes that too.
+    /// Stations reach it by Modbus/TCP Security on this port, and on port 802 of a floating
+    /// address.
     pub tls_port: Option<u16>,
-    /// Whether stations may also use UDP, at the same ports. [`Self::takes_udp`] gives the default.
+    /// Whether stations may also use UDP, at the same ports. Without it, they may if `protocol` is
+    /// `"udp"`.
+    ///
+    /// See [`Self::takes_udp`].
     pub udp_stations: Option<bool>,
-    /// Whether its writes are to come from the cell's source address: see [`Self::uses_source_address`].
+    /// Turn it off if the device can't be reached from the cell's `source_address`.
+    ///
+    /// See [`Self::uses_source_address`].
     pub use_source_address: bool,
     /// How the device frames its messages.
     pub protocol: Protocol,
-    /// Requests outstanding on one connection.
+    /// How many requests may be outstanding on a connection. Raise it only for a device that runs
+    /// them in order.
     pub max_in_flight: usize,
-    /// The connections that the device accepts from the whole cell, if known.
+    /// How many connections the device serves side by side. Without it, a healthy cell holds one.
+    /// Set 1 if the device takes no second. Some watchdogs need 2 or more.
     pub max_connections: Option<usize>,
-    /// Overrides the plant's deadline. [`Plant::deadline_of`] gives the one in force.
+    /// It takes the place of the plant's deadline. Raise it for a slow controller.
+    ///
+    /// [`Plant::deadline_of`] gives the one in force.
     #[serde(rename = "deadline_ms", with = "optional_millis")]
     pub deadline: Option<Duration>,
-    /// How long to wait for the device's answer.
+    /// How long to wait for the device's answer, and how long a poll may wait for its turn.
     #[serde(rename = "timeout_ms", with = "millis")]
     pub timeout: Duration,
-    /// How long a new connection stays unused.
+    /// Set it if the device loses requests for this long after a connection opens.
     #[serde(rename = "settle_ms", with = "millis")]
     pub settle: Duration,
-    /// The pause between an answer and the next request.
+    /// Set it if the device needs this pause between an answer and the next request.
     #[serde(rename = "gap_ms", with = "millis")]
     pub gap: Duration,
-    /// How long a connection may idle before [`Self::probe`] is read. Zero means for ever.
+    /// Set it if the device closes idle connections, and has no watchdog. The node reads `probe`
+    /// after this much idleness, unless it has ended the connection because the writers have left.
+    /// 0 means never.
     #[serde(rename = "keep_alive_ms", with = "millis")]
     pub keep_alive: Duration,
-    /// How long a connection may idle before it is released. Zero means for ever.
+    /// Set it if the device needs its connection back after this much idleness. It excludes
+    /// `keep_alive_ms`. 0 means never.
     #[serde(rename = "idle_close_ms", with = "millis")]
     pub idle_close: Duration,
-    /// A harmless read, for keep-alives and to see whether the device answers.
+    /// The read by which a node sees whether the device answers. Change it if the device ignores
+    /// this one, or if it has effects.
     #[serde(with = "span")]
     pub probe: Span,
-    /// The unit id for [`Self::probe`], if the plant file names one.
+    /// The unit id for `probe`. Without it, the node takes one that has answered, or 1.
     pub probe_unit: Option<u8>,
-    /// Whether the device answers some read. If not, writes never wait for [`Self::probe`].
+    /// Turn it off if the device ignores every read. Writes then never wait for `probe`.
     pub answers_reads: bool,
-    /// Whether a connection may carry more than one request.
+    /// Turn it off if the device serves only one request on each connection.
     pub reuse_connections: bool,
-    /// Whether a unit that has stopped answering is tried only now and then.
+    /// Turn it off if a gateway's units must get every poll, even while they don't answer.
     pub back_off_dead_units: bool,
-    /// Whether the device speaks Enron Modbus.
+    /// Turn it on if the device speaks Enron Modbus. An RTU station's function 6 then has 32 bits
+    /// at registers 5001-5999 and 7001-7999.
     pub enron: bool,
-    /// The speed of the serial line behind a gateway that passes RTU frames, if known.
+    /// The speed of the serial line behind a gateway that passes RTU frames, which spaces
+    /// broadcasts. Without it, that is 9600.
     pub baud: Option<u32>,
-    /// How an answer is paired with its request.
+    /// How an answer is paired with its request. Change it if the device answers with the wrong
+    /// transaction id.
     pub match_replies: MatchReplies,
-    /// The only transaction id that the device accepts.
+    /// Set it if the device accepts only this transaction id.
     pub fixed_transaction: Option<u16>,
-    /// Whether unit 0 is a broadcast, which gets no answer.
+    /// Turn it on if the device treats unit 0 as a broadcast, and never answers it.
     pub broadcast_unit_0: bool,
-    /// Addresses where reading has side effects, and so is gated like a write.
+    /// Ranges where reading has effects, such as `["input 100-119"]`. Such a read is treated as a
+    /// write.
     #[serde(with = "spans")]
     pub logged_reads: Vec<Span>,
-    /// The longest that the repeats of an unsettled write are held back.
+    /// The longest that the repeats of an unsettled write are held back. It can only shorten the
+    /// usual minute, or 10 s for a station without ids, and not at `run_once` addresses. 0 suits a
+    /// heartbeat, and lets any other retry run again.
     #[serde(rename = "repeat_window_ms", with = "optional_millis")]
     pub repeat_window: Option<Duration>,
-    /// Addresses whose commands' repeats are held back under any transaction id.
+    /// Addresses of commands that must not run twice, such as `["holding 100", "coil 7"]`. There, a
+    /// retry is held back under any transaction id. It doesn't cover vendors' functions.
     #[serde(with = "spans")]
     pub run_once: Vec<Span>,
     /// What a station gets for a write that certainly never reached the device.
     pub on_drop: OnDrop,
-    /// Its ports for other protocols that stations may reach, each connection on the record.
+    /// Its ports for other protocols that stations may reach, such as `[{ tcp = 80, stations =
+    /// ["laptop"] }]`. Each connection is logged.
     pub pass: Vec<Pass>,
     /// What the device itself may connect to, in a retrofit.
     pub may_reach: Vec<Reach>,
-    /// The most that those two carry together. The default leaves writes room on a 10 Mbit/s cable.
+    /// The most that `pass` and `may_reach` carry together. Keep it under half the speed of the
+    /// device's cable.
     pub pass_mbit_s: std::num::NonZeroU16,
 }
 
@@ -456,6 +492,6 @@ pub enum RuleMode {
 pub enum OnDrop {
     /// Nothing, so it times out.
     Silence,
-    /// A Modbus exception reply.
+    /// Exception 10, or 1 or 3 for a malformed request.
     Exception,
 }

@@ -16,17 +16,17 @@ use crate::{Cell, Controller, Plant, Rule};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Station {
-    /// Unique in the plant.
+    /// It must be unique in the plant.
     pub name: String,
-    /// Where its connections come from.
+    /// The addresses or subnets that its connections come from.
     pub hosts: Vec<Subnet>,
-    /// In place of those, the role in its certificates. An empty one stands for having none.
+    /// In place of `hosts`, the role in its certificates. An empty one stands for having none.
     pub role: Option<String>,
-    /// What it may write.
+    /// What it may write, such as `["h1-c01/oven holding 40-59"]`.
     pub write: Vec<Rule>,
     /// What it may read. Without a list, that is everything.
     pub read: Option<Vec<Rule>>,
-    /// When its rights end.
+    /// When its rights end, such as `2027-02-01T18:00:00+01:00`.
     #[serde(deserialize_with = "crate::values::optional_time")]
     pub until: Option<Timestamp>,
 }

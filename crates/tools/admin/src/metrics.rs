@@ -1,4 +1,4 @@
-//! A snapshot in Prometheus's text format. docs/monitoring.md lists the metrics.
+//! A snapshot in Prometheus's text format. `docs/reference/metrics.md` is made from it.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,7 @@ pub(crate) fn render(snapshot: &Snapshot, plant: &Plant, refused_sign_ins: u64) 
         of_traffic(&mut scope, cell);
         let controllers = plant.cell(&cell.name).into_iter().flat_map(|it| &it.controllers);
         let deadline = controllers.map(|it| plant.deadline_of(it)).max().unwrap_or(plant.deadline);
-        let help = "The longest deadline of its controllers.";
+        let help = "The longest deadline of the cell's controllers.";
         scope.gauge("cell_deadline_seconds", help, deadline.as_secs_f64());
         cell.addresses.iter().for_each(|address| of_address(&mut scope, address));
         for controller in &cell.controllers {
@@ -64,34 +64,46 @@ fn of_node<'a>(m: &mut Scope<'_, 'a>, node: &'a Snapshot) {
 
     let disk = &node.disk;
     m.gauge("disk_size_bytes", "The size of the data folder's disk.", disk.total_bytes as f64);
-    m.gauge("disk_free_bytes", "What is left of it.", disk.free_bytes as f64);
+    m.gauge("disk_free_bytes", "The free space on the data folder's disk.", disk.free_bytes as f64);
     if let Some(days) = disk.days_left {
-        m.gauge("disk_left_seconds", "Until it is full, as history grows.", days * 86_400.0);
+        m.gauge(
+            "disk_left_seconds",
+            "The time until the disk is full, as history grows.",
+            days * 86_400.0,
+        );
     }
     for peer in &node.peers {
         let mut m = m.with("peer", &peer.name);
         m.flag("peer_connected", "Whether the link to a peer is up.", peer.connected);
-        m.flag("peer_plant_differs", "Whether it has another plant file.", peer.plant_differs);
-        m.flag("peer_udp_blocked", "Whether the link is up without UDP.", peer.udp_error.is_some());
-        m.counter("peer_packets_total", "Packets with data sent to it.", peer.packets.sent);
-        m.counter("peer_packets_lost_total", "Those that had to be sent again.", peer.packets.lost);
+        m.flag("peer_plant_differs", "Whether a peer has another plant file.", peer.plant_differs);
+        m.flag(
+            "peer_udp_blocked",
+            "Whether a peer's link is up without UDP.",
+            peer.udp_error.is_some(),
+        );
+        m.counter("peer_packets_total", "Packets with data sent to a peer.", peer.packets.sent);
+        m.counter("peer_packets_lost_total", "Packets sent to a peer again.", peer.packets.lost);
     }
 }
 
 /// What matters for a removed cell too.
 fn of_history(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     let is_halted = cell.status.phase == Phase::Halted;
-    m.flag("cell_halted", "Whether it saw a contradicting chain.", is_halted);
-    m.flag("cell_damaged", "Whether its history has unrepaired damage.", !cell.damage.is_empty());
+    m.flag("cell_halted", "Whether the node saw a contradicting chain.", is_halted);
+    m.flag("cell_damaged", "Whether the history has unrepaired damage.", !cell.damage.is_empty());
 }
 
 fn of_replica<'a>(m: &mut Scope<'_, 'a>, node: &str, cell: &'a CellSnapshot) {
     let status = &cell.status;
     m.flag("cell_writable", "Whether a write sent to this node could commit.", status.writable);
     m.flag("cell_leader", "Whether this node leads.", status.leader.as_deref() == Some(node));
-    m.flag("cell_recovering", "Whether it is catching up.", status.phase == Phase::Recovering);
+    m.flag(
+        "cell_recovering",
+        "Whether this node is catching up.",
+        status.phase == Phase::Recovering,
+    );
     of_history(m, cell);
-    m.flag("cell_released", "Whether an operator has released it.", cell.released);
+    m.flag("cell_released", "Whether an operator has released the cell.", cell.released);
     m.flag("cell_peer_lost", "Whether a peer is declared lost.", status.lost.is_some());
     m.flag(
         "cell_flush_stalled",
@@ -105,14 +117,14 @@ fn of_replica<'a>(m: &mut Scope<'_, 'a>, node: &str, cell: &'a CellSnapshot) {
         m.with("peer", peer).gauge("cell_lag_records", help, *lag as f64);
     }
     m.counter("leader_changes_total", "Times this node took the lead.", status.counters.terms_led);
-    m.counter("handovers_total", "Times it handed it over by plan.", status.counters.handovers);
+    m.counter("handovers_total", "Planned handovers of the lead.", status.counters.handovers);
 }
 
 fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     let counts = &cell.status.counters;
     m.counter("writes_total", "Writes from this node's stations.", counts.writes);
     m.counter("writes_forwarded_total", "Writes that reached a controller.", counts.forwarded);
-    m.counter("writes_in_doubt_total", "Writes that may or may not have.", counts.in_doubt);
+    m.counter("writes_in_doubt_total", "Writes whose fate is unknown.", counts.in_doubt);
     m.counter("writes_late_total", "Writes acknowledged after their deadline.", counts.late);
     let help = "Late writes that a later write may have overtaken.";
     m.counter("writes_overtaken_total", help, counts.overtaken);
@@ -124,7 +136,7 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     }
     m.histogram("write_wait_seconds", "From a write's arrival until it was sent.", &cell.waits);
     m.counter("polls_total", "Polls from this node's stations.", counts.polls);
-    m.counter("polls_unanswered_total", "Those that got no answer.", counts.polls_unanswered);
+    m.counter("polls_unanswered_total", "Polls that got no answer.", counts.polls_unanswered);
 }
 
 fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus) {
@@ -132,34 +144,46 @@ fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus) {
     let kind = status.controller.as_ref().map_or("source", |_| "floating");
     let labels = [&m.labels[..], &[("address", &address), ("kind", kind)]].concat();
     let mut m = Scope { families: m.families, labels };
-    m.flag("address_held", "Whether this node holds it.", status.is_held);
-    m.flag("address_unusable", "Whether this node can't use it.", status.trouble.is_some());
-    let help = "Whether its controller still has it, in a retrofit.";
+    m.flag("address_held", "Whether this node holds the address.", status.is_held);
+    m.flag(
+        "address_unusable",
+        "Whether this node can't use the address.",
+        status.trouble.is_some(),
+    );
+    let help = "Whether the controller still has the address, in a retrofit.";
     let controller = status.controller.as_deref().unwrap_or_default();
     m.with("controller", controller).flag("address_awaits_cable", help, status.awaits_cable);
 }
 
 fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
     if controller.line != LineState::Idle {
-        let help = "Whether it is connected and takes writes, on a node that needs a connection.";
+        let help = "Whether the controller is connected and takes writes, on a node that needs a connection.";
         let fails = controller.hung || controller.gateway_fails;
         m.flag("controller_up", help, controller.line == LineState::Up && !fails);
     }
     if controller.path != Path::Unknown {
-        let help = "Whether its machine answers this node's path checks.";
+        let help = "Whether the controller's machine answers this node's path checks.";
         m.flag("controller_path_open", help, controller.path == Path::Open);
     }
-    m.counter("controller_connects_total", "Connections made to it.", controller.connects);
-    m.counter("controller_timeouts_total", "Requests that it didn't answer.", controller.timeouts);
+    m.counter(
+        "controller_connects_total",
+        "Connections made to the controller.",
+        controller.connects,
+    );
+    m.counter(
+        "controller_timeouts_total",
+        "Requests that the controller didn't answer.",
+        controller.timeouts,
+    );
     let help = "Answers that were malformed or matched no request.";
     m.counter("controller_bad_answers_total", help, controller.bad_answers);
-    let help = "Requests and answers that the network lost between it and this node.";
+    let help = "Requests and answers that the network lost on the controller's link.";
     for (kind, count) in
         [("request", controller.lost_requests), ("answer", controller.lost_answers)]
     {
         m.with("kind", kind).counter("controller_lost_packets_total", help, count);
     }
-    let help = "Packets sent to it to find or repair a loss.";
+    let help = "Packets sent to the controller to find or repair a loss.";
     m.counter("controller_repair_packets_total", help, controller.repair_packets);
     m.gauge("station_connections", "Open connections of stations.", controller.stations as f64);
     m.counter("malformed_frames_total", "Malformed frames from stations.", controller.malformed);

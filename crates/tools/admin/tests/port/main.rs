@@ -6,5 +6,6 @@ mod commands;
 mod losses;
 mod metrics;
 mod prometheus;
+mod reference;
 mod rig;
 mod status;

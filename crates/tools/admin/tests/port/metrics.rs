@@ -1,4 +1,4 @@
-//! Metrics, alert rules and their page of the docs.
+//! Metrics and alert rules.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::prometheus::{TASK_METRIC, address};
 use crate::rig::Rig;
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
+pub(crate) const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 
 fn metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
@@ -52,14 +52,18 @@ fn metrics_carry_the_nodes_counts() {
     }
 }
 
-#[test]
-fn the_docs_and_the_alerts_name_the_real_metrics() {
+/// The metrics of a node that has one of each kind.
+pub(crate) fn every_metric() -> String {
     let rig = Rig::start();
     rig.edit(0, |node| node.cells[0].controllers[0].path = qgate_admin::Path::Open);
     rig.edit(0, |node| node.cells[0].addresses.push(address(1, true)));
-    let served = rig.page("/metrics").1 + TASK_METRIC;
+    rig.page("/metrics").1
+}
+
+#[test]
+fn the_dashboard_and_the_alerts_name_the_real_metrics() {
+    let served = every_metric() + TASK_METRIC;
     let read = |path| fs::read_to_string(format!("{ROOT}/{path}")).unwrap();
-    assert_eq!(metric_names(&read("docs/monitoring.md")), metric_names(&served));
     assert!(metric_names(&read("packaging/dashboard.json")).is_subset(&metric_names(&served)));
     assert!(metric_names(&read("packaging/alerts.yml")).is_subset(&metric_names(&served)));
 }
