@@ -11,7 +11,7 @@ The first version outlined only whole segments. One event then made a search rea
 | Polls and writes | 1.1% | 0.1% |
 | Only writes | 4.6% | 0.6% |
 
-After those floods a cell's state took 0.18 to 0.23 s, a hall's 0.67 to 1.45 s, and a cell's report 1.1 s. Nothing was timed on longer chains.
+After those floods a cell's state took 0.18 to 0.23 s, a hall's 0.67 to 1.45 s, and a cell's report 1.1 s. In a folder with about 24 million synthetic records of one cell, a state took 0.06 to 0.08 s, a search by outcome 0.26 s, and the report of an hour's lot 1.7 s. Nothing longer was timed.
 
 ## What the tests of states found
 
@@ -19,4 +19,4 @@ A model of what the controllers received found one wrong value: a mask write und
 
 ## Where a lot ends
 
-A report that ends early hides changes, so in doubt a lot is longer. The first version ended a lot at a doubtful write of its tag. It also took a comment on an older lot for a new lot, if that lot lay before `--from` or was spelt in another case. A model found these on real nodes.
+A report that ends early hides changes, so in doubt a lot is longer. The first version ended a lot at a doubtful write of its tag. It also took a comment on an older lot for a new lot, if that lot lay before `--from` or was spelt in another case. And it missed drops that a cut node logged after the lot. A model found these on real nodes.

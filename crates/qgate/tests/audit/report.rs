@@ -123,9 +123,7 @@ fn a_lot_of_notes_ends_with_its_end_or_with_the_next_new_lot() {
     }
 }
 
-/// Bug 941.
 #[test]
-#[should_panic = "has no lot named"]
 fn a_comment_on_an_older_lot_ends_no_lot() {
     let mut bodies = traffic(0);
     for (second, lot) in [(10, "A"), (20, "B"), (30, "A"), (35, "a"), (40, "C")] {
@@ -152,6 +150,22 @@ fn a_doubtful_write_of_the_lots_tag_belongs_to_both_lots() {
     let site = site_with(&bodies);
     assert_says(&words(&site, "--lot B-4711"), &["09:00:10 JST to 2027-01-01 09:00:30 JST"]);
     assert_says(&words(&site, "--lot B-4712"), &["09:00:20 JST to 2027-01-01 09:00:40 JST"]);
+}
+
+#[test]
+fn a_lot_has_the_drops_that_were_logged_after_its_end() {
+    let mut bodies = traffic(0);
+    set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
+    set_lot(&mut bodies, 30, b"B-4712", CONFIRMED);
+    for second in [20, 35] {
+        settle(&mut bodies, command("oven", second * SECOND, &[6, 0, 40, 9, 196]), DROPPED);
+    }
+    let (time, until) = (after(21 * SECOND), after(22 * SECOND));
+    bodies.push(Record::Refused { origin: ORIGIN, time, until, count: 5 }.to_body());
+    let site = site_with(&bodies);
+    for page in [words(&site, "--lot B-4711"), between(&site, [5, 25])] {
+        assert_says(&page, &["7 in all. Not carried out: 6.", "09:00:20 setpoint = 250.0 °C"]);
+    }
 }
 
 #[test]

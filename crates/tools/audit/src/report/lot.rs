@@ -38,7 +38,7 @@ pub(super) fn find(
 ) -> Result<(Period, Vec<EventRow>), Error> {
     let (chain, records) = (&inquiry.chain, &window.records);
     let mut search = Search { calendar, lot, known: BTreeSet::new(), notes: Vec::new() };
-    let by_notes = search.by_notes(records)?;
+    let by_notes = search.by_notes(window)?;
     let lists = inquiry.lists_in(records.clone());
     let ends = lists.iter().skip(1).map(|(from, _)| *from).chain([records.end]);
     let mut by_tags = BTreeMap::new();
@@ -83,8 +83,8 @@ pub(super) fn find(
 impl Search<'_> {
     /// A lot runs from its first note to the last that ends it, or else until a new lot's first.
     /// This also says whether a note ended it.
-    fn by_notes(&mut self, records: &Range<u64>) -> Result<Option<(Extent, bool)>, Error> {
-        let chain = self.calendar.chain();
+    fn by_notes(&mut self, window: &Period) -> Result<Option<(Extent, bool)>, Error> {
+        let (chain, records) = (self.calendar.chain(), &window.records);
         let (mut start, mut end, mut successor) = (None, None, None);
         // A lot isn't new if it was met before these records, or in another case.
         let (first, mut met) = (chain.range().start, BTreeSet::new());
@@ -107,7 +107,8 @@ impl Search<'_> {
                     return;
                 };
                 let is_new = !lot.is_empty() && met.insert(lot.to_ascii_lowercase());
-                if index < records.start || lot.is_empty() {
+                // A window's records begin at its first write, which a note may precede.
+                if index < records.start && !window.times.contains(&time) || lot.is_empty() {
                     return;
                 }
                 self.known.insert(lot.to_owned());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use qgate_chain::{Outcome, Record, Releases, Topic, WallTime, Write};
-use qgate_history::{Flaw, SignedHead};
+use qgate_history::{BLOCK_RECORDS, Flaw, SignedHead};
 use qgate_modbus::Span;
 use qgate_tags::Tags;
 
@@ -113,6 +113,7 @@ impl<'a> Survey<'a> {
             }
         }
 
+        reader.read_late_drops(calendar)?;
         let tags = reader.tags;
         let (mut survey, ledger) = reader.finish(chain);
         let closing = Moment::of_ledger(chain, calendar.concluded(ledger)?, times.end)?;
@@ -212,6 +213,36 @@ impl<'a, 'b> Reader<'a, 'b> {
         }
         self.survey.has_break |= ends_old_values(record);
         self.ledger.apply(record);
+    }
+
+    /// A node without a quorum logs what it refused only later, perhaps after the period's records.
+    fn read_late_drops(&mut self, calendar: &Calendar) -> Result<(), Error> {
+        let (end, times) =
+            (self.period.records.end, self.period.times.start..=self.period.times.end);
+        for run in calendar.runs_in(&times).filter(|run| run + BLOCK_RECORDS > end) {
+            let (run, resolved) = calendar.resolved(run)?;
+            for linked in run.iter().filter(|linked| linked.index >= end) {
+                match linked.record() {
+                    Record::Write(write) if times.contains(&write.time) => {
+                        let resolution = resolved.of(linked.index);
+                        if matches!(resolution.outcome, Some(Outcome::Dropped(_))) {
+                            let names = (self.cell, self.tags);
+                            self.survey.writes += 1;
+                            self.survey
+                                .undone
+                                .push(|| WriteRow::of(linked.index, &write, resolution, names));
+                        }
+                    }
+                    Record::Refused { time, until, count, .. }
+                        if time <= *times.end() && *times.start() <= until =>
+                    {
+                        self.survey.counted += count;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
     }
 
     fn read_write(&mut self, index: u64, write: &Write<'_>, resolution: &Resolution) {

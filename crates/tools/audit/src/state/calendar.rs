@@ -139,7 +139,11 @@ impl Calendar {
         Ok(None)
     }
 
-    fn runs_in(&self, times: &RangeInclusive<WallTime>) -> impl DoubleEndedIterator<Item = u64> {
+    /// The runs that may have records of these times.
+    pub(crate) fn runs_in(
+        &self,
+        times: &RangeInclusive<WallTime>,
+    ) -> impl DoubleEndedIterator<Item = u64> {
         let meets = |it: &Scope| it.earliest <= *times.end() && *times.start() <= it.latest;
         self.scopes.iter().filter(move |(_, scope)| meets(scope)).map(|&(run, _)| run)
     }
