@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Checks a qgate export, or a cell's folder in an archive, using only docs/formats.md.
+"""Checks a qgate export or proof, or a cell's folder in an archive, using only docs/formats.md.
 
     verify.py EXPORT [--keys DIR]
+    verify.py PROOF --keys DIR
     verify.py ARCHIVE/CELL --keys DIR
 
 It needs the packages `cryptography` and `zstandard`. It exits with 0 if the copy is intact, with 1 if
@@ -17,7 +18,7 @@ import sys
 import tomllib
 import zlib
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from itertools import chain
 from pathlib import Path
@@ -39,6 +40,17 @@ OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE, ORDINAL, SETTLED, OTHERS = 16, 17, 18, 19, 21, 23
 MANIFEST_FIELDS = {"format", "plant", "cell", "keys", "former", "first", "heads"}
 MANIFEST_FIELDS |= {"asked", "left_out", "released", "lost", "revision"}
+NUMBER, HASH, NAME = "(0|[1-9][0-9]{0,18})", '"[0-9a-f]{64}"', '"[A-Za-z0-9._-]{1,64}"'
+LEAF = (
+    f'{{"index":{NUMBER},"body":"[0-9a-f]+","salt":{HASH},"place":{NUMBER},'
+    rf'"path":\[({HASH},?)*\]}}'
+)
+SIGNATURE = f'{{"node":{NAME},"signature":"[0-9a-f]{{128}}"}}'
+# A proof has one spelling, so that it can carry nothing that isn't signed.
+PROOF_SPELLING = (
+    f'{{"format":"qgate proof 1","plant":"[0-9a-f]+","cell":{NAME},"size":{NUMBER},"root":{HASH},'
+    rf'"leaves":\[({LEAF},?)+\],"signatures":\[{SIGNATURE},{SIGNATURE}\]}}(\r?\n)*'
+)
 
 
 class NotIntact(Exception):
@@ -155,6 +167,28 @@ class Flow:
     transaction: int
 
 
+def read_write(kind: int, fields: Reader) -> tuple[Flow, int, int]:
+    """Takes all before a write's PDU, and returns its flow, sequence number and time."""
+    incarnation = fields.take(8)
+    sequence, time = fields.unsigned(8), fields.unsigned(8)
+    start = fields.offset
+    if fields.unsigned(1) & 2:  # flags, and then retry_of or early_ms
+        fields.take(8 if kind == WRITE_1 else 4)
+    fields.take(4 if kind == WRITE_5 else 0)  # the session's number
+    before = fields.data[start : fields.offset]
+    ordinal = fields.unsigned(4) if kind == WRITE_5 else None
+    start = fields.offset
+    if kind == WRITE_5 and fields.unsigned(1) & 128:  # style, and then a certificate
+        fields.take(fields.unsigned(1))
+        fields.take(fields.unsigned(1))
+    fields.take(6 if fields.unsigned(1) == 4 else 18)  # station
+    if kind in (WRITE_3, WRITE_5):
+        fields.take(fields.unsigned(1))  # the station's name
+    fields.take(fields.unsigned(1) + 1)  # controller and unit
+    fixed = before, fields.data[start : fields.offset]
+    return Flow(kind, incarnation, fixed, ordinal, fields.unsigned(2)), sequence, time
+
+
 class Columns:
     """Rebuilds the bodies of one block."""
 
@@ -179,25 +213,9 @@ class Columns:
         return self.write(self.flows[op - 3])
 
     def start_flow(self, body: bytes) -> None:
-        fields = Reader(body[1:])
-        incarnation = fields.take(8)
-        self.sequences[incarnation], self.time = fields.unsigned(8), fields.unsigned(8)
-        start = fields.offset
-        if fields.unsigned(1) & 2:  # flags, and then retry_of or early_ms
-            fields.take(8 if body[0] == WRITE_1 else 4)
-        fields.take(4 if body[0] == WRITE_5 else 0)  # the session's number
-        before = fields.data[start : fields.offset]
-        ordinal = fields.unsigned(4) if body[0] == WRITE_5 else None
-        start = fields.offset
-        if body[0] == WRITE_5 and fields.unsigned(1) & 128:  # style, and then a certificate
-            fields.take(fields.unsigned(1))
-            fields.take(fields.unsigned(1))
-        fields.take(6 if fields.unsigned(1) == 4 else 18)  # station
-        if body[0] in (WRITE_3, WRITE_5):
-            fields.take(fields.unsigned(1))  # the station's name
-        fields.take(fields.unsigned(1) + 1)  # controller and unit
-        fixed = before, fields.data[start : fields.offset]
-        self.flows.append(Flow(body[0], incarnation, fixed, ordinal, fields.unsigned(2)))
+        flow, sequence, self.time = read_write(body[0], Reader(body[1:]))
+        self.sequences[flow.incarnation] = sequence
+        self.flows.append(flow)
 
     def write(self, flow: Flow) -> bytes:
         sequence = (self.sequences[flow.incarnation] + self.number(SEQUENCE)) % 2**64
@@ -507,16 +525,78 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
         return prove(exported_records(manifest["first"], lines, extras), heads, signers)
 
 
+def climb(leaf: bytes, place: int, size: int, path: list[bytes]) -> bytes:
+    """The root that a path leads to in a tree of RFC 6962."""
+    if not 0 <= place < size or (size == 1) != (not path):
+        raise NotIntact("a path doesn't fit its place in the tree")
+    if size == 1:
+        return leaf
+    left = 1 << (size - 1).bit_length() - 1
+    if place < left:
+        return link(b"\1", climb(leaf, place, left, path[:-1]) + path[-1])
+    return link(b"\1", path[-1] + climb(leaf, place - left, size - left, path[:-1]))
+
+
+def in_words(body: bytes) -> str:
+    """What a leaf of a proof says."""
+    if body[0] == OUTCOMES:
+        index, code, _ = next(outcomes(body))
+        return f"write {index} was {['in doubt', 'dropped', 'forwarded'][min(code, 2)]}"
+    if body[0] not in WRITES:
+        return f"kind {body[0]}, with the body {body.hex()}"
+    fields = Reader(body[1:])
+    flow, _, time = read_write(body[0], fields)
+    return f"a write at {utc(time)} to unit {flow.fixed[1][-1]}, with the PDU {fields.rest().hex()}"
+
+
+def is_proof(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return re.sub(rb"[^A-Za-z]", b"", file.read(128)).startswith(b"formatqgateproof")
+
+
+def check_proof(path: Path, key_folder: Path) -> str:
+    text = path.read_bytes().decode("utf-8-sig")
+    if not re.fullmatch(PROOF_SPELLING, text):
+        raise NotIntact("it is not a proof just as `qgate prove` printed it")
+    proof = json.loads(text)
+    signers = read_keys(key_folder, proof["cell"])
+    if signers.plant.hex() != proof["plant"]:
+        raise NotProved("the proof belongs to another plant than these keys")
+    root, size, leaves = bytes.fromhex(proof["root"]), proof["size"], proof["leaves"]
+    for leaf in leaves:
+        salted = b"\0" + bytes.fromhex(leaf["salt"]) + struct.pack(">Q", leaf["index"])
+        digest = link(salted, bytes.fromhex(leaf["body"]))
+        if climb(digest, leaf["place"], size, list(map(bytes.fromhex, leaf["path"]))) != root:
+            raise NotIntact(f"record {leaf['index']} is not in the tree")
+    places = struct.pack(f">{len(leaves) + 1}Q", size, *(leaf["place"] for leaf in leaves))
+    signers = replace(signers, cell=f"/proof/{signers.cell}")
+    for signed in proof["signatures"]:
+        signature = bytes.fromhex(signed["signature"])
+        head = Head(signed["node"], leaves[-1]["index"] + 1, link(root, places), signature)
+        if not (signers.counts(head) and signers.signed(head)):
+            raise NotIntact(f"{head.node!r} didn't sign it as a node of the cell")
+    first, second = (signed["node"] for signed in proof["signatures"])
+    if set(signers.keys[first]) & set(signers.keys[second]):
+        raise NotIntact("both signatures are one node's")
+    lines = [f"Record {it['index']}: {in_words(bytes.fromhex(it['body']))}." for it in leaves]
+    return "\n".join([f"Intact, and signed by {first} and {second} of {proof['cell']}.", *lines])
+
+
 def main() -> int:
-    parser = argparse.ArgumentParser(description="Check a qgate export or archive.")
-    parser.add_argument("path", type=Path, help="an export, or a cell's folder in an archive")
+    parser = argparse.ArgumentParser(description="Check a qgate export, proof or archive.")
+    parser.add_argument("path", type=Path, help="an export, a proof, or a cell's archived folder")
     parser.add_argument("--keys", type=Path, help="a folder with plant.id and the NODE.pub files")
     args = parser.parse_args()
-    if args.path.is_dir() and not args.keys:
-        parser.error("an archive carries no keys; give --keys")
+    if (args.path.is_dir() or is_proof(args.path)) and not args.keys:
+        parser.error("a proof or an archive carries no keys; give --keys")
+    proof: Proof | str
     try:
         if args.path.is_dir():
             proof = check_archive(args.path, args.keys)
+        elif is_proof(args.path):
+            proof = check_proof(args.path, args.keys)
         else:
             proof = check_export(args.path, args.keys)
     except OSError as error:

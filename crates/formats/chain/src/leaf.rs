@@ -54,7 +54,7 @@ impl SaltPool {
 
     /// Whoever lacks one link lacks the pool, and this costs a write no further hash.
     #[inline]
-    pub(crate) fn add_link(&mut self, link: Hash) {
+    pub fn add_link(&mut self, link: Hash) {
         self.0.0.iter_mut().zip(link.0).for_each(|(byte, other)| *byte ^= other);
     }
 

@@ -22,6 +22,7 @@ mod move_cell;
 mod note;
 mod operator;
 mod plant;
+mod prove;
 mod release;
 mod report;
 mod revisions;
@@ -55,6 +56,7 @@ pub(crate) enum Command {
     Tags(tags::Args),
     Verify(verify::Args),
     Export(export::Args),
+    Prove(prove::Args),
     Witness(witness::Args),
     Archive(archive::Args),
     Move(move_cell::Args),
@@ -92,6 +94,7 @@ impl Command {
             Self::Tags(args) => tags::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Export(args) => export::run(args),
+            Self::Prove(args) => prove::run(args),
             Self::Witness(args) => witness::run(args),
             Self::Archive(args) => archive::run(args),
             Self::Move(args) => move_cell::run(args),

@@ -8,9 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use qgate_audit::Location;
 use qgate_audit::verify::{self, Options, Progress, Report};
 use qgate_audit::witness::WitnessedHeads;
+use qgate_audit::{Location, proof};
 use qgate_config::Plant;
 use qgate_config::keys::Roster;
 
@@ -22,7 +22,7 @@ use qgate_config::keys::Roster;
 pub(crate) struct Args {
     /// The plant file. Only its public keys are needed
     plant: PathBuf,
-    /// Nodes' data folders, archives (folders or s3://BUCKET/PREFIX) or exports
+    /// Nodes' data folders, archives (folders or s3://BUCKET/PREFIX), exports or proofs
     #[arg(value_name = "DIR", required = true)]
     places: Vec<Location>,
     /// Where the folders' released segments are
@@ -45,6 +45,22 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Only the nodes that hold a cell's chain vouch for it, whichever the plant file names.
     let moves = Roster::load(&plant.keys)?.unwrap_or_default().place_cells(&mut plant, None)?;
     moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
+    let (proofs, places): (Vec<_>, Vec<_>) =
+        places.into_iter().partition(|place| place.path().is_some_and(proof::is_proof));
+    let mut failure = None;
+    for path in proofs.iter().filter_map(Location::path) {
+        match proof::verify(&plant, path)? {
+            Ok(shown) => writeln!(io::stdout(), "{}: intact, {shown}", path.display())?,
+            Err(flaw) => {
+                writeln!(io::stdout(), "{}: NOT INTACT: {flaw}", path.display())?;
+                failure = Some(ExitCode::FAILURE);
+            }
+        }
+    }
+    // The copies' verdict would come last, and pass for that of all the files.
+    if failure.is_some() || places.is_empty() {
+        return Ok(failure.unwrap_or(ExitCode::SUCCESS));
+    }
     let witness = witness.as_deref().map(WitnessedHeads::read).transpose()?.unwrap_or_default();
     let options = Options { archive, skip_archived, witness, cells };
     let progress = &Progress::default();

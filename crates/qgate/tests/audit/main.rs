@@ -19,6 +19,7 @@ mod old_values;
 mod outlines;
 mod past_names;
 mod past_tags;
+mod proofs;
 mod receivers;
 mod records;
 mod releases;

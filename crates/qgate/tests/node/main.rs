@@ -14,6 +14,7 @@ mod office;
 mod one_chain;
 mod peers;
 mod power_cuts;
+mod proofs;
 mod release_order;
 mod released;
 mod reloads;

@@ -19,6 +19,7 @@ use qgate_config::revision::{Revision, Shelf};
 use qgate_fence::Mode;
 use qgate_priority::Mutex;
 use qgate_priority::channel::{Receiver, Sender, channel};
+use qgate_store::Network;
 
 use crate::clock;
 use crate::command::{Command, LoopSnapshot};
@@ -288,7 +289,11 @@ impl Backend for AdminBackend {
         use qgate_audit::Error::{Refused, UnknownCell};
 
         let setup = self.surroundings.setup.current();
-        let serve = |source| qgate_audit::serve(source, &setup.plant, route, query, out);
+        let sign = |subject: &str, len, hash| self.surroundings.setup.sign(subject, len, hash);
+        let serve = |source| match route {
+            "proof" => qgate_audit::proof::answer(&source, &setup.plant, query, &sign, out),
+            _ => qgate_audit::serve(source, &setup.plant, route, query, out),
+        };
         Source::of_store(&self.surroundings.store).and_then(serve).map_err(|error| match error {
             Refused(_) | UnknownCell { .. } => refused(error),
             _ => BackendError::Failed(error.to_string()),

@@ -165,10 +165,7 @@ pub(crate) fn ask<T>(
     (route, question): (&str, &impl Serialize),
     read: impl Fn(&mut dyn Read) -> std::io::Result<(T, bool)>,
 ) -> Result<T, Error> {
-    let owed_doubt = standing.doubt.map(|gap| DOUBTS.iter().position(|it| *it == gap).unwrap_or(0));
-    let owed = Owed { owed: standing.owed, owed_tag: standing.owed_tag, owed_doubt };
-    let fields = [serde_urlencoded::to_string(owed), serde_urlencoded::to_string(question)];
-    let query = fields.map(|it| it.expect("every field is text or a number")).join("&");
+    let query = query_of(standing, question);
     let (mut first, mut failures) = (None, Vec::new());
     for node in standing.candidates.iter().map(|candidate| &candidate.node) {
         let answer = remote.nodes().ask(node, route, &query);
@@ -178,7 +175,20 @@ pub(crate) fn ask<T>(
             Err(why) => failures.push((node, why)),
         }
     }
-    first.ok_or_else(|| match &failures[..] {
+    first.ok_or_else(|| unanswered(cell, standing, &failures))
+}
+
+/// A question as a query string, with what its reader is [`Owed`].
+pub(crate) fn query_of(standing: &Standing, question: &impl Serialize) -> String {
+    let owed_doubt = standing.doubt.map(|gap| DOUBTS.iter().position(|it| *it == gap).unwrap_or(0));
+    let owed = Owed { owed: standing.owed, owed_tag: standing.owed_tag, owed_doubt };
+    let fields = [serde_urlencoded::to_string(owed), serde_urlencoded::to_string(question)];
+    fields.map(|it| it.expect("every field is text or a number")).join("&")
+}
+
+/// Why none of a cell's nodes gave an answer.
+pub(crate) fn unanswered(cell: &str, standing: &Standing, failures: &[(&String, String)]) -> Error {
+    match failures {
         // Such an answer is about the question, and not about a node.
         [(_, why), (_, same), ..] if why == same && standing.candidates[0].keeps => {
             Error::Refused(why.clone())
@@ -187,5 +197,5 @@ pub(crate) fn ask<T>(
             let failures = failures.iter().map(|(node, why)| format!("{node}: {why}")).collect();
             Error::Unanswered { cells: vec![cell.to_owned()], failures }
         }
-    })
+    }
 }

@@ -20,6 +20,7 @@ mod location;
 pub mod log;
 mod mounts;
 mod outline;
+pub mod proof;
 mod release_file;
 mod remark;
 pub mod report;

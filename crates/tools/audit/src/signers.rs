@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 use std::{fmt, iter};
 
 use ed25519_dalek::VerifyingKey;
@@ -16,6 +17,8 @@ use crate::error::Error;
 
 /// Whoever owns one node has its key, so it takes this many nodes to vouch for a record.
 pub(crate) const SIGNERS_MIN: usize = 2;
+/// Nodes sign once a second, and ask each other as often.
+pub(crate) const SIGNATURES_WAIT: Duration = Duration::from_secs(4);
 
 /// The public keys of a cell's nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +96,11 @@ impl Signers {
     /// Whether a node that has held the cell signed this for one of its outlines.
     pub(crate) fn signed_outline(&self, head: &SignedHead) -> bool {
         self.may_sign(head) && self.is_genuine_for(&Outline::subject(&self.cell), head)
+    }
+
+    /// The same, for a proof of one record.
+    pub(crate) fn signed_proof(&self, head: &SignedHead) -> bool {
+        self.may_sign(head) && self.is_genuine_for(&crate::proof::subject(&self.cell), head)
     }
 
     fn is_genuine_for(&self, cell: &str, head: &SignedHead) -> bool {

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use qgate_config::{Plant, PublicKeys};
 
@@ -13,12 +13,9 @@ use crate::inquiry::Owed;
 use crate::log::{Note, Query, Window};
 use crate::revisions::keys_since;
 use crate::search::{Gap, Remote, Standing, reaches_archive};
-use crate::signers::Signers;
+use crate::signers::{SIGNATURES_WAIT, Signers};
 use crate::source::Source;
 use crate::verify::{self, Report};
-
-/// Nodes sign once a second, and ask each other as often.
-const SIGNATURES_WAIT: Duration = Duration::from_secs(4);
 
 /// What [`fetch`] wrote.
 #[derive(Debug)]

@@ -198,7 +198,7 @@ impl Gap {
 }
 
 impl Entry {
-    pub(super) fn new(cell: &Arc<str>, linked: Linked<'_>) -> Self {
+    pub(crate) fn new(cell: &Arc<str>, linked: Linked<'_>) -> Self {
         Self {
             cell: Arc::clone(cell),
             index: linked.index,

@@ -1,0 +1,147 @@
+//! Proofs of one record, and both of their verifiers.
+
+use std::fs;
+use std::process::Command;
+
+use qgate_audit::proof;
+use qgate_chain::{Outcome, Outcomes, Record};
+use qgate_history::synthetic::START;
+use serde_json::Value;
+
+use crate::records::{CONFIRMED, DROPPED, ORIGIN, outcome, pad, write};
+use crate::site::{Bodies, NODES, Site};
+
+/// Writes 2 to 4 share a record of outcomes, write 3 is settled much later, and the last is pending.
+fn chain(seed: Option<[u8; 32]>) -> Bodies {
+    let genesis = Record::Genesis { version: 1, cell: "paint" };
+    let term = Record::Term { term: 1, time: START, leader: "a", seed };
+    let mut bodies = vec![genesis.to_body(), term.to_body()];
+    let mut list = Vec::new();
+    for (index, end) in (2..).zip([CONFIRMED, Outcome::InDoubt, DROPPED]) {
+        bodies.push(write("oven", 0, &[6, 0, 40, 7, index]));
+        end.encode(index.into(), &mut list);
+    }
+    bodies.push(Record::Outcomes(Outcomes::parse(&list).unwrap()).to_body());
+    pad(&mut bodies, 13_000);
+    let late = Record::Late { origin: ORIGIN, time: START, of: 3, late_us: 9, overtaken: false };
+    bodies.extend([outcome(3, CONFIRMED), late.to_body(), write("oven", 0, &[6; 5])]);
+    bodies
+}
+
+fn half(site: &Site, node: &str, index: u64) -> Result<String, String> {
+    let sign = |subject: &str, len, hash| site.sign_one(node, subject, len, hash);
+    let (query, mut out) = (format!("cell=paint&index={index}"), Vec::new());
+    let answered = proof::answer(&site.source("a"), site.plant(), &query, &sign, &mut out);
+    answered.map(|()| String::from_utf8(out).unwrap()).map_err(|error| error.to_string())
+}
+
+/// Saves a proof with the signatures of two nodes as the file `proof`.
+fn prove(site: &Site, nodes: [&str; 2], index: u64) -> String {
+    let [first, second] = nodes.map(|node| half(site, node, index).unwrap());
+    let last = second.split_once(r#""signatures":["#).unwrap().1;
+    let text = format!("{},{last}", first.strip_suffix("]}\n").unwrap());
+    fs::write(site.path("proof"), &text).unwrap();
+    text
+}
+
+/// Saves a sound proof, and fills the folder `forged` with others.
+fn forge(site: &Site) {
+    let mut forged = vec![prove(site, ["a", "a"], 3), prove(site, ["a", "d"], 3)];
+    let text = prove(site, ["a", "b"], 3);
+    let last_leaf = text.rfind(r#",{"index""#).unwrap()..text.find(r#"],"signatures""#).unwrap();
+    forged.push(text.replace(&text[last_leaf], ""));
+    forged.push(text.replace(r#""size""#, r#""value":7,"size""#));
+    forged.push(half(site, "a", 3).unwrap());
+    let changed = (0..text.len()).flat_map(|at| {
+        [1, 0x20].map(|bit| {
+            let mut bytes = text.clone().into_bytes();
+            bytes[at] ^= bit;
+            bytes
+        })
+    });
+    fs::create_dir(site.path("forged")).unwrap();
+    for (number, bytes) in forged.into_iter().map(String::into_bytes).chain(changed).enumerate() {
+        fs::write(site.path(&format!("forged/{number}")), bytes).unwrap();
+    }
+}
+
+fn site_with_forgeries() -> Site {
+    let mut site = Site::honest(&["a"], &chain(Some([7; 32])));
+    site.add_nodes(&["d"]);
+    forge(&site);
+    site
+}
+
+#[test]
+fn a_proof_shows_its_write_and_outcome_alone_with_or_without_a_seed() {
+    for seed in [None, Some([7; 32])] {
+        let bodies = chain(seed);
+        let site = Site::honest(&["a"], &bodies);
+        let proof: Value = serde_json::from_str(&prove(&site, ["a", "c"], 4)).unwrap();
+        let shown = proof["leaves"].as_array().unwrap().iter().map(|leaf| leaf["body"].clone());
+        assert_eq!(Vec::from_iter(shown), [&bodies[4], &outcome(4, DROPPED)].map(hex::encode));
+        site.qgate("verify plant proof").expect(0, r#""outcome":"dropped""#);
+
+        let text = prove(&site, ["a", "b"], 3);
+        fs::write(site.path("proof"), format!("\u{feff}{}\r\n", text.trim_end())).unwrap();
+        let said = site.qgate("verify plant proof a").expect(0, r#""outcome":"forwarded""#);
+        said.expect(0, r#""late_us":9"#).expect(0, "paint in a: intact");
+        for index in [0, 6] {
+            prove(&site, ["a", "b"], index);
+            site.qgate("verify plant proof").expect(0, "signed by a and b");
+        }
+    }
+}
+
+#[test]
+fn a_hidden_leaf_has_another_hash_after_another_past() {
+    for seed in [None, Some([7; 32])] {
+        let sibling = |value| {
+            let mut bodies = chain(seed);
+            bodies[2] = write("oven", 0, &[6, 0, 40, 7, value]);
+            let text = half(&Site::honest(&["a"], &bodies), "a", 4).unwrap();
+            serde_json::from_str::<Value>(&text).unwrap()["leaves"][0]["path"][0].clone()
+        };
+        assert_ne!(sibling(1), sibling(2));
+    }
+}
+
+#[test]
+fn a_node_says_why_it_proves_nothing() {
+    let mut bodies = chain(None);
+    let site = Site::honest(&["a"], &bodies);
+    for (index, why) in [(5, "own index"), (13_002, "lacks its outcome"), (u64::MAX, "no record")] {
+        let refusal = half(&site, "a", index).unwrap_err();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    let heads = site.sign(&NODES, &bodies);
+    bodies[2] = write("oven", 0, &[6; 5]);
+    site.fill("a", &bodies, &heads);
+    assert!(half(&site, "a", 2).is_err(), "it signed a record that was rewritten on its disk");
+}
+
+#[test]
+fn any_changed_byte_or_missing_part_fails() {
+    let site = site_with_forgeries();
+    site.qgate("verify plant proof").expect(0, "intact");
+    site.qgate("verify plant forged/2 proof a").expect(1, "NOT INTACT");
+    for file in fs::read_dir(site.path("forged")).unwrap().map(|it| it.unwrap().path()) {
+        assert!(!matches!(proof::verify(site.plant(), &file), Ok(Ok(_))), "{file:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn any_changed_byte_or_missing_part_fails_the_independent_verifier() {
+    let site = site_with_forgeries();
+    site.python("proof --keys keys").expect(0, "0600280703").expect(0, "forwarded");
+    let script = "import glob, sys, verify\n\
+                  for file in glob.glob('forged/*'):\n \
+                  sys.argv[1:] = [file, '--keys', 'keys']\n \
+                  assert verify.main(), file";
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools"));
+    let ran = python.args(["-Bc", script]).current_dir(site.path("")).output().unwrap();
+    assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
+    assert!(String::from_utf8_lossy(&ran.stdout).matches("NOT ").count() > 2000);
+}
