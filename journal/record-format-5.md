@@ -25,7 +25,7 @@ Each `term` record has a seed of 32 bytes. The logic has no randomness, so the n
 The pool starts as zeros at the chain's first record of format 5. A seed makes it `SHA-256(pool ‖ seed)`, and each record's link is then XORed into it, which costs no hash.
 Leaf `k` of a record has the salt `SHA-256("qgate salt 1" ‖ pool ‖ u32 k)`. The summary holds the pool, so each segment starts with it and a pruned archive still has it.
 
-The tree isn't built yet. It should keep the pool beside each block's root, or a proof must rehash a segment. Records of older formats have no pool, and so no salts.
+[proof-of-one-record.md](proof-of-one-record.md) has the tree, and the salts of older formats, which have no pool.
 
 ## A write's session, and receipts
 A session's number, an ordinal and a style take 9 bytes. In history the number and the style belong to the flow, and an ordinal that has risen with the transaction id is stored as 0.

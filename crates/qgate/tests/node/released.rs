@@ -240,6 +240,10 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let term = lines(dir, "a", "raw").into_iter().rfind(|line| line["kind"] == "term");
     let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
     assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));
+    let old = lines(dir, "a", "jsonl").swap_remove(release.writes - 1);
+    let proof = output(dir, &format!("prove plant.toml --cell paint --index {}", old["index"]));
+    fs::write(dir.join("proof.json"), proof).unwrap();
+    assert!(output(dir, "verify plant.toml proof.json").contains(&old["pdu"].to_string()));
     (release.while_running)(dir);
     drop(running);
 
