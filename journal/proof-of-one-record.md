@@ -29,6 +29,8 @@ Later outcomes are found by the blocks' scopes, which only `verify` checks. So a
 
 JSON has many spellings of one value, such as hex in capitals, and room for fields that nobody signed. Both verifiers take only one spelling.
 
+A signature names its key. The first version didn't, and so called a sound proof NOT INTACT for anyone whose key folder was older than a node's key. Now a signature that doesn't fit its own key is a contradiction, and a key that the folder lacks is only NOT PROVED. That costs 146 bytes, which the sizes below don't include.
+
 ## Older formats
 Records before format 5 have no pool of salts. A record's own link would be a poor one, since `qgate log` prints the link before it. The XOR of all links since the segment's start stands in.
 It is weak for the first few records of a segment, against someone who has the link before them.

@@ -45,7 +45,7 @@ LEAF = (
     f'{{"index":{NUMBER},"body":"[0-9a-f]+","salt":{HASH},"place":{NUMBER},'
     rf'"path":\[({HASH},?)*\]}}'
 )
-SIGNATURE = f'{{"node":{NAME},"signature":"[0-9a-f]{{128}}"}}'
+SIGNATURE = f'{{"node":{NAME},"key":{HASH},"signature":"[0-9a-f]{{128}}"}}'
 # A proof has one spelling, so that it can carry nothing that isn't signed.
 PROOF_SPELLING = (
     f'{{"format":"qgate proof 1","plant":"[0-9a-f]+","cell":{NAME},"size":{NUMBER},"root":{HASH},'
@@ -571,12 +571,15 @@ def check_proof(path: Path, key_folder: Path) -> str:
         if climb(digest, leaf["place"], size, list(map(bytes.fromhex, leaf["path"]))) != root:
             raise NotIntact(f"record {leaf['index']} is not in the tree")
     places = struct.pack(f">{len(leaves) + 1}Q", size, *(leaf["place"] for leaf in leaves))
-    signers = replace(signers, cell=f"/proof/{signers.cell}")
+    signers, heads = replace(signers, cell=f"/proof/{signers.cell}"), []
     for signed in proof["signatures"]:
-        signature = bytes.fromhex(signed["signature"])
-        head = Head(signed["node"], leaves[-1]["index"] + 1, link(root, places), signature)
+        node, signature = signed["node"], bytes.fromhex(signed["signature"])
+        heads.append(Head(node, leaves[-1]["index"] + 1, link(root, places), signature))
+        if not replace(signers, keys={node: [bytes.fromhex(signed["key"])]}).signed(heads[-1]):
+            raise NotIntact(f"the signature of {node!r} is false")
+    for head in heads:
         if not (signers.counts(head) and signers.signed(head)):
-            raise NotIntact(f"{head.node!r} didn't sign it as a node of the cell")
+            raise NotProved(f"these keys don't show that {head.node!r} signed it for the cell")
     first, second = (signed["node"] for signed in proof["signatures"])
     if set(signers.keys[first]) & set(signers.keys[second]):
         raise NotIntact("both signatures are one node's")

@@ -47,19 +47,19 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     moves.iter().for_each(|pending| eprintln!("warning: {pending}"));
     let (proofs, places): (Vec<_>, Vec<_>) =
         places.into_iter().partition(|place| place.path().is_some_and(proof::is_proof));
-    let mut failure = None;
+    let mut failures = Vec::new();
     for path in proofs.iter().filter_map(Location::path) {
         match proof::verify(&plant, path)? {
             Ok(shown) => writeln!(io::stdout(), "{}: intact, {shown}", path.display())?,
-            Err(flaw) => {
-                writeln!(io::stdout(), "{}: NOT INTACT: {flaw}", path.display())?;
-                failure = Some(ExitCode::FAILURE);
+            Err(failure) => {
+                writeln!(io::stdout(), "{}: {failure}", path.display())?;
+                failures.push(if matches!(failure, proof::Failure::Changed(_)) { 1 } else { 2 });
             }
         }
     }
     // The copies' verdict would come last, and pass for that of all the files.
-    if failure.is_some() || places.is_empty() {
-        return Ok(failure.unwrap_or(ExitCode::SUCCESS));
+    if !failures.is_empty() || places.is_empty() {
+        return Ok(failures.into_iter().min().map_or(ExitCode::SUCCESS, ExitCode::from));
     }
     let witness = witness.as_deref().map(WitnessedHeads::read).transpose()?.unwrap_or_default();
     let options = Options { archive, skip_archived, witness, cells };

@@ -122,9 +122,7 @@ fn values_outlive_the_segment_of_their_writes() {
     set(&mut bodies, 100, 41, 5);
     let mut site = Site::honest(&["a"], &bodies);
     site.outline("a");
-    fs::create_dir(site.path("archive")).unwrap();
-    fs::write(site.path("archive/qgate-archive"), "").unwrap();
-    site.qgate("archive plant a --to archive --keep-days 0").expect(0, "");
+    site.offload("a");
     NAMES.into_iter().for_each(|name| _ = fs::remove_file(folder(&site).path(name)));
     assert_eq!(site.source("a").chain("paint").unwrap().range().start, SEGMENT_RECORDS);
 

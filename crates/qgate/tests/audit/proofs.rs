@@ -5,6 +5,8 @@ use std::process::Command;
 
 use qgate_audit::proof;
 use qgate_chain::{Outcome, Outcomes, Record};
+use qgate_config::Plant;
+use qgate_history::SEGMENT_RECORDS;
 use qgate_history::synthetic::START;
 use serde_json::Value;
 
@@ -29,24 +31,36 @@ fn chain(seed: Option<[u8; 32]>) -> Bodies {
 }
 
 fn half(site: &Site, node: &str, index: u64) -> Result<String, String> {
+    half_in(site, site.plant(), node, index)
+}
+
+fn half_in(site: &Site, plant: &Plant, node: &str, index: u64) -> Result<String, String> {
     let sign = |subject: &str, len, hash| site.sign_one(node, subject, len, hash);
     let (query, mut out) = (format!("cell=paint&index={index}"), Vec::new());
-    let answered = proof::answer(&site.source("a"), site.plant(), &query, &sign, &mut out);
+    let answered = proof::answer(&site.source("a"), plant, &query, &sign, &mut out);
     answered.map(|()| String::from_utf8(out).unwrap()).map_err(|error| error.to_string())
+}
+
+fn joined(halves: [Result<String, String>; 2]) -> String {
+    let [first, second] = halves.map(Result::unwrap);
+    let last = second.split_once(r#""signatures":["#).unwrap().1;
+    format!("{},{last}", first.strip_suffix("]}\n").unwrap())
 }
 
 /// Saves a proof with the signatures of two nodes as the file `proof`.
 fn prove(site: &Site, nodes: [&str; 2], index: u64) -> String {
-    let [first, second] = nodes.map(|node| half(site, node, index).unwrap());
-    let last = second.split_once(r#""signatures":["#).unwrap().1;
-    let text = format!("{},{last}", first.strip_suffix("]}\n").unwrap());
+    let text = joined(nodes.map(|node| half(site, node, index)));
     fs::write(site.path("proof"), &text).unwrap();
     text
 }
 
 /// Saves a sound proof, and fills the folder `forged` with others.
 fn forge(site: &Site) {
-    let mut forged = vec![prove(site, ["a", "a"], 3), prove(site, ["a", "d"], 3)];
+    // Node d signs, though it is no node of the cell.
+    let mut plant = site.plant().clone();
+    plant.cells[0].nodes[2] = "d".into();
+    let by_stranger = joined([half(site, "a", 3), half_in(site, &plant, "d", 3)]);
+    let mut forged = vec![prove(site, ["a", "a"], 3), by_stranger];
     let text = prove(site, ["a", "b"], 3);
     let last_leaf = text.rfind(r#",{"index""#).unwrap()..text.find(r#"],"signatures""#).unwrap();
     forged.push(text.replace(&text[last_leaf], ""));
@@ -121,10 +135,35 @@ fn a_node_says_why_it_proves_nothing() {
 }
 
 #[test]
+fn an_archived_write_has_the_same_proof_unless_the_archive_was_changed() {
+    let mut bodies = chain(Some([7; 32]));
+    bodies.push(outcome(13_002, Outcome::InDoubt));
+    pad(&mut bodies, SEGMENT_RECORDS as usize + 5000);
+    bodies.push(outcome(13_002, DROPPED));
+    let mut site = Site::honest(&["a"], &bodies);
+    let proofs = |site: &Site| [3, 13_002].map(|index| prove(site, ["a", "b"], index));
+    let before = proofs(&site);
+    site.offload("a");
+    assert!(half(&site, "a", 3).unwrap_err().contains("the setting `archive`"));
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    assert_eq!(proofs(&site), before);
+    site.qgate("verify plant proof").expect(0, r#""outcome":"dropped""#);
+
+    bodies[3] = write("oven", 0, &[6; 5]);
+    site.fill("b", &bodies, &[]);
+    let segment = "paint/0000000000000000.seg";
+    fs::remove_file(site.path(&format!("archive/{segment}"))).unwrap();
+    fs::copy(site.path(&format!("b/history/{segment}")), site.path(&format!("archive/{segment}")))
+        .unwrap();
+    assert!(half(&site, "a", 3).is_err(), "it signed a record that was rewritten in the archive");
+}
+
+#[test]
 fn any_changed_byte_or_missing_part_fails() {
     let site = site_with_forgeries();
     site.qgate("verify plant proof").expect(0, "intact");
     site.qgate("verify plant forged/2 proof a").expect(1, "NOT INTACT");
+    site.qgate("verify plant forged/1").expect(2, "NOT PROVED");
     for file in fs::read_dir(site.path("forged")).unwrap().map(|it| it.unwrap().path()) {
         assert!(!matches!(proof::verify(site.plant(), &file), Ok(Ok(_))), "{file:?}");
     }
@@ -135,6 +174,7 @@ fn any_changed_byte_or_missing_part_fails() {
 fn any_changed_byte_or_missing_part_fails_the_independent_verifier() {
     let site = site_with_forgeries();
     site.python("proof --keys keys").expect(0, "0600280703").expect(0, "forwarded");
+    site.python("forged/1 --keys keys").expect(2, "NOT PROVED");
     let script = "import glob, sys, verify\n\
                   for file in glob.glob('forged/*'):\n \
                   sys.argv[1:] = [file, '--keys', 'keys']\n \

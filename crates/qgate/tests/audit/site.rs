@@ -93,6 +93,13 @@ impl Site {
         while outliner.step(&signers, &sign).unwrap() {}
     }
 
+    /// Moves a node's full segments to the folder `archive`.
+    pub(crate) fn offload(&self, node: &str) {
+        fs::create_dir(self.path("archive")).unwrap();
+        fs::write(self.path("archive/qgate-archive"), "").unwrap();
+        self.qgate(&format!("archive plant {node} --to archive --keep-days 0")).expect(0, "");
+    }
+
     pub(crate) fn sign_one(&self, node: &str, cell: &str, len: u64, hash: Hash) -> SignedHead {
         let (secret, id) = (NodeSecret::load(&self.plant, node), PlantId::load(&self.plant));
         SignedHead::sign(secret.unwrap().signing_key(), &id.unwrap().0, cell, node, len, hash)

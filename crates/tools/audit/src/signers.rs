@@ -98,15 +98,19 @@ impl Signers {
         self.may_sign(head) && self.is_genuine_for(&Outline::subject(&self.cell), head)
     }
 
-    /// The same, for a proof of one record.
-    pub(crate) fn signed_proof(&self, head: &SignedHead) -> bool {
-        self.may_sign(head) && self.is_genuine_for(&crate::proof::subject(&self.cell), head)
+    fn is_genuine_for(&self, subject: &str, head: &SignedHead) -> bool {
+        self.key_of(subject, head).is_some()
     }
 
-    fn is_genuine_for(&self, cell: &str, head: &SignedHead) -> bool {
-        let keys = self.keys.get(&head.node).into_iter().flatten().rev();
-        keys.filter_map(|key| VerifyingKey::from_bytes(&key.0).ok())
-            .any(|key| head.is_signed_by(&key, &self.plant, cell))
+    /// The key with which a head's node has signed it for `subject`.
+    pub(crate) fn key_of(&self, subject: &str, head: &SignedHead) -> Option<Hex<32>> {
+        self.keys.get(&head.node)?.iter().rfind(|key| self.fits(key, subject, head)).copied()
+    }
+
+    /// Whether a head was signed with `key`, whoever has that.
+    pub(crate) fn fits(&self, key: &Hex<32>, subject: &str, head: &SignedHead) -> bool {
+        VerifyingKey::from_bytes(&key.0)
+            .is_ok_and(|it| head.is_signed_by(&it, &self.plant, subject))
     }
 
     /// Proves as many of the first `len` records as it can: returns the nearest heads of two nodes,

@@ -23,7 +23,9 @@ pub fn fetch(remote: &Remote, plant: &Plant, cell: &str, index: u64) -> Result<P
         let proof: Proof = serde_json::from_reader(answer).map_err(|it| it.to_string())?;
         let keys = keys_since(plant, nodes.revision_ids(node), |id| nodes.revision(node, id));
         let (keys, _) = keys.map_err(|it| it.to_string())?;
-        proof.check_each_signature(&Signers::of(plant, &keys, cell))?;
+        proof
+            .check_each_signature(&Signers::of(plant, &keys, cell))
+            .map_err(|it| it.to_string())?;
         let is_own = matches!(&proof.signatures[..], [only] if only.node == node);
         let is_wanted = is_own && proof.claim.leaves[0].index == index;
         is_wanted.then_some(proof).ok_or_else(|| "it answered another question".into())

@@ -47,9 +47,12 @@ pub fn answer(
     })?;
     let claim = claim(&signers, index, leaves);
     let (len, hash) = claim.head().expect("the record itself is shown");
-    let SignedHead { node, signature, .. } = sign(&subject(&cell), len, hash);
+    let head = sign(&subject(&cell), len, hash);
+    let key = signers.key_of(&subject(&cell), &head);
+    let key = key.ok_or_else(|| Error::Refused(format!("its key doesn't count for {cell}")))?;
+    let SignedHead { node, signature, .. } = head;
     let signature = Hex(signature.as_flattened().try_into().expect("two halves make 64 bytes"));
-    let proof = Proof { claim, signatures: vec![Signature { node, signature }] };
+    let proof = Proof { claim, signatures: vec![Signature { node, key, signature }] };
     Ok(writeln!(out, "{}", proof.to_json())?)
 }
 

@@ -62,7 +62,29 @@ struct Shown {
 #[derive(Debug, Serialize, Deserialize)]
 struct Signature {
     node: String,
+    /// Without it, a key that the verifier lacks couldn't be told from a false signature.
+    key: Hex<32>,
     signature: Hex<64>,
+}
+
+/// Why a file proves nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// It contradicts itself.
+    #[error("NOT INTACT: {0}")]
+    Changed(String),
+    /// A signature is sound, but the key folder doesn't let it count.
+    #[error(
+        "NOT PROVED: the key folder lacks the key with which {0:?} signed it, or that node didn't \
+         hold the cell; get the plant's current public keys"
+    )]
+    UnknownKey(String),
+}
+
+impl From<&str> for Failure {
+    fn from(change: &str) -> Self {
+        Self::Changed(change.into())
+    }
 }
 
 /// Whether a file sets out to be a proof, even one that an editor has rewritten.
@@ -75,15 +97,15 @@ pub fn is_proof(path: &Path) -> bool {
     is_read && start.starts_with(OPENING)
 }
 
-/// Checks a file against the plant's public keys, and says what it proves or why it is not intact.
-pub fn verify(plant: &Plant, path: &Path) -> Result<Result<String, String>, Error> {
+/// Checks a file against the plant's public keys, and says what it proves.
+pub fn verify(plant: &Plant, path: &Path) -> Result<Result<String, Failure>, Error> {
     let mut text = Vec::new();
     let read = File::open(path).and_then(|file| file.take(BYTES_MAX).read_to_end(&mut text));
     read.map_err(at(path.display()))?;
     let Some(proof) = Proof::parse(&text) else {
-        return Ok(Err(format!(
+        return Ok(Err(Failure::Changed(format!(
             "it is not a {FORMAT:?} just as `qgate prove` printed it, on one line and in UTF-8"
-        )));
+        ))));
     };
     let signers = Signers::of(plant, &PublicKeys::load(plant)?, &proof.claim.cell);
     if signers.plant != proof.claim.plant.0 {
@@ -94,7 +116,7 @@ pub fn verify(plant: &Plant, path: &Path) -> Result<Result<String, String>, Erro
 }
 
 /// What nodes sign in place of a cell's name, so that no such signature can pass for a head.
-pub(crate) fn subject(cell: &str) -> String {
+fn subject(cell: &str) -> String {
     format!("/proof/{cell}")
 }
 
@@ -113,7 +135,7 @@ impl Proof {
         (proof.claim.format == FORMAT && proof.to_json() == line).then_some(proof)
     }
 
-    fn check(&self, signers: &Signers) -> Result<String, String> {
+    fn check(&self, signers: &Signers) -> Result<String, Failure> {
         self.check_each_signature(signers)?;
         let [Signature { node: first, .. }, Signature { node: second, .. }] = &self.signatures[..]
         else {
@@ -129,25 +151,28 @@ impl Proof {
         Ok(format!("record {index} of {cell} is signed by {first} and {second}{whose}\n{line}"))
     }
 
-    fn check_each_signature(&self, signers: &Signers) -> Result<(), String> {
+    fn check_each_signature(&self, signers: &Signers) -> Result<(), Failure> {
         let Claim { size, root, leaves, .. } = &self.claim;
         for Shown { index, body, salt, place, path } in leaves {
             let leaf = Leaf { index: *index, salt: salt.0, body: body.clone() };
             let path = Vec::from_iter(path.iter().map(|sibling| Hash(sibling.0)));
             if tree::climb(leaf.hash(), *place, *size, &path) != Some(Hash(root.0)) {
-                return Err(format!("record {index} is not in its tree"));
+                return Err(Failure::Changed(format!("record {index} is not in its tree")));
             }
         }
         let (len, hash) = self.claim.head().ok_or("it shows no record")?;
-        for Signature { node, signature } in &self.signatures {
+        let mut unknown = None;
+        for Signature { node, key, signature } in &self.signatures {
             let halves = signature.0.as_chunks().0;
             let signature = [halves[0], halves[1]];
             let head = SignedHead { node: node.clone(), len, hash, signature, path: Vec::new() };
-            if !signers.signed_proof(&head) {
-                return Err(format!("{node:?} didn't sign it as a node of the cell"));
+            if !signers.fits(key, &subject(&signers.cell), &head) {
+                return Err(Failure::Changed(format!("the signature of {node:?} is false")));
+            } else if !signers.may_sign(&head) || !signers.keys[node].contains(key) {
+                unknown = Some(Failure::UnknownKey(node.clone()));
             }
         }
-        Ok(())
+        unknown.map_or(Ok(()), Err)
     }
 }
 
