@@ -1,6 +1,6 @@
 //! Who has to go when there is no room for another connection.
 
-use std::net::IpAddr;
+use std::hash::Hash;
 
 use foldhash::HashMap;
 use qgate_cell::Instant;
@@ -9,19 +9,21 @@ use qgate_cell::Instant;
 /// a port or leaks connections only ever displaces itself.
 ///
 /// Each connection is its key, its host and when it was last active.
-pub fn most_expendable<K>(
-    connections: impl Iterator<Item = (K, IpAddr, Instant)> + Clone,
+pub fn most_expendable<K, Host: Eq + Hash>(
+    connections: impl Iterator<Item = (K, Host, Instant)> + Clone,
 ) -> Option<K> {
-    let mut held = HashMap::<IpAddr, usize>::default();
+    let mut held = HashMap::<Host, usize>::default();
     for (_, host, _) in connections.clone() {
         *held.entry(host).or_default() += 1;
     }
-    let need = |(_, host, active_at): &(K, IpAddr, Instant)| (usize::MAX - held[host], *active_at);
+    let need = |(_, host, active_at): &(K, Host, Instant)| (usize::MAX - held[host], *active_at);
     connections.min_by_key(need).map(|(key, ..)| key)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
     use super::*;
 
     #[test]

@@ -56,7 +56,20 @@ fn pymodbus_keeps_udp_at_both_ends_of_a_retrofit_through_a_stop_and_a_kill() {
 #[test]
 #[ignore = "needs root"]
 fn the_fence_stops_a_datagram_that_waits_for_arp() {
+    assert_fenced_despite("counter");
+}
+
+/// The fence's test packet goes to another port, and shows nothing of such a rule.
+#[test]
+#[ignore = "needs root"]
+fn the_fence_stops_a_datagram_whose_mark_a_firewall_has_cleared() {
+    assert_fenced_despite("udp dport 502 meta mark set 0");
+}
+
+fn assert_fenced_despite(rule: &str) {
     let (mut rig, plc, _switch) = udp_retrofit();
+    let chain = format!("chain c {{ type filter hook postrouting priority 0; {rule}; }};");
+    rig.lan().nodes.iter().for_each(|it| _ = it.sh(&format!("nft 'table ip t {{ {chain} }}'")));
     // No other packet may ask for the controller's hardware address.
     rig.plant.path_check = Duration::ZERO;
     let device = plc.run(|| Device::at(GATE));
@@ -96,6 +109,43 @@ fn a_broadcast_runs_on_no_node() {
     }
     station.await_service();
     assert!(device.times(&write(2).2).is_empty());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn one_socket_is_answered_from_each_of_a_node_s_addresses() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Device::at((Lan::FLOOR, 0).into()));
+    let mut rig = Rig::on_lan(lan, device.address);
+    rig.plant.cells[0].controllers[0].protocol = Protocol::Udp;
+    let gates = [rig.gate(0, PORT), ([10, 0, 0, 77], PORT).into()];
+    rig.lan().nodes[0].sh("ip address add 10.0.0.77/32 dev lo");
+    rig.start_all();
+    let station = rig.lan().floor.run(|| Client::to(gates[0]));
+    for gate in gates.repeat(2) {
+        // The socket keeps its port, and hears only from this address.
+        station.0.connect(gate).unwrap();
+        let answer = (0..3).find_map(|id| station.exchange(&(id, 1, READ.into())).ok());
+        assert!(answer.is_some(), "{gate} doesn't answer");
+    }
+}
+
+#[test]
+fn a_flood_of_new_ports_spares_its_host_s_tcp_connection() {
+    const PORT_CONNECTIONS_MAX: usize = 1024;
+    let (rig, _device) = udp_cell();
+    let gate = rig.gate(0, PORT);
+    let mut idle = crate::station::connect(gate);
+    let mut poll = |id| send(&mut idle, &(id, 1, READ.into())).and_then(|()| receive(&mut idle));
+    poll(1).unwrap();
+    let log = || std::fs::read_to_string(rig.log_file(NODES[0])).unwrap();
+    eventually("the port is full", || {
+        for _ in 0..PORT_CONNECTIONS_MAX {
+            _ = Client::to(gate).exchange(&(1, 1, READ.into()));
+        }
+        log().contains("too many station connections").then_some(())
+    });
+    poll(2).unwrap();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use qgate_netlink::rule::{RuleAttribute, RuleMessage};
 use qgate_netlink::{Message, NLM_F_DUMP, Netlink, family};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, MsgHdr, Socket, Type};
 
 use crate::{Error, Mark, now_ns, sys};
 
@@ -66,7 +66,8 @@ pub(crate) enum Stopped {
 /// Sends an expired packet through the firewall to the fence, and demands that it is dropped.
 ///
 /// The packet is an empty broadcast to the discard port, so it never waits for a neighbour's
-/// address, and is harmless if it does get out.
+/// address, and is harmless if it does get out. Its socket has no mark for the filter to fall back
+/// on, since a packet may have lost its socket by the time that it has passed a tunnel.
 pub(crate) fn expired_packet_is_dropped(
     netlink: &Netlink,
     interface: u32,
@@ -76,14 +77,23 @@ pub(crate) fn expired_packet_is_dropped(
         let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         socket.set_broadcast(true)?;
         socket.bind_device_by_index_v4(NonZeroU32::new(interface))?;
-        socket.set_mark(Mark::until(now_ns()).bits())?;
+        socket.set_mark(Mark::NONE.bits())?; // Even this takes the privilege.
         sys::report_local_drops(&socket)?;
         Ok(socket)
     };
     let socket = prepare().map_err(Error::of("mark packets for the fence"))?;
-    match socket.send_to(&[], &SocketAddr::from((Ipv4Addr::BROADCAST, DISCARD_PORT)).into()) {
+    let to = SocketAddr::from((Ipv4Addr::BROADCAST, DISCARD_PORT)).into();
+    let mark = mark_message(Mark::until(now_ns()));
+    match socket.sendmsg(&MsgHdr::new().with_addr(&to).with_control(&mark), 0) {
         Ok(_) => Err(Error::Bypassed { interface: netlink.name_of(interface) }),
         Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => Ok(Stopped::AtTheFence),
         Err(error) => Ok(Stopped::Earlier(error)),
     }
+}
+
+/// The `struct cmsghdr` that marks a single packet.
+fn mark_message(mark: Mark) -> Vec<u8> {
+    let len = size_of::<libc::cmsghdr>() + size_of::<u32>();
+    let [level, kind] = [libc::SOL_SOCKET, libc::SO_MARK].map(i32::to_ne_bytes);
+    [&len.to_ne_bytes()[..], &level, &kind, &mark.bits().to_ne_bytes()].concat()
 }

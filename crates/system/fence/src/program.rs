@@ -22,7 +22,8 @@ pub(crate) struct Instruction {
 /// controller would never hear that the connection is gone.
 ///
 /// A firewall may have cleared a packet's mark, or restored an earlier one, so a TCP socket's own
-/// mark counts instead.
+/// mark counts instead. A UDP socket may serve several deadlines at once, so its mark counts only
+/// for a datagram that has lost our tag.
 pub(crate) fn instructions() -> Vec<Instruction> {
     assemble(&[
         Op::Copy(R6, R1), // Packet loads find the packet in r6.
@@ -32,7 +33,9 @@ pub(crate) fn instructions() -> Vec<Instruction> {
         Op::Call(SK_FULLSOCK),
         Op::Jump(EQUAL, R0, 0, Label::Marked),
         Op::SocketField(R8, SOCKET_PROTOCOL),
+        Op::Jump(EQUAL, R8, libc::IPPROTO_UDP as u32, Label::HasSocket),
         Op::Jump(NOT_EQUAL, R8, libc::IPPROTO_TCP as u32, Label::Marked),
+        Op::Here(Label::HasSocket),
         Op::SocketField(R8, SOCKET_MARK),
         Op::Copy(R0, R7),
         Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
@@ -41,7 +44,7 @@ pub(crate) fn instructions() -> Vec<Instruction> {
         Op::Alu(RIGHT_SHIFT, R0, TICK_BITS),
         Op::Jump(EQUAL, R0, TAG, Label::SocketsMark),
         Op::Jump(ALWAYS, R0, 0, Label::Pass),
-        // A segment that a tunnel has wrapped keeps the mark that the fence above gave it.
+        // A datagram keeps its mark, as does a segment that a tunnel has wrapped.
         Op::Here(Label::BothMarks),
         Op::Field(R0, SKB_PROTOCOL),
         Op::Jump(EQUAL, R0, IPV6, Label::BothMarksIpv6),
@@ -132,6 +135,7 @@ enum Op {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Label {
+    HasSocket,
     BothMarks,
     BothMarksIpv6,
     SocketsMark,

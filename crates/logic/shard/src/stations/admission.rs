@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use qgate_cell::{Instant, Now};
 use qgate_session::Socket;
+use qgate_types::Carrier;
 
 use super::connection::Flow;
 use super::port::StationIdentity;
@@ -173,7 +174,9 @@ impl<N: Network> Stations<N> {
         let rivals = self.connections.iter().filter(|(_, c)| port.is_none_or(|it| c.port == it));
         let is_shut_out = StationIdentity::is_shut_out;
         let unknown = rivals.clone().find(|(_, c)| c.identity.as_ref().is_some_and(is_shut_out));
-        let rivals = rivals.map(|(slot, c)| (slot, c.station.ip(), c.session.active_at()));
+        // Nothing closes a UDP station's session, so one that keeps changing its port fills any room.
+        let host = |c: &Connection<N>| (c.station.ip(), *c.socket.carrier() == Carrier::Udp);
+        let rivals = rivals.map(|(slot, c)| (slot, host(c), c.session.active_at()));
         let slot = unknown.map(|(slot, _)| slot).or_else(|| eviction::most_expendable(rivals));
         let Some(slot) = slot else { return };
         if let Some(count) = self.crowding_log.admit(now) {

@@ -26,6 +26,19 @@ pub(super) struct Envelope {
     pub(super) stamp: Option<WallTime>,
 }
 
+/// What tells one session from another. A station's socket may talk to several of a node's addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Ends {
+    pub(super) station: SocketAddr,
+    pub(super) own: IpAddr,
+}
+
+impl Envelope {
+    pub(super) fn ends(&self) -> Option<Ends> {
+        self.to.map(|to| Ends { station: self.from, own: to.to_canonical() })
+    }
+}
+
 /// Room for a time and both kinds of address.
 #[repr(align(8))]
 struct Controls([u8; 128]);

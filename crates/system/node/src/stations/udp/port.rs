@@ -12,7 +12,7 @@ use qgate_priority::Mutex;
 use socket2::{SockFilter, Socket};
 
 use super::UdpStation;
-use super::datagram::{self, BUFFER_LEN, Envelope};
+use super::datagram::{self, BUFFER_LEN, Ends, Envelope};
 use crate::clock;
 use crate::throttle::Throttle;
 
@@ -36,7 +36,7 @@ struct State {
     /// How many of those each host has.
     hosts: HashMap<IpAddr, usize>,
     /// The stations that have a socket.
-    stations: HashSet<SocketAddr>,
+    stations: HashSet<Ends>,
     malformed: u64,
     malformed_log: Throttle,
 }
@@ -76,10 +76,10 @@ impl UdpPort {
         let is_empty = state.gather(&self.socket);
         let modest = state.hosts.iter().min_by_key(|&(_, count)| count).map(|(&host, _)| host);
         let next = state.waiting.iter().find(|(it, _)| Some(it.from.ip()) == modest);
-        let Some(&(Envelope { from, to, .. }, _)) = next else {
+        let Some(ends) = next.and_then(|(it, _)| it.ends()) else {
             return Err(if is_empty { io::ErrorKind::WouldBlock.into() } else { nobody() });
         };
-        let socket = self.connect(to.expect("it was checked"), from);
+        let socket = self.connect(ends);
         if let Ok(socket) = &socket {
             // The station may have sent more here meanwhile. And until the new socket was connected,
             // the kernel took it for a second one of this port's.
@@ -90,23 +90,24 @@ impl UdpPort {
                 state.waiting.make_contiguous().sort_by_key(|(it, _)| it.stamp);
             }
         }
-        let (unread, stamp) = state.take(from);
+        let (unread, stamp) = state.take(ends);
         // Any sender's address may be made up, and have no route.
         let socket = socket.map_err(|_| nobody())?;
-        state.stations.insert(from);
-        Ok((UdpStation::new(self, socket, from, unread, stamp), from))
+        state.stations.insert(ends);
+        Ok((UdpStation::new(self, socket, ends, unread, stamp), ends.station))
     }
 
     /// Carries on a station that another node has served at this floating address.
     pub(crate) fn adopt(self: &Arc<Self>, station: SocketAddr) -> io::Result<UdpStation> {
         let mut state = self.state.lock();
-        if state.stations.contains(&station) {
+        let ends = Ends { station, own: self.address.ip().to_canonical() };
+        if state.stations.contains(&ends) {
             return Err(io::ErrorKind::AddrInUse.into());
         }
-        let socket = self.connect(self.address.ip(), station)?;
-        state.stations.insert(station);
-        state.take(station);
-        Ok(UdpStation::new(self, socket, station, Vec::new(), None))
+        let socket = self.connect(ends)?;
+        state.stations.insert(ends);
+        state.take(ends);
+        Ok(UdpStation::new(self, socket, ends, Vec::new(), None))
     }
 
     pub(crate) fn malformed(&self) -> u64 {
@@ -117,12 +118,12 @@ impl UdpPort {
         self.state.lock().count_malformed(station, NOT_WHOLE);
     }
 
-    pub(super) fn forget(&self, station: SocketAddr) {
-        self.state.lock().stations.remove(&station);
+    pub(super) fn forget(&self, ends: Ends) {
+        self.state.lock().stations.remove(&ends);
     }
 
-    /// Answers must come from the very address that the station sent `to`.
-    fn connect(&self, to: IpAddr, station: SocketAddr) -> io::Result<Socket> {
+    /// Answers must come from the very address that the station sent to.
+    fn connect(&self, Ends { station, own: to }: Ends) -> io::Result<Socket> {
         // This keeps the station's family of addresses, and its link.
         let mut own = station;
         own.set_port(self.address.port());
@@ -144,12 +145,14 @@ impl State {
         let mut buffer = [0; BUFFER_LEN];
         for _ in self.waiting.len()..WAITING_MAX {
             let Ok(Some(envelope)) = datagram::read(socket, &mut buffer) else { return true };
-            let Envelope { len, from, to, .. } = envelope;
-            if to.is_none() {
+            let Envelope { len, from, .. } = envelope;
+            let Some(ends) = envelope.ends() else {
                 self.count_malformed(from, "it went to many hosts, and must go to one");
-            } else if !datagram::is_whole(&buffer[..len]) {
+                continue;
+            };
+            if !datagram::is_whole(&buffer[..len]) {
                 self.count_malformed(from, NOT_WHOLE);
-            } else if !self.stations.contains(&from) {
+            } else if !self.stations.contains(&ends) {
                 // Otherwise it has missed its station's socket, and later ones may have passed it.
                 let count = self.hosts.entry(from.ip()).or_default();
                 if *count < HOST_WAITING_MAX {
@@ -161,16 +164,17 @@ impl State {
         false
     }
 
-    /// Takes all that `station` has waiting, with the time of the last.
-    fn take(&mut self, station: SocketAddr) -> (Vec<u8>, Option<WallTime>) {
+    /// Takes all that waits for one session, with the time of the last.
+    fn take(&mut self, ends: Ends) -> (Vec<u8>, Option<WallTime>) {
         let (mut unread, mut stamp) = (Vec::new(), None);
         self.waiting.retain(|(it, bytes)| {
-            if it.from == station {
+            let is_taken = it.ends() == Some(ends);
+            if is_taken {
                 unread.extend_from_slice(bytes);
                 stamp = it.stamp;
-                self.hosts.entry(station.ip()).and_modify(|count| *count -= 1);
+                self.hosts.entry(it.from.ip()).and_modify(|count| *count -= 1);
             }
-            it.from != station
+            !is_taken
         });
         self.hosts.retain(|_, count| *count > 0);
         (unread, stamp)

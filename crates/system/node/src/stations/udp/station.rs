@@ -1,7 +1,6 @@
 //! One station's datagrams, as the stream of bytes that a session reads and writes.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use nix::sys::socket::setsockopt;
@@ -13,7 +12,7 @@ use qgate_types::Carrier;
 use rustix::net::RecvFlags;
 
 use super::UdpPort;
-use super::datagram::{self, BUFFER_LEN};
+use super::datagram::{self, BUFFER_LEN, Ends};
 use crate::clock;
 use crate::stations::arrival;
 use crate::stations::stamped::Stamped;
@@ -25,7 +24,7 @@ const USELESS_MAX: usize = 64;
 
 pub(crate) struct UdpStation {
     pub(in crate::stations) socket: socket2::Socket,
-    station: SocketAddr,
+    ends: Ends,
     /// Gone once the plant file takes no more UDP there.
     port: Weak<UdpPort>,
     /// What has left the kernel and not reached the session. It ends with a whole frame.
@@ -40,17 +39,17 @@ impl UdpStation {
     pub(super) fn new(
         port: &Arc<UdpPort>,
         socket: socket2::Socket,
-        station: SocketAddr,
+        ends: Ends,
         unread: Vec<u8>,
         stamp: Option<WallTime>,
     ) -> Self {
         let (port, has_received) = (Arc::downgrade(port), !unread.is_empty());
-        Self { socket, station, port, unread, stamp, has_received, sent: 0 }
+        Self { socket, ends, port, unread, stamp, has_received, sent: 0 }
     }
 
     pub(crate) fn park(&self) -> io::Result<SocketState> {
         // The session may have the start of a frame, which the next holder could never finish.
-        let state = self.unread.is_empty().then(|| SocketState::of_udp(self.station));
+        let state = self.unread.is_empty().then(|| SocketState::of_udp(self.ends.station));
         state.ok_or(ErrorKind::ResourceBusy.into())
     }
 
@@ -70,14 +69,14 @@ impl UdpStation {
             match datagram::read(&self.socket, &mut buffer) {
                 Ok(None) => break,
                 // Another's came before the socket was connected, and an error is an answer's ICMP.
-                Ok(Some(it)) if it.from != self.station => useless += 1,
+                Ok(Some(it)) if it.from != self.ends.station => useless += 1,
                 Err(_) => useless += 1,
                 Ok(Some(it)) if datagram::is_whole(&buffer[..it.len]) => {
                     self.unread.extend_from_slice(&buffer[..it.len]);
                     (self.stamp, self.has_received) = (it.stamp, true);
                 }
                 Ok(Some(_)) => {
-                    self.port.upgrade().inspect(|port| port.count_malformed(self.station));
+                    self.port.upgrade().inspect(|port| port.count_malformed(self.ends.station));
                     useless += 1;
                 }
             }
@@ -174,6 +173,6 @@ impl Socket for UdpStation {
 
 impl Drop for UdpStation {
     fn drop(&mut self) {
-        self.port.upgrade().inspect(|port| port.forget(self.station));
+        self.port.upgrade().inspect(|port| port.forget(self.ends));
     }
 }
