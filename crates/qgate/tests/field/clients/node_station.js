@@ -1,4 +1,5 @@
 // Counts up in a register, reading each value back: node_station.js HOST PORT REGISTER.
+// TIMEOUT_MS=0 in its environment gives the library's default, which is to wait for ever.
 
 import { createRequire } from "node:module";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -16,7 +17,7 @@ let client = new ModbusClient();
  */
 async function step(value) {
   try {
-    client.setTimeout(2000);
+    client.setTimeout(Number(process.env.TIMEOUT_MS ?? 2000));
     if (!client.isOpen) await client.connectTCP(host, { port });
     await client.writeRegister(register, value);
     const { data } = await client.readHoldingRegisters(register, 1);
