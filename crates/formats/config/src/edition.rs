@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 use crate::keys::{self, KnownKeys, Token, Tokens};
 use crate::{
     AccessKeys, Fingerprint, KeyError, Plant, PlantError, PublicKey, PublicKeys, Rules, RulesError,
+    StationTrust,
 };
 
 /// A short account of the files that a machine has.
@@ -50,9 +51,8 @@ pub struct Honoured {
     pub tokens: Tokens,
     /// The text of its list of tags.
     tags: String,
-    /// The digest of its `station_ca`.
-    #[serde(default)]
-    station_ca: String,
+    /// The text of its `station_ca`.
+    station_ca: Option<String>,
 }
 
 /// What a node honours, and should not.
@@ -62,7 +62,9 @@ pub struct Revoked {
     pub key: bool,
     /// A token that has been replaced or revoked.
     pub token: bool,
-    /// The cells in which its rules let a station do more.
+    /// A station's certificate that has been revoked, or whose authority has been removed.
+    pub certificate: bool,
+    /// The cells in which its rules, `pass` or `may_reach` let a host do more.
     pub rights_in: BTreeSet<String>,
 }
 
@@ -158,7 +160,7 @@ impl Honoured {
         keys: &PublicKeys,
         known: &KnownKeys,
         tokens: &Tokens,
-        edition: &Edition,
+        trust: Option<&StationTrust>,
     ) -> Self {
         let plant = rules.plant();
         let active = |node: &str| keys.of(node).iter().filter(|it| !it.retired).copied().collect();
@@ -168,7 +170,7 @@ impl Honoured {
             shared_tokens: known.token_hashes().map(digest).collect(),
             tokens: tokens.clone(),
             tags: rules.tags_text().to_owned(),
-            station_ca: edition.station_ca.digest.clone(),
+            station_ca: trust.map(|it| it.text().to_owned()),
         }
     }
 
@@ -211,7 +213,8 @@ impl Honoured {
                 _ => {}
             }
         }
-        if self.station_ca != Part::of_station_ca(plant).digest {
+        let trust = StationTrust::load(plant).ok().flatten();
+        if self.station_ca.as_deref() != trust.as_ref().map(StationTrust::text) {
             changes.push("station_ca has other authorities or revocations".into());
         }
         let own = tags_text(plant);
@@ -234,14 +237,21 @@ impl Honoured {
         let accepts =
             |own: &Token| self.tokens.iter().any(|it| it.sha256 == own.sha256 && !it.revoked);
         let rules = Rules::load(plant.clone()).ok().zip(self.rules().ok());
+        let their_trust = self.station_ca.clone().and_then(|it| StationTrust::parse(it).ok());
+        let trust = StationTrust::load(plant).ok().zip(their_trust);
         Ok(Revoked {
             key: self.keys.iter().any(|(node, keys)| keys.iter().any(|it| is_ended(node, it))),
             token: AccessKeys::load(plant).is_ok_and(|own| {
                 own.hashes().into_iter().any(|(_, hash)| self.has_missed(hash))
                     || own.named().iter().any(|token| token.revoked && accepts(token))
             }),
+            certificate: trust
+                .is_some_and(|(own, theirs)| own.is_none_or(|it| it.is_narrower_than(&theirs))),
             rights_in: rules
-                .map(|(own, theirs)| own.cells_narrower_than(&theirs))
+                .map(|(own, theirs)| {
+                    &own.cells_narrower_than(&theirs)
+                        | &plant.cells_passing_less_than(theirs.plant())
+                })
                 .unwrap_or_default(),
         })
     }

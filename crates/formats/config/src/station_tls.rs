@@ -1,5 +1,6 @@
 //! The certificates of Modbus/TCP Security: whom a plant trusts, and what a node shows its stations.
 
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,6 +30,19 @@ pub type NodeCertificate = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>
 #[derive(Debug)]
 pub struct StationTrust {
     text: String,
+    verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Vec<Authority>,
+    /// The issuer and the serial number of each revoked certificate.
+    revoked: HashSet<[Vec<u8>; 2]>,
+}
+
+/// rustls ignores a listed authority's dates, and doesn't say which one it has gone by.
+#[derive(Debug)]
+struct Authority {
+    /// Its name and its key, which a renewal keeps.
+    identity: [Vec<u8>; 2],
+    expires_us: i64,
+    /// It trusts no other.
     verifier: Arc<dyn ClientCertVerifier>,
 }
 
@@ -67,19 +81,38 @@ impl StationTrust {
         plant.station_ca.as_deref().map(load).transpose()
     }
 
-    /// Whether a station with these certificates, its own first, would be let in at present.
-    pub fn vouches_for(&self, chain: &[CertificateDer<'_>]) -> bool {
-        let verify = |(own, rest)| self.verifier.verify_client_cert(own, rest, UnixTime::now());
-        chain.split_first().is_some_and(|it| verify(it).is_ok())
+    /// The microsecond of Unix time in which the last authority that accepts these certificates
+    /// expires, if any accepts them. The station's own is first.
+    pub fn vouches_until_us(&self, chain: &[CertificateDer<'_>]) -> Option<i64> {
+        let (own, rest) = chain.split_first()?;
+        let accepts =
+            |it: &&Authority| it.verifier.verify_client_cert(own, rest, UnixTime::now()).is_ok();
+        self.authorities.iter().filter(accepts).map(|it| it.expires_us).max()
     }
 
-    fn parse(text: String) -> Result<Self, String> {
+    /// Whether `other` admits a certificate that this doesn't.
+    pub(crate) fn is_narrower_than(&self, other: &Self) -> bool {
+        let is_kept =
+            |old: &Authority| self.authorities.iter().any(|it| it.identity == old.identity);
+        let lists =
+            |trust: &Self, name: &[u8]| trust.authorities.iter().any(|it| it.identity[0] == name);
+        let is_new = |name: &[u8]| lists(self, name) && !lists(other, name);
+        !other.authorities.iter().all(is_kept)
+            || self.revoked.difference(&other.revoked).any(|[issuer, _]| !is_new(issuer))
+    }
+
+    pub(crate) fn text(&self) -> &str {
+        &self.text
+    }
+
+    pub(crate) fn parse(text: String) -> Result<Self, String> {
         if text.contains("PRIVATE KEY-----") {
             return Err("it has a private key, and every node and revision gets this file; keep \
                         only certificates in it"
                 .into());
         }
-        let mut authorities = RootCertStore::empty();
+        let lists = sections::<CertificateRevocationListDer<'_>>(&text)?;
+        let (revoked, mut authorities) = (revocations(&lists)?, Vec::new());
         let listed = certificates(&text)?;
         let all = listed.iter().map(|it| Ok(X509Certificate::from_der(it).map_err(damaged)?.1));
         let all = all.collect::<Result<Vec<_>, String>>()?;
@@ -98,16 +131,13 @@ impl StationTrust {
                     "{subject} is no authority; list the one that signed it instead"
                 ));
             }
-            authorities.add(authority.clone()).map_err(damaged)?;
+            authorities.push(Authority {
+                identity: [subject.as_raw().into(), parsed.public_key().raw.into()],
+                expires_us: expires_us(parsed),
+                verifier: verifier(std::slice::from_ref(authority), &lists)?,
+            });
         }
-        let provider = Arc::new(default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(authorities.into(), provider)
-            .with_crls(sections::<CertificateRevocationListDer<'_>>(&text).and_then(one_list_each)?)
-            .allow_unknown_revocation_status()
-            .build();
-        let unreadable =
-            |why| format!("{why}; a list of revocations must be of version 2, with a number");
-        Ok(Self { verifier: verifier.map_err(unreadable)?, text })
+        Ok(Self { verifier: verifier(&listed, &lists)?, authorities, revoked, text })
     }
 }
 
@@ -167,10 +197,25 @@ impl StationCertificate {
         name.truncate(name.floor_char_boundary(u8::MAX.into()));
         // A station may send along an old one of its authority's, which the check has passed over.
         let used = chain.iter().filter(|it| it.validity().is_valid()).chain([own]);
-        let last_second =
-            used.map(|it| it.validity().not_after.timestamp()).fold(i64::MAX, i64::min);
-        Ok(Self { name, role, expires_us: (last_second + 1) * 1_000_000 })
+        Ok(Self { name, role, expires_us: used.map(expires_us).fold(i64::MAX, i64::min) })
     }
+}
+
+fn expires_us(certificate: &X509Certificate<'_>) -> i64 {
+    (certificate.validity().not_after.timestamp() + 1) * 1_000_000
+}
+
+fn verifier(
+    authorities: &[CertificateDer<'static>],
+    lists: &[CertificateRevocationListDer<'static>],
+) -> Result<Arc<dyn ClientCertVerifier>, String> {
+    let mut roots = RootCertStore::empty();
+    authorities.iter().try_for_each(|it| roots.add(it.clone())).map_err(damaged)?;
+    WebPkiClientVerifier::builder_with_provider(roots.into(), default_provider().into())
+        .with_crls(lists.iter().cloned())
+        .allow_unknown_revocation_status()
+        .build()
+        .map_err(|why| format!("{why}; a list of revocations must be of version 2, with a number"))
 }
 
 fn name_of(certificate: &X509Certificate<'_>) -> String {
@@ -188,17 +233,20 @@ fn name_of(certificate: &X509Certificate<'_>) -> String {
 }
 
 /// Only an authority's first list would be read, so a newer one that was appended would revoke nothing.
-fn one_list_each(
-    lists: Vec<CertificateRevocationListDer<'static>>,
-) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
-    let mut issuers = std::collections::HashSet::new();
-    for list in &lists {
-        let issuer = x509_parser::parse_x509_crl(list).map_err(damaged)?.1.issuer().to_string();
-        if !issuers.insert(issuer.clone()) {
+fn revocations(
+    lists: &[CertificateRevocationListDer<'_>],
+) -> Result<HashSet<[Vec<u8>; 2]>, String> {
+    let (mut issuers, mut revoked) = (HashSet::new(), HashSet::new());
+    for list in lists {
+        let list = x509_parser::parse_x509_crl(list).map_err(damaged)?.1;
+        let issuer = list.issuer();
+        if !issuers.insert(issuer.to_string()) {
             return Err(format!("{issuer} has two lists of revocations; keep only the newest"));
         }
+        let serials = list.iter_revoked_certificates().map(|it| it.raw_serial());
+        revoked.extend(serials.map(|serial| [issuer.as_raw().into(), serial.into()]));
     }
-    Ok(lists)
+    Ok(revoked)
 }
 
 fn parse_own(text: &str) -> Result<NodeCertificate, String> {

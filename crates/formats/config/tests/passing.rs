@@ -57,6 +57,38 @@ fn the_settings_read_back_the_same_and_name_who_may_pass() {
 }
 
 #[test]
+fn a_node_with_a_withdrawn_entry_honours_something_revoked() {
+    let whole = "pass = [{ tcp = 80, stations = ['laptop', 'nms'] }]
+        may_reach = ['10.0.1.50 udp 123', 'paint/mixer']";
+    let before = with(whole).unwrap();
+    let edited = |old, new| with(&whole.replace(old, new)).unwrap();
+    let changed = |change: fn(&mut Plant)| {
+        let mut plant = before.clone();
+        change(&mut plant);
+        plant
+    };
+    let narrower = [
+        with("").unwrap(),
+        edited("'laptop', ", ""),
+        edited("tcp = 80", "udp = 80"),
+        edited("udp 123", "udp 124"),
+        edited(", 'paint/mixer'", ""),
+        changed(|it| it.stations[1].hosts = vec!["10.0.1.64/29".parse().unwrap()]),
+        changed(|it| it.stations[1].until = it.stations[0].until),
+        changed(|it| _ = it.cells[0].controllers.remove(0)),
+    ];
+    for (case, after) in narrower.iter().enumerate() {
+        assert_eq!(Vec::from_iter(after.cells_passing_less_than(&before)), ["paint"], "{case}");
+    }
+    let no_narrower = [
+        edited("}]", "}, { udp = 161, stations = ['nms'] }]"),
+        changed(|it| it.stations[0].until = None),
+        changed(|it| it.cells[0].controllers[0].name = "kiln".into()),
+    ];
+    assert!(no_narrower.iter().all(|after| after.cells_passing_less_than(&before).is_empty()));
+}
+
+#[test]
 fn each_mistake_names_its_line_and_its_cure() {
     let pass = |port: &str| format!("pass = [{{ {port}, stations = ['nms'] }}]");
     let reach = |what: &str| format!("may_reach = ['{what}']");

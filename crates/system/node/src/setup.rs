@@ -246,7 +246,8 @@ impl Setup {
     }
 
     pub(crate) fn honoured(&self) -> Honoured {
-        Honoured::new(&self.rules, &self.keys, &self.known_keys, self.access.named(), &self.edition)
+        let trust = self.station_tls.as_ref().map(|it| &it.trust);
+        Honoured::new(&self.rules, &self.keys, &self.known_keys, self.access.named(), trust)
     }
 
     /// This node's cells.

@@ -2,6 +2,7 @@
 
 mod check;
 
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
@@ -9,8 +10,8 @@ use std::str::FromStr;
 use qgate_chain::Transport;
 use serde::{Deserialize, Serialize};
 
-use crate::values::ip_of;
-use crate::{Controller, FLOATING_PORT, Plant, is_name};
+use crate::values::{canonical_host, ip_of};
+use crate::{Controller, FLOATING_PORT, Plant, Station, is_name};
 
 /// The ports that the standard gives to Modbus, and to Modbus over TLS.
 const STANDARD_MODBUS_PORTS: [u16; 2] = [FLOATING_PORT, crate::entrance::FLOATING_TLS_PORT];
@@ -97,8 +98,34 @@ impl Plant {
 
     /// The first microsecond of Unix time in which `host` may not use `pass`, if it ever may.
     pub fn passes_until_us(&self, pass: &Pass, host: IpAddr) -> Option<i64> {
-        let stations = pass.stations.iter().filter_map(|name| self.station(name));
-        stations.filter(|it| it.has_host(host)).map(|it| it.until_us()).max()
+        self.stations_of(pass).filter(|it| it.has_host(host)).map(|it| it.until_us()).max()
+    }
+
+    /// The cells of `other` that pass a connection which this plant doesn't.
+    pub fn cells_passing_less_than(&self, other: &Self) -> BTreeSet<String> {
+        let device = |it: &Controller| canonical_host(&it.address.host);
+        let mut by_device = HashMap::<_, Vec<_>>::new();
+        self.controllers().for_each(|(.., it)| by_device.entry(device(it)).or_default().push(it));
+        let has_lost = |old: &Controller| {
+            let heirs = by_device.get(&device(old)).into_iter().flatten();
+            let keeps = |pass: &Pass| {
+                let same = heirs.clone().flat_map(|it| &it.pass).filter(|it| it.port == pass.port);
+                let allowed = Vec::from_iter(same.flat_map(|it| self.stations_of(it)));
+                other.stations_of(pass).all(|old| {
+                    let lasting = allowed.iter().filter(|it| it.until_us() >= old.until_us());
+                    let hosts = lasting.flat_map(|it| &it.hosts);
+                    old.hosts.iter().all(|block| hosts.clone().any(|it| it.includes(block)))
+                })
+            };
+            let reaches = |reach| heirs.clone().any(|it| it.may_reach.contains(reach));
+            !(old.pass.iter().all(keeps) && old.may_reach.iter().all(reaches))
+        };
+        let cells = other.cells.iter().filter(|cell| cell.controllers.iter().any(has_lost));
+        cells.map(|cell| cell.name.clone()).collect()
+    }
+
+    fn stations_of(&self, pass: &Pass) -> impl Iterator<Item = &Station> {
+        pass.stations.iter().filter_map(|name| self.station(name))
     }
 }
 

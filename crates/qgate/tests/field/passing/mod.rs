@@ -133,6 +133,10 @@ fn a_connection_ends_with_its_stations_right_and_outlasts_other_changes() {
     assert_carries(&laptop, &oven);
 
     let pass = std::mem::take(&mut site.rig.plant.cells[0].controllers[0].pass);
+    std::fs::write(site.rig.folder().join(PLANT_FILE), site.rig.plant.to_toml()).unwrap();
+    let status = site.rig.qgate(&["status", PLANT_FILE]);
+    let text = String::from_utf8(status.stdout).unwrap();
+    assert!(!status.status.success() && text.contains("this plant file forbids"), "{text}");
     site.apply();
     [&laptop, &oven].into_iter().for_each(assert_is_reset);
     site.event(carrier, "closed", &["(denied), after 5 bytes to the controller and 0 from it"]);

@@ -19,7 +19,11 @@ pub(super) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
     pub(super) fn new(name: &str) -> Self {
-        let mut params = CertificateParams::default();
+        Self::ending(name, date_time_ymd(4096, 1, 1).into())
+    }
+
+    pub(super) fn ending(name: &str, at: SystemTime) -> Self {
+        let mut params = expiring(CertificateParams::default(), at);
         params.distinguished_name.push(DnType::CommonName, name);
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap())

@@ -173,6 +173,48 @@ fn a_revision_or_an_expiry_ends_a_right_on_an_open_connection_and_on_no_other() 
 }
 
 #[test]
+fn an_authority_that_expires_takes_its_own_stations_along() {
+    let mut site = Site::new();
+    site.start();
+    let mut kept = site.client("kept", Some("operator"));
+    await_service(&mut kept);
+    let mut lives = (2..).map(Duration::from_secs);
+    let (config, mut open, end) = eventually("a brief authority is used in time", || {
+        let end = SystemTime::now() + lives.next()?;
+        // Its name doesn't tell it from its successor.
+        let brief = Authority::ending("plant", end);
+        fs::write(site.rig.folder().join(CA_FILE), brief.pem() + &site.authority.pem()).unwrap();
+        site.apply();
+        let config = site.authority.station_of(Some((&brief, certificate("a", Some("operator")))));
+        let mut client = site.connect(&config);
+        client.exchange(&(1, 1, vec![3, 0, 0, 0, 1])).ok().map(|_| (config, client, end))
+    });
+    eventually("it has expired", || end.elapsed().ok().filter(|it| it.as_secs() > 0));
+    open.exchange(&write(2)).unwrap_err();
+    site.connect(&config).exchange(&write(3)).unwrap_err();
+    site.await_status("the authority of its certificate has expired");
+    await_service(&mut kept);
+    assert_eq!(site.values(), [0; 0]);
+}
+
+#[test]
+fn status_fails_while_a_node_admits_a_certificate_that_these_files_don_t() {
+    let mut site = Site::new();
+    site.start();
+    let (own, other) = (site.authority.pem(), Authority::new("another").pem());
+    let revoked = own.clone() + &site.authority.revocation_pem("stolen");
+    for (text, is_narrower) in [(own + &other, false), (other, true), (revoked, true)] {
+        fs::write(site.rig.folder().join(CA_FILE), text).unwrap();
+        eventually("status says so", || {
+            let done = site.rig.qgate(&["status", PLANT_FILE]);
+            let text = String::from_utf8(done.stdout).unwrap();
+            let verdict = (done.status.success(), text.contains("accepts a station's certificate"));
+            (verdict == (!is_narrower, is_narrower) && text.contains("station_ca")).then_some(())
+        });
+    }
+}
+
+#[test]
 fn a_flood_of_handshakes_displaces_only_itself() {
     let mut site = Site::new();
     site.rig.plant.cells[0].controllers[0].deadline = Some(Duration::from_secs(10));

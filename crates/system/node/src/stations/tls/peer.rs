@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use qgate_chain::WallTime;
 use qgate_config::{StationCertificate, StationTrust};
@@ -15,8 +15,11 @@ pub(super) struct Peer {
     pub(super) carrier: Carrier,
     chain: Vec<CertificateDer<'static>>,
     expires: WallTime,
-    is_distrusted: AtomicBool,
+    /// When its authority expires, or [`DISTRUSTED`].
+    trusted_until_us: AtomicI64,
 }
+
+const DISTRUSTED: i64 = i64::MIN;
 
 /// Why a station gets no TLS connection, or loses the one that it has.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +28,11 @@ pub(super) enum Refusal {
     NoCertificate,
     #[error("its certificate has expired; renew it, or correct this node's clock")]
     Expired,
+    #[error(
+        "the authority of its certificate has expired; put a renewed one into station_ca, or \
+         correct this node's clock"
+    )]
+    AuthorityExpired,
     #[error("its certificate isn't valid yet; check the clocks of this node and of the authority")]
     NotValidYet,
     #[error("its certificate has been revoked")]
@@ -53,6 +61,7 @@ pub(super) enum Refusal {
 }
 
 impl Peer {
+    /// It has no rights before its first [review](Self::review).
     pub(super) fn new(
         station: SocketAddr,
         chain: &[CertificateDer<'static>],
@@ -64,15 +73,14 @@ impl Peer {
             carrier: Carrier::Tls(Credentials { name, role }.into()),
             chain: chain.to_vec(),
             expires: WallTime(expires_us),
-            is_distrusted: AtomicBool::new(false),
+            trusted_until_us: DISTRUSTED.into(),
         })
     }
 
-    /// Checks its certificate against a changed `station_ca`. This takes too long for an event loop.
+    /// Checks its certificate against `station_ca`. This takes too long for an event loop.
     pub(super) fn review(&self, trust: Option<&StationTrust>) {
-        if !trust.is_some_and(|it| it.vouches_for(&self.chain)) {
-            self.is_distrusted.store(true, Relaxed);
-        }
+        let until_us = trust.and_then(|it| it.vouches_until_us(&self.chain));
+        self.trusted_until_us.store(until_us.unwrap_or(DISTRUSTED), Relaxed);
     }
 
     /// Why it has no rights at `time`, if it has none.
@@ -80,7 +88,10 @@ impl Peer {
         if time >= self.expires {
             return Some(Refusal::Expired);
         }
-        self.is_distrusted.load(Relaxed).then_some(Refusal::Distrusted)
+        match self.trusted_until_us.load(Relaxed) {
+            DISTRUSTED => Some(Refusal::Distrusted),
+            until_us => (time >= WallTime(until_us)).then_some(Refusal::AuthorityExpired),
+        }
     }
 }
 

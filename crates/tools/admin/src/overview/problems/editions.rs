@@ -91,6 +91,10 @@ impl Overview {
         let kinds = [
             (revoked.token, "The node accepts a token that this key folder doesn't"),
             (revoked.key, "The node accepts a key that is retired, or whose node has left"),
+            (
+                revoked.certificate,
+                "The node accepts a station's certificate that these files don't",
+            ),
             (has_rights, "The node lets a station do what this plant file forbids"),
         ];
         for (_, title) in kinds.into_iter().filter(|&(is_honoured, _)| is_honoured) {
@@ -101,7 +105,7 @@ impl Overview {
         self.problems = found.sorted();
     }
 
-    /// Whether some node honours a right, a key or a token that has been revoked.
+    /// Whether some node honours a right, a key, a certificate or a token that has been revoked.
     pub fn honours_revoked(&self) -> bool {
         self.nodes.iter().any(|node| node.honours_revoked)
     }
