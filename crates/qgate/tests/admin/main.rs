@@ -29,6 +29,18 @@ fn status_says(cluster: &Cluster, words: &str) -> Option<i32> {
 }
 
 #[test]
+fn status_gives_the_rate_of_forwarded_writes() {
+    let mut cluster = Cluster::launch(QGATE, "--cells 1 --writes 50 --seconds 600").unwrap();
+    let _load = cluster.start_load().unwrap();
+    let has_rate = |_| {
+        let json = qgate(&cluster, "status", &["--json"]).stdout;
+        let status: serde_json::Value = serde_json::from_slice(&json).unwrap();
+        status["cells"][0]["writes_per_second"].as_f64() > Some(0.0)
+    };
+    assert!((0..200).any(has_rate));
+}
+
+#[test]
 fn declaring_a_dead_node_lost_lets_a_rebooted_one_recover() {
     let mut cluster = Cluster::launch(QGATE, "--cells 2").unwrap();
     let dead = cluster.nodes[2].name.clone();

@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 type Counts = [u64; Histogram::BOUNDS_US.len() + 1];
 
@@ -11,7 +11,7 @@ type Counts = [u64; Histogram::BOUNDS_US.len() + 1];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// How many fell in each of [`Self::BOUNDS_US`] and not the one before; the last is the rest.
-    #[serde(deserialize_with = "any_counts")]
+    #[serde(serialize_with = "as_list", deserialize_with = "any_counts")]
     pub counts: Counts,
     /// Their total.
     pub sum_us: u64,
@@ -75,6 +75,11 @@ impl Histogram {
     }
 }
 
+/// In postcard, an array would lack the length that [`any_counts`] reads.
+fn as_list<S: Serializer>(counts: &Counts, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(counts)
+}
+
 /// During an upgrade, `status` also reads nodes that have fewer buckets above 50 ms.
 fn any_counts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Counts, D::Error> {
     let counts = Vec::<u64>::deserialize(deserializer)?;
@@ -95,6 +100,14 @@ mod tests {
         let mut histogram = Histogram::default();
         micros.iter().for_each(|&us| histogram.record(Duration::from_micros(us)));
         histogram
+    }
+
+    #[test]
+    fn it_is_unpacked_as_it_was_packed() {
+        for histogram in [of(&[100; 50]), of(&[2_000; 50])] {
+            let packed = postcard::to_stdvec(&histogram).unwrap();
+            assert_eq!(postcard::from_bytes(&packed), Ok(histogram));
+        }
     }
 
     #[test]
