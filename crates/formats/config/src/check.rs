@@ -297,7 +297,7 @@ fn check_controller(at: Section, controller: &Controller) -> Checked {
         at.within("repeat_window_ms", window.as_millis(), 0..=60_000)?;
     }
     if !controller.idle_close.is_zero() && !controller.keep_alive.is_zero() {
-        let problem = "keep_alive_ms holds an idle connection, and idle_close_ms releases it";
+        let problem = "keep_alive_ms holds an idle connection, and idle_close_ms closes it";
         return at.fail("idle_close_ms", format!("{problem}; remove one"));
     }
 

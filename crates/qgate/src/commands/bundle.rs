@@ -7,7 +7,8 @@ use qgate_config::keys::Bundle;
 
 /// Write a folder for each node with the files that it needs, to be copied to /etc/qgate there
 ///
-/// A bundle holds the plant file, the tags, the public keys, read.token and that node's secret key.
+/// A bundle holds the plant file, the tags, station_ca, the public keys, the latest revision,
+/// read.token and that node's secret keys.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file

@@ -15,7 +15,7 @@ pub(crate) struct Place {
     /// A node's data folder, an archive or an export. Without one, the nodes are asked, with read.token
     #[arg(value_name = "DIR")]
     dir: Option<Location>,
-    /// Where the folder's released segments are
+    /// Where the folder's offloaded segments are
     #[arg(long, value_name = "PLACE", requires = "dir")]
     archive: Option<Location>,
 }

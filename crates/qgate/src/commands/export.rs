@@ -24,7 +24,7 @@ pub(crate) struct Args {
     /// A node's data folder, or an archive. Without one, a node is asked, with read.token
     #[arg(value_name = "DIR")]
     place: Option<Location>,
-    /// Where the folder's released segments are
+    /// Where the folder's offloaded segments are
     #[arg(long, value_name = "PLACE", requires = "place")]
     archive: Option<Location>,
     /// The cell

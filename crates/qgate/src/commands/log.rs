@@ -26,7 +26,7 @@ pub(crate) struct Args {
     /// A node's data folder, an archive (a folder or s3://BUCKET/PREFIX), or an export
     #[arg(value_name = "DIR", required_unless_present = "plant")]
     place: Option<Location>,
-    /// Where the folder's released segments are
+    /// Where the folder's offloaded segments are
     #[arg(long, value_name = "PLACE", requires = "place")]
     archive: Option<Location>,
     /// The plant file, which names stations and tags. Without DIR, its nodes are asked, with

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 /// Run one node in the foreground
 ///
-/// SIGHUP reloads the plant file and the keys. SIGTERM and SIGINT hand the node's cells to its
-/// peers, and then stop it.
+/// SIGHUP reloads the plant file and the keys. Once the node runs a revision, it reloads only its
+/// secrets and a later revision. SIGTERM and SIGINT hand its cells to its peers, and then stop it.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file

@@ -15,7 +15,7 @@ const HANDOVER_TIME: Duration = Duration::from_millis(300);
 /// Show how the plant is, trouble first
 ///
 /// Exits with 0 only if writes can reach every controller, and no node that answers still honours a
-/// station's right, a key or a token that these files have revoked.
+/// station's right, a certificate, a key or a token that these files have revoked.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file

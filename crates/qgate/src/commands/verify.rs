@@ -25,10 +25,10 @@ pub(crate) struct Args {
     /// Nodes' data folders, archives (folders or s3://BUCKET/PREFIX), exports or proofs
     #[arg(value_name = "DIR", required = true)]
     places: Vec<Location>,
-    /// Where the folders' released segments are
+    /// Where the folders' offloaded segments are
     #[arg(long, value_name = "PLACE")]
     archive: Option<Location>,
-    /// Check only what the folders still hold, and not what they have released to an archive
+    /// Check only what the folders still hold, and not what they have offloaded to an archive
     #[arg(long, conflicts_with = "archive")]
     skip_archived: bool,
     /// The file of `qgate witness`, which exposes a tail that was cut from every copy

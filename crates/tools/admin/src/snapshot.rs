@@ -237,6 +237,8 @@ pub struct ControllerSnapshot {
     pub diagnosis: Option<String>,
     /// Whether that rests only on the time of its answers, as this node has measured it.
     pub is_only_slow: bool,
+    /// Which station was lately refused TLS at its port, and why.
+    pub tls_refusal: Option<String>,
     /// Connections that this node has made to it.
     pub connects: u64,
     /// Requests that it didn't answer in time.

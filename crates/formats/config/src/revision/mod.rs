@@ -89,7 +89,7 @@ struct Header {
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum RevisionError {
-    #[error("it is damaged, or no revision that this release can read")]
+    #[error("it is damaged, or no revision that this version can read")]
     Damaged,
     #[error("it is larger than the limit of {} MiB", BYTES_MAX >> 20)]
     TooLarge,

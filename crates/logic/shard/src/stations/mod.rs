@@ -105,6 +105,8 @@ pub struct StationCounts {
     pub reported: u64,
     /// A setting that their recent requests call for.
     pub advice: Option<Advice>,
+    /// Which of them was lately refused TLS, and why.
+    pub tls_refusal: Option<String>,
 }
 
 impl<N: Network> Stations<N> {
@@ -370,8 +372,8 @@ impl<N: Network> Stations<N> {
             counts.reported += port.reported;
             let refusal = N::last_refusal(&port.plan.listener.socket);
             let refusal = refusal.filter(|&(_, at)| now < at + qgate_controller::SHOWN_FOR);
-            counts.advice =
-                counts.advice.take().or(port.advice(now)).or(refusal.map(|it| Advice::Tls(it.0)));
+            counts.tls_refusal = counts.tls_refusal.take().or(refusal.map(|(why, _)| why));
+            counts.advice = counts.advice.take().or(port.advice(now));
         }
         all
     }

@@ -88,8 +88,6 @@ pub enum Advice {
          RTU, set protocol = \"rtu-over-tcp\""
     )]
     Rtu,
-    #[error("{0}")]
-    Tls(String),
 }
 
 pub(super) struct Port<L> {
@@ -236,7 +234,6 @@ impl<L> Port<L> {
         let is_followed = match advice {
             Advice::Enron => self.plan.settings.enron,
             Advice::Rtu => self.plan.settings.protocol == Protocol::RtuOverTcp,
-            Advice::Tls(_) => false,
         };
         (!is_followed).then_some(advice)
     }

@@ -22,9 +22,10 @@ type Standings = BTreeMap<String, Result<Standing, ClientError>>;
 
 /// Sign the plant's files as a revision, and bring it to the nodes
 ///
-/// A revision holds the plant file, the tags, the public keys, the tokens' hashes and the roster.
-/// Once a node runs one, it takes no other change. Exits with 0 once all nodes run it, and with 1 if
-/// it names some that don't yet. If it is interrupted, run it again.
+/// A revision holds the plant file, the tags, station_ca, the public keys, the tokens' hashes and
+/// the roster. Once a node runs one, it ignores edits of its own files. Exits with 0 once all nodes
+/// run it, with 1 if it names some that don't yet, and with 2 if nothing has changed. If it is
+/// interrupted, run it again.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file

@@ -91,7 +91,7 @@ pub(super) struct Check {
     /// host, where `qgate plant host` serves them [default: DIR/data]
     #[arg(long)]
     data: Option<PathBuf>,
-    /// Where the nodes' released segments are
+    /// Where the nodes' offloaded segments are
     #[arg(long, value_name = "PLACE")]
     archive: Option<PathBuf>,
     /// Skip the checks that need the nodes' logs

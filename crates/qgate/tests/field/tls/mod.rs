@@ -126,6 +126,7 @@ fn each_bad_certificate_gets_its_alert_and_its_words() {
     printable.custom_extensions.push(role_extension(19, "operator"));
     site.connect(&own.station(printable)).exchange(&write(3)).unwrap_err();
     site.await_status("its role is no UTF8String");
+    site.await_status("docs/tls.md");
     let mut plain = connect(site.rig.gate(0, TLS_PORT));
     send(&mut plain, &write(4)).unwrap();
     plain.read_to_end(&mut Vec::new()).unwrap();

@@ -209,6 +209,7 @@ impl System {
                 .into_iter()
                 .chain(stations.advice.as_ref().map(ToString::to_string))
                 .reduce(|a, b| format!("{a}; {b}")),
+            tls_refusal: stations.tls_refusal.clone(),
             connects: report.connects,
             timeouts: report.timeouts,
             bad_answers: report.bad_answers,

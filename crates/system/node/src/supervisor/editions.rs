@@ -27,6 +27,8 @@ pub(super) fn note_changes(node: &Supervisor, old: &Edition, new: &Edition) {
             _ if old == new => continue,
             "plant" => format!("plant file {new} replaces {old}"),
             "keys" => format!("the nodes' public keys changed, from {old} to {new}"),
+            _ if old.is_empty() => format!("the plant has gained {name} {new}"),
+            _ if new.is_empty() => format!("the plant has lost {name} {old}"),
             _ => format!("the {name} changed, from {old} to {new}"),
         };
         node.note(Topic::PlantChanged, &text);

@@ -52,10 +52,10 @@ pub(crate) enum HandshakeError {
     KeyRefused,
     #[error("the plant file has no such node")]
     UnknownNode,
-    #[error("the peer runs an older release of qgate, which can't work with this one; upgrade it")]
-    OlderRelease,
-    #[error("the peer runs a newer release of qgate, which can't work with this one; upgrade this")]
-    NewerRelease,
+    #[error("the peer runs an older version of qgate, which can't work with this one; upgrade it")]
+    OlderVersion,
+    #[error("the peer runs a newer version of qgate, which can't work with this one; upgrade this")]
+    NewerVersion,
     #[error("the peer runs {0} event loops")]
     Loops(u8),
     #[error("the peer's greeting makes no sense")]
@@ -140,7 +140,7 @@ fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
 }
 
 /// The first six bytes that each side sends. The version stays first in every later form. Counts
-/// come before indexes, or earlier releases would hang up without naming their version.
+/// come before indexes, or earlier versions would hang up without naming their version.
 #[derive(Clone, Copy)]
 struct Greeting {
     version: u16,
@@ -175,8 +175,8 @@ impl Greeting {
 
     fn check_version(self) -> Result<(), HandshakeError> {
         match self.version.cmp(&PROTOCOL_VERSION) {
-            Ordering::Less => Err(HandshakeError::OlderRelease),
-            Ordering::Greater => Err(HandshakeError::NewerRelease),
+            Ordering::Less => Err(HandshakeError::OlderVersion),
+            Ordering::Greater => Err(HandshakeError::NewerVersion),
             Ordering::Equal => Ok(()),
         }
     }

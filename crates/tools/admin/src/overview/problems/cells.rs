@@ -94,7 +94,7 @@ impl Found {
         if views.iter().all(|view| view.awaited.is_empty()) {
             let title =
                 "Writes are refused: the disks are empty, and nothing says that the cell is new";
-            let advice = "An older release planned it. If it has never run, use `qgate init PLANT \
+            let advice = "An older version planned it. If it has never run, use `qgate init PLANT \
                           --forget NAME`, hand out the bundles and reload. Otherwise start the nodes \
                           on their old data folders, or if those are destroyed, run `qgate \
                           accept-loss PLANT --cell NAME`.";

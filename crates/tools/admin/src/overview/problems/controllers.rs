@@ -81,6 +81,10 @@ impl Found {
                           these have in common.";
             self.add(Warning, title, advice).controller(views, &view.name).node(node);
         }
+        if let Some(refusal) = &view.tls_refusal {
+            let advice = "If it should have access, see docs/tls.md for the certificates it needs.";
+            self.add(Warning, refusal, advice).controller(views, &view.name).node(node);
+        }
         // A node without a line may still have advice about its stations' requests.
         if let Some(diagnosis) =
             diagnosis(node, view, reports).filter(|_| view.line != LineState::Down)
