@@ -87,6 +87,23 @@ fn after_kills_and_a_silent_controller_each_value_is_right_or_uncertain() {
 }
 
 #[test]
+fn no_value_is_certain_once_its_controller_has_another_address() {
+    let mut office = Office::start(|_| {});
+    let await_line = |office: &Office, field: &str, word: &str| {
+        eventually(|| {
+            let lines = state(office, "");
+            lines.iter().any(|it| it[field] == word).then_some(()).ok_or(format!("{lines:?}"))
+        });
+    };
+    office.rig.station(office.rig.leader(), 0).set(1800);
+    await_line(&office, "text", "180.0");
+    let [first, second] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
+    std::mem::swap(&mut first.address, &mut second.address);
+    office.apply("swapped").succeeds();
+    await_line(&office, "uncertain", "renamed");
+}
+
+#[test]
 fn a_node_outlines_its_history_and_replaces_a_lost_outline() {
     const BATCH: usize = 100;
     let office = Office::start(|plant| plant.cells[0].controllers[0].max_in_flight = 32);

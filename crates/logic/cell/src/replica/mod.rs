@@ -154,7 +154,7 @@ impl Replica {
         let Gate { egress, addresses, .. } = &mut self.gate;
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.announce(host);
-        self.gate.controllers().log_first_layout(host, &mut self.consensus);
+        self.gate.controllers().log_due_layout(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
         if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {

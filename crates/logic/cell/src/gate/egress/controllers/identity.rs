@@ -128,9 +128,13 @@ impl Controllers {
         at_the_time.or_else(present).or_else(|| Some(former.next_back()?.slot))
     }
 
-    /// Gives a chain of an earlier release its first layout now, so that any later rename shows.
-    pub(crate) fn log_first_layout(&self, host: &mut Host, consensus: &mut Consensus) {
-        if consensus.tip().is_some_and(Summary::lacks_first_layout)
+    /// Logs a new list without waiting for a write, since a reader must see when a name came to
+    /// mean another device. A chain of an earlier release gets its first layout for the same reason.
+    pub(crate) fn log_due_layout(&self, host: &mut Host, consensus: &mut Consensus) {
+        let is_due = |tip: &Summary| {
+            tip.layout_at(tip.len()).map_or(tip.lacks_first_layout(), |it| it.digest != self.digest)
+        };
+        if consensus.tip().is_some_and(is_due)
             && consensus.is_open_in(consensus.term())
             && self.slots.iter().any(|known| known.place.is_some())
         {
