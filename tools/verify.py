@@ -425,8 +425,19 @@ def logged_by(record: Record, arrivals: dict[int, int | None]) -> int | None:
     return None
 
 
-def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) -> Proof:
-    """Holds the records against the heads."""
+def is_false(head: Head, signers: Signers, listed: Signers | None) -> bool:
+    """Whether a head that fits none of its node's keys can't just have a newer one."""
+    anyone = replace(signers, keys={head.node: list(chain(*signers.keys.values()))})
+    return anyone.signed(head) or (listed is not None and not listed.signed(head))
+
+
+def prove(
+    records: Iterable[Record],
+    heads: Iterable[Head],
+    signers: Signers,
+    listed: Signers | None = None,
+) -> Proof:
+    """Holds the records against the heads. `listed` has the keys that the copy itself gives."""
     waiting = sorted(heads, key=lambda head: -head.length)
     proof, time = Proof(), None
     start, arrivals = None, dict[int, int | None]()
@@ -436,6 +447,7 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
     longest: dict[str, tuple[int, int | None, int | None]] = {}
     # The same lengths for the nodes that had left the cell by then.
     departed: dict[str, int] = {}
+    unknown = None
     for record in records:
         proof.length, time = record.index + 1, record.time() or time
         start = start or logged_by(record, arrivals)
@@ -449,11 +461,17 @@ def prove(records: Iterable[Record], heads: Iterable[Head], signers: Signers) ->
             if not signers.counts(head) and signers.signed(head):
                 departed[head.node] = head.length
                 continue
-            if (head.length, head.hash) != (proof.length, record.hash) or not signers.signed(head):
+            agrees = (head.length, head.hash) == (proof.length, record.hash)
+            if agrees and signers.signed(head):
+                longest[head.node] = proof.length, start and start + lag, time
+            elif agrees and not is_false(head, signers, listed):
+                unknown = head.node
+            else:
                 raise NotIntact(f"{head.node!r} didn't sign these first {head.length} records")
-            longest[head.node] = proof.length, start and start + lag, time
     if any(map(signers.counts, waiting)):
         raise NotProved(f"the records from {proof.length} on are missing")
+    if unknown is not None:
+        raise NotProved(f"the signature of {unknown!r} fits none of these keys; get current ones")
     if len(longest) < 2:
         raise NotProved("the records lack the signatures of two nodes")
     proof.signed, start, time = sorted(longest.values(), key=lambda reach: reach[0])[-2]
@@ -489,7 +507,7 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
             raise NotIntact("this is not an export of a known version")
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
         plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})
-        signers = Signers(plant, manifest["cell"], keys, former)
+        signers = listed = Signers(plant, manifest["cell"], keys, former)
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}", signers.cell):
             raise NotIntact(f"{signers.cell!r} can't be a cell's name")
         if key_folder:
@@ -522,7 +540,7 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
         # Two names for one key are one signer.
         has_one_key = len(used) == 2 and used[0] & used[1]
         heads = [h for h in heads[: 1 if has_one_key else 2] if h.node in signers.keys]
-        return prove(exported_records(manifest["first"], lines, extras), heads, signers)
+        return prove(exported_records(manifest["first"], lines, extras), heads, signers, listed)
 
 
 def climb(leaf: bytes, place: int, size: int, path: list[bytes]) -> bytes:

@@ -117,6 +117,41 @@ fn python_takes_no_stranger_and_no_odd_name() {
     signed_by_strangers("\x1b[2Jpaint").python("export").expect(1, "NOT INTACT");
 }
 
+/// Has `check` judge an export, an archive and a proof with a key folder that lacks the key of `a`.
+fn judges_by_old_keys(check: impl Fn(&Site, &str) -> Output) {
+    let site = archive_with(|site, bodies| site.sign(&NODES, bodies));
+    let mut export = Export::of(&site, "");
+    export.save(&site);
+    crate::proofs::prove(&site, ["a", "b"], 2);
+    fs::copy(Site::new().path("keys/a.pub"), site.path("keys/a.pub")).unwrap();
+    for place in ["export", "shelf", "proof"] {
+        assert!(!check(&site, place).expect(2, "NOT PROVED").out.contains("NOT INTACT"));
+    }
+
+    // Old keys hide no contradiction.
+    let last = export.1.pop().unwrap();
+    export.append(&write("oven", 0, SET_40));
+    export.save(&site);
+    check(&site, "export").expect(1, "NOT INTACT");
+    *export.1.last_mut().unwrap() = last;
+    export.0["heads"][0]["signature"] = "00".repeat(64).into();
+    export.save(&site);
+    check(&site, "export").expect(1, "NOT INTACT");
+}
+
+#[test]
+fn a_key_that_the_key_folder_lacks_is_no_contradiction() {
+    judges_by_old_keys(|site, place| site.qgate(&format!("verify plant {place}")));
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_a_missing_key_for_no_contradiction() {
+    judges_by_old_keys(|site, place| {
+        site.python(&format!("{} --keys keys", place.replace("shelf", "shelf/paint")))
+    });
+}
+
 /// Exports from a write that was refused in second 1, and logged after one of second 5.
 fn cut_at_a_refusal(ends_with_a_write: bool) -> Site {
     let mut bodies = traffic(0);

@@ -48,7 +48,7 @@ fn joined(halves: [Result<String, String>; 2]) -> String {
 }
 
 /// Saves a proof with the signatures of two nodes as the file `proof`.
-fn prove(site: &Site, nodes: [&str; 2], index: u64) -> String {
+pub(crate) fn prove(site: &Site, nodes: [&str; 2], index: u64) -> String {
     let text = joined(nodes.map(|node| half(site, node, index)));
     fs::write(site.path("proof"), &text).unwrap();
     text

@@ -27,11 +27,11 @@ fn an_end_that_not_even_its_own_node_has_signed_is_not_proved() {
 
     let mut false_one = voucher.clone();
     false_one.signature[1][0] ^= 1;
-    for (voucher, code) in [(false_one, 1), (voucher, 0)] {
+    for (voucher, code, verdict) in [(false_one, 2, "of a fits no key"), (voucher, 0, "Intact")] {
         history.vouch_with(move |_, _| voucher.clone(), |_| false);
         history.vouch().unwrap();
         history.sync().unwrap();
-        site.qgate("verify plant a").expect(code, "");
+        site.qgate("verify plant a").expect(code, verdict);
     }
     site.qgate("log a").expect(0, UNSIGNED);
 }

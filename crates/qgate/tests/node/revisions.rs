@@ -198,7 +198,7 @@ fn old_files_verify_by_the_keys_of_later_revisions_that_their_administrator_sign
     let forged = Revision::sign(real.plant_id(), (&[], &[]), files, ("admin", &stranger), "test");
     office.shell(&format!("rm -r data/{node}/revisions"));
     Shelf::of(&office.rig.cluster.nodes[0].data).keep(&forged.unwrap()).unwrap();
-    verify().ends(1, "NOT INTACT");
+    assert!(!verify().ends(2, "fits no key in the key folder").out.contains("goes by the keys"));
 }
 
 #[test]

@@ -102,8 +102,13 @@ pub enum Problem {
         printable(node)
     )]
     Rewritten { node: String, len: u64 },
-    #[error("the signature of {} is false, or its key is missing from the key folder", printable(.0))]
+    #[error("the signature of {} is false", printable(.0))]
     Forged(String),
+    #[error(
+        "the signature of {} fits no key in the key folder; get the plant's current public keys, and if it still fits none, it is false",
+        printable(.0)
+    )]
+    UnknownKey(String),
     #[error("the tail was cut off: {} signed {len} records", printable(node))]
     Cut { node: String, len: u64 },
     #[error("the records are missing, though {} signed {len} in all", printable(node))]
@@ -253,13 +258,16 @@ impl Problem {
 impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
-        use Problem::{Departed, Short, SignedAfterLeaving, Stored, Unsigned, Unvouched};
+        use Problem::{
+            Departed, Short, SignedAfterLeaving, Stored, UnknownKey, Unsigned, Unvouched,
+        };
         matches!(
             self.problem,
             Stored(Flaw::Missing)
                 | Short { .. }
                 | Unsigned
                 | Unvouched
+                | UnknownKey(_)
                 | Departed(_)
                 | SignedAfterLeaving
         )

@@ -43,6 +43,12 @@ impl Judge<'_> {
         if finding.is_none() {
             finding = self.unsigned(copy, signed_len.max(records.start))?;
         }
+        if let Some(problem) = &whole.unknown_key
+            && finding.as_ref().is_none_or(|it| it.problem == Problem::Unsigned)
+        {
+            let first = signed_len.min(records.end.saturating_sub(1)).max(records.start);
+            finding = Some(problem.clone().at(first));
+        }
         if finding.is_none() {
             finding =
                 self.unvouched(copy, whole.signed.values().copied().fold(signed_len, u64::max));
@@ -147,13 +153,14 @@ impl Judge<'_> {
         let false_one = heads.iter().find(|head| !self.cell.signers.signed(head));
         let problem = |head: &SignedHead| match self.cell.signers.is_genuine(head) {
             true => Problem::Departed(head.node.clone()),
-            false => Problem::Forged(head.node.clone()),
+            false => self.cell.misfit(copy, head),
         };
         Ok(false_one.filter(|_| heads.len() >= SIGNERS_MIN).map(|head| problem(head).at(first)))
     }
 
     /// A node signs all that it stores, long before its peers do. `signed_len` is what any head covers.
-    fn unvouched(&self, Copy { chain, source, .. }: &Copy<'_>, signed_len: u64) -> Option<Finding> {
+    fn unvouched(&self, copy: &Copy<'_>, signed_len: u64) -> Option<Finding> {
+        let Copy { chain, source, .. } = copy;
         let (log, signers) = (source.log()?, &self.cell.signers);
         let claimed = chain.snapshot().voucher().filter(|it| signers.keys.contains_key(&it.node));
         let voucher = claimed.filter(|voucher| signers.is_genuine(voucher));
@@ -163,7 +170,7 @@ impl Judge<'_> {
             || chain.version() < VOUCHED_FORMAT
             || ends_in_log && signers.signed_log(&log.owner.node, &log.signatures);
         let problem = match (claimed, voucher) {
-            (Some(false_one), None) => Problem::Forged(false_one.node.clone()),
+            (Some(head), None) => self.cell.misfit(copy, head),
             _ => Problem::Unvouched,
         };
         (!is_vouched).then(|| problem.at(first.max(chain.range().start)))

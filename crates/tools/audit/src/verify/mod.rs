@@ -209,6 +209,16 @@ impl Cell<'_> {
         self.witnessed.iter().rev().filter(move |head| head.len > len)
     }
 
+    /// What it means that a head of a copy fits none of its node's keys. A head doesn't name its key,
+    /// so it may have a newer one, unless the copy lists the keys or another node has made it.
+    fn misfit(&self, copy: &Copy<'_>, head: &SignedHead) -> Problem {
+        let Signers { cell, keys, .. } = &self.signers;
+        let export = copy.source.export().filter(|it| it.heads.contains(head));
+        let is_false = export.is_some_and(|it| !it.signers.is_genuine(head))
+            || keys.values().flatten().any(|key| self.signers.fits(key, cell, head));
+        (if is_false { Problem::Forged } else { Problem::UnknownKey })(head.node.clone())
+    }
+
     fn shortfall(&self) -> Option<Shortfall> {
         let head = self.unreached().find(|head| self.signers.signed(head))?;
         Some(Shortfall {

@@ -8,7 +8,7 @@ use qgate_history::{BLOCK_RECORDS, Block, Flaw, Linked, Records, SEGMENT_RECORDS
 use rayon::prelude::*;
 
 use super::finding::{AcceptedLoss, Finding, Problem};
-use super::{Cell, Progress};
+use super::{Cell, Copy, Progress};
 use crate::chain::Chain;
 use crate::error::Error;
 
@@ -21,6 +21,8 @@ pub(super) struct Stretch {
     pub(super) losses: Vec<AcceptedLoss>,
     /// The first record that is wrong in itself or in its link.
     pub(super) finding: Option<Finding>,
+    /// A head whose key is unknown says nothing against the records, so the check goes on.
+    pub(super) unknown_key: Option<Problem>,
     /// For other copies, by number: the first record at which this one differs.
     pub(super) forks: BTreeMap<usize, u64>,
     /// Each node's longest head that these records agree with, up to any `contradiction`.
@@ -49,6 +51,7 @@ impl Stretch {
         self.writes += next.writes;
         self.losses.extend(next.losses);
         self.finding = next.finding;
+        self.unknown_key = self.unknown_key.take().or(next.unknown_key);
         if self.contradiction.is_none() {
             self.signed.extend(next.signed);
             self.contradiction = next.contradiction;
@@ -92,7 +95,7 @@ pub(super) fn check(
     for (copy, finding) in unreadable {
         finding.keep_in(&mut whole[copy].stretch.finding);
     }
-    Ok(whole.into_iter().map(|checked| checked.weigh_heads(cell)).collect())
+    Ok(whole.into_iter().zip(&cell.copies).map(|(it, copy)| it.weigh_heads(cell, copy)).collect())
 }
 
 /// A stretch whose heads have been compared with its records, but whose signatures are unchecked.
@@ -106,7 +109,7 @@ struct Checked<'a> {
 impl Checked<'_> {
     /// A signature takes as long to check as hundreds of records, so only those that decide
     /// something are: the first that disagrees, and each node's last before it.
-    fn weigh_heads(self, cell: &Cell<'_>) -> Stretch {
+    fn weigh_heads(self, cell: &Cell<'_>, copy: &Copy<'_>) -> Stretch {
         let Self { mut stretch, heads } = self;
         let disagreeing = heads.iter().find(|(_, agrees)| !agrees).map(|&(head, _)| head);
         let mut deciding = BTreeMap::new();
@@ -115,8 +118,14 @@ impl Checked<'_> {
         }
         for head in deciding.into_values().chain(disagreeing) {
             if !cell.signers.signed(head) {
-                let index = head.len.saturating_sub(1);
-                Problem::Forged(head.node.clone()).at(index).keep_in(&mut stretch.finding);
+                let problem = match Some(head) == disagreeing {
+                    true => Problem::Forged(head.node.clone()),
+                    false => cell.misfit(copy, head),
+                };
+                match problem {
+                    Problem::UnknownKey(_) => stretch.unknown_key = Some(problem),
+                    _ => problem.at(head.len.saturating_sub(1)).keep_in(&mut stretch.finding),
+                }
             } else if Some(head) == disagreeing {
                 stretch.contradiction = Some(head.clone());
             } else {
