@@ -13,6 +13,18 @@ The first version outlined only whole segments. One event then made a search rea
 
 After those floods a cell's state took 0.18 to 0.23 s, a hall's 0.67 to 1.45 s, and a cell's report 1.1 s. In a folder with about 24 million synthetic records of one cell, a state took 0.06 to 0.08 s, a search by outcome 0.26 s, and the report of an hour's lot 1.7 s. Nothing longer was timed.
 
+## Outlines in the archive
+
+At first outlines stayed on their node, even after their segments had gone to the archive. A new disk therefore knew no value from before its first record, and neither did a node that had offloaded segments under 0.4.0. Once that was true of all three nodes, `state` left those values out for good.
+
+| option | against it |
+| --- | --- |
+| Read the archive for each question whose answer has that gap | Every question replays all records since the disk was replaced, so it slows down for years. One new disk would also stop passing the question to its peers, which are quick. |
+| Send outlines along when a peer catches up | It needs a new message, and helps neither an upgraded plant nor a reader of the archive. |
+| Archive the outlines, and have a node that lacks the old values fetch them once | An archive without outlines must be read whole, once for each node. |
+
+We built the last. The outliner takes the archive's last whole ledger to its own first record, one segment a second, checks every link on the way, and then outlines its own values again. It stores each segment's ledger, so a restart goes on from there. Until then the answer keeps its note, and the command asks the next node.
+
 ## What the tests of states found
 
 A model of what the controllers received found one wrong value: a mask write under a unit id that may mean the same device as another. After the fix, 40 seeds gave 87,941 certain values, and none was wrong. A test of clocks showed that writes dated 1970 need a stretch of doubt.

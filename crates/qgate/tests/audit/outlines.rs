@@ -148,3 +148,66 @@ fn values_outlive_the_segment_of_their_writes() {
     assert!(!partial.out.contains("1800"));
     site.qgate("state plant a --cell paint --archive archive").expect(0, "1800");
 }
+
+/// Register 40 is written in the first of two offloaded segments, and 41 long after them.
+fn offloaded(has_outlines: bool) -> Site {
+    let mut bodies = traffic(0);
+    set(&mut bodies, 10, 40, 1800);
+    pad(&mut bodies, 2 * SEGMENT_RECORDS as usize + 100_000);
+    set(&mut bodies, 100, 41, 5);
+    let site = Site::honest(&["a"], &bodies);
+    has_outlines.then(|| site.outline("a"));
+    site.offload("a");
+    site
+}
+
+/// Leaves the folder `a` as a node makes it on a new disk, and then names the archive.
+fn replace_disk(site: &mut Site) {
+    for first in [0, SEGMENT_RECORDS, 2 * SEGMENT_RECORDS] {
+        for name in [FileName::Contents(first), FileName::Values(first)] {
+            _ = fs::remove_file(folder(site).path(name));
+        }
+    }
+    site.outline("a");
+    assert!(!site.serve("state", "cell=paint").unwrap().contains("1800"));
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    site.outline("a");
+}
+
+#[test]
+fn a_new_disk_gets_the_archived_values_and_reads_no_more_than_it_must() {
+    for has_outlines in [false, true] {
+        let mut site = offloaded(has_outlines);
+        if has_outlines {
+            site.qgate("verify plant archive").expect(0, "Intact");
+            // Damage shows which blocks are read.
+            site.flip("archive/paint/0000000000000000.seg", 20_000);
+            let words =
+                format!("state plant archive --cell paint --before {}", SEGMENT_RECORDS + 9);
+            site.qgate(&words).expect(0, "1800");
+        }
+        replace_disk(&mut site);
+        assert_eq!(
+            Vec::from_iter(state_at(&site, 200 * SECOND).iter().map(|it| &it["text"])),
+            ["1800", "5"]
+        );
+        let rest = if has_outlines { "--skip-archived" } else { "--archive archive" };
+        site.qgate(&format!("verify plant a {rest}")).expect(0, "Intact");
+    }
+}
+
+#[test]
+fn a_node_takes_no_values_from_an_archive_of_another_chain() {
+    let (mut site, mut bodies) = (offloaded(false), traffic(0));
+    set(&mut bodies, 10, 40, 999);
+    pad(&mut bodies, 2 * SEGMENT_RECORDS as usize + 5000);
+    site.fill("b", &bodies, &[]);
+    for name in [0, SEGMENT_RECORDS].map(FileName::Segment) {
+        let [from, to] =
+            ["b/history", "archive"].map(|it| site.path(&format!("{it}/paint/{name}")));
+        fs::rename(from, to).unwrap();
+    }
+    replace_disk(&mut site);
+    let answer = site.serve("state", "cell=paint").unwrap();
+    assert!(!answer.contains("999") && answer.contains("unread_before"), "{answer}");
+}

@@ -91,6 +91,10 @@ impl Site {
         let mut outliner = Outliner::new(&self.path(node));
         let sign = |subject: &str, len, hash| self.sign_one(node, subject, len, hash);
         while outliner.step(&signers, &sign).unwrap() {}
+        if let Some(archive) = &self.plant.archive {
+            while outliner.recall(&signers, archive, &sign).unwrap_or(false) {}
+            while outliner.step(&signers, &sign).unwrap() {}
+        }
     }
 
     /// Moves a node's full segments to the folder `archive`.

@@ -53,6 +53,15 @@ fn run(store: &Store, setup: &SharedSetup, stop: &Receiver<()>) {
         if rechecked_at.elapsed() >= RECHECK_INTERVAL
             && let Some(cell) = cells.keys().nth(rechecks % cells.len().max(1))
         {
+            let recalled = setup.current().plant.archive.clone().map(|archive| {
+                let warn =
+                    |error| tracing::warn!(cell, "can't read old values from {archive}: {error}");
+                outliner.recall(&signers(cell), &archive, &sign).map_err(warn)
+            });
+            // It stays with this cell, and reads a segment each time that it looks.
+            if recalled == Some(Ok(true)) {
+                continue;
+            }
             outliner.recheck(&signers(cell), &sign).unwrap_or_else(log);
             (rechecks, rechecked_at) = (rechecks + 1, Instant::now());
         }

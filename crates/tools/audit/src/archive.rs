@@ -340,6 +340,14 @@ impl<'a> Archiver<'a> {
             {
                 return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)).into());
             }
+            if absent || !stays {
+                copy_outlines(
+                    &chain.clone().trusting(Some(signers.clone())),
+                    &folder,
+                    &*storage,
+                    first,
+                )?;
+            }
             if !stays {
                 check_same_heads(&chain, &storage, first)?;
                 chain.close_segments();
@@ -529,6 +537,21 @@ fn copy_segment(
     let name = FileName::Segment(first);
     let file = folder.read(name)?.ok_or_else(|| chain.damaged(Flaw::Missing.at(first)))?;
     Ok(storage.add(name, &file)?)
+}
+
+/// Without them, a question about an archived time would read all that came before it.
+fn copy_outlines(
+    chain: &Chain,
+    folder: &Folder,
+    storage: &dyn Storage,
+    first: u64,
+) -> Result<(), Error> {
+    for name in chain.whole_outlines(first) {
+        if let Some(file) = folder.read(name)? {
+            storage.add(name, &file)?;
+        }
+    }
+    Ok(())
 }
 
 /// Copies the signed records of the growing segment that the archive lacks, and counts them.

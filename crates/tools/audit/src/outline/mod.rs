@@ -7,6 +7,7 @@
 mod check;
 mod contents;
 mod outliner;
+mod recall;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -55,6 +56,21 @@ impl Chain {
     pub(crate) fn ledger_within(&self, len: u64) -> Ledger {
         let start = self.range().start;
         self.stored_ledger(len, |it| it.known_from <= start).unwrap_or(Ledger::starting_at(start))
+    }
+
+    /// The outlines of a sealed segment that are finished and lack nothing, for an archive to keep.
+    pub(crate) fn whole_outlines(&self, first: u64) -> impl Iterator<Item = FileName> {
+        let names = [FileName::Contents(first), FileName::Values(first)];
+        let [contents, values] = names.map(|name| self.outline(name));
+        let is_finished =
+            chapters(first, &contents).count() as u64 == SEGMENT_RECORDS / CHAPTER_RECORDS;
+        let knows_all =
+            values.entries().first().and_then(ledger_in).is_some_and(|it| it.known_from == 0);
+        names
+            .into_iter()
+            .zip([is_finished, is_finished && knows_all])
+            .filter(|it| it.1)
+            .map(|it| it.0)
     }
 
     /// The longest stored ledger of at most `len` records that `fits`.

@@ -13,6 +13,7 @@ use qgate_history::{
 };
 
 use super::contents::ContentsBuilder;
+use super::recall::{Recall, Recalled};
 use super::{CHAPTER_RECORDS, chapter_of, chapters};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -29,7 +30,7 @@ const LEDGER_SHARE: u64 = 50;
 const KEPT_ADDRESSES_MAX: usize = 1 << 14;
 
 /// Signs a head of the given subject with the node's key.
-type Sign<'a> = &'a dyn Fn(&str, u64, Hash) -> SignedHead;
+pub(super) type Sign<'a> = &'a dyn Fn(&str, u64, Hash) -> SignedHead;
 
 /// Keeps the outlines in one node's folder.
 pub struct Outliner {
@@ -47,6 +48,7 @@ struct Progress {
     rechecked: u64,
     /// With the hash of its last record. It spares reading each record a second time.
     ledger: Option<(Hash, Ledger)>,
+    recall: Recall,
 }
 
 impl Outliner {
@@ -99,6 +101,23 @@ impl Outliner {
         let next = progress.rechecked + SEGMENT_RECORDS;
         progress.rechecked = if (start..=end).contains(&next) { next } else { start };
         complete((&chain, &folder), progress.rechecked, &mut None, sign)
+    }
+
+    /// If the cell's values begin only where this copy does, as on a new disk, reads up to one
+    /// segment from `archive` towards those before. It says whether more are waiting.
+    pub fn recall(
+        &mut self,
+        signers: &Signers,
+        archive: &str,
+        sign: Sign<'_>,
+    ) -> Result<bool, Error> {
+        let (chain, folder) = self.open(signers)?;
+        let progress = self.cells.entry(signers.cell.clone()).or_default();
+        let recalled = progress.recall.step((&chain, &folder), archive, sign)?;
+        if recalled == Recalled::All {
+            *progress = Progress { len: Some(chain.range().start), ..Progress::default() };
+        }
+        Ok(recalled == Recalled::Some)
     }
 
     fn open(&self, signers: &Signers) -> Result<(Chain, Folder), Error> {
