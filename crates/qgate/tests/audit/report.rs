@@ -169,6 +169,62 @@ fn a_lot_has_the_drops_that_were_logged_after_its_end() {
 }
 
 #[test]
+fn drops_and_notes_belong_to_the_period_of_their_time() {
+    let mut bodies = traffic(0);
+    let drop = |bodies: &mut Bodies, second| {
+        settle(bodies, command("oven", second * SECOND, &[6, 0, 40, 9, 196]), DROPPED);
+    };
+    set(&mut bodies, 5, 40, 1);
+    // These lie before the first write of their shift.
+    drop(&mut bodies, 11);
+    bodies.push(remark(12, "", false, "door jammed"));
+    set(&mut bodies, 15, 40, 1);
+    set(&mut bodies, 25, 40, 1);
+    // A node returns.
+    drop(&mut bodies, 16);
+    let (time, until) = (after(17 * SECOND), after(18 * SECOND));
+    bodies.push(Record::Refused { origin: ORIGIN, time, until, count: 5 }.to_body());
+    set(&mut bodies, 28, 40, 1);
+    let site = site_with(&bodies);
+    assert_says(&between(&site, [10, 20]), &["8 in all. Not carried out: 7.", "door jammed"]);
+    assert_says(&between(&site, [0, 10]), &["1 in all. None was dropped"]);
+    assert_says(&between(&site, [20, 30]), &["2 in all. None was dropped", "leaves out 6 drops"]);
+}
+
+#[test]
+fn a_tags_row_has_the_writes_under_another_unit_id() {
+    let mut bodies = traffic(0);
+    let as_255 = |bodies: &mut Bodies, second, pdu: &[u8]| {
+        settle(bodies, Write { unit: 255, ..command("oven", second * SECOND, pdu) }, CONFIRMED);
+    };
+    let hot = [6, 0, 40, 9, 196];
+    set(&mut bodies, 5, 40, 1800);
+    for second in [20, 120] {
+        as_255(&mut bodies, second, &hot);
+        set(&mut bodies, second + 5, 40, 1800);
+    }
+    as_255(&mut bodies, 200, &[&[16, 0, 0, 0, 3, 6][..], b"B-4711"].concat());
+    set_lot(&mut bodies, 210, b"B-4712", CONFIRMED);
+    let site = site_with(&bodies);
+    let list = "Name,Controller,Unit id,Address,Type,Scale,Units,Lot\n\
+                lot,oven,1,0,string(6),,,yes\nsetpoint,oven,1,40,int16,0.1,°C\n";
+    fs::write(site.path("tags.csv"), list).unwrap();
+    // The second time, neither unit id gets a value that it hadn't had.
+    for times in [[10, 100], [110, 150]] {
+        assert_says(
+            &between(&site, times),
+            &[
+                "Writes under another unit id or controller name may have changed",
+                "180.0 to 250.0 °C 0 or 2 or more",
+                "setpoint oven 180.0 °C → 250.0 °C 10.0.0.7, if unit 255 of oven is this device",
+                "setpoint oven 250.0 °C → 180.0 °C batch",
+            ],
+        );
+    }
+    assert_says(&words(&site, "--lot B-4711"), &["09:03:20 JST to 2027-01-01 09:03:30 JST"]);
+}
+
+#[test]
 fn each_time_without_the_guard_is_named_wherever_its_records_lie() {
     let mut bodies = traffic(0);
     let of = set(&mut bodies, 5, 40, 1) + 2;

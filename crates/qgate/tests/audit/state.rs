@@ -9,7 +9,7 @@ use qgate_audit::state::{self, Format, Question};
 use qgate_chain::{Outcome, Record, Write};
 use serde_json::Value;
 
-use crate::modelled::Modelled;
+use crate::modelled::{Modelled, closed, opened};
 use crate::records::{CONFIRMED, DROPPED, SECOND, after, command, outcome, settle};
 use crate::site::{Bodies, Site, traffic};
 
@@ -90,8 +90,12 @@ pub(crate) fn set(bodies: &mut Bodies, second: i64, register: u8, value: u16) ->
 
 /// Each line's value or doubt, at so many seconds after the chain began.
 fn values(site: &Site, second: i64) -> String {
+    summed_up(&state_at(site, second * SECOND))
+}
+
+fn summed_up(lines: &[Value]) -> String {
     let word = |it: &Value| it["uncertain"].as_str().or(it["text"].as_str()).unwrap().to_owned();
-    Vec::from_iter(state_at(site, second * SECOND).iter().map(word)).join(" ")
+    Vec::from_iter(lines.iter().map(word)).join(" ")
 }
 
 #[test]
@@ -134,6 +138,32 @@ fn a_clock_that_stepped_back_leaves_doubt_and_one_that_was_years_off_does_not() 
         ["under_way", "under_way", "8 under_way"]
     );
     site.qgate("state plant a --cell paint --before 10").expect(0, "holding 40  4 ");
+}
+
+#[test]
+fn what_reaches_a_device_under_another_controllers_name_leaves_doubt() {
+    let mut bodies = traffic(0);
+    for controller in ["twin", "beside", "far"] {
+        settle(&mut bodies, command(controller, SECOND, &[6, 0, 40, 0, 5]), CONFIRMED);
+    }
+    let of = set(&mut bodies, 10, 40, 6) + 2;
+    bodies.extend([opened(20 * SECOND), closed(of, 30 * SECOND)].map(|it| it.to_body()));
+    let site = Site::honest(&["a"], &bodies);
+    let others = [("twin", "9:5020"), ("beside", "9:5021"), ("far", "8:5020")];
+    for ((name, address), port) in others.into_iter().zip(6002..) {
+        site.extend_plant(&format!(
+            "[[cell.controller]]\nname='{name}'\naddress='127.0.0.{address}'\nport={port}\n"
+        ));
+    }
+    let at = |second| {
+        let time = Utc(after(second * SECOND));
+        summed_up(
+            &site.qgate(&format!("state plant a --cell paint --at {time} --format jsonl")).json(),
+        )
+    };
+    // The lines are those of beside, far, oven and twin.
+    assert_eq!(at(15), "5 5 6 other_unit");
+    assert_eq!([25, 35].map(at), ["passed 5 passed passed"; 2]);
 }
 
 #[test]

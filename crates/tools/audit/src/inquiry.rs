@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::log::{FetchRevision, Labels, Note, fields};
-use crate::search::{Gap, Remote, Searcher, Standing, Timeline, damage, excerpt_of};
+use crate::search::{Gap, InForce, Remote, Searcher, Standing, Timeline, damage, excerpt_of};
 use crate::signers::Signers;
 use crate::source::{FLUSH_WAIT, Source};
+use crate::state::Wiring;
 use crate::tag_cache::TagCache;
 
 const DOUBTS: [Gap; 3] = [Gap::NoQuorum, Gap::Contested, Gap::Removed];
@@ -115,11 +116,22 @@ impl Inquiry<'_> {
 
     /// The tags that `records` are read with from each index on, where those can be had.
     pub(crate) fn lists_in(&self, records: Range<u64>) -> Vec<(u64, Option<Arc<Tags>>)> {
+        let stretches = self.in_force(records).into_iter();
+        stretches.map(|(from, it)| (from, self.labels.tags_under(self.chain.cell(), it))).collect()
+    }
+
+    /// The controllers' addresses just before the record at `len`. They hold back to the last
+    /// change of names, which leaves every older value in doubt.
+    pub(crate) fn wiring_before(&self, len: u64) -> Wiring {
+        let in_force = self.in_force(len.saturating_sub(1)..len).pop().unwrap_or_default().1;
+        self.labels.wiring_under(self.chain.cell(), in_force)
+    }
+
+    fn in_force(&self, records: Range<u64>) -> Vec<(u64, InForce)> {
         let held = self.chain.range();
         let start = records.start.min(held.end.saturating_sub(1)).max(held.start);
         let timeline = Timeline::of(&self.chain, start..records.end.max(start + 1));
-        let stretches = timeline.iter().chain(held.is_empty().then(Default::default));
-        stretches.map(|(from, it)| (from, self.labels.tags_under(self.chain.cell(), it))).collect()
+        timeline.iter().chain(held.is_empty().then(Default::default)).collect()
     }
 
     /// Why the copy may end before the chain does. It is an error if that is damage.

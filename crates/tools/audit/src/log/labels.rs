@@ -1,7 +1,7 @@
 //! The names that a plant gives to things which its chains know only by number.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use qgate_chain::Write;
 use qgate_config::Plant;
@@ -12,6 +12,7 @@ use super::limits::DayRules;
 use crate::TagCache;
 use crate::error::Error;
 use crate::search::{Entry, InForce};
+use crate::state::Wiring;
 
 /// A search keeps more days than this only while lines wait for them.
 const DAYS_MAX: usize = 8;
@@ -38,6 +39,7 @@ pub struct Day {
     /// Its files, unless the reader's own stand in for them.
     pub revision: Option<Revision>,
     rules: DayRules,
+    wirings: OnceLock<HashMap<String, Wiring>>,
 }
 
 /// The days that one round of a search has met, or has looked for in vain.
@@ -59,6 +61,12 @@ impl<'a> Labels<'a> {
         kept.or_else(|| Some(self.day(cell, in_force)?.tags.clone()))
     }
 
+    /// Today's files stand in for a revision that can't be had.
+    pub(crate) fn wiring_under(&self, cell: &str, in_force: InForce) -> Wiring {
+        let past = self.day(cell, in_force).and_then(|day| day.wirings().get(cell).cloned());
+        past.or_else(|| self.plant?.cell(cell).map(Wiring::of)).unwrap_or_default()
+    }
+
     fn day(&self, cell: &str, in_force: InForce) -> Option<Arc<Day>> {
         match self.past.filter(|_| in_force != InForce::Files) {
             Some((fetch, cache)) => cache.day(in_force.revision()?, |id| fetch(cell, id)),
@@ -69,7 +77,15 @@ impl<'a> Labels<'a> {
 
 impl Day {
     pub(crate) fn new(tags: Arc<Tags>, revision: Option<Revision>) -> Self {
-        Self { tags, revision, rules: DayRules::default() }
+        Self { tags, revision, ..Self::default() }
+    }
+
+    /// Those of its revision, by cell.
+    fn wirings(&self) -> &HashMap<String, Wiring> {
+        self.wirings.get_or_init(|| {
+            let cells = self.revision.iter().flat_map(Revision::plant).flat_map(|it| it.cells);
+            cells.map(|cell| (cell.name.clone(), Wiring::of(&cell))).collect()
+        })
     }
 
     /// The limit that a refused or reported write broke, in words.

@@ -12,6 +12,7 @@ use super::line::EventRow;
 use crate::error::{Error, unknown_name};
 use crate::inquiry::Inquiry;
 use crate::outline::Contents;
+use crate::search::may_be_one_unit;
 use crate::state::Calendar;
 
 /// A record's index and time.
@@ -133,11 +134,13 @@ impl Search<'_> {
     ) -> Result<(), Error> {
         let chain = self.calendar.chain();
         let units = tags.of(chain.cell(), &tag.controller).units_with(tag);
+        let is_own = |unit| units.includes(qgate_tags::Units::one(unit));
+        let is_alias = |unit| tag.unit.is_some_and(|own| may_be_one_unit(own, unit));
+        let may_reach = |unit| is_own(unit) || is_alias(unit);
         let reaches = |write: &Write<'_>| {
-            write.controller.eq_ignore_ascii_case(&tag.controller)
-                && units.includes(qgate_tags::Units::one(write.unit))
+            write.controller.eq_ignore_ascii_case(&tag.controller) && may_reach(write.unit)
         };
-        let mut words = self.words_before(records.start, tag)?;
+        let mut words = self.words_before(records.start, tag, may_reach)?;
         if self.holds_lot(tag, &words) {
             extent.get_or_insert(Extent(
                 (records.start, self.calendar.time_before(records.start)?),
@@ -162,8 +165,9 @@ impl Search<'_> {
                     && let Some(new) = changed(&write, tag, &words)
                 {
                     let (mark, is_on) = ((linked.index, write.time), self.holds_lot(tag, &new));
-                    // A doubtful write may begin a lot, but only a confirmed one ends it.
-                    if !is_on && !resolved.of(linked.index).is_confirmed(write.pdu) {
+                    // A doubtful write may begin a lot, but only one that surely reached the tag ends it.
+                    let is_confirmed = resolved.of(linked.index).is_confirmed(write.pdu);
+                    if !(is_on || is_confirmed && is_own(write.unit)) {
                         continue;
                     }
                     words = new;
@@ -180,22 +184,24 @@ impl Search<'_> {
     }
 
     /// What the tag's addresses last held before the record at `index`.
-    fn words_before(&self, index: u64, tag: &Tag) -> Result<Vec<Option<u32>>, Error> {
+    fn words_before(
+        &self,
+        index: u64,
+        tag: &Tag,
+        may_reach: impl Fn(u8) -> bool,
+    ) -> Result<Vec<Option<u32>>, Error> {
         let ledger = self.calendar.concluded(self.calendar.ledger_before(index)?)?;
         self.calendar.forget_runs();
         let devices =
             ledger.devices.iter().filter(|it| it.name.eq_ignore_ascii_case(&tag.controller));
         let mut words = vec![None; tag.span.count() as usize];
         for (at, slot) in devices.flat_map(|device| device.slots()) {
-            if at.table == tag.span.table
-                && tag.span.contains(at.number)
-                && tag.unit.is_none_or(|it| it == at.unit)
-            {
-                words[usize::from(at.number - tag.span.start)] =
-                    slot.held.as_ref().map(|it| it.bits.value);
+            if at.table == tag.span.table && tag.span.contains(at.number) && may_reach(at.unit) {
+                let word = &mut words[usize::from(at.number - tag.span.start)];
+                *word = slot.held.as_ref().map(|it| (it.last.index, it.bits.value)).max(*word);
             }
         }
-        Ok(words)
+        Ok(words.into_iter().map(|word| Some(word?.1)).collect())
     }
 
     fn holds_lot(&mut self, tag: &Tag, words: &[Option<u32>]) -> bool {

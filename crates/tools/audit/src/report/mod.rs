@@ -19,6 +19,7 @@ use qgate_chain::WallTime;
 use qgate_config::Plant;
 use serde::{Deserialize, Serialize};
 
+use self::line::EventRow;
 use self::page::Page;
 use self::survey::Survey;
 use crate::error::Error;
@@ -123,7 +124,8 @@ impl Question {
         }
         let lists = inquiry.lists_in(period.records.start.saturating_sub(1)..period.records.end);
         let mut survey = Survey::of(inquiry, &calendar, &period, &lists)?;
-        survey.events.extend(later_notes);
+        let is_listed = |note: &EventRow| period.times.contains(&note.time);
+        survey.events.extend(later_notes.into_iter().filter(|it| !is_listed(it)).collect());
         let archived_before = inquiry.chain.range().start;
         if archived_before > 0 && self.from.is_none() {
             survey.gaps.push(crate::search::Gap::Archived { archived_before });

@@ -93,8 +93,10 @@ impl Page<'_> {
         let changed = survey
             .tracks
             .iter()
-            .filter(|it| it.changes > 0 && it.point.tag.is_none_or(|tag| !tag.is_lot));
-        let (values, changes) = changed.fold((0, 0), |sums, it| (sums.0 + 1, sums.1 + it.changes));
+            .filter(|it| it.changes > it.possible && it.point.tag.is_none_or(|tag| !tag.is_lot));
+        let (values, changes) =
+            changed.fold((0, 0), |sums, it| (sums.0 + 1, sums.1 + it.changes - it.possible));
+        let shared = survey.tracks.iter().filter(|it| it.possible > 0).count() as u64;
         let undone = survey.undone.count + survey.counted;
         let (is_proved, verdict, proof) = self.verdict();
         html! {
@@ -109,6 +111,7 @@ impl Page<'_> {
                 dd {
                     @if changes == 0 { b { "No confirmed write changed a value." } }
                     @else { b { (count(changes, "change")) " to " (count(values, "value")) "." } }
+                    @if shared > 0 { " " b.warn { "Writes under another unit id or controller name may have changed " (count(shared, "value")) "." } }
                     @if survey.observed > 0 { " " b.warn { "Polls showed " (count(survey.observed, "change")) " that did not come through the gate." } }
                 }
                 dt { "Writes" }
@@ -116,6 +119,7 @@ impl Page<'_> {
                     (grouped(survey.writes + survey.counted)) " in all. "
                     @if undone + survey.doubtful.count == 0 { b.good { "None was dropped or is doubtful." } }
                     @else { b.warn { "Not carried out: " (grouped(undone)) ". Doubtful: " (grouped(survey.doubtful.count)) "." } }
+                    @if survey.of_other_times > 0 { " That leaves out " (count(survey.of_other_times, "drop")) " logged among these records, but dated outside this period." }
                 }
                 dt { "Records" }
                 dd { b.good[is_proved].warn[!is_proved] { (verdict) } " " (proof) }
@@ -195,7 +199,12 @@ impl Page<'_> {
                             (printable(&low.1.to_string())) " to " (printable(&point.words(&high.1)))
                         }
                     }
-                    td.number { (grouped(track.map_or(0, |it| it.changes))) @if has_doubt { small.warn { "or more" } } }
+                    @let (all, possible) = track.map_or((0, 0), |it| (it.changes, it.possible));
+                    td.number {
+                        (grouped(all - possible))
+                        @if possible > 0 { small.warn { "or " (grouped(all)) " or more" } }
+                        @else if has_doubt { small.warn { "or more" } }
+                    }
                 }
             }
         };
@@ -274,7 +283,8 @@ impl Page<'_> {
                 }
             }
         };
-        let rest = survey.tracks.iter().map(|it| it.changes).sum::<u64>() - changes.len() as u64;
+        let all = survey.changes.iter().map(|it| it.count).sum::<u64>() + survey.unlisted;
+        let rest = all - changes.len() as u64;
         let rest = (rest > 0).then(|| {
             let limit = format!("the first {CHANGES_LISTED_EACH} of each value at most");
             format!(

@@ -1,8 +1,9 @@
 //! Reads a period's records once, checks their links, and gathers all that a report says.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use qgate_chain::{Outcome, Record, Releases, Topic, WallTime, Write};
@@ -18,12 +19,11 @@ use crate::error::Error;
 use crate::inquiry::Inquiry;
 use crate::log::event_in_words;
 use crate::search::{Gap, Resolution, ends_old_values, holes_noted, releases_from};
+use crate::signers::SIGNATURES_WAIT;
 use crate::state::{
-    Bits, Calendar, Deed, Device, Ledger, Line, Moment, Point, PointId, Verdict, author,
+    Bits, Calendar, Deed, Device, Ledger, Line, Moment, Point, PointId, Verdict, Wiring, author,
 };
 
-/// Nodes sign once a second, and ask each other as often.
-const SIGNATURES_WAIT: Duration = Duration::from_secs(4);
 /// So that a heartbeat can't crowd the setpoints out of the list.
 pub(super) const CHANGES_LISTED_EACH: usize = 100;
 /// The tags have this many rows, and so have the other addresses.
@@ -40,10 +40,14 @@ pub(super) struct Survey<'a> {
     pub(super) places: BTreeMap<PointId, usize>,
     /// Those of tags, and those of other addresses.
     pub(super) changes: [Rows<ChangeRow>; 2],
+    /// The changes that came after their values had all the rows that each may have.
+    pub(super) unlisted: u64,
     pub(super) writes: u64,
     pub(super) undone: Rows<WriteRow>,
     /// Refused writes of which the chain has only the number.
     pub(super) counted: u64,
+    /// The drops among its records that belong to other periods.
+    pub(super) of_other_times: u64,
     pub(super) doubtful: Rows<WriteRow>,
     pub(super) events: Rows<EventRow>,
     pub(super) openings: Rows<Opening>,
@@ -67,6 +71,11 @@ struct Reader<'a, 'b> {
     tags: &'a Tags,
     /// The tracks that a write reaches.
     reached: HashMap<Target, Vec<(usize, Point<'a>)>>,
+    wiring: Wiring,
+    /// The same registers as those of a controller's unit may have these other places and units.
+    aliases: HashMap<(usize, u8), Vec<(usize, u8)>>,
+    /// The points that the last write has changed under its own controller and unit.
+    listed: Vec<Point<'a>>,
     /// The passed connections that are open, by the index of their record.
     passages: BTreeMap<u64, (WallTime, String)>,
     releases: Releases,
@@ -89,13 +98,15 @@ impl<'a> Survey<'a> {
             list.and_then(|(_, tags)| tags.as_deref()).unwrap_or(&NO_TAGS)
         };
         let lines = |moment: &Moment, tags| {
+            let day = (tags, &inquiry.wiring_before(moment.ledger.len));
             BTreeMap::from_iter(
-                Line::all(chain.cell(), moment, tags).into_iter().map(|it| (it.id(), it)),
+                Line::all(chain.cell(), moment, day).into_iter().map(|it| (it.id(), it)),
             )
         };
         let opening = Moment::before(calendar, records.start, times.start)?;
         let tags = tags_at(records.start.saturating_sub(1));
-        let mut reader = Reader::new(chain, period, (lines(&opening, tags), opening.ledger), tags);
+        let day = (tags, inquiry.wiring_before(records.start));
+        let mut reader = Reader::new(chain, period, (lines(&opening, tags), opening.ledger), day);
 
         calendar.forget_runs();
         let mut head = None;
@@ -108,12 +119,14 @@ impl<'a> Survey<'a> {
                 let record = linked.record();
                 if let Record::Revision(_) = record {
                     (reader.tags, reader.reached) = (tags_at(linked.index), HashMap::default());
+                    reader.wiring = inquiry.wiring_before(linked.index + 1);
+                    reader.aliases.clear();
                 }
                 reader.read(linked.index, &record, resolved.of(linked.index));
             }
         }
 
-        reader.read_late_drops(calendar)?;
+        reader.read_strays(calendar)?;
         let tags = reader.tags;
         let (mut survey, ledger) = reader.finish(chain);
         let closing = Moment::of_ledger(chain, calendar.concluded(ledger)?, times.end)?;
@@ -149,7 +162,7 @@ impl<'a, 'b> Reader<'a, 'b> {
         chain: &'b Chain,
         period: &'b Period,
         (opening, ledger): (BTreeMap<PointId, Line>, Ledger),
-        tags: &'a Tags,
+        (tags, wiring): (&'a Tags, Wiring),
     ) -> Self {
         let open = ledger.devices.iter().flat_map(|device| {
             let cause =
@@ -162,9 +175,11 @@ impl<'a, 'b> Reader<'a, 'b> {
             tracks: Vec::new(),
             places: BTreeMap::new(),
             changes: [(); 2].map(|()| Rows::with_room(CHANGES_LISTED)),
+            unlisted: 0,
             writes: 0,
             undone: Rows::with_room(ROWS_LISTED),
             counted: 0,
+            of_other_times: 0,
             doubtful: Rows::with_room(ROWS_LISTED),
             events: Rows::with_room(ROWS_LISTED),
             openings: Rows::with_room(ROWS_LISTED),
@@ -177,10 +192,23 @@ impl<'a, 'b> Reader<'a, 'b> {
             let points = Point::all(tags, chain.cell(), device).into_iter();
             points.filter(|it| it.tag.is_some()).for_each(|it| _ = survey.track(device, it));
         }
-        let (passages, releases, reached) =
-            (open.collect(), releases_from(chain, 0), HashMap::default());
+        let (passages, releases) = (open.collect(), releases_from(chain, 0));
+        let (reached, aliases, listed) = Default::default();
         let (cell, sent_at) = (chain.cell(), period.times.start);
-        Self { survey, cell, period, ledger, tags, reached, passages, releases, sent_at }
+        Self {
+            survey,
+            cell,
+            period,
+            ledger,
+            tags,
+            reached,
+            wiring,
+            aliases,
+            listed,
+            passages,
+            releases,
+            sent_at,
+        }
     }
 
     fn read(&mut self, index: u64, record: &Record<'_>, resolution: &Resolution) {
@@ -205,47 +233,58 @@ impl<'a, 'b> Reader<'a, 'b> {
             Record::Note { topic: Topic::LossAccepted, time, .. } => {
                 self.open(self.sent_at, time, LOST)
             }
-            Record::Refused { count, .. } => self.survey.counted += count,
             _ => {}
         }
-        if EventRow::is_for(record) {
-            self.survey.events.push(|| EventRow::of(index, record));
+        match *record {
+            Record::Refused { count, .. } if !self.is_of_its_time(record) => {
+                self.survey.of_other_times += count;
+            }
+            _ => self.list_event(index, record),
         }
         self.survey.has_break |= ends_old_values(record);
         self.ledger.apply(record);
     }
 
-    /// A node without a quorum logs what it refused only later, perhaps after the period's records.
-    fn read_late_drops(&mut self, calendar: &Calendar) -> Result<(), Error> {
-        let (end, times) =
-            (self.period.records.end, self.period.times.start..=self.period.times.end);
-        for run in calendar.runs_in(&times).filter(|run| run + BLOCK_RECORDS > end) {
+    /// Reads what is of the period's time but lies outside its records, which only say where its
+    /// forwarded writes are. A node without a quorum, for one, logs its refusals when it returns.
+    fn read_strays(&mut self, calendar: &Calendar) -> Result<(), Error> {
+        let Period { records, times, .. } = self.period;
+        let is_outside = |run: &u64| *run < records.start || run + BLOCK_RECORDS > records.end;
+        for run in calendar.runs_in(&(times.start..=times.end)).filter(is_outside) {
             let (run, resolved) = calendar.resolved(run)?;
-            for linked in run.iter().filter(|linked| linked.index >= end) {
-                match linked.record() {
-                    Record::Write(write) if times.contains(&write.time) => {
-                        let resolution = resolved.of(linked.index);
-                        if matches!(resolution.outcome, Some(Outcome::Dropped(_))) {
-                            let names = (self.cell, self.tags);
-                            self.survey.writes += 1;
-                            self.survey
-                                .undone
-                                .push(|| WriteRow::of(linked.index, &write, resolution, names));
-                        }
+            for linked in run.iter().filter(|linked| !records.contains(&linked.index)) {
+                let (record, resolution) = (linked.record(), resolved.of(linked.index));
+                match record {
+                    _ if !self.is_of_its_time(&record) => {}
+                    Record::Write(write) if is_dropped(resolution) => {
+                        self.list_write(linked.index, &write, resolution);
                     }
-                    Record::Refused { time, until, count, .. }
-                        if time <= *times.end() && *times.start() <= until =>
-                    {
-                        self.survey.counted += count;
-                    }
-                    _ => {}
+                    _ => self.list_event(linked.index, &record),
                 }
             }
         }
         Ok(())
     }
 
-    fn read_write(&mut self, index: u64, write: &Write<'_>, resolution: &Resolution) {
+    fn is_of_its_time(&self, record: &Record<'_>) -> bool {
+        let times = &self.period.times;
+        match *record {
+            Record::Refused { time, until, .. } => time < times.end && times.start <= until,
+            Record::Write(write) => (times.start..=times.end).contains(&write.time),
+            _ => record.time().is_some_and(|time| times.contains(&time)),
+        }
+    }
+
+    fn list_event(&mut self, index: u64, record: &Record<'_>) {
+        if let Record::Refused { count, .. } = record {
+            self.survey.counted += count;
+        }
+        if EventRow::is_for(record) {
+            self.survey.events.push(|| EventRow::of(index, record));
+        }
+    }
+
+    fn list_write(&mut self, index: u64, write: &Write<'_>, resolution: &Resolution) -> Verdict {
         let (survey, verdict) = (&mut self.survey, Verdict::of(write.pdu, resolution));
         let row = || WriteRow::of(index, write, resolution, (self.cell, self.tags));
         let is_unknown = verdict != Verdict::Nothing && Span::changed_by(write.pdu).is_none();
@@ -257,10 +296,19 @@ impl<'a, 'b> Reader<'a, 'b> {
                 if !is_unknown && resolution.late.is_none() && !write.version.is_denied() => {}
             _ => survey.doubtful.push(row),
         }
+        verdict
+    }
+
+    fn read_write(&mut self, index: u64, write: &Write<'_>, resolution: &Resolution) {
+        let apply = |ledger: &mut Ledger| ledger.apply_settled(write, resolution.outcome.clone());
+        if is_dropped(resolution) && !self.is_of_its_time(&Record::Write(*write)) {
+            self.survey.of_other_times += 1;
+            return apply(&mut self.ledger);
+        }
+        let verdict = self.list_write(index, write, resolution);
         if matches!(resolution.outcome, Some(Outcome::Forwarded { .. })) {
             self.sent_at = write.time;
         }
-        let apply = |ledger: &mut Ledger| ledger.apply_settled(write, resolution.outcome.clone());
         match qgate_modbus::Write::decode(write.pdu).filter(|_| verdict != Verdict::Nothing) {
             Some(effect) => {
                 let place = self.ledger.place_of(write.controller);
@@ -276,45 +324,28 @@ impl<'a, 'b> Reader<'a, 'b> {
             (&mut self.survey, &mut self.ledger, target);
         let (device, index) = (&ledger.devices[place], ledger.len);
         let reached = self.reached.entry(target).or_insert_with(|| {
+            if !device.units().any(|it| it == unit) {
+                self.aliases.clear();
+            }
             let points = Point::within(self.tags, (self.cell, &device.name, unit), span, is_wide);
             points.into_iter().filter_map(|it| Some((survey.track(device, it)?, it))).collect()
         });
         apply(ledger);
-        let device = &ledger.devices[place];
+        let (devices, device) = (&ledger.devices, &ledger.devices[place]);
+        let step = |number, point| Step { number, point, span, index, verdict, device, unit };
+        self.listed.clear();
         for &(number, point) in &*reached {
-            let track = &mut survey.tracks[number];
-            let slots = || point.addresses().filter_map(|at| device.slot(at));
-            if verdict != Verdict::Done {
-                track.has_doubt |= slots().any(|slot| slot.rival_for(point.mask()).is_some());
-                continue;
-            }
-            let mut causes = slots().filter_map(|slot| slot.held.as_ref()).map(|held| &held.since);
-            let Some(cause) = causes.find(|it| it.index == index) else { continue };
-            if words_of(device, point).eq(track.words.iter().copied()) {
-                // Unless another bit of its register changed, the write ended a doubt.
-                track.has_doubt |= point.mask() == u32::MAX;
-                continue;
-            }
-            let is_listed = track.listed < CHANGES_LISTED_EACH;
-            let old = is_listed.then(|| track.reading()).flatten().map(|it| track.point.words(&it));
-            track.words.clear();
-            track.words.extend(words_of(device, point));
-            (track.point, track.has_doubt) = (point, track.has_doubt || cause.station.is_none());
-            track.count_change(step_of(cause.time, &self.period.times));
-            if is_listed {
-                track.listed += 1;
-                survey.changes[usize::from(point.tag.is_none())].push(|| {
-                    let new =
-                        track.reading().map_or("partly written".into(), |it| point.words(&it));
-                    ChangeRow {
-                        index,
-                        time: cause.time,
-                        track: number,
-                        old,
-                        new,
-                        by: author(cause),
-                    }
-                });
+            self.listed.extend(survey.take(step(number, point), &self.period.times, &[]));
+        }
+        let aliases = || self.wiring.aliases(devices, (&device.name, unit)).collect();
+        for &(place, unit) in &*self.aliases.entry((place, unit)).or_insert_with(aliases) {
+            let other = &devices[place];
+            for point in Point::within(self.tags, (self.cell, &other.name, unit), span, is_wide) {
+                if point.addresses().any(|at| other.slot(at).is_some())
+                    && let Some(number) = survey.track(other, point)
+                {
+                    survey.take(step(number, point), &self.period.times, &self.listed);
+                }
             }
         }
     }
@@ -361,7 +392,85 @@ impl<'a, 'b> Reader<'a, 'b> {
 
 const LOST: &str = "an operator accepted that records of this time may be lost";
 
+fn is_dropped(resolution: &Resolution) -> bool {
+    matches!(resolution.outcome, Some(Outcome::Dropped(_)))
+}
+
+/// A record that a ledger has just taken in, and a track that it may reach.
+#[derive(Clone, Copy)]
+struct Step<'a, 'b> {
+    number: usize,
+    point: Point<'a>,
+    /// These are the record's, and the track may have another controller or unit.
+    device: &'b Device,
+    unit: u8,
+    span: Span,
+    index: u64,
+    verdict: Verdict,
+}
+
 impl<'a> Survey<'a> {
+    /// Moves a track on, and returns its point if that certainly changed. A change gets no second
+    /// row under a name that is `listed` already.
+    fn take(
+        &mut self,
+        Step { number, point, device, unit, span, index, verdict }: Step<'a, '_>,
+        times: &Range<WallTime>,
+        listed: &[Point<'_>],
+    ) -> Option<Point<'a>> {
+        let track = &mut self.tracks[number];
+        let is_own = point.unit == unit && track.controller == device.name;
+        let written = Point { unit, ..point };
+        let slots = || written.addresses().filter_map(|at| device.slot(at));
+        if verdict != Verdict::Done {
+            track.has_doubt |= !is_own || slots().any(|it| it.rival_for(point.mask()).is_some());
+            return None;
+        }
+        let held = || slots().filter_map(|slot| slot.held.as_ref());
+        let is_certain = is_own && held().any(|it| it.since.index == index);
+        if is_own && !is_certain && !track.is_shared {
+            return None;
+        }
+        let cause = held().map(|it| &it.last).find(|it| it.index == index)?;
+        let words = || {
+            let all = written.addresses().zip(words_of(device, written)).enumerate();
+            all.map(|(place, (at, new))| {
+                match is_own && !track.is_shared || span.contains(at.number) {
+                    true => new,
+                    false => track.words.get(place).copied().flatten(),
+                }
+            })
+        };
+        if words().eq(track.words.iter().copied()) {
+            // Unless another bit of its register changed, the write ended a doubt.
+            track.has_doubt |= is_certain && point.mask() == u32::MAX;
+            return None;
+        }
+        let words = Vec::from_iter(words());
+        let is_named = |it: &Point<'_>| point.tag.is_none() || it.name() == point.name();
+        let is_listed = track.listed < CHANGES_LISTED_EACH && !listed.iter().any(is_named);
+        let old = is_listed.then(|| track.reading()).flatten().map(|it| track.point.words(&it));
+        (track.words, track.point) = (words, point);
+        track.is_shared |= !is_own;
+        track.has_doubt |= !is_certain || cause.station.is_none();
+        track.possible += u64::from(!is_certain);
+        track.count_change(step_of(cause.time, times));
+        if is_listed {
+            track.listed += 1;
+            self.changes[usize::from(point.tag.is_none())].push(|| {
+                let new = track.reading().map_or("partly written".into(), |it| point.words(&it));
+                let mut by = author(cause);
+                if !is_own {
+                    by += &format!(", if unit {unit} of {} is this device", device.name);
+                }
+                ChangeRow { index, time: cause.time, track: number, old, new, by }
+            });
+        } else {
+            self.unlisted += u64::from(!listed.iter().any(is_named));
+        }
+        is_certain.then_some(point)
+    }
+
     /// The number of a point's track, which begins with what `device` holds now.
     fn track(&mut self, device: &Device, point: Point<'a>) -> Option<usize> {
         let id = point.id(&device.name);

@@ -16,7 +16,11 @@ pub(super) struct Track<'a> {
     /// What each of its addresses last held, as far as that is its own.
     pub(super) words: Vec<Option<Bits>>,
     pub(super) changes: u64,
-    /// How many of those the list has.
+    /// Those among them that count only if another unit id or controller reaches its device.
+    pub(super) possible: u64,
+    /// A write under such another id or name has changed its words.
+    pub(super) is_shared: bool,
+    /// How many changes the list has.
     pub(super) listed: usize,
     /// Something but a confirmed write may have changed it in the period.
     pub(super) has_doubt: bool,
@@ -38,10 +42,22 @@ pub(super) struct Step {
 
 impl<'a> Track<'a> {
     pub(super) fn new(controller: &str, point: Point<'a>, words: Vec<Option<Bits>>) -> Self {
-        let (changes, listed, has_doubt, opening, extremes, steps) = Default::default();
+        let (changes, possible, is_shared, listed, has_doubt) = Default::default();
+        let (opening, extremes, steps) = Default::default();
         let controller = controller.to_owned();
-        let mut track =
-            Self { controller, point, words, changes, listed, has_doubt, opening, extremes, steps };
+        let mut track = Self {
+            controller,
+            point,
+            words,
+            changes,
+            possible,
+            is_shared,
+            listed,
+            has_doubt,
+            opening,
+            extremes,
+            steps,
+        };
         track.opening = track.note_extremes();
         track
     }

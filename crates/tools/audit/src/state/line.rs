@@ -13,6 +13,7 @@ use super::doubt::Doubt;
 use super::moment::{Moment, Reason};
 use super::point::{Point, PointId};
 use super::slot::{Cause, Station};
+use super::wiring::Wiring;
 use crate::log::{Utc, csv_row, printable, spreadsheet_text};
 
 /// What `qgate state` says of a [`Point`]. `docs/reports.md` explains the fields.
@@ -51,19 +52,25 @@ impl Line {
     pub(super) const COLUMNS: &'static str = "cell,controller,unit,table,address,tag,value,units,since,index,by,uncertain,last_confirmed";
 
     /// One for each point that a command may have set, by controller and address.
-    pub(crate) fn all(cell: &str, moment: &Moment, tags: &Tags) -> Vec<Self> {
+    pub(crate) fn all(cell: &str, moment: &Moment, (tags, wiring): (&Tags, &Wiring)) -> Vec<Self> {
         let mut devices = Vec::from_iter(&moment.ledger.devices);
         devices.sort_by_key(|device| &device.name);
         let lines_of = |device: &Device| {
             let points = Point::all(tags, cell, device);
-            Vec::from_iter(points.iter().map(|point| Self::of(cell, moment, device, point)))
+            Vec::from_iter(points.iter().map(|it| Self::of(cell, (moment, wiring), device, it)))
         };
         devices.into_iter().flat_map(lines_of).collect()
     }
 
-    fn of(cell: &str, moment: &Moment, device: &Device, point: &Point<'_>) -> Self {
-        let found =
-            Vec::from_iter(point.addresses().map(|at| moment.find(device, at, point.mask())));
+    fn of(
+        cell: &str,
+        (moment, wiring): (&Moment, &Wiring),
+        device: &Device,
+        point: &Point<'_>,
+    ) -> Self {
+        let found = Vec::from_iter(
+            point.addresses().map(|at| moment.find((device, wiring), at, point.mask())),
+        );
         let held = || found.iter().filter_map(|it| it.as_ref()?.held);
         let reading = point.read(|at| Some(found[usize::from(at - point.span.start)]?.held?.0));
         let since = held().map(|it| it.1).max_by_key(|it| it.index);

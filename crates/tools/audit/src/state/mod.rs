@@ -12,6 +12,7 @@ mod line;
 mod moment;
 mod point;
 mod slot;
+mod wiring;
 
 use std::io::{self, Read, Write};
 
@@ -30,6 +31,7 @@ use qgate_history::BLOCK_RECORDS;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 pub(crate) use slot::Bits;
+pub(crate) use wiring::Wiring;
 
 use crate::error::{Error, unknown_name};
 use crate::inquiry::{self, Chains, Inquiry, Owed};
@@ -253,7 +255,8 @@ impl Question {
         let len = moment.ledger.len;
         let tags = inquiry.lists_in(len.saturating_sub(1)..len).pop().and_then(|(_, tags)| tags);
         gaps.extend(tags.is_none().then_some(Gap::TagsMissing));
-        let mut lines = Line::all(inquiry.chain.cell(), &moment, &tags.unwrap_or_default());
+        let day = (&*tags.unwrap_or_default(), &inquiry.wiring_before(len));
+        let mut lines = Line::all(inquiry.chain.cell(), &moment, day);
         lines.retain(|line| {
             self.controller
                 .as_ref()

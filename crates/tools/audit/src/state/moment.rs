@@ -12,6 +12,7 @@ use super::device::{Address, Device};
 use super::doubt::Doubt;
 use super::ledger::Ledger;
 use super::slot::{Bits, Cause, Slot};
+use super::wiring::Wiring;
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::log::Utc;
@@ -102,7 +103,7 @@ impl Moment {
     /// What is known of the bits in `mask` at an address, unless no command may have set it.
     pub(crate) fn find<'a>(
         &'a self,
-        device: &'a Device,
+        (device, wiring): (&'a Device, &Wiring),
         at: Address,
         mask: u32,
     ) -> Option<Finding<'a>> {
@@ -116,20 +117,29 @@ impl Moment {
         let changes = |bits| held.bits.are_changed_by(bits, mask);
         let rival = slot.rival_for(mask);
 
-        let others = device.units().filter(|&it| it != at.unit && may_be_one_unit(it, at.unit));
-        let mut alias = None;
-        for (cause, bits) in
-            others.filter_map(|unit| device.slot(Address { unit, ..at })).flat_map(deeds)
-        {
-            if cause.index > basis.index && (changes(bits) || self.may_precede(cause)) {
-                alias = Some(of(Doubt::OtherUnit, cause));
-            } else if cause.index > since.index && changes(bits) {
-                since = &held.last;
+        let (devices, mut alias) = (&self.ledger.devices, None);
+        for (place, unit) in wiring.aliases(devices, (&device.name, at.unit)) {
+            let other = &devices[place];
+            for (cause, bits) in other.slot(Address { unit, ..at }).into_iter().flat_map(deeds) {
+                // Only the writes to one controller arrive in chain order.
+                let may_follow = cause.index > basis.index
+                    || other.name != device.name && cause.arrived_by() > basis.time;
+                if may_follow && (changes(bits) || self.may_precede(cause)) {
+                    alias = Some(of(Doubt::OtherUnit, cause));
+                } else if cause.index > since.index && changes(bits) {
+                    since = &held.last;
+                }
             }
         }
 
-        let last_break = device.last_break(&self.ledger.breaks, at.unit);
-        let passage = device.passages.first_key_value().map(|(&index, &time)| (index, time));
+        let on_host = || devices.iter().filter(|it| wiring.share_host(&device.name, &it.name));
+        let breaks = on_host().filter_map(|it| match wiring.share_device(&device.name, &it.name) {
+            true => it.last_break(&self.ledger.breaks, at.unit),
+            false => it.breaks.iter().find(|it| it.doubt == Doubt::Passed).copied(),
+        });
+        let last_break = breaks.max_by_key(|it| it.index);
+        let passage = on_host().filter_map(|it| it.passages.first_key_value()).min();
+        let passage = passage.map(|(&index, &time)| (index, time));
         let is_seen = |(controller, unit, span, _): &&(String, u8, Span, Reason)| {
             *controller == device.name
                 && may_be_one_unit(*unit, at.unit)
