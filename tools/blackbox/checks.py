@@ -5,10 +5,11 @@ import json
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from itertools import combinations, pairwise
+from itertools import combinations, pairwise, zip_longest
+from math import inf
 
 from . import wire
-from .keeper import STOPS
+from .keeper import DECLARE_WITHIN, STOPS
 from .layout import ALLOWED
 from .outages import outages
 from .record import Json, Receipt, Request
@@ -22,6 +23,7 @@ ACK_DELAY = 0.05
 # The controllers' `timeout_ms`, in seconds.
 TIMEOUT = 1.0
 LAPSED = 20
+RECEIPTS = set(range(16, LAPSED + 1))
 # A gate that dropped every write would keep all the other promises.
 CALM_LOSS = 0.01
 
@@ -164,20 +166,25 @@ def links_hold(trace: Trace) -> Findings:
 def one_chain(trace: Trace) -> Findings:
     """The nodes are killed one after the other at the end, so the last two may take over.
 
-    A leader also logs a lapse a minute after its write.
+    The new leader then logs again any receipt that a node copied without reading it. A leader also
+    logs a lapse a minute after its write.
     """
+    last_write = max((logged.index for logged in trace.record.log), default=0)
     for copies in (trace.record.raw, trace.record.jsonl):
         for one, other in combinations(copies, 2):
             short, long = sorted((copies[one], copies[other]), key=len)
-            extra = [line for line in long[len(short) :] if not may_end_a_run(json.loads(line))]
+            kinds = (json.loads(line) for line in long[last_write:] if '"term"' in line)
+            takeover = min((it["index"] for it in kinds if it.get("kind") == "term"), default=inf)
+            extra = [it for it in long[len(short) :] if not may_end_a_run(json.loads(it), takeover)]
             if extra or long[: len(short)] != short:
-                yield f"{one} and {other} differ; the longer has {len(extra)} lines more"
+                yield f"{one} and {other} differ; the longer has {len(extra)} lines more: {extra[:1]}"
 
 
-def may_end_a_run(line: Json) -> bool:
+def may_end_a_run(line: Json, takeover: float) -> bool:
     if line.get("kind") == "outcomes":
         # Each statement of receipts has an index, its code and four more bytes.
-        return set(bytes.fromhex(line["body"])[9::13]) == {LAPSED}
+        codes = set(bytes.fromhex(line["body"])[9::13])
+        return codes == {LAPSED} or (line["index"] > takeover and codes <= RECEIPTS)
     return line.get("kind") in ("term", "address")
 
 
@@ -477,6 +484,11 @@ def the_others_write_on(trace: Trace) -> Findings:
             yield str(outage)
 
 
+@timed
+def one_try_declares_a_node_lost(trace: Trace) -> Findings:
+    yield from (str(e) for e in trace.record.events if e["event"] == "declare-lost" and e["code"])
+
+
 @check
 def the_plant_ends_healthy(trace: Trace) -> Findings:
     record = trace.record
@@ -484,9 +496,11 @@ def the_plant_ends_healthy(trace: Trace) -> Findings:
         yield f"verify: {record.verify}"
     statuses = {event["node"]: event for event in record.events if event["event"] == "status"}
     yield from (str(last) for last in statuses.values() if last["code"] != 0)
-    for event in record.events:
-        failed = event["event"] == "declare-lost" and event["code"] != 0
-        if failed or event["event"] == "died":
+    yield from (str(event) for event in record.events if event["event"] in ("died", "woken"))
+    tries = [event for event in record.events if event["event"] == "declare-lost"]
+    for event, following in zip_longest(tries, tries[1:]):
+        is_last = not following or following["began"] > event["time"] + DECLARE_WITHIN
+        if event["code"] != 0 and is_last:
             yield str(event)
     end = record.requests[-1].time
     last = [r for r in record.requests if r.time > end - 2]

@@ -16,6 +16,8 @@ from pathlib import Path
 from .layout import NODE_NAMES, Fault, read_plant
 
 STOPS = ("kill", "restart", "reboot", "wipe", "save", "rollback", "rollback-reboot")
+# On a stalled machine a survivor can take the other for lost too, and the command says to try again.
+DECLARE_WITHIN = 3
 
 
 def sleep_until(when: float) -> None:
@@ -45,11 +47,12 @@ class Events:
         yield
         self.note("span", began=began, kind=kind, nodes=nodes)
 
-    def ask(self, *line: str | Path, cell: str | None = None, event: str = "") -> None:
+    def ask(self, *line: str | Path, cell: str | None = None, event: str = "") -> bool:
         began, where = time.time(), ["--cell", cell] if cell else []
         done = subprocess.run([*line, *where], capture_output=True, text=True, check=False)
         result = {"code": done.returncode, "out": done.stdout, "error": done.stderr}
         self.note(event or str(line[1]), began=began, cell=cell, **result)
+        return done.returncode == 0
 
 
 def operate(qgate: Path, plant: Path, schedule: list[Fault], start: float, out: Path) -> None:
@@ -87,8 +90,7 @@ class Keeper:
                 survivors = [name for name in NODE_NAMES if name not in fault.nodes]
                 if fault.kind == "declare-lost" and self.node == survivors[0]:
                     sleep_until(start + fault.at)
-                    # Nothing vouches for a rebooted survivor. The checks still allow no loss.
-                    self.ask("declare-lost", self.plant, "--node", fault.nodes[0], "--accept-loss")
+                    self.declare_lost(fault.nodes[0], start + fault.at + DECLARE_WITHIN)
                 elif self.node in fault.nodes and fault.kind in ("pause", "starve", *STOPS):
                     sleep_until(start + fault.at)
                     self.inflict(fault, start + fault.at + fault.seconds)
@@ -123,6 +125,29 @@ class Keeper:
         self.process.send_signal(how)
         self.process.wait()
 
+    def declare_lost(self, node: str, until: float) -> None:
+        # Nothing vouches for a rebooted survivor. The checks still allow no loss.
+        order = self.plant, "--node", node, "--accept-loss"
+        while not self.ask("declare-lost", *order) and time.time() < until:
+            time.sleep(0.1)
+
+    def pause(self, until: float) -> None:
+        began = time.time()
+        self.process.send_signal(signal.SIGSTOP)
+        # One thread gets the signal, and the others run on until it has had a core.
+        self.has_changed(os.WSTOPPED | os.WEXITED)
+        self.note("down", kind="pause", began=began)
+        sleep_until(until)
+        self.note("up")
+        if self.has_changed(os.WCONTINUED | os.WNOHANG):
+            self.note("woken", by="a SIGCONT from outside this run, which is void")
+        self.process.send_signal(signal.SIGCONT)
+
+    def has_changed(self, how: int) -> bool:
+        """Asks `waitid` about the node, and leaves the reaping to `Popen`."""
+        is_reaped = self.process.returncode is not None
+        return not is_reaped and bool(os.waitid(os.P_PID, self.process.pid, how | os.WNOWAIT))
+
     def inflict(self, fault: Fault, until: float) -> None:
         if fault.kind == "starve":
             while time.time() < until:
@@ -132,14 +157,11 @@ class Keeper:
                 time.sleep(0.0003)
             return
         if fault.kind == "pause":
-            self.process.send_signal(signal.SIGSTOP)
-            self.note("down", kind=fault.kind)
-            sleep_until(until)
-            self.note("up")
-            self.process.send_signal(signal.SIGCONT)
+            self.pause(until)
             return
+        began = time.time()
         self.stop(signal.SIGTERM if fault.kind == "restart" else signal.SIGKILL)
-        self.note("down", kind=fault.kind)
+        self.note("down", kind=fault.kind, began=began)
         saved = self.data.with_suffix(".saved")
         with self.folder:
             if fault.kind in ("reboot", "wipe", "rollback-reboot"):
@@ -153,8 +175,8 @@ class Keeper:
         sleep_until(until)
         self.launch()
 
-    def ask(self, command: str, *arguments: str | Path, cell: str | None = None) -> None:
-        Events(self.out, self.node).ask(self.qgate, command, *arguments, cell=cell)
+    def ask(self, command: str, *arguments: str | Path, cell: str | None = None) -> bool:
+        return Events(self.out, self.node).ask(self.qgate, command, *arguments, cell=cell)
 
     def watch(self, start: float, until: float) -> None:
         """Notes the newest record that the node calls committed, which must never go away."""

@@ -2,13 +2,18 @@
 
 import hashlib
 import json
+import signal
 import struct
+import subprocess
+import tempfile
 import unittest
 from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
+from unittest import mock
 
-from . import checks, passages, service, wire
+from . import checks, keeper, passages, service, wire
 from .layout import LIMITED, NODE_NAMES, Controller, Fault
 from .packets import Packets, Sighting, align_clocks, writes_in
 from .record import Logged, Receipt, Record, Request
@@ -59,10 +64,11 @@ def drop(record: Record, first: int, count: int) -> None:
     del record.receipts[first : first + count]
 
 
-def fail(record: Record, kind: str, nodes: str, at: float, seconds: float) -> None:
+def fail(record: Record, kind: str, nodes: str, at: float, seconds: float, lag: float = 0) -> None:
     record.schedule.append(Fault(at, kind, tuple(nodes), seconds))
     for node in nodes if kind in ("pause", "kill") else "":
-        record.events.append({"time": START + at, "node": node, "event": "down", "kind": kind})
+        times = {"began": START + at, "time": START + at + lag}
+        record.events.append({**times, "node": node, "event": "down", "kind": kind})
         record.events.append({"time": START + at + seconds, "node": node, "event": "up"})
 
 
@@ -213,6 +219,20 @@ def forgotten_refusal(record: Record, kind: str, node: str, at: float = 2.6) -> 
 def uncounted_write(record: Record) -> None:
     del record.log[0], record.receipts[0]
     record.requests[0].answer = None
+
+
+def end_with(record: Record, code: int, takeover: bool) -> None:
+    """Only `b` has the last statement, which may follow a takeover."""
+    if takeover:
+        append(record, "term", b"b")
+    append(record, "outcomes", struct.pack(">BQBI", 3, 1, code, 0))
+    del record.raw["a"][-1], record.raw["c"][-1]
+
+
+def declare(*codes: int) -> Spoiler:
+    times = {"began": START, "time": START}
+    tries = [{**times, "node": "a", "event": "declare-lost", "code": code} for code in codes]
+    return lambda record: record.events.extend(tries)
 
 
 def capture(record: Record) -> None:
@@ -396,6 +416,16 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (checks.the_others_write_on, [lambda r: outage(r, "cut-all", "a", 1.06), with_source_address]),
     (passages.late_writes_are_marked, [*LATE, lambda r: fail(r, "pause", "a", 0.4, 1)]),
     (checks.the_plant_ends_healthy, [lambda r: drop(r, 40, 110)]),
+    (checks.the_plant_ends_healthy, [declare(1, 1)]),
+    (checks.the_plant_ends_healthy, [lambda r: r.events.append({"event": "woken"})]),
+    (checks.one_try_declares_a_node_lost, [declare(1, 0)]),
+    (checks.one_chain, [lambda r: end_with(r, 18, takeover=False)]),
+    (checks.one_chain, [lambda r: end_with(r, 2, takeover=True)]),
+    (checks.no_quorum_no_writes, [lambda r: fail(r, "pause", "bc", 1, 1, lag=0.5)]),
+    (
+        checks.a_healthy_cell_logs_every_frame,
+        [uncounted_write, lambda r: fail(r, "kill", "a", 5, 4, lag=3)],
+    ),
 ]
 
 
@@ -422,6 +452,16 @@ class EachCheck(unittest.TestCase):
     def test_a_controller_that_a_cut_off_leader_was_writing_to_may_wait(self) -> None:
         check = checks.the_others_write_on
         self.assertEqual(findings(check, lambda r: outage(r, "cut-all", "a", 1.06)), [])
+
+    def test_a_last_leader_may_log_a_receipt_again(self) -> None:
+        self.assertEqual(findings(checks.one_chain, lambda r: end_with(r, 18, takeover=True)), [])
+
+    def test_a_declaration_may_take_a_second_try(self) -> None:
+        self.assertEqual(findings(checks.the_plant_ends_healthy, declare(1, 0)), [])
+
+    def test_a_node_that_is_slow_to_exit_logs_nothing_after_its_kill(self) -> None:
+        changes = uncounted_write, lambda r: fail(r, "kill", "a", 1, 4, lag=3)
+        self.assertEqual(findings(checks.a_healthy_cell_logs_every_frame, *changes), [])
 
     def test_a_repeat_after_a_short_pause_may_be_carried_out(self) -> None:
         check = checks.a_resend_after_a_crash_is_not_carried_out
@@ -499,6 +539,29 @@ class EachCheck(unittest.TestCase):
     def test_a_refusal_may_outlast_a_flood_by_three_deadlines(self) -> None:
         check = service.refusals_end_with_their_cause
         self.assertEqual(findings(check, lambda r: refuse_after_a_flood(r, 1.1)), [])
+
+
+class Pauses(unittest.TestCase):
+    def events(self, meanwhile: Callable[[subprocess.Popen[bytes]], None]) -> list[str]:
+        with tempfile.TemporaryDirectory() as name, subprocess.Popen(["sleep", "60"]) as process:
+            out = Path(name)
+            node = keeper.Keeper(out, out, "a", out, out, out, [])
+            node.process = process
+            try:
+                with mock.patch.object(keeper, "sleep_until", lambda _: meanwhile(process)):
+                    node.pause(0)
+            finally:
+                process.kill()
+            return [json.loads(it)["event"] for it in (out / "a.events").read_text().splitlines()]
+
+    def test_a_pause_is_noted_once_the_node_has_stopped(self) -> None:
+        def is_stopped(process: subprocess.Popen[bytes]) -> None:
+            self.assertIn("(sleep) T ", Path(f"/proc/{process.pid}/stat").read_text())
+
+        self.assertEqual(self.events(is_stopped), ["down", "up"])
+
+    def test_a_pause_that_something_else_ends_is_reported(self) -> None:
+        self.assertIn("woken", self.events(lambda process: process.send_signal(signal.SIGCONT)))
 
 
 def segment(sequence: int, payload: bytes, flags: int = 0) -> bytes:

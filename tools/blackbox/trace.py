@@ -149,8 +149,17 @@ class Trace:
 
     def may_lose_count(self, request: Request) -> bool:
         """Whether its node stopped so soon that a busy one may not have logged or counted it."""
-        stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
-        return any(request.time < down < self.read_by(request) + RECOVERY for down in stops)
+        stops = (it for it in self.outages(request.node) if it[2] != "pause")
+        return any(
+            request.time < down and self.signalled(down) < self.read_by(request) + RECOVERY
+            for down, _, _ in stops
+        )
+
+    def signalled(self, down: float) -> float:
+        """When the outage that was certain at `down` may have begun. A stalled disk delays an exit."""
+        return min(
+            (e["began"] for e in self.changes if "kind" in e and e["time"] == down), default=down
+        )
 
     def was_answered(self, journey: Journey) -> bool:
         """Whether a write's only frame got the controller's answer."""
@@ -167,7 +176,7 @@ class Trace:
         if not request or not self.was_answered(journey) or request.node not in NODE_NAMES:
             return False
         stops = (down for down, _, kind in self.outages(request.node) if kind != "pause")
-        later = (down - SCHEDULE_SLACK for down in stops if down > request.time)
+        later = (self.signalled(down) - SCHEDULE_SLACK for down in stops if down > request.time)
         until = min(later, default=self.record.requests[-1].time)
         moments = range(ceil(request.answered + RECOVERY), floor(until))
         return any(map(self.calm, moments))
