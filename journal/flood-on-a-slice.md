@@ -15,3 +15,8 @@ with Zipf 0.3 and controllers that take 32 requests at once. The gates run in tu
 The slice passes if qgate's share of missed writes, and its share of unanswered polls, are each under 0.01% above the model's, summed over those runs. Only then does the whole plant run, once, with faults and the checker.
 
 The first cluster also runs a build with switches and a trace of each write, to say where a missed write spent its time.
+
+## The second question
+
+The first cluster's trace showed writes that wait 3 ms for polls, and controllers that get no write for up to 700 ms after a stall of 30 ms, each time after a reset.
+Which rule resets those connections, and what is left without it? The stalls come from the machines' host, so the same slice must answer that.
