@@ -58,7 +58,7 @@ workspace's own crates first.
 - `TCP_RTO_MIN_US` refuses less than two ticks, so 8 ms fails where `HZ` is 100. The code copes.
 - Without the fence, a node relies on TCP waiting 200 ms. A route or a sysctl can shorten that.
 
-Both are now in [the fence's page](../docs/fence.md).
+Both are now in [the fence's page](../docs/internals/fence.md).
 
 ### A socket on `::` need not take IPv4
 It follows `net.ipv6.bindv6only` unless `IPV6_V6ONLY` is set. Trial: a node with an IPv6 `host` took an

@@ -173,7 +173,7 @@ are from commit d13e8dd. The examples `load` and `long_history` measured the las
 
 The whole plant, with 380 cells, 1,140 replicas and 1,520 controllers, ran on 305 two-core virtual machines at commit 27f0bb6.
 Each of 210 had one node of 5 or 6 cells, and each of 95 had the stations and controllers of 4 cells.
-[simulated-plant.md](../docs/simulated-plant.md#on-many-machines) has the commands.
+[simulated-plant.md](../docs/internals/testing.md#on-many-machines) has the commands.
 
 The network is a tunnel that uses the machines' own cores. Its round trip is 2 to 2.4 ms, with a p99.9 of 10 to 13 ms, and the
 machines' speeds can differ by up to a factor of two. Flushes took about 0.3 ms. Skew and service times were as above, with the fence on and `loops = 1`.

@@ -177,7 +177,7 @@ The next figures come from eight cores that other work shared, on commit d1ba9e4
 
 The whole plant, with 380 cells and 1,520 controllers, ran on 305 two-core virtual machines. Each of 210 had one node of
 five or six cells, and each of 95 had the stations and controllers of four cells. Every controller took 32 requests at once,
-on one connection, and the other settings were the defaults. [simulated-plant.md](../docs/simulated-plant.md#on-many-machines) has
+on one connection, and the other settings were the defaults. [simulated-plant.md](../docs/internals/testing.md#on-many-machines) has
 the commands, and [the journal](many-machines.md#the-shipped-code) has the merged reports.
 
 Each column is one run of commit d6a5862. The network is a tunnel that uses the machines' own cores, with a round trip of about 3 ms,
@@ -230,7 +230,7 @@ A machine can lead one cell and follow in another, so a fault can be in two rows
 ## Sizing
 
 These follow from the figures above, so try your own machines with `qgate doctor` and
-[the simulated plant](../docs/simulated-plant.md).
+[the simulated plant](../docs/internals/testing.md#the-simulated-plant).
 
 | each of three nodes | needs |
 | --- | --- |

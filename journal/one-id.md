@@ -6,7 +6,7 @@ Release 0.4.0 guessed which it was, and kept the connection. The fixes of bugs 4
 Five places decided whether a station has ids, each by another rule.
 
 ## The rule
-When a reply is missing, only sending no later one and closing is right for both kinds. `session/src/ring.rs` keeps one entry for each request with all its tries, and has the three rules of [the manual](../docs/replies.md).
+When a reply is missing, only sending no later one and closing is right for both kinds. `session/src/ring.rs` keeps one entry for each request with all its tries, and has the three rules of [the manual](../docs/internals/repeats.md).
 `session/src/ids.rs` gives each request one `IdStyle`. The limit on late replies, the reset after a cut and the resends all go by that.
 
 A reply is framed only as it leaves. Before, it was framed when its request ended, and could be taken back only if it was alone in the buffer.

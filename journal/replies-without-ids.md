@@ -40,4 +40,4 @@ The line's model has a gateway with two units that stall, refuse, drop replies a
 With stalls in a row, on every sixth request, the rule of one silence failed it within 128 seeds. This one fails 1 of 20,000, which
 [bug 19](bugs/019-late-reply-shifts-answers.md) names. The failures of its drafts were all takeovers amid runs of stalls, or debts that silence had ended too soon.
 
-[devices.md](../docs/devices.md#replies-without-ids) lists what remains.
+[devices.md](../docs/internals/devices.md#replies-without-ids) lists what remains.

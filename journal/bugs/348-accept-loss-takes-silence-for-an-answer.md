@@ -23,6 +23,6 @@ If a cell has no quorum and one of its nodes is silent, the command asks again f
 The failure that began the search was another: the command succeeded, and the script's writes got no answer for 6 s. That came back once in the 89 runs, and
 never in 500 more under less load. The cell had a leader 0.13 s after the command, and dropped six writes as `duplicate`.
 
-The script sends one frame again and again, and kills a node just after the first. If that write stays in doubt, [its repeats get silence for 10 s](../../docs/promises.md#a-stations-resend),
+The script sends one frame again and again, and kills a node just after the first. If that write stays in doubt, [its repeats get silence for 10 s](../../docs/internals/repeats.md#a-stations-resend),
 which is about when the script gives up. A staged run had its first answer after 6.3 s with one frame, and after 0.7 s with a new value for each try. An adapted copy, which sends new values, was run.
 A second model read that copy and ran it. It has the same 6 s and the same wait for each try. It passes, and still fails on 0.3.0.

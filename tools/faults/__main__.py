@@ -69,7 +69,7 @@ def main() -> int:
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, options), chosen))
     if not options.names:
-        pages = (ROOT / "docs" / name for name in ("known-issues.md", "assumptions.md"))
+        pages = (ROOT / "docs" / name for name in ("known-issues.md", "promises.md"))
         listed = known_issues("".join(map(Path.read_text, pages)))
         shown = {case.BUG for case in every.values() if case.EXPECT != Expect.SOUND}
         if listed != shown:

@@ -1,4 +1,4 @@
-//! The station rules, and the limits of the list of tags. `docs/stations.md` is the manual.
+//! The station rules, and the limits of the list of tags. `docs/station-rules.md` is the manual.
 //!
 //! [`Rules`] sorts them once, away from the event loops. A [`Grant`] picks out the few groups that
 //! concern one host at one controller, and judges its requests.
