@@ -55,7 +55,7 @@ The second column is each row's excess over the last, for 475 flushes a second. 
 
 **So the signature is still on the commit's path, though we set out to remove it.** These are the ways off it, and what each costs.
 
-- **A keyed hash on each batch, and a signature now and then.** The last batches before a crash then rest on a secret. [The manual](../docs/operating.md#replacing-a-node) has a key replaced and a disk moved in the same breath, so that secret can be gone.
+- **A keyed hash on each batch, and a signature now and then.** The last batches before a crash then rest on a secret. [The manual](../docs/changes.md#replacing-a-node) has a key replaced and a disk moved in the same breath, so that secret can be gone.
   The node could set those batches aside and count as damaged, but they may hold the only other copy of a committed record. If it believed them, anyone with an old copy of its folder could invent records.
   A secret that outlives the key helps only while the machine does. And `verify`, which has only public keys, could no longer vouch for the end of a crashed node's log. It would save 1.6% of a normal node's CPU.
 - **Signing a batch while it is flushed, into the next.** The last batch has been acknowledged, so it has the same problem, and no CPU is saved.
