@@ -1,6 +1,6 @@
 # The figures of release 0.1.0
 
-This was the manual's page for that release. [performance.md](../docs/performance.md) has today's figures.
+This was the manual's page for that release. [performance.md](../docs/reference/performance.md) has today's figures.
 
 In a hall's flood, half the writes reach their controller within 2.0 ms and 99.9% within 9.0 ms. A gate
 built on etcd takes 5.2 and 26 ms, and 1.7 times the CPU. The target was five times better than that

@@ -1,6 +1,6 @@
 # The figures of release 0.2.0
 
-This was the manual's page for that release. [performance.md](../docs/performance.md) has today's figures.
+This was the manual's page for that release. [performance.md](../docs/reference/performance.md) has today's figures.
 
 In a hall's flood, half the writes reach their controller within 2.7 ms and 99.9% within 14 ms. A gate built on etcd
 takes 5.5 and 28 ms, and twice the CPU. Most of the project's speed targets are missed, and the tables say by how much.

@@ -1,7 +1,7 @@
 # The figures of 0.3.0
 
 A hall's flood now has the model gate's tail and half the median of 0.2.0. Most other targets are missed, and none of the seven loads met all of its own.
-[performance.md](../docs/performance.md#method) has the method, and [where the time goes](where-the-time-goes.md) accounts for the gaps.
+[performance.md](../docs/reference/performance.md#method) has the method, and [where the time goes](where-the-time-goes.md) accounts for the gaps.
 
 ## Against the model and 0.2.0
 

@@ -1,7 +1,7 @@
 # What the fixes of 0.4.0 cost
 
 Three alternating runs of 49e09ef and d394401, on one otherwise idle machine with 32 cores. Both were built with thin LTO and 16 units of code generation, and nothing was tuned.
-The commands are those of [the manual](../docs/performance.md). Each cell lists the three runs in order. Every run's verdict was clean.
+The commands are those of [the manual](../docs/reference/performance.md). Each cell lists the three runs in order. Every run's verdict was clean.
 
 ## A hall's flood, 10 s
 

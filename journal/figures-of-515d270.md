@@ -1,7 +1,7 @@
 # The single-machine figures as they stood at 515d270
 
 These came before the changes in [cold caches](cold-caches.md). They are from commit 93dc310 unless another is named, and
-[performance.md](../docs/performance.md#method) has the method and today's figures.
+[performance.md](../docs/reference/performance.md#method) has the method and today's figures.
 
 ## Against etcd and HAProxy
 

@@ -36,7 +36,7 @@ run of 4 s, against 6,700. Letting a small batch wait a gap for each loop brough
 
 ## Against the targets
 
-Commit 78d0991, in three runs on an idle 32-core machine, in turn with the model gate and 0.2.0. [performance.md](../docs/performance.md) has the rest.
+Commit 78d0991, in three runs on an idle 32-core machine, in turn with the model gate and 0.2.0. [performance.md](../docs/reference/performance.md) has the rest.
 
 | | qgate | the model gate | target |
 | --- | --- | --- | --- |
