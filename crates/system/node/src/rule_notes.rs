@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 
 use qgate_chain::Topic;
 use qgate_config::Plant;
@@ -18,12 +19,12 @@ const SEPARATOR: &str = "; ";
 const STATEMENT: &str = "begins with these rules: ";
 
 /// The rules that a node's chains last heard of.
-pub(crate) struct NotedRules(Option<Plant>);
+pub(crate) struct NotedRules(Option<Arc<Plant>>);
 
 impl NotedRules {
     /// If the file is missing or damaged, the notes state all rules afresh.
     pub(crate) fn load(data: &Path) -> Self {
-        Self(Plant::load(data.join(FILE)).ok())
+        Self(Plant::load(data.join(FILE)).ok().map(Arc::new))
     }
 
     /// The notes that bring `cell`'s chain up to date with `plant`. Only a node that remembers
@@ -41,8 +42,9 @@ impl NotedRules {
     }
 
     /// Remembers that the notes for `plant` have been made. The supervisor keeps them until they commit.
-    pub(crate) fn replace(self, data: &Path, plant: &Plant) -> io::Result<()> {
-        if self.0.is_some_and(|it| it.stations == plant.stations && it.cells == plant.cells) {
+    pub(crate) fn replace(&mut self, data: &Path, plant: &Arc<Plant>) -> io::Result<()> {
+        let noted = self.0.replace(plant.clone());
+        if noted.is_some_and(|it| it.stations == plant.stations && it.cells == plant.cells) {
             return Ok(());
         }
         let fill = |file: &mut std::fs::File| file.write_all(plant.to_toml().as_bytes());

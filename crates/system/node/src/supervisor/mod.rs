@@ -62,6 +62,7 @@ pub(crate) struct Supervisor {
     /// Why the node can't yet run all of its present setup, which a move has given it.
     move_error: Option<String>,
     pub(crate) releases: Releases,
+    noted_rules: NotedRules,
     owed_notes: OwedNotes,
     /// This machine's own files, as of the last start or reload.
     given: Edition,
@@ -156,6 +157,7 @@ impl Supervisor {
         let mut supervisor = Self {
             passing: Passing::new(&surroundings, &loops),
             given: changes::given_files(&options, &setup),
+            noted_rules: NotedRules::load(&options.data),
             options,
             surroundings,
             loops,
@@ -342,9 +344,7 @@ impl Supervisor {
             setup.cell_ids().difference(&self.cells).for_each(|&cell| store.release(cell));
         })?;
         self.run_plan(plan, listeners);
-        if let Err(error) =
-            NotedRules::load(&self.options.data).replace(&self.options.data, setup.served())
-        {
+        if let Err(error) = self.noted_rules.replace(&self.options.data, setup.served()) {
             tracing::warn!(
                 "can't remember the station rules, so they will be noted again: {error}"
             );
@@ -357,7 +357,7 @@ impl Supervisor {
     /// Gives the loop a plan, and closes what the plan leaves out.
     fn run_plan(&mut self, plan: LoopPlan, listeners: Listeners) {
         let Surroundings { setup, addresses, store, .. } = &self.surroundings;
-        let (noted, new) = (NotedRules::load(&self.options.data), plan.setup.clone());
+        let (noted, new) = (&self.noted_rules, plan.setup.clone());
         let notes = plan.cells.iter().map(|CellPlan { cell, restored, .. }| {
             let notes = match new.is_removed(&cell.name) {
                 true => Vec::new(),
