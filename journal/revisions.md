@@ -61,6 +61,18 @@ Peers already tell each other a fingerprint when a link comes up, and now it is 
 routes for `qgate revisions` already are. A node asks only peers with which it shares a cell. Asking any node would also mend a cell whose three nodes all missed a change,
 but `--hall` could then hold nothing back.
 
+## A revision that a node skips
+A node that can't run a revision, as when one of its ports is in use, still follows a chain that names it. It then went straight to the next, and its folder lacked the one in between.
+A search needs that one for the tags and limits of its records.
+
+| option | verdict |
+| --- | --- |
+| Store each revision as it is offered | A node starts on the newest that it has, so it would fail to start on the one that it had refused. |
+| Store it apart, and note which one to start on | That is the second mechanism which listing the ancestors had ended. |
+| Keep the last 8 authentic offers in memory, and store those that the next revision follows (kept) | Nothing new on disk, and at 70 kB each the bound hardly matters. |
+
+A restart in between forgets them, and so does a ninth refusal in a row. The node's peers still have them.
+
 ## Figures
 `crates/qgate/examples/apply_at_scale.rs` applies one new rule after another under load. These runs used an optimised debug build, on 32 cores that other work shared.
 
@@ -89,6 +101,28 @@ That left 0.10 s. I didn't lower the supervisor's priority, since a revocation w
 | --- | --- | --- | --- | --- |
 | Before | 5.7 to 7.8 s | 325 s | 0 of 39,714 | 2 |
 | After | 4.1 to 4.6 s | 247 s | 0 of 39,714 | 0 |
+
+### Each command, on a plant that nothing was tuned on
+The plant had 380 cells of four controllers, imported from a list, with 7,600 bounded tags and no load. Its 300 nodes ran with their data in memory, on 24 cores at a low priority, while other work held the load average
+between 60 and 180. The small plant had two cells on six nodes. Each figure is one run of the packaged program, in seconds.
+
+| command or page | small | 300 nodes |
+| --- | --- | --- |
+| `import`, `tags`, `init --check`, `targets`, `token` | 0.01 | 0.04 to 0.16 |
+| `bundle`, for all nodes | 0.01 | 0.35 |
+| `init` on the running plant | 0.10 | 0.7 to 1.8 |
+| `status`, `trust`, `revisions` | 0.1 | 0.5 to 0.9 |
+| `diff`, `draft-rules`, `doctor` | 0.05 to 0.2 | 1.0 to 2.4 |
+| `release`, and its undoing | 0.1 to 0.3 | 1.2 to 1.4 |
+| `move` of one node | 0.7 | 2.0 |
+| `apply` | 0.3 | 11.6 to 13.6 |
+| The console's plant page, at first and then | 0.08, 0.01 | 0.46, 0.02 |
+| Its cell page, and `/metrics` | up to 0.07 | up to 0.02 |
+
+With 1,140 nodes and 45,600 tags, no command that needs only the files took over 1.9 s. Bundles then take 1.8 GB, since each has the tags.
+
+`apply` was the worst, and its time is that of 300 nodes that share the cores. A profile of one showed 13% in reading back `rules.toml`, the node's own last plant file, twice for each revision. The node now remembers it.
+The rest is spread over the plant file, the tags and the roster, none above a sixth, and I left it.
 
 ### Sizes
 At 1,140 nodes a revision is 70 kB. All bundles together have 13,680 files and take 0.56 GiB, where they had 1.3 million and took 5.4 GiB.

@@ -69,6 +69,10 @@ with that of the chain's revision. Comparing all of a controller's settings woul
 **Polls.** A read in `logged_reads` is a write, and a node that lagged passed it as a poll, unlogged and unjudged. The node that serves a poll now refuses such a one.
 It tests one flag, and does more only while the three nodes and the chain differ. It can't judge who may read, since a relayed poll carries only three bytes of its host.
 
+That test passed any poll on a node that lacked the chain's revision, while the same node dropped every write. A model restored a cell with old bundles, and three reads that the lost revision logs
+reached the controller unlogged (bug 1101). Such a node now passes no poll. A flag in the `revision` event for "logs some reads" would have kept most plants' polls going, but that changes the record for a state that one `apply` ends.
+The stricter rule at first blinded a lone node that had restarted ahead of its chain, since a node looked on its own shelf only after hearing a peer. It now looks every 5 s at most.
+
 Switching the ports themselves at the record would cover all of this, but a node learns of the record late, so it is the inexact first option above.
 
 ## What revisions don't make needless
@@ -82,5 +86,8 @@ And after its first `apply`, its nodes still disagree for a while, since each op
 | `controllers/identity.rs` | It keeps a device's queue and holds through a rename, and finds the device of a request from a node with another list. |
 | `rule_notes.rs` | A `revision` event has only a hash and a reason. These notes tell a feed or an export what changed. Each is its node's own account, and may come before the event. |
 | `owed_notes.rs` | It now also keeps the person and the reason of an order that was given without a quorum. |
+| `Edition` and `Honoured` | `status` and `diff` compare an administrator's unapplied files with the nodes', and those have no revision's hash yet. |
+| `plant_differs` in a peer's greeting | It is what starts a fetch of the newer revision. |
+| The watch on the tags' file | Until the first revision, an edit on one node changes its searches. |
 
 Ending files and reloads would allow deleting only the part of `rule_notes.rs` that remembers the last plant file.

@@ -328,7 +328,7 @@ impl Move<'_> {
         let report = self.client.report(node).with_context(|| format!("asking {node}"))?;
         ensure!(
             report.snapshot.plant_digest == self.plant.fingerprint().to_string(),
-            "{node} runs on another plant file; give it this one and reload it"
+            "{node} runs on another plant file; bring it this one with `qgate apply`"
         );
         Ok(())
     }

@@ -117,7 +117,7 @@ fn unheard<'a>(
 fn unheard_cure(name: &str) -> String {
     format!(
         "no node hears {name}, so it may still be cabled to the stations' switch; switch it on and \
-         cable it to the isolated one, or if it is broken, take it out of the plant file and reload"
+         cable it to the isolated one, or if it is broken, take it out of the plant file and apply that"
     )
 }
 

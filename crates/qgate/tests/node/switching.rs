@@ -18,6 +18,7 @@ use crate::office::{Office, Ran, listed};
 use crate::rig::{eventually, frame, write};
 
 const HOSTS: [&str; 3] = ["127.0.9.1", "127.0.9.2", "127.0.9.3"];
+const POLL: [u8; 5] = [3, 0, 77, 0, 1];
 
 /// Each revision shuts out another host and renames all, and every fourth only reports.
 fn set_rules(plant: &mut Plant, revision: u64) {
@@ -305,7 +306,7 @@ fn a_node_that_cannot_fetch_the_chains_revision_leaves_the_lead_to_another() {
 }
 
 #[test]
-fn a_chain_whose_revision_is_lost_takes_no_write_until_an_administrator_goes_on() {
+fn a_chain_whose_revision_is_lost_takes_no_request_until_an_administrator_goes_on() {
     let mut office = Office::start(|plant| set_rules(plant, 1));
     office.apply("first").succeeds();
     office.rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
@@ -316,6 +317,8 @@ fn a_chain_whose_revision_is_lost_takes_no_write_until_an_administrator_goes_on(
     });
     office.rig.await_snapshot(0, |it| it.cells[0].status.writable);
     let mut station = office.rig.station_at(HOSTS[0], 0, 0);
+    // The lost revision may log this read. The write waits until it has had its turn.
+    station.send(&POLL);
     station.send(&write(1));
     eventually(|| {
         let log = log_of(&office);
@@ -326,4 +329,25 @@ fn a_chain_whose_revision_is_lost_takes_no_write_until_an_administrator_goes_on(
     office.apply(&format!("afresh --after {lost}")).ends(0, "revision 2.");
     office.rig.station_at(HOSTS[0], 0, 0).set(2);
     assert_eq!(office.rig.devices[0].values(), [2]);
+    assert!(!office.rig.devices[0].received().contains(&POLL.to_vec()));
+}
+
+#[test]
+fn a_lone_node_that_starts_ahead_of_its_chain_finds_the_chains_revision_and_serves_polls() {
+    let mut office = Office::start(|plant| set_rules(plant, 1));
+    office.apply("first").succeeds();
+    office.rig.station_at(HOSTS[0], 0, 0).set(1);
+    office.rig.await_snapshot(0, |it| it.cells[0].status.revision.is_some());
+    office.rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    office.set_scale("2");
+    office.apply("second").ends(1, "1 of 3");
+    office.rig.cluster.nodes[0].kill();
+    office.rig.cluster.nodes[0].start().unwrap();
+    office.await_revisions(&[2]);
+    eventually(|| {
+        let mut station = office.rig.station_at(HOSTS[0], 0, 0);
+        station.send(&POLL);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        office.rig.devices[0].received().contains(&POLL.to_vec()).then_some(()).ok_or(String::new())
+    });
 }

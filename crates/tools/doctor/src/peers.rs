@@ -32,7 +32,7 @@ fn examine_peer(peer: &Node, tls: &Tls, deadline: Duration) -> Finding {
         }
         io::ErrorKind::InvalidData => (
             Verdict::Fail,
-            format!("{address} has other keys ({error}); copy the .pub files to it, and reload it"),
+            format!("{address} has other keys ({error}); bring it these with `qgate apply`"),
         ),
         _ => (Verdict::Fail, format!("can't reach {address}: {error}; check routes and firewalls")),
     };

@@ -98,8 +98,8 @@ pub enum RosterError {
     MemberMissing { cell: String, nodes: [String; 3], missing: String },
     #[error(
         "the device at {address} belongs to cell {owner}, and giving it to cell {claimant} could \
-         let two chains write to it; first remove it from {owner}, run `qgate init` and reload \
-         every node, and then add it to {claimant}"
+         let two chains write to it; first remove it from {owner}, apply that to every \
+         node, and then add it to {claimant}"
     )]
     DeviceTaken { address: Address, owner: String, claimant: String },
     #[error(

@@ -80,6 +80,7 @@ impl Revisions {
 
     pub(crate) fn hold_files(&mut self, files: Box<dyn Rulebook>) {
         self.files = Some(files);
+        self.is_changing = true;
     }
 
     /// Takes the rules of a revision, and forgets those that the chain has left behind.
@@ -169,10 +170,13 @@ impl Revisions {
         differs.then(|| Record::Write(Write { station_name, version, ..*write }).to_body())
     }
 
-    /// Whether a request that its node took for a poll is a write by the chain's revision.
-    pub(super) fn logs_read(&self, consensus: &Consensus, controller: &str, pdu: &[u8]) -> bool {
-        self.is_changing
-            && self.rulebook(in_force(consensus)).is_some_and(|it| it.logs_read(controller, pdu))
+    /// Whether a request that its node took for a poll may be a write by the chain's revision.
+    /// Without that revision's rules, any may.
+    pub(super) fn may_log_read(&self, consensus: &Consensus, controller: &str, pdu: &[u8]) -> bool {
+        self.is_changing && {
+            let present = in_force(consensus);
+            self.rulebook(present).map_or(present.is_some(), |it| it.logs_read(controller, pdu))
+        }
     }
 
     fn rulebook(&self, id: Option<RevisionRef>) -> Option<&dyn Rulebook> {

@@ -156,7 +156,7 @@ impl<'a> Change<'a> {
             // Nodes that keep the cell can't begin it beside any others.
             let stays = plant.cell(cell).is_some_and(|it| stored.is_as_planned(it));
             if let Some(node) = survey.running().find(|node| !stays && node.cell(cell).is_some()) {
-                let cure = "first remove it from the file, and reload that node";
+                let cure = "first remove it from the file, and apply that";
                 bail!("{} runs cell {cell}, so it can't be forgotten; {cure}", node.name);
             }
             survey.require_quorum(plant, &stored, cell, &placement.nodes)?;

@@ -138,7 +138,7 @@ impl Survey {
                     let has_it = |owner: &&String| guarded.contains(&(*owner, Some(address)));
                     ensure!(
                         owners.contains(&cell) || owners.iter().all(has_it),
-                        "{} still guards the device at {address} in cell {cell}; reload it with a \
+                        "{} still guards the device at {address} in cell {cell}; apply a \
                          plant file that lacks the device before giving that to another cell",
                         node.name
                     );

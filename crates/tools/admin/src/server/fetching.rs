@@ -14,7 +14,8 @@ use crate::{BackendError, ClientError, Offer, Snapshot, Standing};
 
 /// How often the node looks whether a peer has named other files.
 const LOOK_GAP: Duration = Duration::from_millis(100);
-/// The pause between two rounds doubles up to this, since peers can differ for days.
+/// The pause between two rounds doubles up to this. They never end, since even a node without peers
+/// may need the rules of a revision that it has left behind.
 const ROUND_GAP_MAX: Duration = Duration::from_secs(5);
 /// What made the node refuse a revision may pass, as when a port was in use.
 const REFUSAL_LIFE: Duration = Duration::from_secs(30);
@@ -27,23 +28,23 @@ struct Fetcher<'a> {
 /// Keeps the node as new as its peers, for as long as it is polled.
 pub(super) async fn keep_up(shared: &Shared) {
     let mut fetcher = Fetcher { shared, refused: HashMap::new() };
-    let (mut next_round, mut gap) = (None, LOOK_GAP);
+    let (mut next_round, mut gap) = (Instant::now(), LOOK_GAP);
     loop {
         sleep(LOOK_GAP).await;
         if shared.backend.has_heard_of_other_files() {
-            (next_round, gap) = (Some(Instant::now()), LOOK_GAP);
+            (next_round, gap) = (Instant::now(), LOOK_GAP);
         }
-        if next_round.is_some_and(|time| time <= Instant::now()) {
+        if next_round <= Instant::now() {
             gap = ROUND_GAP_MAX.min(2 * gap);
-            next_round = (!fetcher.ask_peers().await).then(|| Instant::now() + gap);
+            fetcher.ask_peers().await;
+            next_round = Instant::now() + gap;
         }
     }
 }
 
 impl Fetcher<'_> {
-    /// Says whether there was nothing to ask.
-    async fn ask_peers(&mut self) -> bool {
-        let Ok(own) = self.shared.monitor.snapshot().await else { return false };
+    async fn ask_peers(&mut self) {
+        let Ok(own) = self.shared.monitor.snapshot().await else { return };
         self.refused.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFE);
         let mut runs = own.revision.map_or(0, |id| id.number);
         for peer in own.peers.iter().filter(|peer| peer.plant_differs) {
@@ -58,7 +59,6 @@ impl Fetcher<'_> {
                 self.consult(&own, id).await;
             }
         }
-        wanted.is_empty() && own.peers.iter().all(|peer| !peer.plant_differs)
     }
 
     /// Finds a revision that a chain goes by, and that this node doesn't run.

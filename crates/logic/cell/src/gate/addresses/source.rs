@@ -265,7 +265,7 @@ impl Source {
             )),
             None if let Stage::AwaitsProof(slot) = self.change.stage => Some(format!(
                 "stays in use until {} takes a connection from it, which ends an unanswered write. \
-                 If it never will, reload once without a source_address",
+                 If it never will, apply the plant file once without a source_address",
                 controllers[slot].config.name
             )),
             None => self.is_anothers(host).then(|| {

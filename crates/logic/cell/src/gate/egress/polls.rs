@@ -82,7 +82,7 @@ impl Egress {
         pdu: impl AsRef<[u8]>,
         asker: Asker,
     ) {
-        if revisions.logs_read(consensus, &self.controllers[slot].config.name, pdu.as_ref()) {
+        if revisions.may_log_read(consensus, &self.controllers[slot].config.name, pdu.as_ref()) {
             return reply_to_poll(host, self.cell, asker, None);
         }
         let poll = Poll { turn: host.next_turn(), unit, pdu: ReadPdu::from_slice(pdu.as_ref()) };

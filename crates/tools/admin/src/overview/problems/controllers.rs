@@ -34,9 +34,8 @@ impl Found {
                 Delivery::NotLoaded => {
                     let title =
                         "Writes can't arrive: nodes lack the controller as this plant file has it";
-                    let advice = "Run `qgate init PLANT`, hand out the bundles, and reload these \
-                                  nodes. If one refuses the file, another problem here says why. \
-                                  Mend that, and reload it again.";
+                    let advice = "If this file is the newest, run `qgate apply PLANT --reason TEXT`. \
+                                  It names any node that refuses the file, and says why.";
                     let problem = self.add(Critical, title, advice).controller(views, name);
                     problem.nodes.extend(views.lacking(controller).map(str::to_owned));
                     continue;
@@ -94,9 +93,10 @@ impl Found {
                     "Trouble on a link that loses packets",
                     "Mend the link first, and change a setting only if this goes on.",
                 ),
-                false => {
-                    ("Controller misbehaving", "See docs/devices.md for the controller's settings.")
-                }
+                false => (
+                    "Controller misbehaving",
+                    "See docs/will-it-work.md for the controller's settings.",
+                ),
             };
             self.add(Warning, &format!("{subject}: {diagnosis}"), advice)
                 .controller(views, &view.name);

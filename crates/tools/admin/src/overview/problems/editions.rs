@@ -39,7 +39,8 @@ impl Overview {
             let leader = cell.leader.as_ref().and_then(|node| reports.get(node)?.as_ref().ok());
             let status = leader.and_then(|it| it.snapshot.cell(&cell.name)).map(|it| &it.status);
             if status.is_some_and(|it| it.revision.is_some() && it.wanted_revision == it.revision) {
-                let title = "Every write is dropped, because the leader lacks the chain's revision";
+                let title =
+                    "No write or poll passes, because the leader lacks the chain's revision";
                 found.add(Critical, title, APPLY).cell(&cell.name);
                 (cell.writable, cell.health) = (false, Critical);
             }
