@@ -167,7 +167,7 @@ pub struct UnknownNode(pub String);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FencePolicy {
-    /// Towards every controller that is not on loopback.
+    /// Towards every controller, but a node without the privilege may serve those on loopback.
     Auto,
     /// Towards every controller.
     On,
