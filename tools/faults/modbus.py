@@ -103,3 +103,12 @@ class Station:
             return receive(self.sock).pdu
         except OSError:
             return None
+
+    def ask_together(self, pdus: list[bytes], transaction: int) -> bytes | None:
+        """Sends these in one segment under one id, and returns the next answer like `ask`."""
+        self.sock.settimeout(10)
+        try:
+            self.sock.sendall(b"".join(Frame(transaction, 1, pdu).encode() for pdu in pdus))
+            return receive(self.sock).pdu
+        except OSError:
+            return None

@@ -34,6 +34,9 @@ pub(crate) struct Ring {
     pub(crate) ids: Ids,
     /// It has had two requests open under one id.
     goes_by_order: bool,
+    /// A request has followed one under its id whose frames didn't each get a reply. That is right for
+    /// a station that timed out, and leaves one that goes by order a reply behind.
+    may_be_behind: bool,
     is_broken: bool,
 }
 
@@ -111,7 +114,8 @@ struct Request {
     is_counted: bool,
     /// No try can be a new command with the same bytes, so the answer to any will do.
     is_one_command: bool,
-    /// Its first two tries came together, so a station that goes by order may await a reply to each.
+    /// Its second try came with the first, or before that had ended. So a station that goes by order
+    /// may await a reply to each.
     may_be_two: bool,
     /// A try has ended without proof that it was dropped.
     may_have_run: bool,
@@ -158,7 +162,8 @@ impl Ring {
             last.may_be_two |= matches!(relation, Relation::Retry | Relation::Crossed)
                 && matches!(last.style, IdStyle::Opening | IdStyle::Reused)
                 && last.first == last.newest
-                && frame.came.end().since(last.came_by) < TIMEOUT_MIN;
+                && (last.state != State::Missed
+                    || frame.came.end().since(last.came_by) < TIMEOUT_MIN);
             match relation {
                 Relation::Crossed => {
                     last.crossed -= 1;
@@ -176,12 +181,14 @@ impl Ring {
                 }
                 Relation::Ambiguous => {
                     self.is_broken = true;
-                    if last.may_be_given_up(*frame.came.end()) {
+                    if self.may_be_behind || last.may_be_given_up(*frame.came.end()) {
                         self.miss_all(id, 0);
                     }
                 }
-                Relation::New if last.state == State::Replied => {}
-                Relation::New => last.state = State::Missed,
+                Relation::New if last.state == State::Replied => {
+                    self.may_be_behind |= last.first != last.newest;
+                }
+                Relation::New => (last.state, self.may_be_behind) = (State::Missed, true),
             }
         }
         let is_first = frame.id.is_some() && self.ids.is_new();
@@ -342,7 +349,7 @@ impl Ring {
             _ if last.may_be_two => Relation::Ambiguous,
             State::Replied => Relation::New,
             _ if frame.id.is_none() => Relation::New,
-            State::Open if !may_follow_timeout => Relation::Pipelined,
+            State::Open if !may_follow_timeout && !self.may_be_behind => Relation::Pipelined,
             State::Missed if !may_be_pipelined => Relation::New,
             _ => Relation::Ambiguous,
         }

@@ -45,6 +45,8 @@ pub(crate) struct Connection {
     backlog: VecDeque<Segment>,
     /// How many segments the backlog's next flight carries.
     window: usize,
+    /// Until then, a script has the station's segments lost.
+    pub(crate) lost_until: Time,
     /// Whether the node's TCP waits to send its replies again.
     repeats_replies: bool,
 }
@@ -290,6 +292,7 @@ impl World {
             is_read: true,
             backlog: VecDeque::new(),
             window: 1,
+            lost_until: Time::ZERO,
             repeats_replies: false,
         });
         self.env.after(KEEPALIVE_INTERVAL, Action::StationTcp(connection, StationTcp::KeepAlive));
@@ -320,10 +323,11 @@ impl World {
 
     /// Delivers the next flight of a connection's backlog, or tries again after `timeout`.
     fn transmit(&mut self, connection: usize, timeout: Duration) {
-        let Connection { process, node, window, .. } = self.env.connections[connection];
+        let Connection { process, node, window, lost_until, .. } = self.env.connections[connection];
         let again = |timeout| Action::StationTcp(connection, StationTcp::Transmit(timeout));
         self.env.connections[connection].window = 1;
-        if let Some((at, timeout)) = self.env.next_try(node, timeout) {
+        let lost = (self.env.now < lost_until).then_some((lost_until, timeout));
+        if let Some((at, timeout)) = lost.or_else(|| self.env.next_try(node, timeout)) {
             return self.env.at(at, again(timeout));
         }
         let clock = self.process(process).map(|running| running.caller.clock);

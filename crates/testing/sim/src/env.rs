@@ -104,6 +104,7 @@ impl Env {
                 timeout: settings.controller_timeout,
                 repeat_window: settings.repeat_window,
                 link_latency: settings.links.latency,
+                ack_delay: settings.ack_delay,
                 has_prompt_devices: !settings.one_connection
                     && 2 * settings.wire_time + settings.service_time * (settings.window as u32)
                         < Duration::from_millis(4),

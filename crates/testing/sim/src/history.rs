@@ -28,6 +28,8 @@ pub struct History {
     pub repeat_window: Option<Duration>,
     /// The longest that a packet takes between two nodes, when all is well.
     pub link_latency: Duration,
+    /// For how long a controller keeps back an acknowledgement that no answer carries.
+    pub ack_delay: Duration,
     /// Whether the controllers answer a full window within 4 ms, and have a connection to spare for a ping.
     pub has_prompt_devices: bool,
     /// Whether nothing in a controller's reply says which request it answers.

@@ -13,7 +13,7 @@ use qgate_types::Delivery;
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 const CELLS: usize = 42;
-const CONTROLLERS: [&str; 4] = ["oven", "dryer", "mixer", "press"];
+const CONTROLLERS_PER_CELL: usize = 4;
 const DEADLINE: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_micros(500);
 const LOOK_GAP_NS: u64 = 250_000_000;
@@ -23,6 +23,8 @@ pub(crate) struct Hall {
     now: Now,
     engines: [Engine<NoDisk>; 3],
     controllers: Vec<ControllerId>,
+    /// Whether the controllers take writes without answering.
+    is_mute: bool,
     packet: Vec<u8>,
     /// The answers to writes that await the next look at their connections.
     sent: Vec<Ticket>,
@@ -33,24 +35,20 @@ pub(crate) struct Hall {
 
 impl Hall {
     pub(crate) fn new() -> Self {
+        Self::with(CONTROLLERS_PER_CELL)
+    }
+
+    pub(crate) fn with(controllers_per_cell: usize) -> Self {
         let now = Now { instant: Instant(1_000_000_000), ..Now::default() };
-        let mut engines = [0, 1, 2].map(|node| {
-            let identity = Identity {
-                name: NODES[node].into(),
-                incarnation: node as u64,
-                boot: 1,
-                secret: [0; 32],
-            };
-            Engine::new(now, identity, Timing::new(DEADLINE), NoDisk)
-        });
+        let engines = [0, 1, 2].map(|node| start(now, node, node as u64, controllers_per_cell));
         let mut controllers = Vec::new();
         for cell in 0..CELLS {
-            let id =
-                engines.each_mut().map(|it| it.add_cell(now, config(cell), Restored::default()))[0];
-            controllers
-                .extend(CONTROLLERS.iter().filter_map(|name| engines[0].controller(id, name)));
+            let CellConfig { name, controllers: configs, .. } = config(cell, controllers_per_cell);
+            let find = |it: &ControllerConfig| engines[0].controller(CellId::of(&name), &it.name);
+            controllers.extend(configs.iter().filter_map(find));
         }
         Self {
+            is_mute: false,
             now,
             engines,
             controllers,
@@ -63,7 +61,43 @@ impl Hall {
 
     pub(crate) fn request(&mut self, number: u64, is_write: bool) {
         let scattered = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
-        let connection = scattered % (3 * self.controllers.len());
+        self.request_on(scattered % (3 * self.controllers.len()), number, is_write);
+    }
+
+    /// Has each controller take one write, which it doesn't answer.
+    pub(crate) fn leave_writes_unanswered(&mut self) {
+        self.is_mute = true;
+        (0..self.controllers.len()).for_each(|it| self.request_on(3 * it, it as u64, true));
+        (0..20).for_each(|_| self.turn());
+    }
+
+    /// Starts the last node afresh, and gives it its peers' packets one by one. After each, `look`
+    /// gets for each cell whether it knows the leader, and how many controllers it would probe.
+    pub(crate) fn restart(&mut self, mut look: impl FnMut(bool, usize)) {
+        let (now, per_cell) = (self.now, self.controllers.len() / CELLS);
+        self.engines[2] = start(now, 2, 3, per_cell);
+        let mut probes = [0; CELLS];
+        for peer in [0, 1].repeat(20) {
+            self.now.instant = self.now.instant + TURN;
+            self.engines[2].handle_time(self.now);
+            self.send_packets(2, peer);
+            self.engines[peer].handle_time(self.now);
+            if self.send_packet(peer, 2) {
+                for (cell, controllers) in self.controllers.chunks(per_cell).enumerate() {
+                    for &controller in controllers {
+                        self.engines[2].attend(self.now, controller, |it| {
+                            let next = it.next_request(Accepts::Anything);
+                            probes[cell] += usize::from(matches!(next, Some(Dispatch::Demand(_))));
+                        });
+                    }
+                    let status = self.engines[2].cell_status(controllers[0].cell()).unwrap();
+                    look(status.leader.is_some(), probes[cell]);
+                }
+            }
+        }
+    }
+
+    fn request_on(&mut self, connection: usize, number: u64, is_write: bool) {
         let pdu = if is_write { WRITE } else { &[3, 0, number as u8, 0, 4] };
         let transaction = number as u16;
         let request = Request {
@@ -131,13 +165,13 @@ impl Hall {
 
     /// How many cells the first node leads, and the sum of all cells' terms.
     pub(crate) fn leads_and_terms(&self) -> (usize, u64) {
-        let status = |cell| self.engines[0].cell_status(CellId::of(&config(cell).name)).unwrap();
+        let status = |cell| self.engines[0].cell_status(CellId::of(&config(cell, 0).name)).unwrap();
         let leads = (0..CELLS).filter(|&it| status(it).leader.as_deref() == Some(NODES[0]));
         (leads.count(), (0..CELLS).map(|it| status(it).term).sum())
     }
 
     fn handle_events(&mut self, node: usize) {
-        let (engine, now) = (&mut self.engines[node], self.now);
+        let (engine, now, is_mute) = (&mut self.engines[node], self.now, self.is_mute);
         while let Some(event) = engine.poll_event() {
             match event {
                 Event::Reply { reply: Reply::Answer(_), ticket, .. } => {
@@ -148,6 +182,10 @@ impl Hall {
                     engine.attend(now, controller, |cell| {
                         while let Some(next) = cell.next_request(Accepts::Anything) {
                             match next {
+                                Dispatch::Write(permit) if is_mute => {
+                                    let result = WriteResult::Delivered { sent_at: now.instant };
+                                    cell.handle_write_result(permit, result);
+                                }
                                 Dispatch::Write(permit) => {
                                     let result = WriteResult::Answered {
                                         sent_at: now.instant,
@@ -169,21 +207,36 @@ impl Hall {
     }
 
     fn send_packets(&mut self, from: usize, to: usize) {
+        while self.send_packet(from, to) {}
+    }
+
+    fn send_packet(&mut self, from: usize, to: usize) -> bool {
         let there = self.engines[from].add_peer(NODES[to]);
         let back = self.engines[to].add_peer(NODES[from]);
-        while self.engines[from].poll_packet(self.now, there, &mut self.packet) {
+        let has_packet = self.engines[from].poll_packet(self.now, there, &mut self.packet);
+        if has_packet {
             self.engines[to].handle_packet(self.now, back, &self.packet).expect("a true packet");
             self.bytes += self.packet.len();
             self.packet.clear();
         }
+        has_packet
     }
 }
 
-fn config(cell: usize) -> CellConfig {
-    let controller = |name: &str| ControllerConfig {
-        name: name.into(),
-        id: qgate_cell::DeviceId::new(name, 0),
-        device: name.into(),
+fn start(now: Now, node: usize, incarnation: u64, controllers_per_cell: usize) -> Engine<NoDisk> {
+    let identity = Identity { name: NODES[node].into(), incarnation, boot: 1, secret: [0; 32] };
+    let mut engine = Engine::new(now, identity, Timing::new(DEADLINE), NoDisk);
+    for cell in 0..CELLS {
+        engine.add_cell(now, config(cell, controllers_per_cell), Restored::default());
+    }
+    engine
+}
+
+fn config(cell: usize, controllers: usize) -> CellConfig {
+    let controller = |name: String| ControllerConfig {
+        name: name.as_str().into(),
+        id: qgate_cell::DeviceId::new(&name, 0),
+        device: name.as_str().into(),
         deadline: DEADLINE,
         transit_max: Duration::ZERO,
         timeout: Duration::from_secs(1),
@@ -196,6 +249,6 @@ fn config(cell: usize) -> CellConfig {
     CellConfig {
         name: format!("c{cell}"),
         members: [0, 1, 2].map(|rank| NODES[(cell + rank) % 3].into()),
-        controllers: CONTROLLERS.map(controller).into(),
+        controllers: (0..controllers).map(|it| controller(format!("oven{it}"))).collect(),
     }
 }

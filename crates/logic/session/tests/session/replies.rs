@@ -47,23 +47,49 @@ fn a_retry_is_refused_only_once_every_try_is() {
     }
 }
 
+/// It may be a pipeline's second frame that the network held up, and so be due a reply of its own.
 #[test]
-fn a_retry_s_own_answer_is_not_taken_for_the_next_request_s() {
-    let (mut rig, first) = retried(None);
-    let retry = rig.ask(&[]);
-    assert_eq!(rig.answer(&first), command(7, 1));
-    let next = rig.ask(&command(7, 2));
-    assert!(rig.answer(&retry).is_empty());
-    assert_eq!(rig.answer(&next), command(7, 2));
+fn a_retry_of_an_open_request_gets_one_reply_and_its_id_is_not_used_again() {
+    for (next_id, barred) in [(7, Some(DropReason::IdInUse)), (8, None)] {
+        for is_dropped in [true, false] {
+            let (mut rig, first) = retried(None);
+            let retry = rig.ask(&[]);
+            assert!(!is_dropped || rig.end(&retry, Reply::Silence).is_empty());
+            assert_eq!(rig.answer(&first), command(7, 1));
+            let next = rig.ask(&command(next_id, 2));
+            assert!(is_dropped || rig.answer(&retry).is_empty());
+            assert_eq!(next.arrived.barred, barred);
+            assert_eq!(rig.answer(&next).is_empty(), barred.is_some());
+        }
+    }
 }
 
 #[test]
-fn a_dropped_retry_leaves_no_gap_that_the_next_write_would_fill() {
-    let (mut rig, first) = retried(None);
-    let retry = rig.ask(&[]);
-    rig.end(&retry, Reply::Silence);
-    assert_eq!(rig.answer(&first), command(7, 1));
-    rig.exchange(&command(7, 2));
+fn a_retry_of_a_dropped_write_costs_no_connection() {
+    let mut rig = Rig::new(SETTINGS);
+    for value in 0..3 {
+        let dropped = rig.ask(&command(7, value));
+        rig.end(&dropped, DROPPED);
+        rig.wait(500);
+        rig.exchange(&command(7, value));
+    }
+}
+
+#[test]
+fn a_pipeline_that_shows_itself_after_a_missing_reply_gets_no_reply_to_take_for_that() {
+    for is_retried in [true, false] {
+        let mut rig = Rig::new(SETTINGS);
+        let dropped = rig.ask(&command(7, 1));
+        rig.end(&dropped, DROPPED);
+        rig.wait(500);
+        if is_retried {
+            rig.exchange(&command(7, 1));
+        }
+        let [first, second] = rig.ask_all([&command(7, 2), &command(7, 3)]);
+        assert_eq!(second.arrived.barred, Some(DropReason::IdInUse));
+        assert!(rig.end(&second, DROPPED).is_empty());
+        assert!(rig.answer(&first).is_empty() && rig.session.is_broken());
+    }
 }
 
 #[test]

@@ -115,13 +115,20 @@ impl<'a> Attempt<'a> {
             && !self.has_id()
     }
 
-    /// Whether an equal frame on another connection followed it while it was open under an id of its
-    /// own. So does a pipeline resend its younger writes, sooner than any timeout.
-    pub(super) fn may_be_resent_by(self, later: &Request) -> bool {
-        let ended_at = self.request.replies.first().map_or(Time::MAX, |it| it.0);
-        self.request.connection() < later.connection()
-            && (self.request.sent..ended_at).contains(&later.sent)
-            && self.has_id()
+    /// Whether `other` is a try of its command that passed it or was open with it. A new command looks
+    /// just like that if this has an id, and `other` came no sooner without having counted up to it.
+    pub(super) fn may_be_resent_by(self, other: &Request) -> bool {
+        let (write, history) = (self.request, self.history());
+        // A relayed arrival is dated as early as it can have been.
+        let error = 2 * history.link_latency + write.stamp_lag + ms(1);
+        let looks_so = other.earlier < write.earlier
+            && other.earlier + 1 < other.ticket.transaction.into()
+            && write.arrived <= other.arrived + error
+            && self.has_id();
+        let has_overlapped = write.sent <= other.sent
+            || other.replies.first().is_some_and(|it| write.arrived <= it.0);
+        write.command == other.command && has_overlapped
+            || write.connection() != other.connection() && looks_so
     }
 
     /// The first moment at which the manual allows it this receipt.
@@ -173,10 +180,15 @@ impl<'a> Attempt<'a> {
     }
 
     /// For how much of its wait its controller worked on requests ahead, which isn't the gate's delay.
+    /// The time of one that lay in a stall or outlasted its timeout is.
     fn waited_for_device(self) -> Duration {
         let (mut from, mut worked) = (self.request.arrived, Duration::ZERO);
         let Some(run) = self.run else { return worked };
-        for ahead in self.history().deliveries.iter().filter(|it| it.controller == run.controller) {
+        let is_work = |it: &&Delivery| {
+            let is_in_time = |at| at < it.sent + at_most(self.history().timeout);
+            it.controller == run.controller && !it.stalled && it.returned_at.is_some_and(is_in_time)
+        };
+        for ahead in self.history().deliveries.iter().filter(is_work) {
             let until = ahead.returned_at.unwrap_or_default().min(run.sent);
             worked += until.saturating_sub(from.max(ahead.sent));
             from = from.max(until);

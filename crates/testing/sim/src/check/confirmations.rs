@@ -6,6 +6,7 @@ use std::time::Duration;
 use qgate_cell::Reply;
 
 use super::attempts::{Likeness, likeness};
+use super::stations::is_shifted;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::history::{Delivery, History, Request, Seen};
@@ -37,8 +38,11 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
                 "request {number} ran, and its station was told that it was dropped"
             );
         } else if request.is_write {
+            let own = evidence.write_of(number).and_then(|it| it.delivery);
+            let is_the_lines = request.answer() == Some(pdu)
+                && own.is_some_and(|(_, got)| is_shifted(evidence, request, got));
             ensure!(
-                runs.confirm(request, seen),
+                is_the_lines || runs.confirm(request, seen),
                 "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
             );
         } else {
@@ -134,9 +138,21 @@ fn has_reused_an_id_in_a_cut(
             && (seen.written_at < seen.at || was_kept(it) || has_crossed(request, seen))
             && !connection.replies.iter().any(is_its_reply)
     };
+    // It took a first try's reply for its retry's, which is therefore still to come.
+    let leaves_a_reply_over = |reply: &Seen| {
+        reply.request.is_some_and(|number| {
+            let retry = &history.requests[number];
+            retry.command != number
+                && retry.ticket.transaction == request.ticket.transaction
+                && has_crossed(retry, reply)
+                && reply.at <= request.sent
+                && retry.replies.first().is_some_and(|it| request.sent <= it.0)
+        })
+    };
     connection.ids != Ids::ByOrder
         && history.may_be_cut_from_stations(history.node_of(request), Time::ZERO..seen.at)
-        && sent[..request.earlier as usize].iter().any(was_given_up)
+        && (sent[..request.earlier as usize].iter().any(was_given_up)
+            || connection.ids.are_reused() && connection.replies.iter().any(leaves_a_reply_over))
 }
 
 /// Whether a reply left before the request that it was taken for had come, because TCP kept either.

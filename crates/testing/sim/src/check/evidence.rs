@@ -103,6 +103,35 @@ impl<'a> Evidence<'a> {
             && got.arrived - got.sent > history.transit_max
     }
 
+    /// Whether a device without ids owed the answer to such a write as `got` left, or has stayed an
+    /// answer behind since. The sender of `got` then takes that answer for its own.
+    pub(super) fn is_one_behind(&self, got: &Delivery) -> bool {
+        let is_stray = |it: &Delivery| {
+            let logged = it.write.and_then(|write| self.writes.get(&(it.cell, write.index)));
+            logged.is_some_and(|logged| self.defeats_order(logged))
+        };
+        let earlier = self.history.deliveries.iter().take_while(|it| !std::ptr::eq(*it, got));
+        let mut owed_until = None;
+        for it in earlier.filter(|it| it.controller == got.controller) {
+            if is_stray(it) || Some(it.sent) <= owed_until {
+                owed_until = Some(it.returned_at.unwrap_or(it.answered_at));
+            }
+        }
+        self.history.lacks_ids && Some(got.sent) <= owed_until
+    }
+
+    /// Bug 1082: a broadcast holds its controller for as long as that keeps its acknowledgement back.
+    pub(super) fn follows_a_broadcast(&self, write: &Request) -> bool {
+        let history = self.history;
+        self.forwarded().any(|(_, other, got)| {
+            other.is_broadcast
+                && other.controller == write.controller
+                && history.ack_delay > history.deadline
+                && got.sent < write.arrived + history.deadline
+                && write.arrived < got.arrived + history.ack_delay
+        })
+    }
+
     /// Each logged write that reached a controller, with its request.
     pub(super) fn forwarded(&self) -> impl Iterator<Item = (usize, &'a Request, &'a Delivery)> {
         self.writes.values().filter_map(|logged| {

@@ -81,7 +81,10 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
             (Some(Outcome::Forwarded { waited_us, answer }), Some((_, got)), Some((_, sent))) => {
                 let given = got.answer.as_deref();
                 let agrees = answer.pdu(write.pdu).is_none_or(|pdu| Some(pdu) == given);
-                ensure!(agrees, "record {index} keeps {answer:?}, but the answer was {given:?}");
+                ensure!(
+                    agrees || evidence.is_one_behind(got),
+                    "record {index} keeps {answer:?}, but the answer was {given:?}"
+                );
                 let (stated, waited) = (us((*waited_us).into()), got.sent - sent.arrived);
                 let most = waited.mul_f64(1.02) + error_of_wait(evidence, logged, sent, got.sent);
                 let plausible = waited.saturating_sub(sent.stamp_lag).mul_f64(0.98)
@@ -142,6 +145,7 @@ fn may_be_why(
             let mut earlier = evidence.writes.range((cell, 0)..(cell, logged.id.index));
             terms(0) > 1
                 || !history.faults.is_empty()
+                || evidence.follows_a_broadcast(request)
                 || earlier.any(|(_, it)| {
                     let is_recent = |(_, sent): (_, &Request)| {
                         request.arrived
@@ -182,8 +186,9 @@ pub(super) fn late_writes_marked(evidence: &Evidence<'_>) -> Finding {
         };
         ensure!(
             !needs_mark || evidence.records[cell].iter().any(is_its_mark),
-            "record {index} arrived after {:?}, and is logged as on time",
-            got.arrived - request.arrived
+            "record {index} arrived after {:?}, and lacks its mark as {}",
+            got.arrived - request.arrived,
+            if is_sure() { "late" } else { "maybe late" }
         );
     }
     Ok(())
@@ -194,12 +199,16 @@ fn is_known_to_be_prompt(evidence: &Evidence<'_>, logged: &Logged<'_>, got: &Del
     let earlier = evidence.writes.range((got.cell, 0)..(got.cell, logged.id.index)).rev();
     let earlier = earlier.map(|(_, it)| it).take_while(|it| it.appender == logged.appender);
     let earlier = earlier.filter_map(|it| Some(it.delivery?.1));
-    let mut earlier = earlier.filter(|it| it.controller == got.controller);
+    let mut earlier = earlier.filter(|it| it.controller == got.controller && it.sent < got.sent);
     let is_undisturbed = |it: &Delivery| {
         let mut faults = evidence.history.faults_in(it.sent..got.sent);
         faults.all(|(_, during)| during.end >= got.arrived && during.start > it.arrived + ms(4))
     };
-    evidence.history.has_prompt_devices && earlier.nth(HABIT - 1).is_some_and(is_undisturbed)
+    // Writes that were under way together show no more of a habit than one does.
+    let Some(newest) = earlier.next() else { return false };
+    let mut older = earlier.skip(HABIT - 2);
+    let oldest = older.find(|it| it.returned_at.is_none_or(|at| at <= newest.sent));
+    evidence.history.has_prompt_devices && oldest.is_some_and(is_undisturbed)
 }
 
 pub(super) fn known_outcomes(evidence: &Evidence<'_>) -> Finding {
@@ -287,7 +296,10 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
                 let running = running.filter(|it| it.stopped_at.is_none_or(|at| at >= got.sent));
                 (&mut forwarded, running.max_by_key(|it| it.stop.is_some()))
             }
-            None if evidence.is_replayed(number) => (&mut resends, own),
+            // A leader can be lost between giving the first answer and logging that.
+            None if evidence.is_replayed(number) || request.answer().is_some() => {
+                (&mut resends, own)
+            }
             None => (&mut dropped, own),
         };
         tally[0] += 1;

@@ -34,6 +34,7 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
         let own = evidence.write_of(number).and_then(|logged| logged.delivery);
         match reply {
             Reply::Answer(_) if !request.is_write && may_be_one_behind(evidence, number, *at) => {}
+            Reply::Answer(_) if own.is_some_and(|(_, got)| is_shifted(evidence, request, got)) => {}
             Reply::Answer(pdu) if request.is_write && own.is_none() => {
                 let is_first = |(_, first, got): (_, &Request, &Delivery)| {
                     likeness(first) == likeness(request)
@@ -68,6 +69,11 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
         }
     }
     Ok(())
+}
+
+/// Whether a write that ran got another's answer, in the case that the manual assumes away.
+pub(super) fn is_shifted(evidence: &Evidence<'_>, write: &Request, got: &Delivery) -> bool {
+    write.answer() != got.answer.as_deref() && evidence.is_one_behind(got)
 }
 
 /// Whether a line without ids met one of the cases in which, by the manual, no node can tell whose

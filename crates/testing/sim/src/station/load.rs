@@ -8,7 +8,6 @@ use qgate_cell::TIMEOUT_MIN;
 use super::{Ids, Parting, Sending, Station, WRITE_REGISTERS};
 use crate::clock::{between, ms, us};
 use crate::env::{Action, trace};
-use crate::history::Request;
 use crate::settings::{Load, pick};
 use crate::world::World;
 
@@ -66,10 +65,10 @@ impl World {
         let keeps_id = !self.env.chance(self.env.settings.load.new_ids);
         // By the manual, such a station closes, and so does one that reuses an open id very soon.
         let is_hasty = self.env.settings.load.patience < TIMEOUT_MIN * 11 / 10;
-        let Request { ticket, pdu, .. } = &self.env.history.requests[request];
-        let comes_next = self.env.stations[station].next_id(pdu) == ticket.transaction;
-        let must_close =
-            ids == Ids::ByOrder || is_hasty && (keeps_id || ids.are_reused() || comes_next);
+        let id = self.env.history.requests[request].ticket.transaction;
+        // A count that has begun afresh has yet to reach the id of a retry.
+        let comes_again = ids.are_reused() || self.env.stations[station].transaction < id;
+        let must_close = ids == Ids::ByOrder || is_hasty && (keeps_id || comes_again);
         let partings = [Parting::Closes, Parting::Resets, Parting::Stays, Parting::Stays];
         let parting = pick(&mut self.env.rng, &partings[..if must_close { 2 } else { 4 }]);
         let record = &mut self.env.history.connections[connection];

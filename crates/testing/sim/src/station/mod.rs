@@ -207,8 +207,8 @@ impl World {
 
     fn record_request(&mut self, connection: usize, transaction: u16, pdu: Arc<[u8]>) -> usize {
         let (open, requests) = (&self.env.connections[connection], &self.env.history.requests);
-        // Retries in between don't break a count.
-        let mut recent = open.requests.iter().rev().take(64).map(|&(it, _)| &requests[it]);
+        // Retries in between don't break a count, and a retry keeps its place in it.
+        let mut recent = open.requests.iter().rev().take(320).map(|&(it, _)| &requests[it]);
         let last = recent.find(|it| it.ticket.transaction.wrapping_add(1) == transaction);
         let (number, earlier) = (requests.len(), open.requests.len() as u32);
         let (settings, function) = (&self.env.settings, pdu[0]);

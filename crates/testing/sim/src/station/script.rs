@@ -1,6 +1,7 @@
 //! The requests that a script has a station send.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{Ids, Parting, READ_REGISTERS, Sending, Station, WRITE_REGISTERS};
 use crate::NodeIndex;
@@ -66,6 +67,12 @@ impl World {
     pub fn refuse(&mut self, request: usize) {
         let request = &self.env.history.requests[request];
         self.env.connections[request.connection()].end.borrow_mut().refused.push(request.earlier);
+    }
+
+    /// Loses the next segment on a request's connection, which TCP repeats after this long.
+    pub fn lose_next_segment(&mut self, request: usize, repeated_after: Duration) {
+        let connection = self.env.history.requests[request].connection();
+        self.env.connections[connection].lost_until = self.env.now + repeated_after;
     }
 
     /// Has a request's station leave the connection that it was sent on.

@@ -1,8 +1,8 @@
 //! Commands that lay in a station's TCP during a cut.
 
-use qgate_sim::{Fault, Moment, NODES, Parting, ms};
+use qgate_sim::{Fault, Moment, NODES, Parting, Settings, ms};
 
-use crate::{A, B, C, deliveries, forwards, on_one_cell, passes};
+use crate::{A, B, C, deliveries, forwards, on_one_cell, passes, plant};
 
 /// Checks whether a command that was sent into a cut of `node` runs after it.
 fn runs_after(cut: Fault, node: usize, span_ms: u64, runs: bool) {
@@ -61,4 +61,20 @@ fn connections_outlast_a_lost_quorum() {
         assert!(requests[after].heard);
         assert_eq!(requests[before].connection(), requests[after].connection());
     });
+}
+
+/// Bug 940.
+#[test]
+#[should_panic(expected = "a write was dropped")]
+fn write_that_tcp_repeats_in_under_300_ms_runs() {
+    let mut world = plant(Settings { probes_stations: true, ..Settings::default() }, 0);
+    let mut last = world.write(B, 0).unwrap();
+    // Whether a probe comes in between depends on the moment.
+    for _ in 0..8 {
+        world.run_for(ms(1_010));
+        world.lose_next_segment(last, ms(270));
+        last = world.write(B, 0).unwrap();
+        world.run_for(ms(300));
+        assert_eq!(deliveries(world.history(), last), 1, "a write was dropped");
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qgate_cell::Reply;
 use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms, us};
 
-use crate::{A, B, C, lost_writes, passes, plant};
+use crate::{A, B, C, lost_writes, passes, plant, write};
 
 /// Each flush of `A` takes too long for a vote, and too little for a stall.
 fn drag_the_disk(world: &mut World, rounds: usize) {
@@ -224,4 +224,24 @@ fn the_second_copy_of_a_poll_that_has_been_answered_costs_no_write() {
     world.inject(Fault::ResetLink(A, B), ms(30));
     assert!(world.run_until(ms(700), |it| !it.history().requests[poll].replies.is_empty()));
     assert!(crate::forwards(&mut world, B), "the write was dropped");
+}
+
+/// Bug 1082.
+#[test]
+#[should_panic(expected = "the write was dropped")]
+fn write_behind_a_broadcast_to_a_device_that_delays_its_acknowledgements_runs() {
+    let mut world = plant(
+        Settings {
+            broadcasts: true,
+            ack_delay: ms(200),
+            retransmit_after: None,
+            ..Settings::default()
+        },
+        0,
+    );
+    let first = write(&mut world, B);
+    world.follow(first, &[6, 0, Settings::BROADCAST, 0, 1]);
+    world.run_for(ms(60));
+    let next = write(&mut world, B);
+    assert!(passes(world).requests[next].heard, "the write was dropped");
 }

@@ -2,12 +2,14 @@
 
 use std::collections::HashSet;
 
+use qgate_chain::Record;
 use qgate_sim::check::Promise;
+use qgate_sim::history::Request;
 use qgate_sim::{Fault, History, Ids, Load, Moment, Parting, Settings, ms, run_seed};
 
 use crate::repeats::two_equal_commands;
 use crate::resends::{plant_with, write_in_flight};
-use crate::{A, B, C, FOR_GOOD, counting, deliveries, passes, plant};
+use crate::{A, B, C, FOR_GOOD, counting, deliveries, passes, plant, records};
 
 const OTHER_WRITE: [u8; 5] = [6, 0, 30, 0, 1];
 
@@ -182,4 +184,86 @@ fn timer_shifts_no_pipeline_whose_first_frames_were_equal_and_read_after_a_pause
     world.follow(first, &OTHER_WRITE);
     world.run_for(ms(100));
     passes(world);
+}
+
+#[test]
+fn no_pipeline_is_shifted_by_an_equal_second_frame_that_the_network_held_up() {
+    let usual = Settings { controller_timeout: ms(1_000), ..Settings::default() };
+    let mut world =
+        plant(Settings { load: Load { ids: &[Ids::ByOrder], ..usual.load }, ..usual }, 0);
+    world.inject(Fault::StallController(0), ms(250));
+    let first = world.write(B, 0).unwrap();
+    world.lose_next_segment(first, ms(200));
+    world.repeat(first);
+    assert!(world.run_until(ms(500), |it| it.history().requests[first].heard));
+    world.follow(first, &OTHER_WRITE);
+    world.run_for(ms(100));
+    assert!(passes(world).connections[0].broken_at.is_some());
+}
+
+#[test]
+fn pipeline_whose_first_write_was_dropped_alone_takes_no_later_confirmation_for_it() {
+    let mut world = plant_with(&[Ids::ByOrder]);
+    let dropped = world.write(B, 0).unwrap();
+    world.refuse(dropped);
+    world.run_for(ms(300));
+    world.follow(dropped, &OTHER_WRITE);
+    world.poll(B, 0);
+    world.run_for(ms(100));
+    assert!(!passes(world).requests[dropped].heard);
+}
+
+/// This describes a limit that the manual assumes away: the station's timeout is under TCP's first wait.
+#[test]
+fn station_with_one_id_falls_a_reply_behind_if_its_retry_crosses_a_lost_answer() {
+    let mut world = plant_with(&[Ids::Constant]);
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::CutStations(B), ms(100));
+    world.run_for(ms(170));
+    let retry = world.resend(first).unwrap();
+    world.inject(Fault::StallController(0), ms(45));
+    assert!(world.run_until(ms(100), |it| it.history().requests[retry].heard));
+    let next = world.follow(first, &OTHER_WRITE).unwrap();
+    world.run_for(ms(100));
+    let mut history = passes(world);
+    let taken = history.connections[0].replies.iter().find(|it| it.request == Some(next));
+    assert_eq!(taken.map(|it| &*it.pdu), history.requests[retry].answer());
+    // A reply that nothing kept has no excuse.
+    history.connections[0].replies.iter_mut().for_each(|it| it.written_at = it.at);
+    assert!(Promise::TrueConfirmations.check(&history).is_err());
+}
+
+/// Bug 91. The gate sees just what two programs on one host would send.
+#[test]
+#[should_panic(expected = "the command ran twice")]
+fn write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once() {
+    let mut world = plant_with(&[Ids::Constant]);
+    let poll = world.poll(B, 0).unwrap();
+    world.run_for(ms(20));
+    world.lose_next_segment(poll, ms(200));
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(199));
+    world.stop_waiting(first);
+    world.resend_through(C, first);
+    world.run_for(ms(200));
+    assert_eq!(deliveries(&passes(world), first), 1, "the command ran twice");
+}
+
+#[test]
+fn writes_behind_a_break_are_counted_though_their_node_is_soon_killed() {
+    let mut world = plant_with(&[Ids::ByOrder]);
+    for _ in 0..2 {
+        let writes = [(); 200].map(|()| world.write(B, 0).unwrap());
+        world.refuse(writes[0]);
+        world.run_for(ms(50));
+        world.connect_anew(writes[0]);
+    }
+    world.inject(Fault::Kill(B, Moment::Now), ms(10));
+    let history = passes(world);
+    let of_the_flood = |(_, record)| match record {
+        Record::Write(write) => u64::from(Request::name_in(&write).is_some_and(|it| it.1 > 0)),
+        Record::Refused { count, .. } => count,
+        _ => 0,
+    };
+    assert!(records(&history).map(of_the_flood).sum::<u64>() >= 400);
 }

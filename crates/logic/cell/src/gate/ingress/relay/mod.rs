@@ -184,10 +184,15 @@ impl Relay {
         self.counters.dropped[reason as usize] += 1;
         self.drop_at_once(host, handle, reason);
         let (now, write) = (host.instant(), &host.records[handle]);
-        if !self.has_room_for_write() || !self.forbidden.admit(now, write.record.body.len()) {
-            return self.forbidden.count(host.records.remove(handle).time);
+        if self.has_room_for_write() && self.forbidden.admit(now, write.record.body.len()) {
+            return self.list_dropped(host, handle, reason);
         }
-        self.list_dropped(host, handle, reason);
+        let time = host.records.remove(handle).time;
+        match reason {
+            DropReason::Denied | DropReason::OutOfRange => self.forbidden.count(time),
+            // Its host may write, so its count needn't wait in memory for the budget.
+            _ => self.refusals = Some(Refusals::and(self.refusals, time, 1)),
+        }
     }
 
     /// Drops a station's write for `reason`, and logs it if there is room.

@@ -1,0 +1,37 @@
+"""A station always sends transaction id 0, keeps two writes open, and takes the confirmations by
+their order. Its first two are equal, and the second comes 0.2 s late, while the device is still at
+work on the first. It sends a third once it has the first confirmation.
+
+The right result is that it doesn't take the third's confirmation for the second's.
+"""
+
+import time
+
+from ...blackbox.wire import Frame
+from ..case import Expect, require, verdict
+from ..modbus import Device, usual_answer, write
+from ..plant import DEVICE, Plant, cell, controller
+
+BUG = 621
+EXPECT = Expect.SOUND
+
+
+def run(trigger: bool) -> None:
+    device, oven = Device(DEVICE), controller(settings="timeout_ms = 10000")
+    plant = Plant(cell(controllers=oven), settings="deadline_ms = 3000").start_all()
+    require(plant.station().ask(write(1)), "a healthy cell took no write")
+
+    def answer(request: Frame) -> bytes | None:
+        time.sleep(0.5 if request.pdu == write(100) else 0)
+        return usual_answer(request)
+
+    device.answer, station = answer, plant.station()
+    if trigger:
+        station.send(write(100), 0)
+        time.sleep(0.2)
+        first = station.ask(write(100), transaction=0)
+    else:
+        first = station.ask_together([write(100), write(100)], transaction=0)
+    require(first == write(100), "the first write got no confirmation")
+    second = station.ask(write(300), 5, transaction=0)
+    verdict(second == write(300), f"the second reply is {second!r}, of {device.values()}")
