@@ -60,6 +60,9 @@ Each now has a test in `switching.rs`. They hold one or two nodes back by occupy
 | Drop every write through that node until the record | Loses writes to unchanged controllers in every first `apply`. |
 | The leader's plant file stands in for revision 0 (kept) | The same rule as afterwards. A leader that started on a revision has no such file, and hands over the lead. |
 
+It stands in only once some node runs a revision. The manual had claimed more, as a model showed by reloading two nodes of three. Plants that use only files keep the rule of 0.4.0,
+that each node judges by its own, and `status` fails while one honours a revoked right. A leader's file would be no surer, since the lead can move to the node that was missed.
+
 That needs the leader to hear of a revision before any write that it has judged. The ports changed in one command to the event loop and the revision in the next, so now one does both.
 
 **Lists of controllers.** I expected these to be harmless, since a write needs its node and the leader to agree on the name and the device. But the leader agrees with itself.

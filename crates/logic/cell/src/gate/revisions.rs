@@ -3,7 +3,8 @@
 //! A node judges a request as it arrives, by the revision that it runs. The three nodes change over
 //! at different moments, so the leader judges each write again as it appends it. It logs a revision
 //! once two nodes run it, so that the loss of any one leaves a node that has its rules.
-//! Until the first one is logged, the leader's plant file stands in for it.
+//! From when any node runs the first one until that is logged, the leader's plant file stands in for
+//! it. Before then, each node's own file has the last word.
 
 use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, WriteVersion};
 use qgate_consensus::{Consensus, Instant, PeerIndex};
