@@ -11,7 +11,7 @@ use crate::head::SignedHead;
 use crate::storage::{FileName, Folder};
 
 /// The digit must rise whenever the same records would give other entries.
-const MAGIC: &[u8] = b"qgateOL1";
+const MAGIC: &[u8] = b"qgateOL2";
 /// No entry is longer once it is unpacked.
 const ENTRY_BYTES_MAX: u64 = 256 << 20;
 const ZSTD_LEVEL: i32 = 1;

@@ -3,19 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use qgate_chain::Hash;
-use qgate_history::{FileName, Folder, Outline, SEGMENT_RECORDS, SignedHead, Storage};
+use qgate_chain::{Hash, Outcome};
+use qgate_history::{FileName, Folder, Outline, SEGMENT_RECORDS, SignedHead, Snapshot, Storage};
+use serde_json::{Value, json};
 
 use crate::modelled::Modelled;
-use crate::records::{SECOND, pad};
-use crate::site::{Site, traffic};
+use crate::records::{DROPPED, SECOND, command, outcome, pad, settle};
+use crate::site::{Bodies, Site, traffic};
 use crate::state::{check, set, state_at};
 
 const NAMES: [FileName; 2] = [FileName::Contents(0), FileName::Values(0)];
-const SEARCHES: [&str; 12] = [
+const SEARCHES: [&str; 14] = [
     "--register 200",
     "--register 300",
     "--register 249 --changes",
+    "--station laptop --changes",
+    "--outcome in_doubt --changes",
     "--coil 3",
     "--controller gateway --unit 2 --register 30-60",
     "--station laptop",
@@ -56,6 +59,47 @@ fn a_search_finds_the_same_with_outlines_and_reads_less() {
         site.qgate(&format!("log a {words}")).expect(0, "");
     }
     site.qgate("log a --register 5").expect(2, "not intact");
+}
+
+#[test]
+fn a_search_for_changes_or_doubts_reads_only_near_its_matches() {
+    const BLOCK: usize = 4096;
+    let mut bodies = traffic(0);
+    let fill = |bodies: &mut Bodies, blocks: usize| {
+        while bodies.len() < blocks * BLOCK {
+            set(bodies, 20, 41, 7);
+        }
+    };
+    set(&mut bodies, 10, 40, 1);
+    fill(&mut bodies, 1);
+    let doubt = |bodies: &mut Bodies, register| {
+        settle(bodies, command("oven", 20 * SECOND, &[6, 0, register, 0, 9]), Outcome::InDoubt)
+    };
+    let lasting = doubt(&mut bodies, 42);
+    fill(&mut bodies, 5);
+    let amended = doubt(&mut bodies, 41);
+    fill(&mut bodies, 20);
+    bodies.push(outcome(amended, DROPPED));
+    fill(&mut bodies, 60);
+    [1, 2].into_iter().for_each(|value| _ = set(&mut bodies, 30, 40, value));
+    fill(&mut bodies, 72);
+    let site = Site::honest(&["a"], &bodies);
+    site.outline("a");
+
+    // Damage shows which blocks are read.
+    let file = fs::read(folder(&site).path(FileName::Segment(0))).unwrap();
+    let segment = Snapshot::open(&folder(&site).0).unwrap().segment(0).unwrap();
+    let block = segment.block(amended).unwrap();
+    let start = file.windows(block.as_bytes().len()).position(|it| it == block.as_bytes()).unwrap();
+    site.flip("a/history/paint/0000000000000000.seg", start + block.as_bytes().len() - 20);
+    site.qgate("log a --register 41").expect(2, "not intact");
+
+    let field = |words, name| {
+        let lines = site.qgate(&format!("log a {words} --format jsonl")).json();
+        Value::from_iter(lines.iter().map(|line| line[name].clone()))
+    };
+    assert_eq!(field("--register 40 --changes", "old_values"), json!([[null], [1]]));
+    assert_eq!(field("--outcome in_doubt", "index"), json!([lasting]));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What an auditor does with the chains. `docs/audit.md` is the manual.
+//! What an auditor does with the chains. `docs/internals/audit.md` has the exact rules.
 //!
 //! A [`Source`] is a node's folder, an archive or an export, and gives each cell's [`Chain`].
 //! A [`search`] finds records in one source or in a whole plant, for [`log`] to print with the

@@ -24,6 +24,10 @@ pub(crate) struct Contents {
     writers: Vec<Writer>,
     /// The outcomes that they give to the writes of each block, which may lie before them.
     pub(crate) fates: BTreeMap<u64, Fates>,
+    /// The writes that they leave in doubt.
+    pub(crate) doubts: BTreeSet<u64>,
+    /// The writes that they settle two or more blocks later, as nearly only amendments do.
+    pub(crate) amended: BTreeSet<u64>,
     /// The blocks with a record that is neither a write nor a list of outcomes.
     pub(crate) events: Blocks,
     /// Those with one that ends all old values, or tells of writes that the chain lacks.
@@ -47,9 +51,12 @@ pub(crate) struct Writer {
     blocks: Blocks,
     /// Some write's function doesn't say which addresses it touches.
     pub(crate) has_unknown_effect: bool,
-    /// For each table, the first and last addresses of what the others touch, in order and apart.
-    ranges: [Vec<(u16, u16)>; 4],
+    /// For each table, what the others touch, in order and apart.
+    ranges: [Vec<Touched>; 4],
 }
+
+/// A first and a last address, and the blocks in which any from one to the other is touched.
+type Touched = (u16, u16, Blocks);
 
 /// A set of outcomes, in which each reason for a drop counts as one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +102,13 @@ impl ContentsBuilder {
                         _ => contents.fates.entry(block_of(write)).or_default(),
                     };
                     *fates |= Fates::of(&outcome);
+                    if !outcome.is_final() {
+                        contents.doubts.insert(write);
+                    } else if !contents.doubts.remove(&write)
+                        && block_of(write) + BLOCK_RECORDS < block_of(index)
+                    {
+                        contents.amended.insert(write);
+                    }
                 }
                 return;
             }
@@ -177,11 +191,12 @@ impl Writer {
         }
     }
 
-    /// The addresses that its writes may set or read.
-    pub(crate) fn spans(&self) -> impl Iterator<Item = Span> {
+    /// The addresses that its writes may set or read in the block that holds record `index`.
+    pub(crate) fn spans_in(&self, index: u64) -> impl Iterator<Item = Span> {
         let tables = Table::ALL.into_iter().zip(&self.ranges);
-        tables.flat_map(|(table, all)| {
-            all.iter().map(move |&(start, last)| Span { table, start, last })
+        tables.flat_map(move |(table, all)| {
+            let here = all.iter().filter(move |it| it.2.has(index));
+            here.map(move |&(start, last, _)| Span { table, start, last })
         })
     }
 
@@ -202,26 +217,30 @@ impl Writer {
         self.has_unknown_effect |= changed.is_none();
         for Span { table, start, last } in changed.into_iter().chain(Span::read_after_write(pdu)) {
             let ranges = &mut self.ranges[table as usize];
-            let from = ranges.partition_point(|it| it.1.saturating_add(1) < start);
-            if ranges.get(from).is_some_and(|it| it.0 <= start && last <= it.1) {
-                continue;
+            // Neighbours stay apart, since one may be written far less often than the other.
+            let from = ranges.partition_point(|it| it.1 < start);
+            if ranges.get(from).is_none_or(|it| start < it.0 || it.1 < last) {
+                let overlapping = from..ranges.partition_point(|it| it.0 <= last);
+                let all = ranges.drain(overlapping).fold((start, last, Blocks::default()), joined);
+                ranges.insert(from, all);
             }
-            let touching = from..ranges.partition_point(|it| it.0 <= last.saturating_add(1));
-            let joined = (ranges.drain(touching))
-                .fold((start, last), |all, it| (all.0.min(it.0), all.1.max(it.1)));
-            ranges.insert(from, joined);
+            ranges[from].2.add(index);
         }
     }
 }
 
+fn joined(one: Touched, other: Touched) -> Touched {
+    (one.0.min(other.0), one.1.max(other.1), Blocks(one.2.0 | other.2.0))
+}
+
 /// Closes the narrowest gaps between `ranges`, until few enough are left.
-fn coarsen(ranges: &mut Vec<(u16, u16)>) {
+fn coarsen(ranges: &mut Vec<Touched>) {
     let mut gaps = Vec::from_iter(ranges.windows(2).map(|pair| pair[1].0 - pair[0].1));
     gaps.sort_unstable();
     let Some(&closed) = gaps.iter().nth_back(RANGES_MAX - 1) else { return };
     ranges.dedup_by(|next, range| {
         let is_close = next.0 - range.1 <= closed;
-        range.1 = if is_close { next.1 } else { range.1 };
+        *range = if is_close { joined(*range, *next) } else { *range };
         is_close
     });
 }

@@ -151,7 +151,7 @@ impl Search<'_> {
             let mut writers = contents.iter().flat_map(|it| it.writers_in(run));
             let may_have = contents.is_none()
                 || writers.any(|it| {
-                    reaches(&it.sample(0)) && it.spans().any(|it| it.overlaps(&tag.span))
+                    reaches(&it.sample(0)) && it.spans_in(run).any(|it| it.overlaps(&tag.span))
                 });
             let is_change = |record: &Record<'_>| matches!(record, Record::Write(it) if reaches(it) && changed(it, tag, &words).is_some());
             if !may_have || !chain.may_have(run, is_change)? {

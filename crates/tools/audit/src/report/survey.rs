@@ -1,7 +1,6 @@
 //! Reads a period's records once, checks their links, and gathers all that a report says.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -58,6 +57,8 @@ pub(super) struct Survey<'a> {
     /// The two nodes' heads that cover most of the records, shortest first, or none.
     pub(super) heads: Vec<SignedHead>,
     pub(super) gaps: Vec<Gap>,
+    /// Spares each change an allocation.
+    spare_words: Vec<Option<Bits>>,
 }
 
 /// A write's controller by its place, its unit, its span, and whether its registers have 32 bits.
@@ -187,6 +188,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             has_break: false,
             heads: Vec::new(),
             gaps: Vec::new(),
+            spare_words: Vec::new(),
         };
         for device in &ledger.devices {
             let points = Point::all(tags, chain.cell(), device).into_iter();
@@ -218,8 +220,11 @@ impl<'a, 'b> Reader<'a, 'b> {
                 self.survey.observed += 1;
                 let (deed, place) = (Deed::seen(&seen), self.ledger.place_of(seen.controller));
                 let span = deed.effect().map(|it| it.0).expect("a poll shows some addresses");
-                return self
-                    .follow((place, seen.unit, span, false), Verdict::Done, |it| it.apply(record));
+                return self.follow(
+                    (place, seen.unit, span, false),
+                    (seen.time, Verdict::Done),
+                    |it| it.apply(record),
+                );
             }
             Record::Opened(opened) => {
                 let cause = format!("a connection was passed: {}", event_in_words(record));
@@ -312,14 +317,23 @@ impl<'a, 'b> Reader<'a, 'b> {
         match qgate_modbus::Write::decode(write.pdu).filter(|_| verdict != Verdict::Nothing) {
             Some(effect) => {
                 let place = self.ledger.place_of(write.controller);
-                self.follow((place, write.unit, effect.span, effect.is_wide()), verdict, apply);
+                self.follow(
+                    (place, write.unit, effect.span, effect.is_wide()),
+                    (write.time, verdict),
+                    apply,
+                );
             }
             None => apply(&mut self.ledger),
         }
     }
 
     /// Has the ledger `apply` the next record, and notes what that does to the tracks at `target`.
-    fn follow(&mut self, target: Target, verdict: Verdict, apply: impl FnOnce(&mut Ledger)) {
+    fn follow(
+        &mut self,
+        target: Target,
+        (time, verdict): (WallTime, Verdict),
+        apply: impl FnOnce(&mut Ledger),
+    ) {
         let (survey, ledger, (place, unit, span, is_wide)) =
             (&mut self.survey, &mut self.ledger, target);
         let (device, index) = (&ledger.devices[place], ledger.len);
@@ -332,11 +346,11 @@ impl<'a, 'b> Reader<'a, 'b> {
         });
         apply(ledger);
         let (devices, device) = (&ledger.devices, &ledger.devices[place]);
-        let step = |number, point| Step { number, point, span, index, verdict, device, unit };
+        let step = step_of(time, &self.period.times);
+        let taken = Taken { device, unit, span, index, verdict, step };
         self.listed.clear();
-        for &(number, point) in &*reached {
-            self.listed.extend(survey.take(step(number, point), &self.period.times, &[]));
-        }
+        self.listed
+            .extend(reached.iter().filter(|&&it| survey.take(&taken, it, None)).map(|it| it.1));
         let aliases = || self.wiring.aliases(devices, (&device.name, unit)).collect();
         for &(place, unit) in &*self.aliases.entry((place, unit)).or_insert_with(aliases) {
             let other = &devices[place];
@@ -344,7 +358,7 @@ impl<'a, 'b> Reader<'a, 'b> {
                 if point.addresses().any(|at| other.slot(at).is_some())
                     && let Some(number) = survey.track(other, point)
                 {
-                    survey.take(step(number, point), &self.period.times, &self.listed);
+                    survey.take(&taken, (number, point), Some(&self.listed));
                 }
             }
         }
@@ -396,65 +410,63 @@ fn is_dropped(resolution: &Resolution) -> bool {
     matches!(resolution.outcome, Some(Outcome::Dropped(_)))
 }
 
-/// A record that a ledger has just taken in, and a track that it may reach.
-#[derive(Clone, Copy)]
-struct Step<'a, 'b> {
-    number: usize,
-    point: Point<'a>,
-    /// These are the record's, and the track may have another controller or unit.
+/// A record that a ledger has just taken in.
+struct Taken<'b> {
     device: &'b Device,
     unit: u8,
     span: Span,
     index: u64,
     verdict: Verdict,
+    /// Its place in the plots.
+    step: u16,
 }
 
 impl<'a> Survey<'a> {
-    /// Moves a track on, and returns its point if that certainly changed. A change gets no second
-    /// row under a name that is `listed` already.
+    /// Moves a track on, and says whether it certainly changed. Unless the record is the track's own,
+    /// it has another controller or unit, and `beside` has the points that it changed there.
     fn take(
         &mut self,
-        Step { number, point, device, unit, span, index, verdict }: Step<'a, '_>,
-        times: &Range<WallTime>,
-        listed: &[Point<'_>],
-    ) -> Option<Point<'a>> {
-        let track = &mut self.tracks[number];
-        let is_own = point.unit == unit && track.controller == device.name;
-        let written = Point { unit, ..point };
-        let slots = || written.addresses().filter_map(|at| device.slot(at));
+        &Taken { device, unit, span, index, verdict, step }: &Taken<'_>,
+        (number, point): (usize, Point<'a>),
+        beside: Option<&[Point<'_>]>,
+    ) -> bool {
+        let (track, is_own, mask) = (&mut self.tracks[number], beside.is_none(), point.mask());
+        let addresses = Point { unit, ..point }.addresses();
         if verdict != Verdict::Done {
-            track.has_doubt |= !is_own || slots().any(|it| it.rival_for(point.mask()).is_some());
-            return None;
+            let mut slots = addresses.filter_map(|at| device.slot(at));
+            track.has_doubt |= !is_own || slots.any(|it| it.rival_for(mask).is_some());
+            return false;
         }
-        let held = || slots().filter_map(|slot| slot.held.as_ref());
-        let is_certain = is_own && held().any(|it| it.since.index == index);
-        if is_own && !is_certain && !track.is_shared {
-            return None;
+        let (words, mut cause, mut is_certain) = (&mut self.spare_words, None, false);
+        words.clear();
+        for (place, at) in addresses.enumerate() {
+            let held = device.slot(at).and_then(|slot| slot.held.as_ref());
+            cause = cause.or(held.map(|it| &it.last).filter(|it| it.index == index));
+            is_certain |= is_own && held.is_some_and(|it| it.since.index == index);
+            words.push(match is_own && !track.is_shared || span.contains(at.number) {
+                true => held.and_then(|it| own_bits(it.bits, mask)),
+                false => track.words.get(place).copied().flatten(),
+            });
         }
-        let cause = held().map(|it| &it.last).find(|it| it.index == index)?;
-        let words = || {
-            let all = written.addresses().zip(words_of(device, written)).enumerate();
-            all.map(|(place, (at, new))| {
-                match is_own && !track.is_shared || span.contains(at.number) {
-                    true => new,
-                    false => track.words.get(place).copied().flatten(),
-                }
-            })
+        let Some(cause) = cause.filter(|_| is_certain || !is_own || track.is_shared) else {
+            return false;
         };
-        if words().eq(track.words.iter().copied()) {
+        if *words == track.words {
             // Unless another bit of its register changed, the write ended a doubt.
-            track.has_doubt |= is_certain && point.mask() == u32::MAX;
-            return None;
+            track.has_doubt |= is_certain && mask == u32::MAX;
+            return false;
         }
-        let words = Vec::from_iter(words());
+        // A change gets no second row unless that gives it a name.
         let is_named = |it: &Point<'_>| point.tag.is_none() || it.name() == point.name();
-        let is_listed = track.listed < CHANGES_LISTED_EACH && !listed.iter().any(is_named);
+        let has_row = beside.is_some_and(|it| it.iter().any(is_named));
+        let is_listed = !has_row && track.listed < CHANGES_LISTED_EACH;
         let old = is_listed.then(|| track.reading()).flatten().map(|it| track.point.words(&it));
-        (track.words, track.point) = (words, point);
-        track.is_shared |= !is_own;
+        std::mem::swap(words, &mut track.words);
+        (track.point, track.is_shared) = (point, track.is_shared || !is_own);
         track.has_doubt |= !is_certain || cause.station.is_none();
         track.possible += u64::from(!is_certain);
-        track.count_change(step_of(cause.time, times));
+        track.count_change(step);
+        self.unlisted += u64::from(!has_row && !is_listed);
         if is_listed {
             track.listed += 1;
             self.changes[usize::from(point.tag.is_none())].push(|| {
@@ -465,10 +477,8 @@ impl<'a> Survey<'a> {
                 }
                 ChangeRow { index, time: cause.time, track: number, old, new, by }
             });
-        } else {
-            self.unlisted += u64::from(!listed.iter().any(is_named));
         }
-        is_certain.then_some(point)
+        is_certain
     }
 
     /// The number of a point's track, which begins with what `device` holds now.
@@ -487,8 +497,9 @@ impl<'a> Survey<'a> {
 /// A point's own bits of what each of its addresses holds.
 fn words_of(device: &Device, point: Point<'_>) -> impl Iterator<Item = Option<Bits>> {
     let mask = point.mask();
-    point.addresses().map(move |at| {
-        let bits = device.slot(at)?.held.as_ref()?.bits;
-        Some(Bits { value: bits.value & mask, mask: bits.mask & mask }).filter(|it| it.mask != 0)
-    })
+    point.addresses().map(move |at| own_bits(device.slot(at)?.held.as_ref()?.bits, mask))
+}
+
+fn own_bits(bits: Bits, mask: u32) -> Option<Bits> {
+    Some(Bits { value: bits.value & mask, mask: bits.mask & mask }).filter(|it| it.mask != 0)
 }

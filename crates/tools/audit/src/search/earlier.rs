@@ -1,13 +1,14 @@
 //! Reads a chain backwards for the values that addresses had before some record.
 //!
 //! It goes only as far as its caller needs, and a step at a time, so that a node can show that it is
-//! at work. A run that writes only addresses whose values are already known is just skimmed.
+//! at work. A run that writes only addresses whose values are already known is passed over by
+//! its outline, or else just skimmed.
 
 use std::ops::Range;
 
 use qgate_chain::{Record, Write};
 use qgate_history::{BLOCK_RECORDS, block_of, segment_of};
-use qgate_modbus::Table;
+use qgate_modbus::{Span, Table};
 
 use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
@@ -16,9 +17,12 @@ use super::room::Budget;
 use super::values::{Value, Values, ends_old_values};
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::outline::{Contents, Writer, chapter_of};
 
 /// Each step reads twice as many runs as the one before, up to this many.
 const STEP_RUNS_MAX: u64 = 128;
+/// A shorter step is read sooner than its segment's outline.
+const OUTLINED_STEP_RUNS_MIN: u64 = 4;
 
 /// The values before a record, as far as they have been looked for.
 #[derive(Default)]
@@ -30,6 +34,8 @@ pub(super) struct Earlier {
     stopped_at: Option<u64>,
     /// It has come to a record, such as a release, that ends all old values.
     has_met_end: bool,
+    /// A segment's first index, and the contents of its chapters.
+    outline: Option<(u64, Vec<(u64, Contents)>)>,
 }
 
 impl Earlier {
@@ -87,6 +93,12 @@ impl Earlier {
         resolver.note_segment(segment_of(last))?;
         let from = block_of(last).saturating_sub((self.step_runs - 1) * BLOCK_RECORDS);
         let from = from.max(segment_of(last)).max(self.unread.start);
+        let first = segment_of(last);
+        if self.step_runs >= OUTLINED_STEP_RUNS_MIN
+            && self.outline.as_ref().is_none_or(|it| it.0 != first)
+        {
+            self.outline = Some((first, resolver.chain.contents(first)));
+        }
         self.step_runs = STEP_RUNS_MAX.min(2 * self.step_runs);
         for batch in Vec::from_iter(resolver.chain.runs(from..last + 1)).rchunks(batch_len) {
             resolver.forget_runs();
@@ -114,10 +126,26 @@ impl Earlier {
             Record::Write(write) => filter.needs_values_of(write) && !self.values.outdates(write),
             _ => ends_old_values(record),
         };
-        if !resolver.chain.may_have(run, is_needed)? {
+        if self.can_pass_over(filter, run) || !resolver.chain.may_have(run, is_needed)? {
             return Ok(None);
         }
         resolver.resolve(resolver.chain.run(run)?).map(Some)
+    }
+
+    /// Whether the outline shows that a run has nothing to add.
+    fn can_pass_over(&self, filter: &Filter, run: u64) -> bool {
+        let mut chapters = self.outline.iter().flat_map(|(_, chapters)| chapters);
+        let Some((_, contents)) = chapters.find(|(start, _)| *start == chapter_of(run)) else {
+            return false;
+        };
+        let is_followed = |span: &Span| filter.followed().is_none_or(|it| it.overlaps(span));
+        let adds = |writer: &Writer| {
+            let write = writer.sample(0);
+            let spans = writer.spans_in(run).filter(is_followed).map(Some);
+            let mut spans = spans.chain(writer.has_unknown_effect.then_some(None));
+            filter.follows_unit_of(&write) && spans.any(|it| !self.values.outdates_at(&write, it))
+        };
+        !contents.breaks.has(run) && !contents.writers_in(run).any(adds)
     }
 
     fn take_in(&mut self, filter: &Filter, resolved: &Resolved) {

@@ -272,9 +272,13 @@ impl Filter {
             Span::changed_by(write.pdu).is_none_or(overlaps)
                 || Span::read_after_write(write.pdu).is_some_and(overlaps)
         };
+        self.follows_unit_of(write) && self.followed().is_none_or(is_near)
+    }
+
+    /// The same, whichever addresses it wrote.
+    pub(super) fn follows_unit_of(&self, write: &Write<'_>) -> bool {
         self.admits_controller(write)
             && self.unit.is_none_or(|unit| may_be_one_unit(unit, write.unit))
-            && self.followed().is_none_or(is_near)
     }
 
     /// Whether the write went to the unit asked about, unless it may have been a broadcast.

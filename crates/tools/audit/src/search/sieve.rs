@@ -13,9 +13,9 @@ use crate::outline::{CHAPTER_RECORDS, Contents, Fates, Writer};
 const RUNS_MIN: usize = 4;
 /// A node's outlines end up to a chapter before its history does, and may lag by another.
 const OUTLINED_HERE_MAX: usize = 18;
-/// A search for changes looks back for old values wherever it has left runs out, so it leaves them
-/// out only if no more than this many remain.
-const CHANGES_RUNS_MAX: usize = 256;
+/// A search for changes looks back for old values wherever it has left runs out, which is worth it
+/// only for this many in a row.
+const CHANGES_GAP_MIN: u64 = 32;
 
 /// What a run can add to an answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +35,8 @@ struct Survey {
     runs: BTreeMap<u64, Worth>,
     /// By the first index of a run, every outcome that one of its writes was ever given.
     fates: BTreeMap<u64, Fates>,
+    /// The writes that were put in doubt, less those that are known to have been settled since.
+    doubts: BTreeSet<u64>,
 }
 
 impl Pages {
@@ -62,12 +64,24 @@ impl Pages {
             Some(Worth::ByOutcome) if self.request.kinds == Kinds::Events => {
                 survey.may_amend(*run, scopes)
             }
-            Some(Worth::ByOutcome) => {
-                run + BLOCK_RECORDS > open_from || wanted.is_none_or(|it| survey.has(*run, it))
+            Some(Worth::ByOutcome) if run + BLOCK_RECORDS > open_from => true,
+            Some(Worth::ByOutcome) if wanted == Some(Fates::IN_DOUBT) => {
+                survey.doubts.range(*run..run + BLOCK_RECORDS).next().is_some()
             }
+            Some(Worth::ByOutcome) => wanted.is_none_or(|it| survey.has(*run, it)),
         };
         let needed = Vec::from_iter(runs.iter().copied().filter(is_needed));
-        if self.request.filter.changes && needed.len() > CHANGES_RUNS_MAX { runs } else { needed }
+        let is_in_short_gap = |run: &u64| match needed.binary_search(run) {
+            Ok(_) => true,
+            Err(next) => next
+                .checked_sub(1)
+                .zip(needed.get(next))
+                .is_some_and(|(last, next)| next - needed[last] <= CHANGES_GAP_MIN * BLOCK_RECORDS),
+        };
+        match self.request.filter.changes {
+            true => runs.into_iter().filter(is_in_short_gap).collect(),
+            false => needed,
+        }
     }
 
     fn filters(&self) -> impl Iterator<Item = &Filter> {
@@ -134,6 +148,9 @@ impl Pages {
 
     fn add_to(&self, survey: &mut Survey, records: Range<u64>, contents: &Contents) {
         contents.fates.iter().for_each(|(&run, &it)| *survey.fates.entry(run).or_default() |= it);
+        // An amendment that is taken in before its doubt, or not at all, only leaves a run to read.
+        survey.doubts.extend(&contents.doubts);
+        contents.amended.iter().for_each(|write| _ = survey.doubts.remove(write));
         for run in records.step_by(BLOCK_RECORDS as usize) {
             survey.runs.insert(run, self.worth(run, contents));
             survey.passages.extend(contents.passages.has(run).then_some(run));
@@ -150,15 +167,16 @@ impl Pages {
         let places = self.request.places_in(&self.cell);
         let changes = places.iter().map(|place| place.from).filter(|&from| block_of(from) == run);
         let filters = changes.chain([run]).map(|index| self.request.filter_among(places, index));
-        let each =
-            filters.flat_map(|it| contents.writers_in(run).map(move |by| self.worth_of(it, by)));
+        let each = filters
+            .flat_map(|it| contents.writers_in(run).map(move |by| self.worth_of(it, by, run)));
         each.max().unwrap_or(Worth::Nothing)
     }
 
     /// A write that only might match is counted whatever became of it.
-    fn worth_of(&self, (filter, is_sure): (&Filter, bool), writer: &Writer) -> Worth {
+    fn worth_of(&self, (filter, is_sure): (&Filter, bool), writer: &Writer, run: u64) -> Worth {
         let ends = self.admits_ends(filter, &writer.sample(filter.port.unwrap_or(0)));
-        let touches = filter.span().is_none_or(|span| writer.spans().any(|it| it.overlaps(&span)));
+        let touches =
+            filter.span().is_none_or(|span| writer.spans_in(run).any(|it| it.overlaps(&span)));
         let may_touch = filter.span().is_some() && writer.has_unknown_effect;
         if ends.contains(&Some(false)) || !touches && !may_touch {
             Worth::Nothing

@@ -82,14 +82,18 @@ impl Values {
 
     /// Whether an earlier `write` would tell nothing more, of any unit that it may reach.
     pub(super) fn outdates(&self, write: &Write<'_>) -> bool {
+        self.outdates_at(write, Span::changed_by(write.pdu))
+            && Span::read_after_write(write.pdu).is_none_or(|it| self.outdates_at(write, Some(it)))
+    }
+
+    /// The same, of any write to that unit which touches only `span`, or else any address.
+    pub(super) fn outdates_at(&self, write: &Write<'_>, span: Option<Span>) -> bool {
         let mask = |group: &Group| match is_wildcard(write.unit) {
             true => group.set_by_wildcard,
             false => group.set_for(write.unit),
         };
-        let has_all = |span| self.has_all(write, span, mask);
         self.unsettled_beside(write).iter().any(|&unit| unit == write.unit || is_wildcard(unit))
-            || Span::changed_by(write.pdu).is_some_and(has_all)
-                && Span::read_after_write(write.pdu).is_none_or(has_all)
+            || span.is_some_and(|span| self.has_all(write, span, mask))
     }
 
     fn has_all(&self, write: &Write<'_>, span: Span, mask: impl Fn(&Group) -> u64) -> bool {

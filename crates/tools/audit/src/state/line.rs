@@ -16,7 +16,7 @@ use super::slot::{Cause, Station};
 use super::wiring::Wiring;
 use crate::log::{Utc, csv_row, printable, spreadsheet_text};
 
-/// What `qgate state` says of a [`Point`]. `docs/reports.md` explains the fields.
+/// What `qgate state` says of a [`Point`]. `docs/internals/states.md` explains the fields.
 #[skip_serializing_none]
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Line {
