@@ -7,6 +7,8 @@
 //! | `Pause`, `Expiry`, `Repeat`, `Broadcasts` | `DeviceConnection::barrier` | time passes, or a request in flight ends |
 //! | `Unread`, `Unproven`, `TurnedAway` | `Channel::barrier` | the device answers reads |
 //!
+//! Time at a barrier of the first two rows is the gate's, and excuses no late answer.
+//!
 //! No barrier drops a write. One that waits until its deadline is dropped by `controller/drops.rs`.
 
 use crate::dispatch::Accepts;

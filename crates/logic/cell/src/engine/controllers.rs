@@ -178,6 +178,8 @@ impl RequestSource for Visit<'_> {
         if self.is_idle() || self.replica.is_closed() {
             return None;
         }
+        let clock = self.host.clock();
+        self.controller_mut().discount_withholding(clock);
         if self.replica.gate.egress.needs_review(self.host.instant(), self.slot) {
             let demand = self.traffic(|it, host, slot| {
                 // An answer of this visit may settle whether a waiting write is a repeat.
@@ -192,7 +194,12 @@ impl RequestSource for Visit<'_> {
             }
         }
         let Replica { consensus, gate, .. } = self.replica;
-        gate.egress.next_request(self.host, consensus.log(), self.slot, accepts)
+        let committed = consensus.log().commit_len();
+        let dispatch = gate.egress.next_request(self.host, consensus.log(), self.slot, accepts);
+        let has_writes = self.controller_mut().queue.has_writes();
+        let lacks_source = has_writes && self.write_source() == WriteSource::Pending;
+        self.controller_mut().note_withholding(clock, committed, lacks_source);
+        dispatch
     }
 
     fn handle_write_result(&mut self, permit: Permit, result: WriteResult<'_>) {

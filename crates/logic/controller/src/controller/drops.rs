@@ -22,6 +22,7 @@ pub struct Dropped {
 impl Controller {
     /// Notes whether a hold is to blame for what is dropped next.
     pub fn note_blame(&mut self, clock: Clock) {
+        self.discount_withholding(clock);
         let cutoff = self.config.timing().cutoff();
         if self.holds.is_to_blame(clock.now, cutoff, |write| self.queue.is_in_flight(write)) {
             (self.held_at, self.queue.worked_until_held) = (clock.now, self.worked(clock));

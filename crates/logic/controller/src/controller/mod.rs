@@ -46,6 +46,10 @@ pub struct Controller {
     pub is_wanted: bool,
     source_port: u16,
     work: WorkClock,
+    /// What kept the first write waiting when the line last asked.
+    last_barrier: Option<Barrier>,
+    /// What the work clock read when the cell began to keep the first write from the controller.
+    withheld_since: Option<Duration>,
     /// When it was last seen to have a hold that is to blame for drops.
     held_at: Instant,
 
@@ -68,6 +72,8 @@ impl Controller {
             place: None,
             is_wanted: false,
             work: WorkClock::default(),
+            last_barrier: None,
+            withheld_since: None,
             held_at: Instant::default(),
 
             has_new_line: false,
@@ -130,6 +136,9 @@ impl Controller {
 
     /// Notes that its write at `index` is committed.
     pub fn handle_committed(&mut self, clock: Clock, index: u64) {
+        // The write that was withheld may have been dropped, and the line not have asked since.
+        self.withheld_since
+            .take_if(|_| self.queue.first_write().is_some_and(|it| it.write.index == index));
         self.queue.handle_committed(index, self.worked(clock));
     }
 
@@ -162,6 +171,7 @@ impl Controller {
             first.and_then(|it| self.barrier(now, (it.write, leased_until), committed, is_suspect));
         let at = Readiness { now, timing: self.config.timing(), committed, barrier, leased_until };
         let dispatch = self.queue.next(&at, accepts);
+        self.last_barrier = barrier;
         if let Some(Dispatch::Write(_)) = dispatch {
             self.lag.note_start(now);
         }
@@ -222,6 +232,23 @@ impl Controller {
         let Some(wait) = in_vain else { return worked };
         self.queue.discount(wait, worked);
         worked.saturating_sub(wait)
+    }
+
+    /// Notes, after [`Self::next`], whether the cell itself keeps the waiting writes from the
+    /// controller. That time is the gate's, even if the controller answers polls meanwhile.
+    pub fn note_withholding(&mut self, clock: Clock, committed: u64, lacks_source: bool) {
+        let is_withheld = (lacks_source || self.last_barrier.is_some())
+            && self.queue.first_write().is_some_and(|it| it.write.index < committed)
+            && !self.is_sending();
+        self.withheld_since = is_withheld.then(|| self.worked(clock));
+    }
+
+    /// Takes that time, up to now, out of the controller's share of the waiting writes' time.
+    pub fn discount_withholding(&mut self, clock: Clock) {
+        if let Some(since) = &mut self.withheld_since {
+            let worked = self.work.read(clock);
+            self.queue.discount_writes(worked - std::mem::replace(since, worked), worked);
+        }
     }
 
     /// Takes the line's word on whether it is in working order.

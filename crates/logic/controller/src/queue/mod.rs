@@ -247,9 +247,14 @@ impl Queue {
     /// Takes a request's wait for an answer that never came out of the controller's share of the
     /// time of those behind it. The work clock now reads `worked`.
     pub(crate) fn discount(&mut self, wait: Duration, worked: Duration) {
-        let writes = self.writes.iter_mut().map(|it| &mut it.worked);
+        self.discount_writes(wait, worked);
         let polls = self.polls.iter_mut().map(WaitingPoll::worked_mut);
-        writes.chain(polls).for_each(|from| *from = worked.min(*from + wait));
+        polls.for_each(|from| *from = worked.min(*from + wait));
+    }
+
+    /// The same for a wait that only the writes had.
+    pub(crate) fn discount_writes(&mut self, wait: Duration, worked: Duration) {
+        self.writes.iter_mut().for_each(|it| it.worked = worked.min(it.worked + wait));
     }
 
     /// Whether a poll is in flight whose answer counts even under another leader.
