@@ -192,7 +192,12 @@ impl Env {
             }
             return;
         }
-        if let Some((at, timeout)) = self.next_try(node, timeout) {
+        // A station's reset goes to whichever node has last announced the address.
+        let address = self.stations[self.connections[connection].station].floating_address();
+        let holder = address.and_then(|it| self.addresses.floating_at.get(&it));
+        let astray = (!is_read && holder.is_some_and(|&it| it != node))
+            .then(|| (self.now + timeout, RETRANSMIT_AFTER_MAX.min(timeout * 2)));
+        if let Some((at, timeout)) = astray.or_else(|| self.next_try(node, timeout)) {
             self.connections[connection].repeats_replies = true;
             return self.at(at, Action::StationTcp(connection, StationTcp::RepeatReplies(timeout)));
         }

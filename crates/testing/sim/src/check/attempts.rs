@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use qgate_chain::{Receipt, Record};
+use qgate_chain::{Outcome, Receipt, Record};
 
 use super::Evidence;
 use super::evidence::Logged;
-use crate::clock::{Time, ms};
+use crate::clock::{Time, ms, us};
 use crate::history::{Delivery, History, Request};
 use crate::station::Ids;
 
@@ -88,6 +88,16 @@ impl<'a> Attempt<'a> {
         let usual = if is_long { LONG_WINDOW } else { WINDOW };
         let most = self.history().repeat_window.filter(|_| !self.request.runs_once);
         most.map_or(usual, |most| usual.min(most))
+    }
+
+    /// By how much its leader overstated its wait, which `TrueOutcomes` bounds. Its window began then.
+    pub(super) fn dated_early_by(self) -> Duration {
+        let (Some(&Outcome::Forwarded { waited_us, .. }), Some(run)) =
+            (self.logged.outcomes.last(), self.run)
+        else {
+            return Duration::ZERO;
+        };
+        us(waited_us.into()).saturating_sub(run.sent - self.request.arrived)
     }
 
     /// Whether an equal frame came on its connection within `gap`, and isn't known for a retry by

@@ -151,7 +151,8 @@ pub(super) fn retries_marked(evidence: &Evidence<'_>) -> Finding {
 
 /// Whether an equal frame must not run while `first` is unsettled.
 fn holds_back(first: Attempt<'_>, again: &Request) -> bool {
-    again.arrived.abs_diff(first.request.arrived) < at_least(first.window())
+    again.arrived.abs_diff(first.request.arrived) + first.dated_early_by()
+        < at_least(first.window())
         && !first.is_pipelined_with(again, at_most(PROMPT))
         && !first.is_concurrent_with(again)
 }
@@ -175,6 +176,9 @@ fn why_it_should_run(
     // All of a write's time may be the gate's.
     let heard_at = history.delivered(original).filter(|_| original.heard).map(|it| it.at);
     let heard_at = heard_at.filter(|&at| at < original.arrived + at_least(DELAY_MAX) - PROMPT / 5);
+    // The acknowledgement of an answer that leaves as its address moves goes to the next holder.
+    let dropped_at = history.connections[original.connection()].dropped_at;
+    let heard_at = heard_at.filter(|&at| original.epoch == repeat.epoch || dropped_at != Some(at));
     let is_same_way = original.connection() == repeat.connection()
         || original.process == repeat.process
             && history.connections[original.connection()].dropped_at <= Some(repeat.sent)

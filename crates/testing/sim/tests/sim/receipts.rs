@@ -1,10 +1,12 @@
 //! Which writes get a receipt in the chain, and which must not.
 
+use qgate_cell::Timing;
 use qgate_chain::{Receipt, Record};
-use qgate_sim::{Fault, History, Moment, World, ms};
+use qgate_sim::check::Promise;
+use qgate_sim::{Fault, History, Moment, Settings, World, ms};
 
 use crate::resends::write_in_flight;
-use crate::{A, B, C, FOR_GOOD, logged, on_one_cell, outcomes, passes, records, write};
+use crate::{A, B, C, FOR_GOOD, logged, on_one_cell, outcomes, passes, plant, records, write};
 
 fn ending(mut world: World) -> History {
     world.run_for(ms(2_000));
@@ -52,4 +54,34 @@ fn an_answer_that_is_lost_or_held_up_with_its_node_gets_none() {
             assert_eq!(receipts(&history, request), []);
         });
     }
+}
+
+#[test]
+fn a_pause_just_before_a_write_leaves_takes_nothing_from_its_timeout() {
+    on_one_cell(|mut world| {
+        write(&mut world, A);
+        world.inject(Fault::MuteController(0), ms(100));
+        world.inject(Fault::Pause(A, Moment::BeforeWrite), ms(10));
+        let request = write(&mut world, A);
+        let history = ending(world);
+        let sent = history.deliveries.iter().rfind(|it| it.pdu == history.requests[request].pdu);
+        let waited = history.requests[request].replies[0].0 - sent.unwrap().sent;
+        assert!(waited > history.timeout.mul_f64(0.99), "it waited for {waited:?}");
+    });
+}
+
+#[test]
+fn only_a_devices_timely_work_on_a_request_ahead_excuses_a_late_receipt() {
+    let timing = Timing::new(ms(1_000));
+    let mut world =
+        plant(Settings { timing, controller_timeout: ms(600), ..Settings::default() }, 0);
+    write(&mut world, B);
+    world.inject(Fault::StallController(0), ms(500));
+    let [ahead, request] = [(); 2].map(|()| write(&mut world, B));
+    let history = ending(world);
+    assert_eq!(receipts(&history, request), [Receipt::Delivered]);
+    let place = history.deliveries.iter().position(|it| it.pdu == history.requests[ahead].pdu);
+    let (mut stalled, mut timed_out) = (history.clone(), history);
+    (stalled.deliveries[place.unwrap()].stalled, timed_out.timeout) = (true, ms(400));
+    assert!([stalled, timed_out].iter().all(|it| Promise::TrueReceipts.check(it).is_err()));
 }

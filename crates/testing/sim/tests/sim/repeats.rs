@@ -250,6 +250,26 @@ fn needless_holding_back_is_found() {
     );
 }
 
+/// The later frame has counted up to its id, so it looks like no resend.
+#[test]
+fn only_its_own_resend_excuses_holding_back_a_write_that_was_passed() {
+    let mut world = plant_with(&[Ids::Afresh]);
+    let poll = world.poll(B, 0).unwrap();
+    world.run_for(ms(20));
+    world.lose_next_segment(poll, ms(200));
+    let passed = world.write(B, 0).unwrap();
+    world.connect_anew(passed);
+    world.run_for(ms(20));
+    world.poll(B, 0);
+    let passing = world.repeat(passed).unwrap();
+    world.run_for(ms(500));
+    let mut history = passes(world);
+    drop_as(&mut history, passed, DropReason::Duplicate);
+    assert!(Promise::OnlyRepeatsHeldBack.check(&history).is_err());
+    history.requests[passing].command = passed;
+    Promise::OnlyRepeatsHeldBack.check(&history).unwrap();
+}
+
 #[test]
 fn unearned_receipts_are_found() {
     for receipt in Receipt::ALL {

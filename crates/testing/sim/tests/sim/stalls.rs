@@ -2,6 +2,7 @@
 
 use qgate_cell::{Reply, Timing};
 use qgate_chain::{DropReason, Record};
+use qgate_sim::check::Promise;
 use qgate_sim::{Fault, Load, Moment, Settings, World, ms};
 
 use crate::{
@@ -428,4 +429,25 @@ fn late_write_does_not_look_prompt_if_its_sender_is_lost_before_the_mark_is_comm
         assert_eq!(outcomes(&history, request).last(), Some(&"forwarded"));
         assert_eq!(records(&history).filter(is_mark).count(), 1, "through {node}");
     }
+}
+
+/// This describes a limit that the manual assumes away, bug 31.
+#[test]
+fn write_takes_the_answer_to_one_that_outlasted_transit_max_if_replies_have_no_ids() {
+    let usual = Settings { controller_timeout: ms(100), service_time: ms(7), ..on_loopback() };
+    let mut world = plant(Settings { lacks_ids: true, ..usual }, 0);
+    world.run_for(ms(1_000));
+    let stray = write_into(&mut world, Fault::StallPath(A), 2_000);
+    world.run_for(ms(2_000));
+    let write = world.write(C, 0).unwrap();
+    world.run_for(ms(500));
+    let mut history = passes(world);
+    let place =
+        |it: usize| history.deliveries.iter().position(|got| got.pdu == history.requests[it].pdu);
+    let [stray, write] = [stray, write].map(|it| place(it).unwrap());
+    history.deliveries[write].answer = Some([0x90, 4].into());
+    let promises = [Promise::TrueOutcomes, Promise::RightReplies, Promise::TrueConfirmations];
+    assert!(promises.iter().all(|it| it.check(&history).is_ok()));
+    history.deliveries[stray].stalled = false;
+    assert!(promises.iter().all(|it| it.check(&history).is_err()));
 }

@@ -249,6 +249,7 @@ impl DeviceConnection {
             && let Some(sent_at) = sockets.sent_at(self.stream.socket)
         {
             for flight in self.flights.iter_mut().rev().take_while(|it| it.bytes.end > self.dated) {
+                flight.timeout_at = flight.timeout_at + sent_at.since(flight.sent_at);
                 (flight.sent_at, flight.has_missed_fence) =
                     (sent_at, self.stream.may_stop(sent_at));
             }
