@@ -20,3 +20,7 @@ The first cluster also runs a build with switches and a trace of each write, to 
 
 The first cluster's trace showed writes that wait 3 ms for polls, and controllers that get no write for up to 700 ms after a stall of 30 ms, each time after a reset.
 Which rule resets those connections, and what is left without it? The stalls come from the machines' host, so the same slice must answer that.
+
+## The third question
+
+With both causes removed, does the slice pass? And do turns of 1 ms, or fewer bare acknowledgements, save writes there? One setting with both did best on the second cluster, so they must be tried apart.
