@@ -1,6 +1,6 @@
 //! What must be remembered of a chain's past in order to continue it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ pub struct Summary {
     /// In chain order. Format 3 only.
     #[serde(skip)]
     exemptions: Vec<Exemption>,
-    /// In chain order: the newest, and those that then had an open write. Format 4 only.
+    /// In chain order: the newest, and those that were then in use. Format 4 only.
     #[serde(skip)]
     layouts: Box<[Layout]>,
     /// Of the writes since the first layout. Format 4 only.
@@ -103,11 +103,8 @@ impl Summary {
                 self.exemptions.drain(..self.exemptions.len().saturating_sub(ADDRESSES_MAX));
             }
             Record::Layout { digest, deadline_us, .. } => {
-                let mut needed =
-                    Vec::from_iter(self.open().filter_map(|it| self.layout_at(it.index)));
-                needed.dedup();
-                needed.push(Layout { digest, deadline_us, since: self.len });
-                self.layouts = needed.into();
+                let new = Layout { digest, deadline_us, since: self.len };
+                self.layouts = self.layouts_in_use().chain([new]).collect();
                 self.enter_format_4(false);
             }
             Record::Genesis { .. } if record.version() > 3 => self.enter_format_4(true),
@@ -221,7 +218,8 @@ impl Summary {
         self.layouts.is_empty() && (self.releases.is_none() || self.unread.follows_unknown_past())
     }
 
-    /// The layout of the open write at `index`, or of the next write. Formats before 4 had none.
+    /// The layout of the open or unsettled write at `index`, or of the next write. Formats before 4
+    /// had none.
     pub fn layout_at(&self, index: u64) -> Option<Layout> {
         self.layouts.iter().rfind(|layout| layout.since < index).copied()
     }
@@ -319,6 +317,15 @@ impl Summary {
     /// Whether a resend has had the answer of the write at `index`.
     pub fn is_resent(&self, index: u64) -> bool {
         self.resent.binary_search(&index).is_ok()
+    }
+
+    /// Those of the open writes, and all from that of the oldest unsettled write on.
+    fn layouts_in_use(&self) -> impl Iterator<Item = Layout> {
+        let since = |index| self.layout_at(index).map(|it| it.since);
+        let open = BTreeSet::from_iter(self.open().filter_map(|it| since(it.index)));
+        let oldest = self.unsettled().and_then(Unsettled::oldest);
+        let from = oldest.map_or(u64::MAX, |it| since(it).unwrap_or(0));
+        self.layouts.iter().copied().filter(move |it| it.since >= from || open.contains(&it.since))
     }
 
     fn enter_format_4(&mut self, is_at_genesis: bool) {

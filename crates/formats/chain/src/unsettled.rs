@@ -16,7 +16,8 @@ use crate::statement::Statement;
 use crate::unread::digest;
 use crate::write::Write;
 
-/// Twice what a node can have under way in a cell. Beyond this, the oldest is forgotten.
+/// Twice what a node can have under way in a cell. Beyond so many unsettled writes, the oldest is
+/// forgotten.
 const ATTEMPTS_MAX: usize = 1 << 15;
 /// The room for answers that are no echo.
 const ANSWER_BYTES_MAX: usize = 256 << 10;
@@ -149,6 +150,11 @@ impl<T> Unsettled<T> {
         }
     }
 
+    /// The index of the oldest write that isn't settled.
+    pub fn oldest(&self) -> Option<u64> {
+        self.attempts.iter().find(|it| !it.0.is_over()).map(|it| it.0.index)
+    }
+
     /// A copy in which each attempt has another detail.
     pub fn with<U>(&self, mut detail: impl FnMut(&Attempt) -> U) -> Unsettled<U> {
         let attempts = self.attempts.iter().map(|(it, _)| (*it, detail(it))).collect();
@@ -175,10 +181,15 @@ impl<T> Unsettled<T> {
         self.changes > self.attempts.len() / 2
     }
 
-    /// Forgets the attempts that are over, unless one `is_needed`.
+    /// Forgets the attempts that are over, unless one `is_needed`. Those that stay take the place of
+    /// no unsettled one.
     pub fn compact(&mut self, is_needed: impl Fn(&Attempt, &T) -> bool) {
-        self.attempts.retain(|(it, detail)| !it.is_over() || is_needed(it, detail));
-        self.attempts.drain(..self.attempts.len().saturating_sub(ATTEMPTS_MAX));
+        let unsettled = self.attempts.iter().filter(|it| !it.0.is_over()).count();
+        let mut excess = ATTEMPTS_MAX..unsettled;
+        self.attempts.retain(|(it, detail)| match it.is_over() {
+            true => is_needed(it, detail),
+            false => excess.next().is_none(),
+        });
         if self.attempts.capacity()
             > 4 * self.attempts.len()
                 + (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end())

@@ -40,8 +40,8 @@ pub struct Policy {
 
 /// What a verdict needs of the cell.
 pub trait Witnesses {
-    /// Whether an attempt under another controller's name went to the device in question.
-    fn was_renamed(&self, original: &Attempt) -> bool;
+    /// Whether two attempts went to one device, if that is known. Names can change between them.
+    fn share_device(&self, original: &Attempt, write: &Attempt) -> Option<bool>;
     /// Whether the process that took an attempt can still be asked for its receipt.
     fn can_ask(&self, original: &Attempt) -> bool;
     /// Asks it to hurry that receipt, or to [say that none will come](Commands::handle_no_receipt).
@@ -124,8 +124,9 @@ impl Commands {
         while let Some(earlier) = self.before(place, policy) {
             place = earlier;
             let (original, ref seen) = self.unsettled.attempts()[place];
-            if !is_equal(&original, &write, policy, witnesses)
+            if !is_equal(&original, &write, policy)
                 || !holds_back((&original, seen), (&write, came), policy)
+                || witnesses.share_device(&original, &write) == Some(false)
                 || !policy.runs_once && came_together((&original, seen), (&write, came), witnesses)
             {
                 continue;
@@ -140,7 +141,7 @@ impl Commands {
                     }
                     return Verdict::WaitFor(of);
                 }
-                _ if is_answered && is_sure(&original, &write) => {
+                _ if is_answered && is_sure(&original, &write, witnesses) => {
                     return Verdict::Replay(of);
                 }
                 Fate::Forwarded(_)
@@ -162,7 +163,7 @@ impl Commands {
 
     /// Whether the same command, under any id, came earlier, may run or have run, and isn't known to be
     /// answered. Its retry runs, but if that is dropped the station must not conclude that nothing has.
-    pub fn follows_silence(&mut self, index: u64) -> bool {
+    pub fn follows_silence(&mut self, index: u64, witnesses: &impl Witnesses) -> bool {
         let Some(place) = self.unsettled.place_of(index) else { return false };
         let attempts = self.unsettled.attempts();
         let (write, Seen { came, .. }) = attempts[place];
@@ -176,7 +177,9 @@ impl Commands {
             let (it, seen) = &attempts[place];
             if is_settled(it) {
                 self.by_command.remove(&key);
-            } else if it.controller == write.controller && (it.index < index || seen.came < came) {
+            } else if (it.index < index || seen.came < came)
+                && witnesses.share_device(it, &write) != Some(false)
+            {
                 return true;
             }
             rest.start.1 = place + 1;
@@ -199,7 +202,9 @@ impl Commands {
     /// Forgets the settled writes that can have outrun no write which is still within its deadline.
     pub fn tidy(&mut self, now: Instant, deadline_max: Duration) {
         if self.unsettled.is_cluttered() {
-            self.unsettled.compact(|_, it| now < it.came + deadline_max);
+            self.unsettled.compact(|it, seen| {
+                it.fate == Fate::Over { may_have_run: true } && now < seen.came + deadline_max
+            });
             (self.by_command, self.sorted) = Default::default();
             self.relink();
         }
@@ -242,10 +247,9 @@ impl Seen {
     }
 }
 
-fn is_equal(original: &Attempt, write: &Attempt, policy: Policy, cell: &impl Witnesses) -> bool {
+fn is_equal(original: &Attempt, write: &Attempt, policy: Policy) -> bool {
     original.command == write.command
         && (original.transaction == write.transaction || policy.runs_once)
-        && (original.controller == write.controller || cell.was_renamed(original))
 }
 
 /// Whether an equal write may be the same command as one that is ahead of it in the log.
@@ -301,8 +305,9 @@ fn came_together(
 }
 
 /// Whether `write` can only be a resend of an original that had long counted its ids.
-fn is_sure(original: &Attempt, write: &Attempt) -> bool {
+fn is_sure(original: &Attempt, write: &Attempt, witnesses: &impl Witnesses) -> bool {
     (original.ids, original.transaction) == (IdStyle::Counting, write.transaction)
+        && witnesses.share_device(original, write) == Some(true)
         && match original.connection == write.connection {
             true => write.ordinal.wrapping_sub(original.ordinal) <= COUNTED,
             false => has_skipped_ids(write),

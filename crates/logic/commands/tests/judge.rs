@@ -29,13 +29,14 @@ struct Leader {
 struct Node {
     is_alive: bool,
     is_calm: bool,
+    forgot_names: bool,
     asked: Vec<u64>,
     given_up: Vec<u64>,
 }
 
 impl Witnesses for Node {
-    fn was_renamed(&self, _: &Attempt) -> bool {
-        false
+    fn share_device(&self, original: &Attempt, write: &Attempt) -> Option<bool> {
+        (!self.forgot_names).then_some(original.controller == write.controller)
     }
 
     fn can_ask(&self, _: &Attempt) -> bool {
@@ -173,7 +174,7 @@ fn a_receipt_settles_a_write_and_a_timeout_only_lets_its_retry_run() {
         leader.settle(1, kind);
         assert_eq!(leader.log(again(3000, 700), USUAL), New);
         assert_eq!(leader.judge_again(ONCE), if has_timed_out { Ambiguous(1) } else { New });
-        assert_eq!(leader.commands.follows_silence(2), has_timed_out);
+        assert_eq!(leader.commands.follows_silence(2, &leader.node), has_timed_out);
     }
 }
 
@@ -181,12 +182,12 @@ fn a_receipt_settles_a_write_and_a_timeout_only_lets_its_retry_run() {
 fn a_drop_is_kept_from_a_station_whose_earlier_try_is_open_wherever_that_is_logged() {
     let mut leader = Leader::after(Changing, None);
     leader.log(write(20, 701, Session::new(1, 700, Changing)), USUAL);
-    assert_eq!([1, 2].map(|it| leader.commands.follows_silence(it)), [false, true]);
+    assert_eq!([1, 2].map(|it| leader.commands.follows_silence(it, &leader.node)), [false, true]);
 
     let mut leader = Leader::after(Changing, Some(Outcome::Dropped(DropReason::Late)));
     leader.log(again(40, 1), USUAL);
     leader.log(write(20, 701, Session::new(1, 700, Changing)), USUAL);
-    assert!(leader.commands.follows_silence(2));
+    assert!(leader.commands.follows_silence(2, &leader.node));
 }
 
 #[test]
@@ -322,6 +323,41 @@ fn settled_writes_take_no_room_and_past_its_bound_it_forgets_the_oldest() {
         leader.commands.tidy(at(51), DEADLINE);
         assert_eq!(leader.commands.remembered(), remembered);
         assert_eq!(leader.log(again(3, 700), USUAL), verdict);
+    }
+}
+
+#[test]
+fn no_flood_of_settled_writes_makes_it_forget_one_that_is_needed() {
+    for is_settled in [false, true] {
+        let mut leader = Leader::after(Counting, Some(UNANSWERED));
+        leader.log(Write { unit: 2, ..again(3000, 700) }, ONCE);
+        leader.commands.learn(Statement::Outcome(2, ANSWERED));
+        if is_settled {
+            leader.settle(2, Receipt::Delivered);
+        }
+        for index in 3..=40_000_u64 {
+            leader.log(Write { pdu: &index.to_be_bytes(), ..again(3001, 1) }, USUAL);
+            leader.settle(index, Receipt::Delivered);
+        }
+        leader.commands.tidy(at(4000), Duration::from_secs(10));
+        // This is the retry of the unsettled write, or the original that the settled one outran.
+        let write = Write { unit: 2, ..again(if is_settled { 1000 } else { 4000 }, 9) };
+        assert_eq!(leader.log(write, ONCE), Ambiguous(2));
+    }
+}
+
+#[test]
+fn a_frame_for_what_may_be_the_same_device_neither_runs_nor_gets_the_first_answer() {
+    for (forgot_names, controller, verdict) in [
+        (false, "doser", Replay(1)),
+        (false, "mixer", New),
+        (true, "doser", Ambiguous(1)),
+        (true, "mixer", Ambiguous(1)),
+    ] {
+        let mut leader = Leader::after(Counting, Some(ANSWERED));
+        leader.node.forgot_names = forgot_names;
+        assert_eq!(leader.log(Write { controller, ..again(3000, 700) }, USUAL), verdict);
+        assert_eq!(leader.commands.follows_silence(2, &leader.node), verdict != New);
     }
 }
 

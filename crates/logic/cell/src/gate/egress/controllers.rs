@@ -11,7 +11,7 @@ use qgate_chain::{DropReason, Outcome};
 use qgate_consensus::{CellKey, InlineFifo, Instant, Log, Timing};
 use qgate_controller::{Controller, QueuedWrite, Transit, is_unanswered};
 
-use self::identity::FormerName;
+use self::identity::{FormerName, List};
 use self::listings::Listings;
 use crate::config::{ControllerConfig, ControllerId};
 use crate::host::Host;
@@ -23,6 +23,8 @@ pub(crate) struct Controllers {
     cell: CellKey,
     slots: Vec<Controller>,
     former_names: Vec<FormerName>,
+    /// The newest lists that this process has had, oldest first.
+    lists: Vec<List>,
     listings: Box<Listings>,
     /// That of the present list's [`Layout`](qgate_chain::Layout).
     digest: u64,
@@ -47,6 +49,7 @@ impl Controllers {
             cell,
             slots: Vec::new(),
             former_names: Vec::new(),
+            lists: Vec::new(),
             listings: Box::default(),
             digest: 0,
             digests_alike: Vec::new(),

@@ -284,24 +284,27 @@ impl Egress {
         let suspect = self.repeats.place_of(index).map(|it| self.repeats.suspects.remove(it));
         let verdict = suspect.map_or(Verdict::New, |it| self.judge(host, consensus, it));
         let is_outrun = suspect.is_none() && reason == DropReason::Duplicate;
-        let Some(commands) = self.repeats.commands.as_mut().filter(|_| !is_outrun) else {
+        let Some((commands, nodes)) = self.judge_and_nodes(host, consensus).filter(|_| !is_outrun)
+        else {
             return (reason, Some(EarlierTry::MayHaveRun));
         };
         let (of, answer) = match verdict {
             Verdict::New => {
-                return (reason, commands.follows_silence(index).then_some(EarlierTry::MayHaveRun));
+                let follows_silence = commands.follows_silence(index, &nodes);
+                return (reason, follows_silence.then_some(EarlierTry::MayHaveRun));
             }
             Verdict::Replay(of) => (of, commands.answer(of)),
             Verdict::Ambiguous(of) | Verdict::WaitFor(of) => (of, None),
         };
-        self.repeats.unlogged.push((index, of));
-        match answer {
+        let verdict = match answer {
             Some(Answer::Pdu(pdu)) => {
                 (DropReason::Replayed, Some(EarlierTry::Answered(Some(pdu.into()))))
             }
             Some(_) => (DropReason::Replayed, Some(EarlierTry::Answered(None))),
             None => (DropReason::Duplicate, Some(EarlierTry::MayHaveRun)),
-        }
+        };
+        self.repeats.unlogged.push((index, of));
+        verdict
     }
 
     /// Tells a write's node of its earlier try, ahead of the word that it was dropped.
@@ -350,17 +353,20 @@ impl Egress {
         }
     }
 
+    /// The judge, while there is one, and its view of the cell.
+    fn judge_and_nodes<'a>(
+        &'a mut self,
+        host: &'a mut Host,
+        consensus: &'a Consensus,
+    ) -> Option<(&'a mut Commands, Nodes<'a>)> {
+        let Self { repeats: Repeats { commands, calms, .. }, controllers, cell, .. } = self;
+        Some((commands.as_mut()?, Nodes { host, consensus, controllers, calms, cell: *cell }))
+    }
+
     fn judge(&mut self, host: &mut Host, consensus: &Consensus, it: Suspect) -> Verdict {
-        let (now, Self { repeats, controllers, cell, .. }) = (host.instant(), self);
-        let mut nodes = Nodes {
-            host,
-            consensus,
-            controllers,
-            calms: &mut repeats.calms,
-            cell: *cell,
-            slot: it.slot,
-        };
-        let commands = repeats.commands.as_mut().expect("it's kept for its suspects");
+        let now = host.instant();
+        let (commands, mut nodes) =
+            self.judge_and_nodes(host, consensus).expect("it's kept for its suspects");
         commands.judge(now, (it.index, it.policy), &mut nodes)
     }
 }

@@ -12,14 +12,13 @@ use super::Controllers;
 use crate::host::Host;
 use crate::wire::Message;
 
-/// The nodes of the cell, as the judge of a write to the controller in `slot` sees them.
+/// The nodes of the cell, as the judge sees them.
 pub(super) struct Nodes<'a> {
     pub(super) host: &'a mut Host,
     pub(super) consensus: &'a Consensus,
     pub(super) controllers: &'a Controllers,
     pub(super) calms: &'a mut BTreeMap<Option<PeerId>, Calm>,
     pub(super) cell: CellKey,
-    pub(super) slot: usize,
 }
 
 /// What a node has last said of its own faults.
@@ -42,9 +41,9 @@ fn taker_of(host: &Host, consensus: &Consensus, write: &Attempt) -> Option<Reque
 }
 
 impl Witnesses for Nodes<'_> {
-    fn was_renamed(&self, original: &Attempt) -> bool {
+    fn share_device(&self, original: &Attempt, write: &Attempt) -> Option<bool> {
         let chain = self.consensus.tip().unwrap_or(self.consensus.log().applied());
-        self.controllers.may_have_meant(chain, original, self.slot)
+        self.controllers.share_device(chain, [original, write])
     }
 
     fn can_ask(&self, original: &Attempt) -> bool {

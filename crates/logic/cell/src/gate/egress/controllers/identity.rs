@@ -1,7 +1,8 @@
 //! Which slot a request, a record or a new list of controllers means.
 //!
 //! Nodes reload in turn, so one name can mean two devices at once. Requests therefore carry their
-//! [`DeviceId`]. Records bear only a name, which is trusted only under this node's own [`Layout`].
+//! [`DeviceId`]. Records bear only a name, which is trusted only under a [`Layout`] that this node
+//! knows.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,15 @@ use qgate_consensus::{Consensus, micros};
 use super::{Controller, Controllers};
 use crate::config::{ControllerConfig, DeviceId};
 use crate::host::Host;
+
+/// More lists than a node is given while a write stays unsettled.
+const LISTS_MAX: usize = 8;
+
+/// The slot that each name had under one [`Layout`].
+pub(super) struct List {
+    digest: u64,
+    slots: Vec<(String, usize)>,
+}
 
 /// A name that a controller has lost, and that records still bear.
 pub(super) struct FormerName {
@@ -38,7 +48,7 @@ impl Controllers {
                 self.former_names.push(FormerName { name, slot, until: log_len });
             }
         }
-        let mut strangers = Vec::new();
+        let (mut strangers, mut slots) = (Vec::new(), Vec::new());
         for (place, (config, slot)) in configs.into_iter().zip(kept).enumerate() {
             let slot = slot.unwrap_or_else(|| {
                 self.slots.push(Controller::new(config.clone()));
@@ -48,8 +58,12 @@ impl Controllers {
             if was_listed.get(slot) != Some(&true) || known.config.id.address != config.id.address {
                 strangers.push(slot);
             }
+            slots.push((config.name.to_string(), slot));
             known.configure(config, place, log_len);
         }
+        self.lists.retain(|it| it.digest != self.digest);
+        self.lists.push(List { digest: self.digest, slots });
+        self.lists.drain(..self.lists.len().saturating_sub(LISTS_MAX));
         strangers
     }
 
@@ -103,29 +117,31 @@ impl Controllers {
 
     /// The controller that the log's write at `index` most likely means by `name`.
     pub(in crate::gate) fn slot_of_logged(&self, index: u64, name: &str) -> Option<usize> {
-        self.slot_called(index, |it| it == name)
+        let mut former = self.former_names.iter().filter(|it| it.name == name);
+        let at_the_time = former.clone().find(|it| index < it.until).map(|it| it.slot);
+        // A leader that reloads later than this node goes on using the former name.
+        at_the_time.or_else(|| self.slot_of(name)).or_else(|| Some(former.next_back()?.slot))
     }
 
-    /// Whether a write that was logged under another name may have gone to the controller in `slot`.
-    pub(in crate::gate) fn may_have_meant(
+    /// Whether two of the `chain`'s writes went to one controller, if that is known.
+    pub(in crate::gate) fn share_device(
         &self,
         chain: &Summary,
-        write: &Attempt,
-        slot: usize,
-    ) -> bool {
-        let layout = chain.layout_at(chain.len()).filter(|it| it.digest == self.digest);
-        // A name that this process has never known may be an earlier one of any controller.
-        layout.is_none_or(|it| write.index < it.since)
-            && self.slot_called(write.index, |it| write.is_for(it)).is_none_or(|it| it == slot)
+        [one, other]: [&Attempt; 2],
+    ) -> Option<bool> {
+        let [ones, others] = [one, other].map(|it| chain.layout_at(it.index));
+        if ones.map(|it| it.digest) == others.map(|it| it.digest) {
+            return Some(one.controller == other.controller);
+        }
+        Some(self.slot_meant(ones?, one)? == self.slot_meant(others?, other)?)
     }
 
-    fn slot_called(&self, index: u64, is_it: impl Fn(&str) -> bool) -> Option<usize> {
-        let mut former = self.former_names.iter().filter(|it| is_it(&it.name));
-        let at_the_time = former.clone().find(|it| index < it.until).map(|it| it.slot);
-        let is_listed = |&it: &usize| self.slots[it].place.is_some();
-        let present = || self.slots().filter(is_listed).find(|&it| is_it(&self[it].config.name));
-        // A leader that reloads later than this node goes on using the former name.
-        at_the_time.or_else(present).or_else(|| Some(former.next_back()?.slot))
+    /// The controller that a write of that `layout` went to, if this process knows its names.
+    fn slot_meant(&self, layout: Layout, write: &Attempt) -> Option<usize> {
+        let own = self.lists.iter().rfind(|it| it.digest == layout.digest);
+        let list =
+            own.or_else(|| self.lists.last().filter(|_| self.keeps_names_of(Some(layout))))?;
+        list.slots.iter().find(|(name, _)| write.is_for(name)).map(|it| it.1)
     }
 
     /// Logs a new list without waiting for a write, since a reader must see when a name came to
@@ -217,6 +233,8 @@ fn has_names_of<'a>(configs: impl Iterator<Item = &'a ControllerConfig>, digest:
 mod tests {
     use std::time::Duration;
 
+    use qgate_chain::{IdStyle, Origin, Outcome, Outcomes, Session, WallTime, Write, WriteVersion};
+
     use super::*;
 
     /// Controllers with these names, hosts and deadlines in seconds.
@@ -255,6 +273,50 @@ mod tests {
             let controllers = started(entries);
             assert_ne!(controllers.digest, logged.digest);
             assert_eq!(controllers.keeps_names_of(Some(logged)), keeps, "{entries:?}");
+        }
+    }
+
+    /// Logs an unsettled write under the list that `leader` has.
+    fn log_write(chain: &mut Summary, leader: &Controllers, controller: &str) -> Attempt {
+        let (time, digest) = (WallTime(0), leader.digest);
+        let layout = Record::Layout { time, digest, deadline_us: 0, names: Names::Changed };
+        chain.apply(&layout, Hash::ZERO);
+        let write = Write {
+            origin: Origin { incarnation: 1, sequence: chain.len() },
+            time,
+            version: WriteVersion::V2 { resendable: false, early_ms: 0, denied: false },
+            session: Some(Session::new(1, 0, IdStyle::Opening)),
+            station: ([10, 0, 0, 1], 1).into(),
+            station_name: "",
+            controller,
+            unit: 1,
+            transaction: 1,
+            pdu: &[6, 0, 1, 0, 1],
+        };
+        let (attempt, mut list) = (Attempt::of(chain.len(), &write).unwrap(), Vec::new());
+        chain.apply(&Record::Write(write), Hash::ZERO);
+        Outcome::<&[u8]>::InDoubt.encode(attempt.index, &mut list);
+        chain.apply(&Record::Outcomes(Outcomes::parse(&list).unwrap()), Hash::ZERO);
+        attempt
+    }
+
+    #[test]
+    fn a_name_counts_only_under_a_layout_whose_names_are_known() {
+        let slower = [("oven", "x", 2), ("belt", "y", 1)];
+        let (yes, no) = (Some(true), Some(false));
+        for (lists, as_oven_and_belt) in [
+            (&[FIRST][..], [yes, no]),
+            (&[FIRST, SWAPPED], [no, yes]),
+            (&[slower], [yes, no]),
+            (&[SWAPPED], [None, None]),
+            (&[SWAPPED, [("kiln", "y", 1), ("belt", "x", 1)], SWAPPED], [None, None]),
+        ] {
+            let (mut chain, mut leader) = (Summary::default(), started(&lists[0]));
+            let original = log_write(&mut chain, &started(&FIRST), "oven");
+            lists[1..].iter().for_each(|it| drop(leader.configure(list(it), 0)));
+            let writes = ["oven", "belt"].map(|it| log_write(&mut chain, &leader, it));
+            let found = writes.map(|it| leader.share_device(&chain, [&original, &it]));
+            assert_eq!(found, as_oven_and_belt, "{lists:?}");
         }
     }
 
