@@ -1,4 +1,4 @@
-# 1120: a packaged node can't read its certificate for stations
+# 1199: a packaged node can't read its certificate for stations
 
 ## Found by
 A model that ran the manual's page on TLS, and then read the service's unit.
