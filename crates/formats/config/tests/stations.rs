@@ -1,6 +1,6 @@
 //! Who may read, and who may write what.
 
-use qgate_config::{Attempt, Caller, Draft, Plant, PlantError, Rules};
+use qgate_config::{Attempt, Caller, Draft, Plant, PlantError, RuleMode, Rules};
 use qgate_modbus::{Span, Table};
 
 const PLANT: &str = include_str!("plant.toml");
@@ -152,6 +152,16 @@ fn a_change_is_told_to_the_cells_that_it_concerns() {
     assert!(after.rule_changes(&after, "paint").is_empty());
     let lifted = parse("").unwrap().rule_changes(&before, "paint");
     assert_eq!(lifted, ["every host may now read and write"]);
+}
+
+#[test]
+fn a_cell_that_only_reports_is_not_said_to_keep_anyone_out() {
+    let (before, mut after) = (parse("").unwrap(), parse(STATIONS).unwrap());
+    after.cells[0].rules = RuleMode::Report;
+    let [paint, cure] = ["paint", "cure"].map(|cell| after.rule_changes(&before, cell).remove(0));
+    assert_eq!(paint, "hosts of no listed station are reported");
+    assert_eq!(cure, "only listed stations get through");
+    assert!(after.rules_in_words("paint").contains(&paint));
 }
 
 #[test]

@@ -6,7 +6,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use qgate_admin::{CellSnapshot, Client, ControllerSnapshot, LineState, Path, ReleaseOrder};
+use qgate_admin::{
+    CellSnapshot, Client, ClientError, ControllerSnapshot, LineState, Path, ReleaseOrder,
+};
 use qgate_config::{Cell, Plant};
 
 /// How long the nodes get to notice a cable that has just been moved.
@@ -40,6 +42,7 @@ pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::R
     let cell = chains.iter().map(|it| &it.cell).find(|it| it.name == name).unwrap_or(planned);
     let was_released = undo && await_cables(&client, cell)?;
     let answers = client.release(&cell.nodes, &ReleaseOrder { cell: name.clone(), undo });
+    check_not_refused(&cell.nodes, &answers)?;
     if was_released && answers.iter().any(Result::is_ok) {
         confirm_cables(&client, cell)?;
     }
@@ -61,6 +64,19 @@ pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::R
         ),
     }
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// If most nodes refuse the order and none takes it, the order is at fault and the nodes are not.
+fn check_not_refused(nodes: &[String], answers: &[Result<(), ClientError>]) -> anyhow::Result<()> {
+    use ClientError::{Refused, TokenRefused};
+    let mut refusals = nodes.iter().zip(answers).filter_map(|(node, answer)| match answer {
+        Err(error @ (Refused(_) | TokenRefused(_))) => Some((node, error)),
+        _ => None,
+    });
+    match refusals.nth(1).filter(|_| answers.iter().all(Result::is_err)) {
+        Some((node, why)) => bail!("no node took the order, and {node} refused it: {why}"),
+        None => Ok(()),
+    }
 }
 
 /// The chain mustn't say that a release has ended while stations can reach a controller directly.

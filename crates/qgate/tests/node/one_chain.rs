@@ -177,7 +177,7 @@ fn a_device_stays_with_a_cell_whose_nodes_cannot_be_asked() {
     assert_succeeds(qgate("init", &write(&rig, &removed)));
     let file = write(&rig, &passed_on);
     assert_succeeds(Command::new(QGATE).args(["key", "replace-read"]).arg(&file));
-    assert_refused(qgate("init", &file), "can't be asked (the keys don't match");
+    assert_refused(qgate("init", &file), "can't be asked (it doesn't accept our token");
     rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
     assert_refused(qgate("init", &file), "can't be asked (it is stopped");
 }

@@ -160,7 +160,7 @@ fn keys_and_tokens_travel_and_an_old_key_folder_revives_none() {
     office.apply("restored").succeeds();
     office
         .qgate(&format!("release backup/plant.toml --cell {cell}"))
-        .ends(1, "doesn't accept ours");
+        .ends(2, "doesn't accept our token");
     let newest = Revision::of_key_folder(&office.rig.plant).unwrap().unwrap();
     assert!(newest.files().text("keys/public-keys").unwrap().contains("retired"));
     office.await_status(0, |status| status["nodes"][0]["differs_in"] == serde_json::json!([]));

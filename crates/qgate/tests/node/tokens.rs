@@ -45,6 +45,12 @@ fn each_role_may_do_only_its_own_and_the_chain_names_its_holder() {
         }
         with(&office, &tokens[needed], command).succeeds();
     }
+    let stranger = make(&office, "stranger --role operator");
+    with(&office, &stranger, commands[0]).ends(1, "Check the token in QGATE_TOKEN");
+    for token in [&tokens[0], &stranger] {
+        let ran = with(&office, token, commands[2]).ends(2, "no node took the order");
+        assert!(!ran.err.contains("Switch it off"), "{ran:?}");
+    }
     with(&office, &tokens[2], "release plant.toml --cell h1-c01 --undo").ends(2, "--reason");
     office.qgate("release plant.toml --cell h1-c01 --undo").succeeds();
     office.await_events("by an-admin: MOC-4", 1);

@@ -21,7 +21,7 @@ impl Plant {
     pub fn rules_in_words(&self, cell: &str) -> Vec<String> {
         let reports = self.cell(cell).is_some_and(|it| it.rules == RuleMode::Report);
         let mode = reports.then_some("what the rules forbid is let through, and only reported");
-        let listing = (!self.stations.is_empty()).then_some("only listed stations get through");
+        let listing = (!self.stations.is_empty()).then(|| self.listing(Some(cell)));
         let facts = self.facts(Some(cell)).into_iter().map(|(station, fact)| match fact {
             Fact::Host(host) => format!("{station} has host {host}"),
             Fact::Role(role) => format!("{station} has role {role:?}"),
@@ -39,7 +39,7 @@ impl Plant {
     pub(crate) fn station_changes(&self, before: &Self, cell: Option<&str>) -> Vec<String> {
         let mut changes = match (before.stations.is_empty(), self.stations.is_empty()) {
             (false, true) => return vec!["every host may now read and write".into()],
-            (true, false) => vec!["only listed stations get through".into()],
+            (true, false) => vec![self.listing(cell).into()],
             _ => Vec::new(),
         };
         let [old_hall, new_hall] = [before, self].map(|it| it.cell(cell?)?.hall.as_ref());
@@ -58,6 +58,17 @@ impl Plant {
             new.difference(&old).map(|(station, fact)| format!("{station} {}", fact.begins())),
         );
         changes
+    }
+
+    /// What having a list of stations means for one `cell`, or for all.
+    fn listing(&self, cell: Option<&str>) -> &'static str {
+        let cells = self.cells.iter().filter(|it| cell.is_none_or(|name| it.name == name));
+        let reporting = cells.clone().filter(|it| it.rules == RuleMode::Report).count();
+        match reporting {
+            0 => "only listed stations get through",
+            _ if reporting == cells.count() => "hosts of no listed station are reported",
+            _ => "only listed stations get through, except in the cells that only report",
+        }
     }
 
     fn facts(&self, cell: Option<&str>) -> BTreeSet<(&str, Fact)> {

@@ -78,7 +78,7 @@ impl<'a> Delivery<'a> {
     fn rehearse(&self, nodes: &[&'a str]) -> anyhow::Result<()> {
         let is_shut_out = |node: &&str| {
             let error = self.standings.get(*node).and_then(|it| it.as_ref().err());
-            error.is_some_and(|it| matches!(it, ClientError::Distrust(_)) && !it.is_token_refused())
+            matches!(error, Some(ClientError::Distrust(_)))
         };
         let shut_out = self.targets.iter().copied().filter(is_shut_out);
         let cause = "it runs with a key that the revision doesn't accept; give it its new secret";

@@ -18,9 +18,12 @@ pub enum ClientError {
     /// The node took too long.
     #[error("no answer in time")]
     Silent,
-    /// The node's key isn't the pinned one, or it doesn't accept ours.
+    /// The node's key isn't the pinned one.
     #[error("the keys don't match: {0}")]
     Distrust(String),
+    /// The node proved its key, and then refused the token. The text says why, if the node did.
+    #[error("it doesn't accept our token{0}")]
+    TokenRefused(String),
     /// The node won't do it.
     #[error("{0}")]
     Refused(String),
@@ -29,18 +32,16 @@ pub enum ClientError {
     Failed(String),
 }
 
-const TOKEN_REFUSED: &str = "it doesn't accept ours";
-
 impl ClientError {
     pub(super) fn token_refused(reason: &str) -> Self {
         // The node says more only if it knows the token.
         let state = reason.strip_prefix("this token is").map(|state| format!(", which is{state}"));
-        Self::Distrust(format!("{TOKEN_REFUSED}{}", state.unwrap_or_default()))
+        Self::TokenRefused(state.unwrap_or_default())
     }
 
     /// Whether the node proved its key, and then refused the token.
     pub fn is_token_refused(&self) -> bool {
-        matches!(self, Self::Distrust(why) if why.starts_with(TOKEN_REFUSED))
+        matches!(self, Self::TokenRefused(_))
     }
 }
 

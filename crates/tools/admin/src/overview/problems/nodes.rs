@@ -22,6 +22,11 @@ impl Found {
                  something else is answering at the node's address."
                     .into()
             }
+            ClientError::TokenRefused(_) => {
+                "The node is running. Check the token in QGATE_TOKEN, or if that isn't set, that \
+                 this machine and the node have the same key folder."
+                    .into()
+            }
             _ if may_miss_release(plant, node, reports) => {
                 title += ", and it has a released cell";
                 CABLES_FIRST.into()
