@@ -40,6 +40,8 @@ One missed a write that was sent before a handover and delivered after it. One w
 Three tenths each had no option, `--lossy` and `--repeats`, and the rest `--scans` or `--no-ids`. None of the last three rows failed `TrueReceipts` or `TrueRefusals`.
 
 ## What still fails
+These have [since been traced](last-failing-seeds.md).
+
 | seeds | one of them | what was seen |
 | --- | --- | --- |
 | 6 | `--lossy 54125185` | An equal frame is dropped as `duplicate` after its original's receipt. Those that we read in earlier rows had been open together under one id. |

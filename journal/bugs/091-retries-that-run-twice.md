@@ -32,6 +32,7 @@ So the first has no fix. The other two are choices between this rare wrong resul
 ## Test
 `retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out`, and the first five tests of the simulator's `retries.rs`. Four of those were seen to fail before the fix, and the fifth guards its limits.
 `retry_of_first_id_runs_twice` and `retry_after_poll_runs_twice` in `tools/faults/cases` were seen to fail before the fix and to pass after it. `retry_after_other_command_runs_twice` failed before that judge.
+`write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once` shows the two frames within 100 ms, and is marked as expected to fail. Two programs on one host send the same bytes at the same times, so we found no rule for it. `run_once` holds the second back.
 
 ## Cost
 A write that a dead leader had only queued is in doubt too. Its retry with the same id gets silence until that node is back, or for a minute.

@@ -14,8 +14,12 @@ Two equal frames pass for a write and its retry if they come 100 ms apart, or if
 If a request's first two tries came together and it has no id of its own, the next request under that id closes the connection. A station that counts never sends one.
 A station with a fixed id pays a reconnection and one request if it sent both tries inside a pause, as it already did for two different frames.
 
-**What is left:** an equal second frame that the network holds up for 100 ms looks just like a retry. Closing on those would close on every retry under a fixed id.
+That left an equal second frame which the network holds up for 100 ms. We had thought that closing on those would close on every retry under a fixed id. But a station whose timeout is above `timeout_ms` retries a request that has ended, and the held frame meets one that is still open.
+So the next request also closes the connection if the second try came before the first had ended. The seed without a pause was most likely this case: we traced one like it, in which TCP had lost the second frame.
+
+A station with a fixed id now pays that reconnection whenever it times out before the gate does and retries on the same connection. It already did if it sent any other request then.
+A second frame that comes only after the first was dropped stays an assumption, unless [the pipeline shows itself later](1080-lone-gap-shifts-pipeline.md).
 
 ## Test
 `timer_shifts_no_pipeline_whose_first_frames_were_equal_and_read_after_a_pause` now passes. A real node showed the same fault after a pause of 0.8 s, and now closes.
-The rest has only a seed, `--repeats 54107427` on the fix before its rebase to fdbddef2.
+`no_pipeline_is_shifted_by_an_equal_second_frame_that_the_network_held_up` and the case `held_frame_shifts_pipeline` fail without the second fix and pass with it.

@@ -15,3 +15,6 @@ We read that in the code, and confirmed it only by its cure: with the stations' 
 None. More probes would narrow the span, and would load slow links (bug 700). The test's stations now repeat sooner, and still lose packets.
 
 The fifth run, and 1 of those 70, had a station fail a step without that line. That isn't traced.
+
+## Test
+The simulator's `write_that_tcp_repeats_in_under_300_ms_runs` has TCP repeat a write after 270 ms, and is marked as expected to fail.
