@@ -21,7 +21,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 
 | part | entries |
 | --- | --- |
-| Stations | [When a write arrived](arrival-time.md), [abandoned commands](backlogs.md), [replies under one id](one-id.md), [what counts as a read](what-is-a-read.md), [limits on values](limits-on-values.md), [UDP and TLS](udp-and-tls.md) |
+| Stations | [When a write arrived](arrival-time.md), [abandoned commands](backlogs.md), [replies under one id](one-id.md), [the last failing seeds](last-failing-seeds.md), [what counts as a read](what-is-a-read.md), [limits on values](limits-on-values.md), [UDP and TLS](udp-and-tls.md) |
 | Controllers | [The line](devices.md), [order through a stalled link](order-across-connections.md), [replies without ids](replies-without-ids.md), [slow controllers](slow-controllers.md), [watchdogs](watchdogs.md), [lost packets](lost-packets-to-controllers.md) |
 | Between nodes | [One stream for steady cells](streams.md), [lossy links](lossy-peer-links.md), [polls through the leader](polls-through-the-leader.md), [where leads and addresses go](spreading.md), [handing over connections](busy-handover.md) |
 | Storage | [One log for all cells](shared-log.md), [the flush schedule](flush-schedule.md), [history as columns](history-format.md), [torn sectors](torn-sectors.md), [record format 5](record-format-5.md) |

@@ -205,8 +205,11 @@ impl Deliveries {
         let state = socket.state();
         self.handle_state(socket, &state);
         // A FIN that had followed an answer would have acknowledged it. A reset doesn't.
-        let last_read =
-            self.sent.back().filter(|_| self.reset.is_some() && self.wait.is_answered());
+        // But an answer that the gate held up past a timeout may have drawn that reset.
+        let last_read = self.sent.back().filter(|it| {
+            let delay = (it.answered_at + DELAY_MAX).since(it.overdue_at);
+            self.reset.is_some() && self.wait.is_answered() && delay < TIMEOUT_MIN
+        });
         let since = last_read.map_or(self.wait.since, |it| it.answered_at.max(self.wait.since));
         if is_news
             && socket.instant().since(since) < TIMEOUT_MIN

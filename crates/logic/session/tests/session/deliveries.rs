@@ -175,6 +175,24 @@ fn nor_does_it_after_a_handover_or_if_that_write_s_answer_draws_a_reset() {
     }
 }
 
+/// The engine can't tell, since the pause may come after it has given the answer.
+#[test]
+fn nor_does_a_reset_if_a_pause_held_the_answer_up_past_a_timeout() {
+    for (pause, delivery) in [(90, Closed), (110, Undelivered)] {
+        let mut rig = Rig::new(SETTINGS);
+        let write = rig.ask(&command(1, 1));
+        let answer = Reply::Answer(write.pdu[..].into());
+        rig.session.handle_reply(rig.due(), write.arrived.ticket, answer);
+        rig.pause(pause);
+        rig.wire.is_cut = true;
+        rig.flush();
+        rig.session.handle_reset(false);
+        hang_up(&mut rig);
+        rig.session.close(&mut rig.wire);
+        assert_eq!(verdicts(&mut rig), [delivery]);
+    }
+}
+
 #[test]
 fn nor_does_it_if_the_older_request_s_answer_was_still_on_its_way() {
     for (is_cut, delivery) in [(false, Closed), (true, Undelivered)] {
