@@ -24,3 +24,8 @@ Which rule resets those connections, and what is left without it? The stalls com
 ## The third question
 
 With both causes removed, does the slice pass? And do turns of 1 ms, or fewer bare acknowledgements, save writes there? One setting with both did best on the second cluster, so they must be tried apart.
+
+## The fourth question
+
+On the third cluster the host took up to half of one machine's time, and qgate then missed ten times as many writes as the model. Runs a minute apart meet different hosts, so they can't say why.
+Which of real time, inquiries, elections, leases, gaps and bare acknowledgements makes such a machine worse? One long run switches each at random every second.
