@@ -11,7 +11,7 @@ use qgate_admin::{Client, Snapshot};
 use qgate_audit::log::{Note, Time};
 use qgate_audit::search::{Bounds, Gap, Item, Remote, Request, Searcher};
 use qgate_chain::WallTime;
-use qgate_config::{Edition, Plant, Rules, Trial, keys};
+use qgate_config::{Edition, Plant, Rules, StationTrust, Trial, keys};
 
 use super::apply::{abridged, by_cause};
 use super::draft_rules::attempt;
@@ -32,6 +32,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let rules = Arc::new(Rules::load_file(&args.plant)?);
     let plant = rules.plant();
+    StationTrust::load(plant)?;
     let keyed = keys::with_keyed_nodes(plant);
     let client = Arc::new(Client::signer(&keyed).or_else(|_| Client::new(&keyed))?);
     let (reports, mut own) = (client.reports(), Edition::load(&keyed)?);

@@ -18,7 +18,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use qgate_admin::ClientError;
-use qgate_config::{AccessKeys, Node, Plant, Tls};
+use qgate_config::{AccessKeys, Node, Plant, StationTls, Tls};
 
 pub use self::disk::flush_times;
 pub use self::finding::{Finding, Verdict};
@@ -45,6 +45,7 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
         Ok(_) => Finding::new(Verdict::Pass, "keys", "all that this node needs are here"),
         Err(error) => Finding::new(Verdict::Fail, "keys", error),
     });
+    findings.extend(certificate_for_stations(plant, node));
     findings.extend(disk::examine(data, plant.deadline));
     findings.extend(machine::examine(plant, node));
     let guards = in_parallel(|| Guards::around(plant, node));
@@ -60,6 +61,15 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
     let overview = overview.and_then(|_| plant::overview_around(plant, &guards));
     findings.extend(overview.iter().flat_map(|it| plant::problems_of(plant, it, node)));
     findings
+}
+
+fn certificate_for_stations(plant: &Plant, node: &Node) -> Option<Finding> {
+    let mut controllers = plant.cells_of(&node.name).flat_map(|cell| &cell.controllers);
+    let file = StationTls::file_of(&node.name);
+    (controllers.any(|it| it.tls_port.is_some()) && !plant.keys.join(&file).exists()).then(|| {
+        let detail = format!("without {file}, stations see a self-signed certificate");
+        Finding::new(Verdict::Warn, "keys", detail)
+    })
 }
 
 fn plant_file(plant: &Plant) -> Vec<Finding> {
@@ -105,6 +115,19 @@ mod tests {
         assert!(!fails("", "", "127.0.0.1"));
         assert!(!fails("", "source_address = '10.0.2.9'", "10.0.2.1"));
         assert!(!fails("transit_max_ms = 1000", "", "10.0.2.1"));
+    }
+
+    #[test]
+    fn a_node_that_takes_tls_is_warned_until_it_has_a_certificate() {
+        let (keys, node) = (tempfile::tempdir().unwrap(), Node::default());
+        let mut plant = Plant { keys: keys.path().into(), ..Plant::default() };
+        plant.cells.push(qgate_config::Cell::default());
+        assert!(certificate_for_stations(&plant, &node).is_none());
+        let controller = qgate_config::Controller { tls_port: Some(802), ..Default::default() };
+        plant.cells[0].controllers.push(controller);
+        assert!(certificate_for_stations(&plant, &node).is_some());
+        std::fs::write(keys.path().join(StationTls::file_of(&node.name)), "").unwrap();
+        assert!(certificate_for_stations(&plant, &node).is_none());
     }
 
     #[test]

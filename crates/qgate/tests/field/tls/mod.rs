@@ -153,6 +153,9 @@ fn a_revision_or_an_expiry_ends_a_right_on_an_open_connection_and_on_no_other() 
     });
 
     site.rig.plant.stations.pop();
+    fs::remove_file(site.rig.folder().join(CA_FILE)).unwrap();
+    let complaint = String::from_utf8(site.rig.qgate(&["diff", PLANT_FILE]).stderr).unwrap();
+    assert!(complaint.contains("can't use") && complaint.contains(CA_FILE), "{complaint}");
     // As a Windows editor would join them.
     let files = [site.authority.pem(), site.authority.revocation_pem("stolen")];
     let files = files.map(|it| format!("\u{feff}{}", it.trim().replace('\n', "\r\n")));
@@ -169,6 +172,9 @@ fn a_revision_or_an_expiry_ends_a_right_on_an_open_connection_and_on_no_other() 
     eventually("it has expired", || end.elapsed().ok().filter(|it| it.as_secs() > 0));
     brief.exchange(&write(5)).unwrap_err();
     site.await_status("its certificate has expired");
+    let doctor = String::from_utf8(site.rig.qgate(&["doctor", PLANT_FILE]).stdout).unwrap();
+    let blames_node = |line: &str| line.contains("FAIL") && line.contains("certificate");
+    assert!(doctor.contains("certificate") && !doctor.lines().any(blames_node), "{doctor}");
     assert_eq!(kept.exchange(&write(6)).unwrap(), write(6));
     assert_eq!(site.values(), [6]);
 }

@@ -82,7 +82,8 @@ impl Found {
         }
         if let Some(refusal) = &view.tls_refusal {
             let advice = "If it should have access, see docs/tls.md for the certificates it needs.";
-            self.add(Warning, refusal, advice).controller(views, &view.name).node(node);
+            // The node is not at fault, and `doctor` would fail one that is named.
+            self.add(Warning, refusal, advice).controller(views, &view.name);
         }
         // A node without a line may still have advice about its stations' requests.
         if let Some(diagnosis) =
