@@ -4,8 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
-use qgate_modbus::Access;
+use qgate_modbus::{Access, Span, Table};
 
+use crate::limits::WATCHED_MAX;
 use crate::values::{ip_of, is_host};
 use crate::{Cell, Controller, MatchReplies, NAME_LEN_MAX, Node, Plant, Port, Protocol, Station};
 
@@ -122,7 +123,10 @@ impl Plant {
         let names = cell.controllers.iter().map(|controller| &controller.name);
         unique_names("controller in this cell", names, |k| Section::Controller(c, k))?;
         let mut controllers = cell.controllers.iter().enumerate();
-        controllers.try_for_each(|(k, device)| check_controller(Section::Controller(c, k), device))
+        controllers.try_for_each(|(k, device)| {
+            check_controller(Section::Controller(c, k), device)?;
+            check_watch(Section::Controller(c, k), cell, device)
+        })
     }
 
     /// Each port of each host has one use, and no controller's address leads back into a node.
@@ -322,6 +326,29 @@ fn check_controller(at: Section, controller: &Controller) -> Checked {
         return at.fail("probe_unit", "a broadcast gets no answer; name a unit that answers");
     }
     Ok(())
+}
+
+/// A poll can be held against the log only if the log has all that the gate does to its addresses.
+fn check_watch(at: Section, cell: &Cell, controller: &Controller) -> Checked {
+    let Controller { name, address, watch, logged_reads, .. } = controller;
+    let is_input = |it: &&Span| matches!(it.table, Table::DiscreteInputs | Table::InputRegisters);
+    let has_effects = |it: &&Span| logged_reads.iter().any(|read| read.overlaps(it));
+    let is_twin =
+        |it: &&Controller| it.name != *name && it.address.canonical() == address.canonical();
+    let problem = if watch.is_empty() {
+        return Ok(());
+    } else if watch.iter().map(|it| it.count() as usize).sum::<usize>() > WATCHED_MAX {
+        format!("the limit is {WATCHED_MAX} watched addresses; list only the setpoints")
+    } else if let Some(span) = watch.iter().find(is_input) {
+        format!("no write can set {span}; watch only holding registers and coils")
+    } else if let Some(span) = watch.iter().find(has_effects) {
+        format!("{span} overlaps logged_reads, where reading has effects; leave those out")
+    } else if let Some(twin) = cell.controllers.iter().find(is_twin) {
+        format!("writes to {} reach this device too; list it once, or remove watch", twin.name)
+    } else {
+        return Ok(());
+    };
+    at.fail("watch", problem)
 }
 
 /// Over UDP, only a request's own answer shows that it has arrived.

@@ -19,6 +19,8 @@ pub const CELLS_PER_NODE_MAX: usize = 2048;
 pub const CONTROLLERS_MAX: usize = 20_000;
 /// Ranges in one controller's `logged_reads` or `run_once`, which every request is compared with.
 pub const LOGGED_READS_MAX: usize = 256;
+/// Addresses in one controller's `watch`, which each of its cell's nodes keeps in memory.
+pub const WATCHED_MAX: usize = 1024;
 /// Entries in one controller's `pass`, or in its `may_reach`.
 pub const PASSED_PORTS_MAX: usize = 32;
 /// Entries in all stations' `hosts` together.

@@ -351,6 +351,10 @@ pub struct Controller {
     /// retry is held back under any transaction id. It doesn't cover vendors' functions.
     #[serde(with = "spans")]
     pub run_once: Vec<Span>,
+    /// Setpoints, such as `["holding 40-59", "coil 7"]`, where the log gets an `observed` event if a
+    /// station's poll shows a change that no logged write explains. List at most 1,024 addresses.
+    #[serde(with = "spans")]
+    pub watch: Vec<Span>,
     /// What a station gets for a write that certainly never reached the device.
     pub on_drop: OnDrop,
     /// Its ports for other protocols that stations may reach, such as `[{ tcp = 80, stations =
@@ -445,6 +449,7 @@ impl Default for Controller {
             logged_reads: Vec::new(),
             repeat_window: None,
             run_once: Vec::new(),
+            watch: Vec::new(),
             on_drop: OnDrop::Silence,
             pass: Vec::new(),
             may_reach: Vec::new(),

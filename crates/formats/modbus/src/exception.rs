@@ -34,6 +34,19 @@ impl Exception {
         (function & EXCEPTION_BIT != 0).then(|| rest.first().copied().map_or(Self::UNSTATED, Self))
     }
 
+    /// Whether it says that the request wasn't carried out. After any other, it may have been in
+    /// whole or in part.
+    pub fn is_rejection(self) -> bool {
+        matches!(
+            self,
+            Self::ILLEGAL_FUNCTION
+                | Self::ILLEGAL_ADDRESS
+                | Self::ILLEGAL_VALUE
+                | Self::BUSY
+                | Self::GATEWAY_NO_PATH
+        )
+    }
+
     /// The PDU that answers a request for `function` with this exception.
     pub fn reply_to(self, function: u8) -> [u8; 2] {
         [function | EXCEPTION_BIT, self.0]

@@ -81,6 +81,16 @@ pub fn reply_length(request: &[u8]) -> Option<usize> {
     })
 }
 
+/// Whether an answer is the one that the specification gives to a write that was carried out.
+/// A device that clamps a value, or takes fewer than it was sent, may say so in its answer.
+pub fn is_usual_answer(request: &[u8], answer: &[u8]) -> bool {
+    match request {
+        [WRITE_COIL | WRITE_REGISTER, ..] => answer == request,
+        [WRITE_COILS | WRITE_REGISTERS, ..] => Some(answer) == request.get(..5),
+        _ => answer.first() == request.first(),
+    }
+}
+
 /// Whether a device that carries out `request` may reply with the very same bytes.
 pub fn may_confirm_itself(request: &[u8]) -> bool {
     let fits_its_layout = match Length::of_reply(request) {

@@ -35,6 +35,8 @@ pub struct ControllerConfig {
     pub broadcast_unit_0: bool,
     /// Which of its writes' repeats are held back.
     pub repeats: RepeatRules,
+    /// The addresses where a change that no write explains is logged.
+    pub watch: Vec<Span>,
 }
 
 /// What the plant file says of the repeats of one controller's writes.

@@ -10,7 +10,7 @@ use qgate_audit::Error;
 use qgate_audit::feed::{Destination, Feed, Format, Kind, Round, check_halls};
 use qgate_audit::log::Labels;
 use qgate_audit::search::{Account, Nodes, Remote};
-use qgate_chain::{Answer, DropReason, Outcome};
+use qgate_chain::{Answer, DropReason, Observed, Origin, Outcome, Record, WallTime};
 use qgate_config::Plant;
 use serde_json::{Value, json};
 
@@ -207,11 +207,25 @@ fn a_feed_keeps_to_the_kinds_that_it_is_asked_for() {
     ];
     let [fine, dropped, denied, doubted, refused] =
         ends.map(|end| settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), end));
+    let (observed, time) = (bodies.len() as u64, WallTime(0));
+    let change = Observed {
+        origin: Origin { incarnation: 9, sequence: 0 },
+        time,
+        since: time,
+        controller: "oven",
+        unit: 1,
+        are_coils: false,
+        address: 1,
+        expected: &[[0, 1]],
+        seen: &[[0, 2]],
+    };
+    bodies.push(Record::Observed(change).to_body());
     let folders = folders(&bodies);
-    let cases: [(&[Kind], &[u64]); 5] = [
+    let cases: [(&[Kind], &[u64]); 6] = [
+        (&[Kind::Observed], &[observed]),
         (&[Kind::Writes], &[fine, dropped, denied, doubted, refused]),
         (&[Kind::Dropped, Kind::Denied], &[dropped, denied]),
-        (&[Kind::Denied, Kind::Events, Kind::InDoubt], &[0, 1, denied, doubted]),
+        (&[Kind::Denied, Kind::Events, Kind::InDoubt], &[0, 1, denied, doubted, observed]),
         (&[Kind::Exceptions], &[refused]),
         (&[Kind::Late], &[]),
     ];

@@ -28,3 +28,4 @@ mod stations;
 mod switching;
 mod tags;
 mod tokens;
+mod watch;

@@ -1,5 +1,6 @@
 //! Three nodes in front of devices that record what reaches them.
 
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
@@ -156,10 +157,11 @@ pub(crate) fn frame(transaction: u16, pdu: &[u8]) -> Vec<u8> {
     bytes
 }
 
-/// A controller that echoes writes, and whose registers all read as zero.
+/// A controller that echoes writes, and whose registers read as zero unless they are set at its panel.
 #[derive(Clone, Default)]
 pub(crate) struct Device {
     received: Arc<Mutex<Vec<Vec<u8>>>>,
+    registers: Arc<Mutex<BTreeMap<u8, u16>>>,
     is_mute: Arc<AtomicBool>,
     write_time: Arc<Mutex<Duration>>,
 }
@@ -183,6 +185,11 @@ impl Device {
         *self.write_time.lock().unwrap() = time;
     }
 
+    /// Sets a register as at its own panel. From then on, that one also keeps what is written to it.
+    pub(crate) fn set_register(&self, register: u8, value: u16) {
+        self.registers.lock().unwrap().insert(register, value);
+    }
+
     /// Has it take requests without answering them, or answer again.
     pub(crate) fn set_mute(&self, is_mute: bool) {
         self.is_mute.store(is_mute, Ordering::SeqCst);
@@ -203,12 +210,19 @@ impl Device {
         loop {
             let (transaction, pdu) = read_frame(&mut socket)?;
             self.received.lock().unwrap().push(pdu.clone());
+            if let [6, 0, register, high, low] = pdu[..] {
+                let mut registers = self.registers.lock().unwrap();
+                registers.entry(register).and_modify(|it| *it = u16::from_be_bytes([high, low]));
+            }
             if self.is_mute.load(Ordering::SeqCst) {
                 continue;
             }
             let answer = match pdu[..] {
-                [3, _, _, 0, count] => {
-                    [vec![3, 2 * count], vec![0; 2 * usize::from(count)]].concat()
+                [3, _, first, 0, count] => {
+                    let registers = self.registers.lock().unwrap();
+                    let value = |at| registers.get(&first.wrapping_add(at)).map_or(0, |it| *it);
+                    let values = (0..count).map(value).flat_map(u16::to_be_bytes);
+                    [3, 2 * count].into_iter().chain(values).collect()
                 }
                 _ => {
                     let time = *self.write_time.lock().unwrap();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use qgate_modbus::Frame;
+use qgate_modbus::{Exception, Frame, Span, Write};
 
 use crate::NodeIndex;
 use crate::clock::{Clock, Time};
@@ -36,6 +36,8 @@ pub(crate) struct Controller {
     pub(crate) connections: Vec<usize>,
     /// The requests that wait for a scan, by socket, each with its arrival. A reset takes none back.
     queues: BTreeMap<usize, VecDeque<(Time, Segment)>>,
+    /// Its holding registers, in a plant that watches them. It ignores the unit id.
+    registers: BTreeMap<u16, u16>,
 }
 
 /// Who opens a connection or sends a packet.
@@ -146,7 +148,10 @@ impl Env {
         device.busy_until = device.busy_until.max(now) + service_time;
         let is_broadcast = self.settings.broadcasts && request.unit == 0;
         let (done, answers) = (device.busy_until, now >= device.silent_until && !is_broadcast);
-        let answer = answers.then(|| self.compose_answer(request.pdu));
+        let mut answer = answers.then(|| self.compose_answer(request.pdu));
+        if self.settings.watch {
+            self.use_registers(controller, request.pdu, &mut answer);
+        }
         if let Some(pdu) = &answer {
             let mut frame = Vec::new();
             let transaction = if self.settings.lacks_ids { 0 } else { request.transaction };
@@ -171,6 +176,24 @@ impl Env {
             answer,
         };
         self.history.deliveries.push(delivery);
+    }
+
+    /// Carries out a request on a controller's registers, and gives a poll their values.
+    fn use_registers(&mut self, controller: usize, request: &[u8], answer: &mut Option<Arc<[u8]>>) {
+        let change = self.chance(0.01).then(|| (self.rng.u16(..40), self.rng.u16(0x8000..)));
+        let registers = &mut self.field.controllers[controller].registers;
+        if let Some((register, value)) = change {
+            registers.insert(register, value);
+            self.history.panel_changes.push((controller, register, value));
+        }
+        let is_refused = answer.as_deref().and_then(Exception::of_reply).is_some();
+        if let Some(write) = Write::decode(request).filter(|_| !is_refused) {
+            registers.extend((write.span.start..).zip(write.values().map(|it| it as u16)));
+        } else if let (Some(read), Some(answer)) = (Span::read_by(request), answer) {
+            let values = (read.start..=read.last).map(|it| *registers.entry(it).or_default());
+            let head = [request[0], 2 * request[4]];
+            *answer = head.into_iter().chain(values.flat_map(u16::to_be_bytes)).collect();
+        }
     }
 
     /// An echo or an exception for a plain write. Any other answer is unlike all others.

@@ -50,6 +50,8 @@ pub struct History {
     pub connections: Vec<Connection>,
     /// Everything that reached a controller, in the order carried out.
     pub deliveries: Vec<Delivery>,
+    /// Every change that somebody made at a panel, as a controller, a register and a value.
+    pub panel_changes: Vec<(usize, u16, u16)>,
     /// When a line gave up answers that the network had lost, and whose they were.
     pub answers_given_up: Vec<(Time, usize)>,
     /// What became of each cell's chain.

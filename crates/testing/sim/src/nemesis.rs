@@ -83,6 +83,28 @@ pub fn repeat_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     })
 }
 
+/// Like [`run_seed`], [`scan_seed`] or [`lossy_seed`], but with watched registers. This checks no
+/// promise, since the checkers know a poll's answer by its being unlike all others.
+pub fn watched_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    let mut rng = Rng::with_seed(seed);
+    let plant = Settings { trace, watch: true, ..Settings::draw(&mut rng) };
+    let settings = Settings {
+        load: Load { polls: 0.6, gap: plant.load.gap.max(ms(8)), ..plant.load },
+        controller_timeout: plant.controller_timeout.min(ms(250)),
+        scans: rng.bool(),
+        repairs: rng.bool(),
+        broadcasts: rng.bool(),
+        ..plant
+    };
+    guard(|| {
+        let mut world = Nemesis::run(settings, rng);
+        // A value that a fault has put wrong shows only once the cell is calm again.
+        world.heal();
+        world.run_for(ms(1_500));
+        world.finish()
+    })
+}
+
 /// Runs the plant that `seed` stands for under its load for ten seconds, with no fault at all.
 pub fn healthy_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);

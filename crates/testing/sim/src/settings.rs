@@ -102,6 +102,9 @@ pub struct Settings {
     pub repeat_window: Option<Duration>,
     /// Whether they list [`Self::RUN_ONCE`] in `run_once`.
     pub run_once: bool,
+    /// Whether they keep what is written to their registers, and list those in `watch`. Now and then
+    /// somebody changes one at a panel.
+    pub watch: bool,
     /// Whether they take unit 0 for a broadcast. The stations then write [`Self::BROADCAST`] that way.
     pub broadcasts: bool,
     /// Whether deadlines are kept on a clock that nothing slews, as the node keeps them.
@@ -197,6 +200,7 @@ impl Default for Settings {
             tells_of_drops: false,
             repeat_window: None,
             run_once: false,
+            watch: false,
             broadcasts: false,
             raw_clock: true,
             restart_with_two_after: None,
@@ -331,6 +335,9 @@ impl Settings {
                     window_max: self.repeat_window,
                     run_once: self.run_once_spans(),
                 },
+                watch: Vec::from_iter(
+                    self.watch.then(|| Span::new(Table::HoldingRegisters, 0, 40)),
+                ),
             })
             .collect()
     }

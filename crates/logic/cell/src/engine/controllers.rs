@@ -209,7 +209,11 @@ impl RequestSource for Visit<'_> {
     }
 
     fn handle_poll_result(&mut self, poll: Poll, answer: Option<&[u8]>) {
-        self.replica.gate.egress.handle_poll_result(self.host, self.slot, &poll, answer);
+        let Replica { consensus, gate, .. } = self.replica;
+        if let Some(answer) = answer.filter(|_| !gate.config_of(self.slot).watch.is_empty()) {
+            self.is_eventful |= gate.watch_poll(self.host, consensus, self.slot, (&poll, answer));
+        }
+        gate.egress.handle_poll_result(self.host, self.slot, &poll, answer);
     }
 
     fn handle_reach(&mut self, reached: bool) {

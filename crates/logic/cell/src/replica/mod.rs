@@ -218,6 +218,7 @@ impl Replica {
             }
         }
         self.gate.follow_log(host, self.consensus.log());
+        self.gate.egress.watches.follow(host.instant(), self.consensus.log());
     }
 
     /// Deals with all that has run out of time.

@@ -245,6 +245,7 @@ fn config(cell: usize, controllers: usize) -> CellConfig {
         is_serial: false,
         broadcast_unit_0: false,
         repeats: Default::default(),
+        watch: Vec::new(),
     };
     CellConfig {
         name: format!("c{cell}"),

@@ -178,6 +178,11 @@ impl Controller {
         dispatch
     }
 
+    /// When a poll that is in flight was given to its line.
+    pub fn sent_at(&self, poll: &Poll) -> Option<Instant> {
+        self.queue.sent_at(poll)
+    }
+
     /// Takes back a permit, and says for how long the controller has worked on its write.
     pub fn end_write(
         &mut self,

@@ -32,6 +32,7 @@ fn some_controller() -> ControllerId {
         is_serial: false,
         broadcast_unit_0: false,
         repeats: Default::default(),
+        watch: Vec::new(),
     }];
     let members = ["a", "b", "c"].map(str::to_owned);
     let config = CellConfig { name: "cell".to_owned(), members, controllers };

@@ -253,6 +253,7 @@ fn engine_controller(
             window_max: controller.repeat_window,
             run_once: controller.run_once.clone(),
         },
+        watch: controller.watch.clone(),
     }
 }
 

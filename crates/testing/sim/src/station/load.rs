@@ -126,12 +126,14 @@ impl World {
         }
         let (register, kind) = (self.env.rng.u8(..40), self.env.rng.u8(..10));
         let Load { padding, repeats, .. } = self.env.settings.load;
+        // Each of those makes a watch forget all values.
+        let has_vendor_functions = !self.env.settings.watch || register == 0;
         let Station { last_write, ids, .. } = &mut self.env.stations[station];
         let pdu = match (kind, &*last_write) {
             (_, Some(last)) if matches!(ids, Ids::ByMessage | Ids::Wrapping) => last.clone(),
             (_, Some(last)) if kind < repeats => last.clone(),
             // In RTU, only a guess can say where such a frame ends.
-            (2, _) if *ids != Ids::Rtu => {
+            (2, _) if *ids != Ids::Rtu && has_vendor_functions => {
                 [&[VENDOR_FUNCTION], &serial[..], &vec![0; padding]].concat().into()
             }
             (3..6, _) => [WRITE_REGISTER, 0, register, serial[2], serial[3]].into(),

@@ -91,7 +91,7 @@ impl Layout {
         let (kind, id, severity) = match &line {
             Line::Write(_) if is_confirmed => ("write", "write", Severity::Informational),
             Line::Write(_) => ("write", "write", Severity::Warning),
-            Line::Event(it) if Kind::Denied.includes(entry) => {
+            Line::Event(it) if Kind::Denied.includes(entry) || Kind::Observed.includes(entry) => {
                 ("event", it.event, Severity::Warning)
             }
             Line::Event(it) => ("event", it.event, Severity::Notice),

@@ -26,6 +26,8 @@ pub enum Kind {
     Late,
     /// Writes that their controller answered with an exception
     Exceptions,
+    /// Changes at watched addresses that no write explains
+    Observed,
 }
 
 impl Kind {
@@ -34,7 +36,7 @@ impl Kind {
         let Record::Write(write) = record else { return self.includes_event(&record) };
         match self {
             Self::Writes => true,
-            Self::Events => false,
+            Self::Events | Self::Observed => false,
             Self::Denied => {
                 use DropReason::{Denied, OutOfRange, Revised};
                 write.version.is_denied()
@@ -57,7 +59,8 @@ impl Kind {
                 Record::Refused { .. } => {
                     matches!(self, Self::Writes | Self::Denied | Self::Dropped)
                 }
-                Record::Outcomes(_) => !matches!(self, Self::Denied | Self::Late),
+                Record::Outcomes(_) => !matches!(self, Self::Denied | Self::Late | Self::Observed),
+                Record::Observed(_) => self == Self::Observed,
                 Record::Late { .. } | Record::MaybeLate { .. } => {
                     matches!(self, Self::Writes | Self::Late)
                 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use qgate_chain::{Record, Remark, WallTime, Write};
 use qgate_history::BLOCK_RECORDS;
+use qgate_modbus::may_be_one_unit;
 use qgate_tags::{Reading, Tag, Tags};
 
 use super::Period;
@@ -12,7 +13,6 @@ use super::line::EventRow;
 use crate::error::{Error, unknown_name};
 use crate::inquiry::Inquiry;
 use crate::outline::Contents;
-use crate::search::may_be_one_unit;
 use crate::state::Calendar;
 
 /// A record's index and time.

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use qgate_chain::{Answer, Outcome, Record, WallTime, Write};
 use qgate_history::Linked;
-use qgate_modbus::Exception;
+use qgate_modbus::{Exception, is_usual_answer};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::tally::Tallies;
 use super::timeline::{InForce, Timeline};
-use super::values::is_usual;
 use crate::signers::Hex;
 
 /// One step of a search.
@@ -268,17 +267,9 @@ impl Resolution {
             )
     }
 
-    /// Whether the controller said that it didn't carry out `request`. After any other exception,
-    /// it may have done so in whole or in part.
+    /// Whether the controller said that it didn't carry out `request`.
     pub fn is_rejected(&self, request: &[u8]) -> bool {
-        const REJECTIONS: [Exception; 5] = [
-            Exception::ILLEGAL_FUNCTION,
-            Exception::ILLEGAL_ADDRESS,
-            Exception::ILLEGAL_VALUE,
-            Exception::BUSY,
-            Exception::GATEWAY_NO_PATH,
-        ];
-        self.exception(request).is_some_and(|it| REJECTIONS.contains(&it))
+        self.exception(request).is_some_and(Exception::is_rejection)
     }
 
     /// Whether `request` is known to have changed nothing.
@@ -289,7 +280,7 @@ impl Resolution {
     /// The answer, if it is neither an exception nor the one that Modbus prescribes.
     pub fn odd_answer<'a>(&'a self, request: &'a [u8]) -> Option<&'a [u8]> {
         let answer = self.answer(request).filter(|it| Exception::of_reply(it).is_none());
-        answer.filter(|answer| !is_usual(request, answer))
+        answer.filter(|answer| !is_usual_answer(request, answer))
     }
 
     /// The exception with which the controller answered `request`.

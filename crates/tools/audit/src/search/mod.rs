@@ -44,7 +44,7 @@ pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};
 pub use timeline::{InForce, Timeline};
-pub(crate) use values::{Values, ends_old_values, may_be_one_unit, span_of};
+pub(crate) use values::{Values, ends_old_values, span_of};
 
 use crate::error::Error;
 

@@ -9,12 +9,11 @@ use std::sync::LazyLock;
 use clap::builder::PossibleValue;
 use qgate_chain::{DropReason, Outcome, Record, WallTime, Write};
 use qgate_config::{NAME_LEN_MAX, Subnet};
-use qgate_modbus::{Span, Table};
+use qgate_modbus::{Span, Table, may_be_one_unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::item::{Position, period};
-use super::values::may_be_one_unit;
 use crate::error::Error;
 use crate::signers::Hex;
 

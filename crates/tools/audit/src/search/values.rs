@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use qgate_chain::{Names, Record, Write};
-use qgate_modbus::{Span, Table};
+use qgate_modbus::{Span, Table, is_usual_answer, is_wildcard_unit, may_be_one_unit};
 
 use super::holes::hole_in;
 use super::item::Resolution;
@@ -88,11 +88,13 @@ impl Values {
 
     /// The same, of any write to that unit which touches only `span`, or else any address.
     pub(super) fn outdates_at(&self, write: &Write<'_>, span: Option<Span>) -> bool {
-        let mask = |group: &Group| match is_wildcard(write.unit) {
+        let mask = |group: &Group| match is_wildcard_unit(write.unit) {
             true => group.set_by_wildcard,
             false => group.set_for(write.unit),
         };
-        self.unsettled_beside(write).iter().any(|&unit| unit == write.unit || is_wildcard(unit))
+        self.unsettled_beside(write)
+            .iter()
+            .any(|&unit| unit == write.unit || is_wildcard_unit(unit))
             || span.is_some_and(|span| self.has_all(write, span, mask))
     }
 
@@ -198,7 +200,7 @@ impl Group {
 
     /// The addresses that were set in this unit, or may have been.
     fn set_for(&self, id: u8) -> u64 {
-        let by_others = if is_wildcard(id) { self.set_by_any } else { self.set_by_wildcard };
+        let by_others = if is_wildcard_unit(id) { self.set_by_any } else { self.set_by_wildcard };
         by_others | self.unit(id).map_or(0, |unit| unit.is_set)
     }
 
@@ -220,18 +222,8 @@ impl Group {
             }
         }
         self.set_by_any |= mask;
-        self.set_by_wildcard |= if is_wildcard(id) { mask } else { 0 };
+        self.set_by_wildcard |= if is_wildcard_unit(id) { mask } else { 0 };
     }
-}
-
-/// Whether writes under these two unit ids may reach the same registers.
-pub(crate) fn may_be_one_unit(one: u8, other: u8) -> bool {
-    one == other || is_wildcard(one) || is_wildcard(other)
-}
-
-/// Unit 0 is a broadcast behind a gateway, and both ids mean the device itself in Modbus TCP.
-fn is_wildcard(unit: u8) -> bool {
-    matches!(unit, 0 | 255)
 }
 
 /// The bits of the addresses in `part`, which lies in one group.
@@ -245,6 +237,7 @@ pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
         || matches!(
             record,
             Record::Late { overtaken: true, .. }
+                | Record::Observed(_)
                 | Record::Layout { names: Names::Changed | Names::Unknown, .. }
         )
 }
@@ -263,19 +256,9 @@ fn parts(span: Span) -> impl Iterator<Item = (u16, Span)> {
     })
 }
 
-/// Whether an answer is the one that the specification gives to a write that was carried out.
-/// A device that clamps a value, or takes fewer than it was sent, may say so in its answer.
-pub(super) fn is_usual(request: &[u8], answer: &[u8]) -> bool {
-    match request {
-        [5 | 6, ..] => answer == request,
-        [15 | 16, ..] => Some(answer) == request.get(..5),
-        _ => answer.first() == request.first(),
-    }
-}
-
 /// What a write is known to have left at each address.
 fn left_by<'a>(write: &Write<'a>, resolution: &Resolution) -> impl Fn(u16) -> Value + use<'a> {
-    let is_certain = resolution.answer(write.pdu).is_some_and(|it| is_usual(write.pdu, it));
+    let is_certain = resolution.answer(write.pdu).is_some_and(|it| is_usual_answer(write.pdu, it));
     let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| is_certain);
     move |address| effect?.left_at(address)
 }

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use qgate_chain::WallTime;
-use qgate_modbus::{Span, Table};
+use qgate_modbus::{Span, Table, may_be_one_unit};
 use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
 use super::slot::{Cause, Rival, Slot};
-use crate::search::may_be_one_unit;
 
 /// Stations write neighbouring addresses together, so one look-up serves this many.
 const PAGE_LEN: u16 = 16;

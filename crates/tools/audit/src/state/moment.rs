@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qgate_chain::{Record, Releases, WallTime};
 use qgate_history::{BLOCK_RECORDS, SEGMENT_RECORDS};
-use qgate_modbus::Span;
+use qgate_modbus::{Span, may_be_one_unit};
 
 use super::calendar::Calendar;
 use super::command::Deed;
@@ -16,7 +16,7 @@ use super::wiring::Wiring;
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::log::Utc;
-use crate::search::{Gap, holes_noted, may_be_one_unit, reaches_archive, releases_from};
+use crate::search::{Gap, holes_noted, reaches_archive, releases_from};
 
 /// A stretch of doubt that is longer than this would take long to read, and show little.
 const STRETCH_MAX: u64 = 4 * SEGMENT_RECORDS;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use qgate_config::{Address, Cell};
+use qgate_modbus::may_be_one_unit;
 
 use super::device::Device;
-use crate::search::may_be_one_unit;
 
 /// The address of each controller of one cell.
 #[derive(Clone, Debug, Default)]

@@ -88,6 +88,7 @@ impl Egress {
         configs: Vec<ControllerConfig>,
     ) {
         let strangers = self.controllers.configure(configs, consensus.log().len());
+        self.watches.configure(&self.controllers);
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {

@@ -11,6 +11,7 @@ mod outcomes;
 mod polls;
 mod repeats;
 mod unresolved;
+mod watch;
 mod witnesses;
 mod writes;
 
@@ -22,6 +23,7 @@ use qgate_controller::Requester;
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
 use self::repeats::{EarlierTry, Repeats};
+use self::watch::Watches;
 use crate::config::ControllerConfig;
 use crate::host::Host;
 use crate::report::Counters;
@@ -41,6 +43,7 @@ pub(crate) struct Egress {
     /// For each peer, the index from which on it has yet to hear of the unanswered writes.
     untold_from: [Option<u64>; 2],
     pub(in crate::gate) repeats: Repeats,
+    pub(crate) watches: Watches,
     pub(in crate::gate) counts: Counts,
 }
 
@@ -66,6 +69,8 @@ impl Egress {
     pub(in crate::gate) fn new(cell: CellKey, controllers: Vec<ControllerConfig>) -> Self {
         let (outcomes, deferred, terms_led, counts) = Default::default();
         let controllers = Controllers::new(cell, controllers);
+        let mut watches = Watches::default();
+        watches.configure(&controllers);
         Self {
             cell,
             controllers,
@@ -76,6 +81,7 @@ impl Egress {
 
             untold_from: [None; 2],
             repeats: Repeats::default(),
+            watches,
             counts,
         }
     }

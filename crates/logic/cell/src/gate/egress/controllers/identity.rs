@@ -251,6 +251,7 @@ mod tests {
             is_serial: false,
             broadcast_unit_0: false,
             repeats: Default::default(),
+            watch: Vec::new(),
         };
         entries.iter().map(config).collect()
     }

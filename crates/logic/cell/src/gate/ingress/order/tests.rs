@@ -47,6 +47,7 @@ impl Rig {
                 is_serial: false,
                 broadcast_unit_0: false,
                 repeats: Default::default(),
+                watch: Vec::new(),
             },
             turn: 0,
             sequence: 100,

@@ -1,0 +1,235 @@
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use qgate_chain::{
+    Answer, CloseCause, Closed, DropReason, Opened, Origin, Transport, Write, WriteVersion,
+};
+
+use super::*;
+use crate::config::DeviceId;
+
+const ORIGIN: Origin = Origin { incarnation: 1, sequence: 1 };
+const STATION: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
+const SECOND: Duration = Duration::from_secs(1);
+const CONFIRMED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 0, answer: Answer::Echo };
+
+/// A watch on holding register 40 and coil 9, and a clock.
+struct Oven {
+    watch: Watch,
+    now: Instant,
+    len: u64,
+}
+
+impl Oven {
+    /// Unit 1 has long held 7.
+    fn new() -> Self {
+        let mut watch = Watch::new(ControllerConfig {
+            name: "oven".into(),
+            id: DeviceId::default(),
+            device: String::new(),
+            deadline: SECOND,
+            transit_max: SECOND,
+            timeout: SECOND,
+            max_in_flight: 1,
+            polls_without_leader: false,
+            is_serial: false,
+            broadcast_unit_0: false,
+            repeats: Default::default(),
+            watch: vec![Span::new(Table::HoldingRegisters, 40, 1), Span::new(Table::Coils, 9, 1)],
+        });
+        watch.neighbours = vec!["oven".into()];
+        watch.begin(Instant(1), 0);
+        let mut oven = Self { watch, now: Instant(1), len: 1 };
+        oven.write(1, 7, CONFIRMED);
+        oven
+    }
+
+    fn apply(&mut self, record: &Record<'_>) -> u64 {
+        self.watch.apply(self.now, self.len, record);
+        self.len += 1;
+        self.len - 1
+    }
+
+    fn send(&mut self, unit: u8, pdu: &[u8]) -> u64 {
+        self.apply(&Record::Write(Write {
+            origin: ORIGIN,
+            time: WallTime(0),
+            version: WriteVersion::V2 { resendable: false, early_ms: 0, denied: false },
+            session: None,
+            station: STATION,
+            station_name: "",
+            controller: "oven",
+            unit,
+            transaction: 0,
+            pdu,
+        }))
+    }
+
+    /// Ends a write, and lets the controller's timeout pass.
+    fn end(&mut self, index: u64, outcome: Outcome<&[u8]>) {
+        self.watch.settle(self.now, index, outcome);
+        self.now = self.now + 2 * SECOND;
+    }
+
+    fn write(&mut self, unit: u8, value: u8, outcome: Outcome<&[u8]>) {
+        let index = self.send(unit, &[6, 0, 40, 0, value]);
+        self.end(index, outcome);
+    }
+
+    fn changes(&mut self, sent_at: Instant, pdu: &[u8], answer: &[u8]) -> Vec<Change> {
+        self.now = self.now + SECOND / 1000;
+        let poll = Poll { turn: 0, unit: 1, pdu: pdu.into() };
+        self.watch.compare(Now { instant: self.now, wall: WallTime(0) }, sent_at, &poll, answer)
+    }
+
+    fn alarms_if_sent_at(&mut self, sent_at: Instant, value: u8) -> bool {
+        !self.changes(sent_at, &[3, 0, 39, 0, 2], &[3, 4, 9, 9, 0, value]).is_empty()
+    }
+
+    /// Whether a poll of unit 1 that shows `value` is to be logged.
+    fn alarms(&mut self, value: u8) -> bool {
+        self.alarms_if_sent_at(self.now + SECOND / 2000, value)
+    }
+}
+
+fn answered(pdu: &[u8]) -> Outcome<&[u8]> {
+    Outcome::Forwarded { waited_us: 0, answer: Answer::Pdu(pdu) }
+}
+
+#[test]
+fn a_poll_counts_only_if_it_left_well_after_the_last_change_had_ended() {
+    let mut oven = Oven::new();
+    let (index, sent_at) = (oven.send(1, &[6, 0, 40, 0, 8]), oven.now);
+    assert!(!oven.alarms(8));
+    oven.end(index, CONFIRMED);
+    assert!(!oven.alarms_if_sent_at(sent_at, 7) && !oven.alarms_if_sent_at(sent_at + SECOND, 7));
+    assert!(!oven.alarms(8) && oven.alarms(7));
+}
+
+#[test]
+fn a_station_that_keeps_writing_one_value_hides_no_change() {
+    let mut oven = Oven::new();
+    let index = oven.send(1, &[6, 0, 40, 0, 7]);
+    oven.watch.settle(oven.now, index, CONFIRMED);
+    assert!(!oven.alarms_if_sent_at(oven.now, 8) && oven.alarms(8));
+}
+
+#[test]
+fn a_write_that_never_ran_explains_nothing() {
+    for outcome in [Outcome::Dropped(DropReason::Late), answered(&[0x86, 3])] {
+        let mut oven = Oven::new();
+        oven.write(1, 8, outcome);
+        assert!(!oven.alarms(7) && oven.alarms(8));
+    }
+}
+
+#[test]
+fn a_write_that_may_have_run_explains_its_own_value_even_after_a_later_one() {
+    let unanswered = Outcome::Forwarded { waited_us: 0, answer: Answer::Unknown };
+    for outcome in [Outcome::InDoubt, unanswered, answered(&[0x86, 11])] {
+        let mut oven = Oven::new();
+        oven.write(1, 8, outcome);
+        assert!(!oven.alarms(7) && oven.alarms(9));
+        oven.write(1, 6, CONFIRMED);
+        assert!(!oven.alarms(6) && !oven.alarms(8) && oven.alarms(6));
+
+        // No poll comes for as long as the doubt lasts.
+        oven.write(1, 5, outcome);
+        oven.now = oven.now + 2 * DOUBT;
+        assert!(!oven.alarms(5) && oven.alarms(8));
+    }
+}
+
+#[test]
+fn a_controller_that_confirms_another_value_may_hold_it() {
+    let mut oven = Oven::new();
+    oven.write(1, 200, answered(&[6, 0, 40, 0, 100]));
+    assert!(!oven.alarms(100));
+}
+
+#[test]
+fn any_number_of_doubts_takes_little_room_and_raises_no_alarm() {
+    let mut oven = Oven::new();
+    let writes = Vec::from_iter((0..=255).map(|value| oven.send(1, &[6, 0, 40, 0, value])));
+    writes.into_iter().for_each(|index| oven.watch.settle(oven.now, index, Outcome::InDoubt));
+    assert!(oven.watch.doubts.len() <= DOUBTS_MAX && oven.watch.open.is_empty());
+    assert!((0..=255).all(|value| !oven.alarms(value)));
+}
+
+#[test]
+fn a_write_to_another_unit_may_or_may_not_reach_this_one() {
+    let mut oven = Oven::new();
+    oven.write(2, 8, CONFIRMED);
+    assert!(oven.alarms(9) && !oven.alarms(7) && oven.alarms(8));
+    oven.write(2, 8, CONFIRMED);
+    assert!(!oven.alarms(8));
+    oven.write(255, 5, CONFIRMED);
+    oven.write(2, 6, CONFIRMED);
+    assert!(!oven.alarms(5) && oven.alarms(4));
+    (3..=254).for_each(|unit| oven.write(unit, 1, CONFIRMED));
+    assert!(oven.watch.addresses.iter().all(|it| it.units.len() <= UNITS_MAX));
+}
+
+#[test]
+fn after_a_command_of_unknown_effect_the_next_poll_gives_the_value() {
+    for pdu in [&[0x41, 1][..], &[22, 0, 40, 0, 0, 0, 8]] {
+        let mut oven = Oven::new();
+        let index = oven.send(1, pdu);
+        oven.end(index, answered(pdu));
+        assert!(!oven.alarms(8) && oven.alarms(9));
+    }
+}
+
+#[test]
+fn a_passed_connection_explains_any_change_of_its_own_controller() {
+    for (controller, is_own) in [("oven", true), ("belt", false)] {
+        let (mut oven, time) = (Oven::new(), WallTime(0));
+        let of = oven.apply(&Record::Opened(Opened {
+            origin: ORIGIN,
+            time,
+            lease_ms: 1,
+            transport: Transport::Tcp,
+            is_outbound: false,
+            remote: STATION,
+            port: 80,
+            remote_name: "laptop",
+            controller,
+        }));
+        assert_eq!(oven.watch.is_blind(oven.now, &Log::of([]), false), is_own);
+        oven.apply(&Record::Closed(Closed {
+            origin: ORIGIN,
+            time,
+            of,
+            cause: CloseCause::Remote,
+            bytes_to_controller: 1,
+            bytes_from_controller: 1,
+        }));
+        oven.now = oven.now + 2 * SECOND;
+        assert!(!oven.watch.is_blind(oven.now, &Log::of([]), false));
+        assert_eq!([8, 9].map(|value| oven.alarms(value)), [!is_own, true]);
+    }
+}
+
+#[test]
+fn after_a_gap_in_its_records_it_waits_for_the_writes_that_it_has_missed() {
+    let (mut oven, log) = (Oven::new(), Log::of([]));
+    oven.watch.begin(oven.now, 100);
+    assert_eq!([true, false].map(|it| oven.watch.is_blind(oven.now, &log, it)), [true, false]);
+    oven.now = oven.now + 2 * SECOND;
+    assert!(!oven.alarms(8));
+    oven.end(99, CONFIRMED);
+    assert!(!oven.alarms(9) && oven.alarms(8));
+    assert!(!oven.watch.is_blind(oven.now + 2 * DOUBT, &log, true));
+}
+
+#[test]
+fn a_coil_that_was_never_written_is_held_to_its_first_poll() {
+    let mut oven = Oven::new();
+    let mut poll =
+        |answer: &[u8]| oven.changes(oven.now + SECOND / 2000, &[1, 0, 0, 0, 10], answer);
+    for answer in [&[1, 2, 0, 2][..], &[1, 2, 0xFF, 3], &[0x81, 2], &[1, 1, 0], &[2, 2, 0, 0]] {
+        assert!(poll(answer).is_empty());
+    }
+    let [change] = &poll(&[1, 2, 0xFF, 1])[..] else { panic!("one coil has changed") };
+    assert_eq!(change.span, Span::new(Table::Coils, 9, 1));
+    assert_eq!((&change.expected[..], &change.seen[..]), (&[[0, 1]][..], &[[0, 0]][..]));
+}
