@@ -8,13 +8,13 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, WallTime};
-use qgate_consensus::Instant;
+use qgate_consensus::{Instant, micros};
 use qgate_types::{Due, Reply, Ticket, wait_of_drop};
 use smallvec::SmallVec;
 
 use crate::config::DeviceId;
 use crate::request::{Event, LateAt};
-use crate::wire::Condition;
+use crate::wire::{Condition, Proposal};
 
 /// Less room than this isn't worth giving back.
 const PLACES_KEPT: usize = 1024;
@@ -57,6 +57,8 @@ pub(crate) struct Pending {
 #[derive(Clone)]
 pub(crate) struct Outgoing {
     pub(crate) deadline: Deadline,
+    /// Until then a write waits for its connection's earlier polls, though it may be committed.
+    pub(crate) not_before: Instant,
     pub(crate) body: Body,
     pub(crate) condition: Condition,
     /// That of a write's controller.
@@ -84,6 +86,7 @@ impl Pending {
             awaits_outcome: false,
             record: Outgoing {
                 deadline,
+                not_before: Instant(0),
                 body,
                 condition: Condition::Refused,
                 slot: 0,
@@ -136,6 +139,21 @@ impl Pending {
         let is_silent = may_have_run || self.late_at.has_come(now);
         let reply = if is_silent { Reply::Silence } else { Reply::Dropped(reason) };
         Event::Reply { ticket, reply, waited: wait_of_drop(reason), due: self.due() }
+    }
+}
+
+impl Outgoing {
+    /// What the leader of `term` is asked at `now`, with times that `convert` has put on its clock.
+    pub(crate) fn proposal(
+        &self,
+        (now, convert): (Instant, impl Fn(Instant) -> Instant),
+        term: u64,
+        delay_max: Option<Duration>,
+    ) -> Proposal<'_> {
+        let Self { deadline, not_before, ref body, condition, slot, device } = *self;
+        let (arrival, deadline) = (convert(deadline.arrival), deadline.at(now).map(convert));
+        let wait_us = micros(not_before.since(now));
+        Proposal { term, condition, deadline, arrival, wait_us, delay_max, slot, device, body }
     }
 }
 

@@ -161,6 +161,8 @@ pub(crate) struct Proposal<'a> {
     pub(crate) deadline: Result<Instant, DropReason>,
     /// The best estimate of a write's arrival, on the receiver's clock.
     pub(crate) arrival: Instant,
+    /// For so long yet a write waits for its connection's earlier polls. A converted time could come early.
+    pub(crate) wait_us: u32,
     /// Its answer will be kept back if the gate adds so much to its controller's time.
     pub(crate) delay_max: Option<Duration>,
     /// The sender's slot for a write's controller. It's most likely the receiver's too.
@@ -217,7 +219,9 @@ packed!(enum<'a> Message<'a> {
     5 => Outcome { outcome, lateness, write },
 });
 packed!(struct<'a> RelayedPoll<'a> { route, turn, connection, slot, pdu, station, device, unit });
-packed!(struct<'a> Proposal<'a> { term, condition, deadline, arrival, delay_max, slot, device, body });
+packed!(struct<'a> Proposal<'a> {
+    term, condition, deadline, arrival, wait_us, delay_max, slot, device, body
+});
 packed!(enum<'a> Condition { 0 => None {}, 1 => Floating { epoch } });
 
 impl Message<'_> {

@@ -2,7 +2,7 @@
 //!
 //! | barrier | found by | ends when |
 //! | --- | --- | --- |
-//! | `Hold`, `Verdict`, `Commit`, `Lease` | `Controller::barrier`, for the first write in the queue | the cell learns something, or a hold's time is up |
+//! | `Hold`, `Verdict`, `Polls`, `Commit`, `Lease` | `Controller::barrier`, for the first write in the queue | the cell learns something, or the wait's time is up |
 //! | `Source` | `Connections::mode`, for the whole line | the cell's source address is here |
 //! | `Pause`, `Expiry`, `Repeat`, `Broadcasts` | `DeviceConnection::barrier` | time passes, or a request in flight ends |
 //! | `Unread`, `Unproven`, `TurnedAway` | `Channel::barrier` | the device answers reads |
@@ -20,6 +20,8 @@ pub enum Barrier {
     Hold,
     /// It may repeat a write that has run, and the leader has yet to find out.
     Verdict,
+    /// It's too young to pass its connection's earlier polls.
+    Polls,
     /// Its record isn't on two disks.
     Commit,
     /// It needs leases that would end before it has left.

@@ -35,8 +35,7 @@ pub(crate) use self::route::Route;
 use crate::config::ControllerConfig;
 use crate::host::{Host, Sequel};
 use crate::report::Counters;
-use crate::slab::Outgoing;
-use crate::wire::{Message, Proposal};
+use crate::wire::Message;
 
 pub(crate) struct Gate {
     pub(crate) ingress: Ingress,
@@ -196,22 +195,8 @@ impl Gate {
                     let chain = (&*consensus, &self.revisions);
                     self.egress.queue_poll(host, chain, slot, unit, pdu, asker);
                 }
-                Some(Local::Record {
-                    term,
-                    record: Outgoing { deadline, ref body, condition, slot, device },
-                    delay_max,
-                }) => {
-                    let (arrival, deadline) = (deadline.arrival, deadline.at(host.instant()));
-                    let proposal = Proposal {
-                        term,
-                        condition,
-                        deadline,
-                        arrival,
-                        delay_max,
-                        slot,
-                        device,
-                        body,
-                    };
+                Some(Local::Record { term, record, delay_max }) => {
+                    let proposal = record.proposal((host.instant(), |at| at), term, delay_max);
                     let logged = self.log_proposal(host, consensus, None, proposal);
                     logged.expect("this node made the record");
                 }

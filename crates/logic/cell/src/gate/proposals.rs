@@ -1,5 +1,7 @@
 //! What the leader makes of a record that a node proposes.
 
+use std::time::Duration;
+
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, PeerId};
@@ -18,8 +20,17 @@ impl Gate {
         peer: Option<PeerId>,
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Proposal { term, condition, mut deadline, arrival, delay_max, slot, device, body } =
-            proposal;
+        let Proposal {
+            term,
+            condition,
+            mut deadline,
+            arrival,
+            wait_us,
+            delay_max,
+            slot,
+            device,
+            body,
+        } = proposal;
         let record = Record::decode(body)?;
         let corrected = match &record {
             Record::Write(write) => self.revisions.judge(consensus, write, &mut deadline),
@@ -64,13 +75,14 @@ impl Gate {
                 });
                 let is_judged = !matches!(condition, Condition::Refused)
                     && !matches!(deadline, Err(DropReason::Denied | DropReason::OutOfRange));
+                let not_before = host.instant() + Duration::from_micros(wait_us.into());
                 self.egress.log_write(
                     host,
                     consensus,
                     (write, body, slot),
                     requester,
                     deadline,
-                    (arrival, delay_max, is_judged),
+                    (arrival, not_before, delay_max, is_judged),
                 );
             }
             _ => consensus.propose_record(host, &record),

@@ -168,7 +168,7 @@ impl Controller {
         let (now, first) = (host.instant(), self.queue.first_write());
         let leased_until = first.map_or(Instant::NEVER, |it| it.leased_until(host));
         let barrier =
-            first.and_then(|it| self.barrier(now, (it.write, leased_until), committed, is_suspect));
+            first.and_then(|it| self.barrier(now, (it, leased_until), committed, is_suspect));
         let at = Readiness { now, timing: self.config.timing(), committed, barrier, leased_until };
         let dispatch = self.queue.next(&at, accepts);
         self.last_barrier = barrier;
@@ -280,7 +280,7 @@ impl Controller {
     fn barrier(
         &self,
         now: Instant,
-        (write, leased_until): (WriteRef, Instant),
+        (&QueuedWrite { write, not_before, .. }, leased_until): (&QueuedWrite, Instant),
         committed: u64,
         is_suspect: impl FnOnce(WriteRef) -> bool,
     ) -> Option<Barrier> {
@@ -288,6 +288,8 @@ impl Controller {
             Some(Barrier::Hold)
         } else if is_suspect(write) {
             Some(Barrier::Verdict)
+        } else if now < not_before {
+            Some(Barrier::Polls)
         } else if write.index >= committed {
             Some(Barrier::Commit)
         } else {

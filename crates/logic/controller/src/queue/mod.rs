@@ -79,6 +79,8 @@ pub struct QueuedWrite {
     pub write: WriteRef,
     /// No byte of it may leave after this.
     pub deadline: Instant,
+    /// Until then it waits for its connection's earlier polls.
+    pub not_before: Instant,
     /// When it most likely reached the gate.
     pub arrival: Instant,
     /// What its controller's work clock read when it was committed.
@@ -321,9 +323,11 @@ impl Queue {
         {
             return Some(Dispatch::Demand(hang_up));
         }
-        if at.barrier == Some(Barrier::Lease) {
+        match at.barrier {
             // No event tells of a lease's renewal.
-            self.has_come(at.now, at.now + at.timing.send_time() / 4);
+            Some(Barrier::Lease) => _ = self.has_come(at.now, at.now + at.timing.send_time() / 4),
+            Some(Barrier::Polls) => _ = self.has_come(at.now, self.writes[0].not_before),
+            _ => {}
         }
         let is_write_free = self.has_writes() && at.barrier.is_none();
         Some(match self.choose_poll(at, accepts, is_write_free) {
@@ -346,10 +350,11 @@ impl Queue {
             _ if is_write_free => self.write_streak < WRITE_STREAK_MAX,
             _ => self.saves_turn_for_write(at),
         };
-        if writes_have_the_turn {
-            return None;
-        }
-        let place = self.first_ready_poll(at.now, accepts.connection())?;
+        let place = match writes_have_the_turn {
+            true if is_write_free && accepts.writes() => self.gathered_before_write(at.now)?,
+            true => return None,
+            false => self.first_ready_poll(at.now, accepts.connection())?,
+        };
         self.has_onlooker = self.writers.is_onlooker(at.now, self.polls[place].station());
         let is_its_own = match accepts {
             Accepts::Commands => !self.has_onlooker,
@@ -399,7 +404,7 @@ impl Queue {
         };
         let committed_by = write.deadline - at.timing.cutoff() + at.timing.wait_for_commit();
         at.now + answer_time >= write.deadline
-            && !matches!(at.barrier, Some(Barrier::Hold | Barrier::Verdict))
+            && !matches!(at.barrier, Some(Barrier::Hold | Barrier::Verdict | Barrier::Polls))
             && !self.has_come(at.now, committed_by)
     }
 

@@ -139,6 +139,13 @@ impl Queue {
         }
     }
 
+    /// A poll of the first write's station that waits only for company. Gathering must not reorder the two.
+    pub(super) fn gathered_before_write(&self, now: Instant) -> Option<usize> {
+        let station = self.writes.front().filter(|_| now < self.polls_gather_until)?.station;
+        let place = self.polls.iter().position(|it| it.station() == station)?;
+        self.is_in_order(place, 0).then_some(place)
+    }
+
     /// The first poll that may go on `connection` now.
     pub(super) fn first_ready_poll(&mut self, now: Instant, connection: usize) -> Option<usize> {
         if self.polls.is_empty()

@@ -17,6 +17,7 @@ fn write_of(station: u8, index: u64) -> QueuedWrite {
     QueuedWrite {
         write: WriteRef { index, tag: 0 },
         deadline: Instant::NEVER,
+        not_before: Instant(0),
         arrival: Instant(0),
         worked: Duration::ZERO,
         delay_max: None,
@@ -192,6 +193,22 @@ fn polls_gather_until_their_time_has_come_or_they_fill_a_packet() {
         assert_eq!(rig.next(Accepts::Anything).is_some(), leave, "{polls} after {waited:?}");
         assert!(leave || rig.queue.backlog().due_at == rig.now + MS);
     }
+}
+
+#[test]
+fn a_write_takes_the_polls_that_gather_along_and_those_of_its_own_station_go_first() {
+    let mut rig = Rig::default();
+    for station in [1, 2] {
+        rig.poll(station, &[3, 0, station, 0, 1]);
+        rig.queue.gather_polls(rig.now, rig.now + 8 * MS, 4);
+    }
+    rig.write(2);
+    let sent = std::iter::from_fn(|| match rig.next(Accepts::Anything)? {
+        Dispatch::Poll(poll) => Some(poll.turn),
+        Dispatch::Write(permit) => Some(permit.write.index),
+        Dispatch::Demand(_) => None,
+    });
+    assert_eq!(Vec::from_iter(sent), [2, 3, 1]);
 }
 
 #[test]

@@ -340,6 +340,7 @@ impl Order {
         let write = QueuedWrite {
             write: WriteRef { index: 0, tag: self.id() },
             deadline,
+            not_before: Instant(0),
             arrival: Instant(0),
             worked: Duration::ZERO,
             delay_max: None,

@@ -6,6 +6,7 @@ mod backlogs;
 mod checkers;
 mod clocks;
 mod costs;
+mod crowding;
 mod failover;
 mod handover;
 mod health;

@@ -172,7 +172,7 @@ impl Egress {
         (record, body, slot): (Write<'_>, &[u8], Option<usize>),
         requester: Requester,
         deadline: Result<Instant, DropReason>,
-        (arrival, delay_max, is_judged): (Instant, Option<Duration>, bool),
+        (arrival, not_before, delay_max, is_judged): (Instant, Instant, Option<Duration>, bool),
     ) {
         let now = host.instant();
         let slot = slot.ok_or(DropReason::ControllerDown);
@@ -212,6 +212,7 @@ impl Egress {
                 QueuedWrite {
                     write,
                     deadline,
+                    not_before,
                     arrival: arrival.min(now),
                     worked: self.controllers[slot].worked(host.clock()),
                     // Unit 0 may be a broadcast, which misses no answer.

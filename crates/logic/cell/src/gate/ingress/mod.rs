@@ -29,7 +29,7 @@ use crate::host::Host;
 use crate::report::Counters;
 use crate::request::{Access, Event, Request};
 use crate::slab::Outgoing;
-use crate::wire::{Message, Proposal, Relayed, RelayedPoll};
+use crate::wire::{Message, Relayed, RelayedPoll};
 
 /// A note's text is cut to this length.
 const NOTE_BYTES_MAX: usize = 1024;
@@ -90,7 +90,8 @@ impl Ingress {
         let (turn, controller) = (host.next_turn(), &controllers[request.controller.slot].config);
         if access != Access::Poll {
             let write = (turn, relay::keep_write(host, request, controller));
-            return self.order.push_write(write, access, request, host.instant(), controller);
+            let node = (host.instant(), host.timing.poll_gap);
+            return self.order.push_write(write, access, request, node, controller);
         }
         self.polls += 1;
         if !self.order.push_poll(turn, request, controller) {
@@ -179,13 +180,16 @@ impl Ingress {
                     }
                 }
                 Some(Release::GivenUp(ticket)) => self.give_up_poll(host, ticket),
-                Some(Release::Write { handle, access, taken_at }) => match access {
+                Some(Release::Write { handle, access, taken_at, not_before }) => match access {
                     Access::Forbidden(reason) => self.relay.push_forbidden(host, handle, reason),
                     // The writes that were queued as the release came have this reason too.
                     Access::Unwanted => {
                         self.relay.push_dropped(host, handle, DropReason::LeaderLost)
                     }
-                    _ => self.relay.push_write(host, handle, taken_at),
+                    _ => {
+                        host.records[handle].record.not_before = not_before;
+                        self.relay.push_write(host, handle, taken_at)
+                    }
                 },
                 None => {
                     let Route::Leader { peer: None, term } = route else { return None };
@@ -209,20 +213,9 @@ impl Ingress {
         while out.len() < limit
             && let Some(handle) = self.relay.next_outgoing()
         {
-            let Outgoing { deadline, ref body, condition, slot, device } =
-                host.records[handle].record;
-            let arrival = leader.convert(deadline.arrival);
-            let deadline = deadline.at(host.instant()).map(|at| leader.convert(at));
-            let proposal = Proposal {
-                term,
-                condition,
-                deadline,
-                arrival,
-                delay_max: host.records[handle].delay_max(),
-                slot,
-                device,
-                body,
-            };
+            let (pending, clock) =
+                (&host.records[handle], (host.instant(), |at| leader.convert(at)));
+            let proposal = pending.record.proposal(clock, term, pending.delay_max());
             wire::put_message(out, self.cell, &Message::Propose(proposal));
         }
     }

@@ -47,7 +47,8 @@ pub(super) struct ConnectionOrder {
 /// What may now happen to a request.
 pub(super) enum Release {
     /// It goes to the relay, and its end must be reported under the sequence that was offered.
-    Write { handle: Handle<Pending>, access: Access, taken_at: Instant },
+    /// It may be committed at once, but must not leave for its controller until `not_before`.
+    Write { handle: Handle<Pending>, access: Access, taken_at: Instant, not_before: Instant },
     /// See [`ConnectionOrder::released_poll`].
     Poll,
     /// A poll gets no answer.
@@ -119,10 +120,10 @@ impl ConnectionOrder {
         write: (Turn, Handle<Pending>),
         access: Access,
         request: &Request<'_>,
-        now: Instant,
+        (now, poll_gap): (Instant, Duration),
         controller: &ControllerConfig,
     ) {
-        self.add_to(request).push_write(write, access, request, now, controller);
+        self.add_to(request).push_write(write, access, request, (now, poll_gap), controller);
     }
 
     /// Notes that a released write has been carried out, or will never reach its controller.

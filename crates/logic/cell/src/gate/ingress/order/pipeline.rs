@@ -8,6 +8,8 @@
 //!   given up unless the write is dropped. It then goes first, if no earlier write keeps it back.
 //!   No write passes a poll that came while the node had no quorum, or that slow commits may have
 //!   kept back. Nor does one pass a lone poll if it would by then be too late for its own answer.
+//! - While polls gather, they seldom end within the brief wait. A write spends the last of it, up to
+//!   one gap, at the leader, where it's committed meanwhile.
 //! - Writes never pass each other, and neither do polls.
 
 use std::time::Duration;
@@ -79,6 +81,8 @@ struct OpenWrite {
     /// Until when it waits for earlier polls of other registers, and of its own.
     polite_until: Instant,
     patient_until: Instant,
+    /// From when it may spend the first of those waits at the leader.
+    committed_from: Instant,
     cutoff: Instant,
     /// What the relay calls it, once it's released.
     sequence: u64,
@@ -148,7 +152,7 @@ impl Pipeline {
         (turn, handle): (Turn, Handle<Pending>),
         access: Access,
         request: &Request<'_>,
-        now: Instant,
+        (now, poll_gap): (Instant, Duration),
         controller: &ControllerConfig,
     ) {
         let (arrival, timing) = (request.arrival.instant, controller.timing());
@@ -157,6 +161,10 @@ impl Pipeline {
         // Only a poll's reply shows that the wait was the device's, so passing a lone one may be futile.
         let is_futile = |at| self.polls.len() == 1 && late_at.has_come(at + PASSING_MARGIN);
         let until = |wait| if is_futile(arrival + wait) { cutoff } else { arrival + wait };
+        let polite_until = until(timing.wait_for_other_polls());
+        // Polls gather only for a controller that takes several, and only its poll's end can save a
+        // write that waits until its cutoff.
+        let goes_ahead = controller.max_in_flight > 1 && polite_until < cutoff;
         let write = OpenWrite {
             turn,
             unit: request.ticket.unit,
@@ -166,8 +174,9 @@ impl Pipeline {
             handle,
             access,
             taken_at: now,
-            polite_until: until(timing.wait_for_other_polls()),
+            polite_until,
             patient_until: until(timing.wait_for_polls()),
+            committed_from: if goes_ahead { polite_until - poll_gap } else { polite_until },
             cutoff,
             sequence: 0,
             has_passed: false,
@@ -265,10 +274,12 @@ impl Pipeline {
         let write = &mut self.writes[self.writes_released];
         (write.sequence, write.has_passed) = (sequence, has_passed);
         self.writes_released += 1;
+        let follows_poll = self.polls.front().is_some_and(|it| it.turn < write.turn);
         Some(Release::Write {
             handle: write.handle,
             access: write.access,
             taken_at: write.taken_at,
+            not_before: if follows_poll { write.polite_until } else { Instant(0) },
         })
     }
 
@@ -324,7 +335,7 @@ impl Pipeline {
             return Some(false);
         }
         let Some(&OpenPoll { turn, .. }) = earlier.find(|it| write.shows_in(it)) else {
-            return watch.has_come(write.polite_until).then_some(false);
+            return watch.has_come(write.committed_from).then_some(false);
         };
         // After its cutoff it can only be dropped.
         if watch.has_come(write.cutoff) {

@@ -18,6 +18,9 @@ struct Rig {
     order: ConnectionOrder,
     records: Slab<Pending>,
     now: Instant,
+    poll_gap: Duration,
+    /// That of the last write to be released.
+    not_before: Instant,
     has_leader: bool,
     reuses_ids: bool,
     connection: u64,
@@ -32,6 +35,8 @@ impl Rig {
             order: ConnectionOrder::new(),
             records: Slab::default(),
             now: Instant(0),
+            poll_gap: Duration::ZERO,
+            not_before: Instant::NEVER,
             has_leader: true,
             reuses_ids: false,
             connection: 7,
@@ -89,7 +94,13 @@ impl Rig {
         }
         let write = Pending { ticket: Some(request.ticket), ..Pending::note(Body::new()) };
         let write = (turn, self.records.insert(write));
-        self.order.push_write(write, Access::Write, &request, self.now, &controller);
+        self.order.push_write(
+            write,
+            Access::Write,
+            &request,
+            (self.now, self.poll_gap),
+            &controller,
+        );
         true
     }
 
@@ -107,7 +118,8 @@ impl Rig {
             Some(match self.order.next(self.now, self.has_leader, self.sequence)? {
                 Release::Poll => self.order.released_poll().1.ticket.transaction.into(),
                 Release::GivenUp(ticket) => -i32::from(ticket.transaction),
-                Release::Write { handle, .. } => {
+                Release::Write { handle, not_before, .. } => {
+                    self.not_before = not_before;
                     self.sequence += 1;
                     self.records.remove(handle).ticket.unwrap().transaction.into()
                 }
@@ -283,4 +295,22 @@ fn a_write_without_an_id_waits_out_a_lone_poll_but_passes_a_scan() {
         assert_eq!(rig.released().len(), polls);
         assert_eq!((rig.wait(), rig.released().len()), (wait * MS, 1));
     }
+}
+
+#[test]
+fn while_polls_gather_a_write_spends_up_to_one_gap_of_that_tenth_at_the_leader() {
+    let cases = [(10 * MS, 2, Duration::ZERO), (2 * MS, 2, 3 * MS), (10 * MS, 1, 5 * MS)];
+    for (poll_gap, max_in_flight, released_at) in cases {
+        let mut rig = Rig { poll_gap, ..Rig::with(&[OTHER_BLOCK]) };
+        rig.controller.max_in_flight = max_in_flight;
+        assert_eq!(rig.released(), [1]);
+        rig.push(&WRITE);
+        if !released_at.is_zero() {
+            assert_eq!((rig.released(), rig.wait()), (vec![], released_at));
+        }
+        assert_eq!((rig.released(), rig.not_before), (vec![2], Instant(0) + 5 * MS));
+    }
+    let mut rig = Rig { poll_gap: 10 * MS, ..Rig::with(&[]) };
+    rig.push(&WRITE);
+    assert_eq!((rig.released(), rig.not_before), (vec![1], Instant(0)));
 }

@@ -415,6 +415,7 @@ pub(super) fn keep_write(
     let cutoff = arrival.instant + controller.timing().cutoff();
     let record = Outgoing {
         deadline: Deadline { cutoff, arrival: request.came_at, reason: DropReason::NoQuorum },
+        not_before: Instant(0),
         slot: request.controller.slot,
         device: controller.id,
         body: encode(host, &Record::Write(write)),
