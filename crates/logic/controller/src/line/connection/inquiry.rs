@@ -107,8 +107,11 @@ impl DeviceConnection {
             .as_ref()
             .filter(|_| self.oldest_asked_about().zip(told).is_some_and(|(end, told)| told < end));
         match lacks_request {
-            // Only a reset gets it out of the socket.
-            Some(it) if it.asked_at >= self.fence_limit() => return Err(Trouble::Unacknowledged),
+            // Only a reset gets it out of the socket. But a queue may have kept the answer to an
+            // earlier question until now, unless a ping has come through behind the request.
+            Some(it) if it.asked_at >= self.fence_limit() && self.is_path_clear() => {
+                return Err(Trouble::Unacknowledged);
+            }
             Some(it) if !it.has_copied => self.copy(step, self.stream.written)?,
             _ => {}
         }

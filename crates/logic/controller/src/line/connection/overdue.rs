@@ -49,6 +49,11 @@ impl DeviceConnection {
         self.overdue().is_some_and(|overdue| !overdue.is_answered)
     }
 
+    /// Whether a ping that followed the overdue request has been answered.
+    pub(super) fn is_path_clear(&self) -> bool {
+        self.overdue().is_some_and(|overdue| overdue.clear_since.is_some())
+    }
+
     pub(crate) fn handle_ping_answered(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         let was_stalled =
             self.unacknowledged().any(|it| it.job.is_write() && it.stalled_at.is_some());

@@ -35,6 +35,8 @@ pub(super) struct Link {
     stack: Stack,
     open: BTreeMap<usize, Connection>,
     pub(super) loses: Box<dyn FnMut(Kind) -> bool>,
+    /// How long each packet lies in a queue on its way to the device.
+    pub(super) delay: Duration,
     /// When the device's TCP first passed on each run of five bytes, such as a PDU.
     pub(super) arrivals: HashMap<Vec<u8>, Instant>,
     pub(super) is_privileged: bool,
@@ -46,12 +48,13 @@ pub(super) struct Link {
 }
 
 struct Connection {
-    is_established: bool,
+    established_at: Instant,
     /// The device has ended it, in whatever way.
     is_reset: bool,
     node: Tcp,
     device: Tcp,
-    to_device: Vec<Packet>,
+    /// Each with the time at which it arrives.
+    to_device: Vec<(Instant, Packet)>,
     to_node: Vec<Packet>,
     fenced_from: Instant,
     overheard: Option<VecDeque<Overheard>>,
@@ -64,6 +67,7 @@ impl Link {
             stack,
             open: BTreeMap::new(),
             loses: Box::new(|_| false),
+            delay: Duration::ZERO,
             arrivals: HashMap::new(),
             is_privileged: true,
             is_blocked: false,
@@ -81,7 +85,7 @@ impl Link {
         let it = self.open.get_mut(&socket.0).expect("the socket is open");
         while let Some(packet) = it.node.output(now() < it.fenced_from && !self.is_blocked) {
             let kind = if packet.bytes.is_empty() { Kind::NodesAck } else { Kind::Request };
-            it.to_device.extend((!(self.loses)(kind)).then_some(packet));
+            it.to_device.extend((!(self.loses)(kind)).then_some((now() + self.delay, packet)));
         }
     }
 
@@ -100,7 +104,8 @@ impl Link {
         it.device.written.reserve(4096);
         let sent = self.far_end.receive(now(), socket, &mut it.device.written);
         it.is_reset |= sent.map_or_else(|it| it.kind() != ErrorKind::WouldBlock, |len| len == 0);
-        for packet in [None].into_iter().chain(it.to_device.drain(..).map(Some)) {
+        let due = it.to_device.iter().take_while(|(at, _)| *at <= now()).count();
+        for packet in [None].into_iter().chain(it.to_device.drain(..due).map(|it| Some(it.1))) {
             packet.inspect(|packet| it.device.input(packet));
             while let Some(packet) = it.device.output(true) {
                 let kind = if packet.bytes.is_empty() { Kind::DevicesAck } else { Kind::Answer };
@@ -149,8 +154,9 @@ impl Sockets for Link {
     }
 
     fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
+        let is_lost = (self.loses)(if dial.is_ping { Kind::Ping } else { Kind::Handshake });
         let connection = Connection {
-            is_established: !(self.loses)(if dial.is_ping { Kind::Ping } else { Kind::Handshake }),
+            established_at: if is_lost { Instant::NEVER } else { now() + self.delay },
             is_reset: false,
             node: Tcp::new(LINUX),
             device: Tcp::new(self.stack),
@@ -164,7 +170,7 @@ impl Sockets for Link {
     }
 
     fn is_established(&mut self, socket: SocketId) -> io::Result<bool> {
-        Ok(self.open[&socket.0].is_established)
+        Ok(self.open[&socket.0].established_at <= now())
     }
 
     fn is_current(&self, _: SocketId) -> bool {
@@ -242,7 +248,7 @@ impl Sockets for Link {
                 return Ok(());
             }
         };
-        it.to_device.extend((!(self.loses)(kind)).then_some(packet));
+        it.to_device.extend((!(self.loses)(kind)).then_some((now() + self.delay, packet)));
         Ok(())
     }
 

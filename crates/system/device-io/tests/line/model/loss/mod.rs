@@ -222,6 +222,18 @@ fn a_write_that_is_lost_for_good_frees_the_line_at_its_cutoff() {
     assert!(now() < start + 25 * MS, "{:?}", now().since(start));
 }
 
+/// The answers to the questions about the poll come when the write's time is up, and say nothing of it.
+#[test]
+fn a_write_that_is_only_delayed_keeps_its_connection() {
+    let mut rig = Rig::warm(&healthy(), LINUX, |it| it.max_in_flight = 2);
+    rig.network.delay = 30 * MS;
+    let poll = rig.queue_poll(1, 1);
+    rig.run_for(15 * MS);
+    let write = rig.queue_write(1, 10 * MS);
+    rig.assert_fates([(&poll, Fate::Answered), (&write, Fate::Answered)], 35 * MS);
+    assert_eq!(rig.report().connects, 1);
+}
+
 #[test]
 fn a_deposed_leader_sends_nothing_beside_its_kernel_and_nor_does_an_unprivileged_node() {
     for is_deposed in [true, false] {
