@@ -12,6 +12,7 @@ We traced one or more of each kind, and then every failure of further sweeps. A 
 | `--no-ids` 54159582 | The count of barred writes waited in memory. | [Bug 1081](bugs/1081-barred-writes-lose-their-count.md) |
 | `--repeats` 903044902 | A pause took 7.5 ms from a timeout. | [Bug 1083](bugs/1083-pause-shortens-timeout.md) |
 | `--lossy` 904051554 | A reset that an answer drew after a pause passed for a prompt close. | [Bug 1084](bugs/1084-pause-makes-reset-a-farewell.md) |
+| `--repeats` 905259324 | An old reply left after the first byte of the next request had come. | [Bug 1085](bugs/1085-first-byte-goes-unseen.md) |
 | `--repeats` 54027219 and 902022194 | A broadcast held its controller. | None. [Bug 1082](bugs/1082-broadcast-holds-slow-acknowledger.md) is open, and two checkers excuse just that case. |
 
 For the first two we weighed one rule that would end the whole kind: close a connection without ids after any silence. It would turn each drop into a reconnection for the commonest such station, which waits for each reply.
@@ -52,11 +53,14 @@ Three tenths each had no option and `--repeats`, a fifth `--lossy`, and a tenth 
 | With the fixes of bugs 621, 1080 and 1081 | 902000000 | 200,000 | 4 |
 | With more of the checkers' changes, 18cf30d7 | 903000000 | 300,000 | 7 |
 | With the fix of bug 1083, 5bfba22e. We stopped it early. | 904000000 | 250,000 and part of 150,000 | 3 |
+| With the fix of bug 1084, b20d365a. We stopped it after `--repeats`. | 905000000 | 300,000 | 4 |
 
 ## What still fails
 | seed | what happened |
 | --- | --- |
-| `--lossy` 902039946 | After 144 starts and a restored disk, a refused write is logged twice. This is [bug 452](bugs/452-restored-disk-logs-refusal-twice.md). |
+| `--repeats` 905194947 | A poll waited a second for its connection's write in doubt, and had no reply 0.8 s later when its node lost power. A read-back waits a further `timeout_ms`, and `OneReply` allows a second in all. Its station had long closed. |
+| `--repeats` 905115617 | With no fault, the lead moved while a busy controller had a write in flight. The cell had no source address, so one write was dropped as `held`. |
+| `--lossy` 902039946 and `--repeats` 905119990 | After over 100 starts and a restored disk, a refused write is logged twice. This is [bug 452](bugs/452-restored-disk-logs-refusal-twice.md). |
 | 904088508 | All three of a cell's former machines came back empty after their moves, and began a second chain. The manual assumes that away, as [bug 93](bugs/093-old-nodes-start-second-chain.md). |
 | 904001823 | A stall kept a write until just before its station's timeout. Its exception 10 left 0.2 ms after the retry had come and before that was read, and the retry ran. The manual assumes that away, as [bug 503](bugs/503-an-old-refusal-is-taken-for-the-retrys.md). |
 | `--lossy` and `--scans` 903019063 | A flood left 1,461 writes in doubt, and an engine at rest held 3.5 MB where `BoundedMemory` allows 2.8. A table of unsettled writes shrinks only below a quarter of its room, and had 8,192 places of 80 bytes for 1,900 writes. A leader has three such tables. |

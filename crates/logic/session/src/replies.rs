@@ -174,5 +174,6 @@ fn find_unread(framing: Framing, mut bytes: &[u8], id: u16, wanted: u64) -> Unre
         }
         bytes = &bytes[frame.wire_len()..];
     }
-    Unread { has_partial: bytes.starts_with(&id.to_be_bytes()), ..unread }
+    let begun = &bytes[..bytes.len().min(2)];
+    Unread { has_partial: !begun.is_empty() && id.to_be_bytes().starts_with(begun), ..unread }
 }

@@ -104,6 +104,17 @@ fn a_reply_is_not_sent_once_a_late_repeat_of_its_id_lies_unread() {
 }
 
 #[test]
+fn nor_is_it_once_any_piece_of_such_a_request_has_come() {
+    for (next_id, len, is_sent) in [(7, 1, false), (7, 2, false), (8, 2, true), (263, 1, true)] {
+        let mut rig = Rig::new(SETTINGS);
+        let first = rig.ask(&poll(7, 117));
+        rig.wait(150);
+        rig.send(&poll(next_id, 118)[..len]);
+        assert_eq!(rig.answer(&first).is_empty(), !is_sent, "{len} bytes under id {next_id}");
+    }
+}
+
+#[test]
 fn an_rtu_reply_is_not_sent_once_a_newer_request_lies_unread() {
     let (mut rig, next) = (Rig::rtu(), rtu(1, &[3, 0, 118, 0, 1]));
     let first = rig.ask(&rtu(1, &[3, 0, 117, 0, 1]));
