@@ -22,6 +22,7 @@ from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import zstandard
 from cryptography.exceptions import InvalidSignature
@@ -29,7 +30,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 OUTCOMES, NOTE, TERMS = 3, 6, (1, 15)
 WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
-LOSS_ACCEPTED = 8
+LOSS_ACCEPTED, PRUNED = 8, 13
 PATH_MAX = 16
 FORMATS = range(1, 6)
 IN_DOUBT, DROPPED, REPEAT, FIRST_RECEIPT = 0, 1, 6, 16
@@ -306,23 +307,52 @@ def parts(folder: Path, length: int) -> Iterator[bytes]:
         yield data[8:]
 
 
-def archived_blocks(folder: Path) -> Iterator[Reader]:
-    segments = sorted(folder.glob("*.seg"))
-    for number, path in enumerate(segments):
-        if int(path.stem) != number * SEGMENT_RECORDS:
-            raise NotProved(f"record {number * SEGMENT_RECORDS} is missing")
+@dataclass(frozen=True)
+class Start:
+    """Where a pruned archive was noted to begin, and the hash of the records before."""
+
+    first: int = 0
+    prev: bytes = bytes(32)
+    words: str = ""
+
+
+def read_start(folder: Path, key_folder: Path) -> Start:
+    files = [path for path in folder.glob("*.start") if int(path.stem) < sealed_length(folder)]
+    if not files:
+        return Start()
+    proof = read_proof(max(files), key_folder)
+    note = Reader(bytes.fromhex(proof["leaves"][0]["body"]))
+    kind, _, topic = note.unsigned(1), note.take(24), note.unsigned(1)
+    if (kind, topic, proof["cell"]) != (NOTE, PRUNED, folder.resolve().name):
+        raise NotIntact(f"{max(files).name} proves another record")
+    note.take(note.unsigned(1))  # the node's name
+    first, prev, words = note.rest().decode().split(" ", 2)
+    if int(first) != int(max(files).stem):
+        raise NotIntact(f"{max(files).name} proves another record")
+    return Start(int(first), bytes.fromhex(prev), words)
+
+
+def sealed_length(folder: Path) -> int:
+    return max((int(path.stem) + SEGMENT_RECORDS for path in folder.glob("*.seg")), default=0)
+
+
+def archived_blocks(folder: Path, start: int) -> Iterator[Reader]:
+    for first in range(start, sealed_length(folder), SEGMENT_RECORDS):
+        path = folder / f"{first:016}.seg"
+        if not path.exists():
+            raise NotProved(f"record {first} is missing")
         data = path.read_bytes()
         if not data.startswith(tuple(b"qgateSG%d" % version for version in FORMATS)):
             raise NotIntact(f"{path.name} is not a segment")
         yield from frames(data[8:], b"BDEF")
     # Each part begins with a longer copy of the block in which the one before ends.
-    growing = parts(folder, len(segments) * SEGMENT_RECORDS)
+    growing = parts(folder, sealed_length(folder))
     yield from {b.data[1:9]: b for part in growing for b in frames(part, b"BDEF")}.values()
 
 
-def archived_records(folder: Path) -> Iterator[Record]:
-    length, head = 0, bytes(32)
-    for block in archived_blocks(folder):
+def archived_records(folder: Path, start: Start) -> Iterator[Record]:
+    length, head = start.first, start.prev
+    for block in archived_blocks(folder, start.first):
         width = 25 if block.take(1) == b"F" else 19
         first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
         prev, last, checks = block.take(32), block.take(32), block.take(count)
@@ -337,10 +367,10 @@ def archived_records(folder: Path) -> Iterator[Record]:
             yield Record(length - 1, body, head)
 
 
-def archived_heads(folder: Path) -> Iterator[Head]:
-    sealed = len(list(folder.glob("*.seg"))) * SEGMENT_RECORDS
+def archived_heads(folder: Path, start: int) -> Iterator[Head]:
+    sealed = sealed_length(folder)
     # A file of heads is copied just before its segment.
-    files = [path for path in sorted(folder.glob("*.heads")) if int(path.stem) < sealed]
+    files = [path for path in sorted(folder.glob("*.heads")) if start <= int(path.stem) < sealed]
     for data in chain((path.read_bytes() for path in files), parts(folder, sealed)):
         for head in frames(data, b"HJ"):
             is_joint = head.take(1) == b"J"
@@ -372,9 +402,12 @@ def busy_seconds(records: Iterable[Record]) -> int:
 
 def check_archive(folder: Path, key_folder: Path) -> Proof:
     signers = read_keys(key_folder, folder.resolve().name)
-    proof = prove(archived_records(folder), archived_heads(folder), signers)
+    start = read_start(folder, key_folder)
+    proof = prove(archived_records(folder, start), archived_heads(folder, start.first), signers)
+    if start.first:
+        print(f"PRUNED before record {start.first}: {start.words!r}")
     if proof.signed < proof.length:
-        unsigned = (record for record in archived_records(folder) if record.index >= proof.signed)
+        unsigned = (it for it in archived_records(folder, start) if it.index >= proof.signed)
         if busy_seconds(unsigned) > UNSIGNED_SECONDS_MAX:
             raise NotProved(f"from {proof.signed} on, the records lack two nodes' signatures")
     return proof
@@ -574,7 +607,8 @@ def is_proof(path: Path) -> bool:
         return re.sub(rb"[^A-Za-z]", b"", file.read(128)).startswith(b"formatqgateproof")
 
 
-def check_proof(path: Path, key_folder: Path) -> str:
+def read_proof(path: Path, key_folder: Path) -> Any:
+    """The fields of a proof that has passed."""
     text = path.read_bytes().decode("utf-8-sig")
     if not re.fullmatch(PROOF_SPELLING, text):
         raise NotIntact("it is not a proof just as `qgate prove` printed it")
@@ -601,6 +635,12 @@ def check_proof(path: Path, key_folder: Path) -> str:
     first, second = (signed["node"] for signed in proof["signatures"])
     if set(signers.keys[first]) & set(signers.keys[second]):
         raise NotIntact("both signatures are one node's")
+    return proof
+
+
+def check_proof(path: Path, key_folder: Path) -> str:
+    proof = read_proof(path, key_folder)
+    (first, second), leaves = (signed["node"] for signed in proof["signatures"]), proof["leaves"]
     lines = [f"Record {it['index']}: {in_words(bytes.fromhex(it['body']))}." for it in leaves]
     return "\n".join([f"Intact, and signed by {first} and {second} of {proof['cell']}.", *lines])
 

@@ -30,6 +30,8 @@ pub struct Snapshot {
     /// The records that only the archive speaks for. What the folder has left of them may be of a
     /// chain that the cell has abandoned.
     archived_len: u64,
+    /// The index that its archive's starting point names, if that was pruned.
+    pruned_len: Option<u64>,
     /// Where the whole blocks end.
     blocks_end: u64,
     tail: Option<Tail>,
@@ -75,7 +77,12 @@ impl Snapshot {
         let names = archive.list()?;
         let sealed_len = segments_in(&names).last().map_or(0, |last| last + SEGMENT_RECORDS);
         let parts = Parts::among(&names, Arc::clone(&archive), sealed_len);
-        let mut snapshot = Self { damage: parts.gap(), ..Self::of_storage(archive, 0..sealed_len) };
+        let (first, pruned_len) = start_among(&names);
+        let mut snapshot = Self {
+            damage: parts.gap(),
+            pruned_len,
+            ..Self::of_storage(archive, first..sealed_len)
+        };
         match snapshot.add_parts(parts) {
             Err(Error::Damaged(damage)) => snapshot.damage = Some(damage),
             other => other?,
@@ -105,11 +112,21 @@ impl Snapshot {
         Self { storages: vec![archive], first, blocks_end, ..Self::default() }
     }
 
-    /// Reads released segments from `archive`, so that the history starts at record 0 again.
-    pub fn with_archive(mut self, archive: Arc<dyn Storage>) -> Self {
-        self.storages.push(archive);
+    /// Reads released segments from `archive`, so that the history starts where that does.
+    pub fn with_archive(mut self, archive: Arc<dyn Storage>) -> Result<Self, Error> {
         self.archived_len = std::mem::take(&mut self.first);
-        self
+        // Listing a bucket takes many requests.
+        if self.archived_len > 0 && archive.open(FileName::Segment(0))?.is_none() {
+            (self.first, self.pruned_len) = start_among(&archive.list()?);
+            self.first = self.first.min(self.archived_len);
+        }
+        self.storages.push(archive);
+        Ok(self)
+    }
+
+    /// If its archive was pruned, that archive and the index of its starting point, unchecked.
+    pub fn pruned(&self) -> Option<(u64, &dyn Storage)> {
+        Some((self.pruned_len?, &**self.storages.last()?))
     }
 
     /// The indexes of the records that it should hold. It starts at a segment.
@@ -282,6 +299,22 @@ impl Snapshot {
 
 pub(crate) fn segments_on(storage: &dyn Storage) -> Result<BTreeSet<u64>, Error> {
     Ok(segments_in(&storage.list()?))
+}
+
+/// Where an archive's records begin, and its newest starting point. That only explains why segments
+/// are missing, so a false one hides nothing.
+fn start_among(names: &[FileName]) -> (u64, Option<u64>) {
+    let segments = segments_in(names);
+    let starts = names.iter().filter_map(|name| match *name {
+        FileName::Start(first) if Some(&first) <= segments.last() => Some(first),
+        _ => None,
+    });
+    let pruned_len = starts.max();
+    let mut first = pruned_len.unwrap_or(0);
+    while first > 0 && segments.contains(&(first - SEGMENT_RECORDS)) {
+        first -= SEGMENT_RECORDS;
+    }
+    (first, pruned_len)
 }
 
 fn segments_in(names: &[FileName]) -> BTreeSet<u64> {

@@ -24,6 +24,9 @@ pub trait Storage: fmt::Display + Send + Sync {
     /// Creates a file, atomically and durably. One that exists is kept, so read it back.
     fn add(&self, name: FileName, bytes: &[u8]) -> Result<(), Error>;
 
+    /// Deletes a file, if it exists.
+    fn remove(&self, name: FileName) -> Result<(), Error>;
+
     /// Removes what crashes in [`add`](Self::add) left behind at least `age` ago.
     fn remove_drafts(&self, _age: Duration) -> Result<(), Error> {
         Ok(())
@@ -58,6 +61,8 @@ pub enum FileName {
     Values(u64),
     /// In an archive, the records from one index to before another, of a segment that was growing.
     Part(u64, u64),
+    /// In an archive, the proof that the records before this index were pruned on purpose.
+    Start(u64),
     /// The newest records and heads.
     Tail,
     /// Says below which index the segments have been moved to an archive.
@@ -83,8 +88,25 @@ impl FileName {
             return (revision.to_string() == name).then_some(revision);
         }
         let first = name.split('.').next().and_then(|stem| stem.parse().ok()).map_or(0, segment_of);
-        let candidates = [Self::Segment(first), Self::Heads(first), Self::Tail, Self::Released];
+        let candidates = [
+            Self::Segment(first),
+            Self::Heads(first),
+            Self::Start(first),
+            Self::Tail,
+            Self::Released,
+        ];
         candidates.into_iter().find(|candidate| candidate.to_string() == name)
+    }
+
+    /// The first index of the segment that it belongs to, if any.
+    pub fn first(self) -> Option<u64> {
+        use FileName::{Contents, Heads, Part, Segment, Start, Values};
+        match self {
+            Segment(at) | Heads(at) | Contents(at) | Values(at) | Part(at, _) | Start(at) => {
+                Some(segment_of(at))
+            }
+            Self::Tail | Self::Released | Self::Revision(..) => None,
+        }
     }
 }
 
@@ -96,6 +118,7 @@ impl fmt::Display for FileName {
             Self::Contents(first) => write!(f, "{first:016}.contents"),
             Self::Values(first) => write!(f, "{first:016}.values"),
             Self::Part(start, end) => write!(f, "{start:016}-{end:016}.part"),
+            Self::Start(first) => write!(f, "{first:016}.start"),
             Self::Tail => f.write_str("tail"),
             Self::Released => f.write_str("released"),
             Self::Revision(number, hash) => write!(f, "{number:06}-{}.zst", hex::encode(hash)),
@@ -168,11 +191,6 @@ impl Folder {
     pub(crate) fn salvage(&self, name: FileName) -> Result<Option<Salvaged>, Error> {
         let path = self.path(name);
         if_present(durable::salvage(&path)).map_err(at(path.display()))
-    }
-
-    pub(crate) fn remove(&self, name: FileName) -> Result<(), Error> {
-        let path = self.path(name);
-        if_present(fs::remove_file(&path)).map(drop).map_err(at(path.display()))
     }
 
     pub(crate) fn mark_released(&self, end: u64) -> Result<(), Error> {
@@ -290,6 +308,11 @@ impl Storage for Folder {
         let path = self.path(name);
         durable::create(&path, durable::ORDINARY, |file| self.fill(file, bytes))
             .map_err(at(path.display()))
+    }
+
+    fn remove(&self, name: FileName) -> Result<(), Error> {
+        let path = self.path(name);
+        if_present(fs::remove_file(&path)).map(drop).map_err(at(path.display()))
     }
 
     fn remove_drafts(&self, age: Duration) -> Result<(), Error> {

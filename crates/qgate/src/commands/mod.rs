@@ -23,6 +23,7 @@ mod note;
 mod operator;
 mod plant;
 mod prove;
+mod prune;
 mod release;
 mod report;
 mod revisions;
@@ -59,6 +60,7 @@ pub(crate) enum Command {
     Prove(prove::Args),
     Witness(witness::Args),
     Archive(archive::Args),
+    Prune(prune::Args),
     Move(move_cell::Args),
     Release(release::Args),
     DeclareLost(declare_lost::Args),
@@ -97,6 +99,7 @@ impl Command {
             Self::Prove(args) => prove::run(args),
             Self::Witness(args) => witness::run(args),
             Self::Archive(args) => archive::run(args),
+            Self::Prune(args) => prune::run(args),
             Self::Move(args) => move_cell::run(args),
             Self::Release(args) => release::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use qgate_admin::Client;
+use qgate_admin::{Client, ClientError};
 use qgate_audit::NewRemark;
 use qgate_config::Plant;
 
@@ -25,11 +25,20 @@ pub(crate) fn run(Args { plant, remark }: Args) -> anyhow::Result<ExitCode> {
     let cell = plant.cells.iter().find(|cell| cell.name.eq_ignore_ascii_case(&remark.cell));
     let cell = cell.with_context(|| format!("the plant has no cell named {:?}", remark.cell))?;
     remark.check()?;
-    let (client, mut failures) = (Client::admin(&plant)?, String::new());
-    // A note that is logged twice does no harm, and one that is lost does.
-    for node in &cell.nodes {
-        match client.remark(node, &remark) {
-            Ok(()) => return Ok(ExitCode::SUCCESS),
+    let client = Client::admin(&plant)?;
+    on_any(&cell.nodes, |node| client.remark(node, &remark))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Tries each of `nodes` in turn. A note that is logged twice does no harm, and one that is lost does.
+pub(super) fn on_any(
+    nodes: &[String],
+    note: impl Fn(&str) -> Result<(), ClientError>,
+) -> anyhow::Result<()> {
+    let mut failures = String::new();
+    for node in nodes {
+        match note(node) {
+            Ok(()) => return Ok(()),
             Err(error) => failures += &format!("\n  {node}: {error}"),
         }
     }

@@ -533,13 +533,13 @@ fn takes_over(site: &Site, archive: &str) {
 }
 
 /// A server on loopback with the bucket `audit`, which locks each object for a day.
-struct Seaweed {
+pub(crate) struct Seaweed {
     process: Child,
     endpoint: String,
 }
 
 impl Seaweed {
-    fn start(site: &mut Site) -> Self {
+    pub(crate) fn start(site: &mut Site) -> Self {
         let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
         let flags = ["s3", "master", "volume", "filer"]
@@ -581,7 +581,7 @@ impl Seaweed {
     }
 
     /// The answer to a signed request, if it succeeds.
-    fn curl(&self, options: &str, path: &str) -> Option<String> {
+    pub(crate) fn curl(&self, options: &str, path: &str) -> Option<String> {
         let mut curl = Command::new("curl");
         curl.args(["-sf", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
         curl.args(["-u", "auditor:for-tests", "-Hx-amz-content-sha256:UNSIGNED-PAYLOAD"]);

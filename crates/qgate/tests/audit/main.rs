@@ -20,6 +20,7 @@ mod outlines;
 mod past_names;
 mod past_tags;
 mod proofs;
+mod pruning;
 mod receivers;
 mod records;
 mod releases;

@@ -5,6 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use qgate_cell::Phase;
+use qgate_chain::{Record, Write};
+use qgate_config::{NodeSecret, PlantId};
+use qgate_history::synthetic::Traffic;
+use qgate_history::{FileName, History, SEGMENT_RECORDS, SignedHead};
 use qgate_plant::NodeProcess;
 
 use crate::rig::{QGATE, Rig, eventually};
@@ -12,6 +16,78 @@ use crate::rig::{QGATE, Rig, eventually};
 #[test]
 fn a_cell_goes_on_from_its_archive_after_all_three_disks_are_lost() {
     restore(false, 3);
+}
+
+#[test]
+fn an_archive_is_pruned_beside_running_nodes_and_can_still_be_restored() {
+    let (mut rig, shelf) = (Rig::start(), tempfile::tempdir().unwrap());
+    let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
+    let (archive, seed) = (shelf.path().join("archive"), shelf.path().join("seed"));
+    let restore = |rig: &mut Rig, from: &Path| {
+        lose_disks(rig);
+        rig.cluster.nodes.iter().for_each(|node| copy_in(from, &cell, &node.data));
+        rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+        eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
+        rig.cluster.wait_until_ready().unwrap();
+    };
+    let await_oldest_value = || {
+        eventually(|| {
+            let state = run(qgate("state", &plant).args(["--cell", &cell]))?;
+            state.contains("holding 60000").then_some(()).ok_or(state)
+        });
+    };
+    write_long_history(&rig, &seed.join(&cell));
+    rig.plant.archive = Some(archive.display().to_string());
+    rig.save();
+    fs::create_dir(&archive).unwrap();
+    fs::write(archive.join("qgate-archive"), "").unwrap();
+    restore(&mut rig, &seed);
+    let offload = |rig: &Rig| {
+        for node in &rig.cluster.nodes {
+            let options = ["--keep-days", "0", "--to"];
+            run(qgate("archive", &plant).arg(&node.data).args(options).arg(&archive)).unwrap();
+        }
+    };
+    offload(&rig);
+    // An earlier version archived no outlines, so the values must come from a node.
+    _ = fs::remove_file(archive.join(&cell).join(FileName::Values(SEGMENT_RECORDS).to_string()));
+
+    let options = ["--keep-days", "0", "--delete", "--reason", "retention"];
+    let mut said = String::new();
+    eventually(|| run(qgate("prune", &plant).arg(&archive).args(options)).map(|it| said = it));
+    assert!(said.contains("before 1048576") && said.contains("segments deleted: 1"), "{said}");
+    let events = run(qgate("log", Path::new("--plant")).arg(&plant).arg("--events")).unwrap();
+    assert!(events.contains("pruned the archive up to"), "{events}");
+    rig.station(0, 0).set(1);
+    offload(&rig);
+    let data = &rig.cluster.nodes[0].data;
+    let report = run(qgate("verify", &plant).arg(data).arg("--archive").arg(&archive)).unwrap();
+    assert!(report.contains("PRUNED before record 1048576") && report.contains("retention"));
+
+    restore(&mut rig, &archive);
+    rig.station(0, 0).set(2);
+    await_oldest_value();
+}
+
+/// Two full segments and a little more, of which only the first write is to register 60000.
+fn write_long_history(rig: &Rig, folder: &Path) {
+    let (plant, cell) = (&rig.plant, &rig.plant.cells[0]);
+    let mut bodies = Traffic::new(&cell.name, 1_150_000, 1).peekable();
+    let mut start = Vec::from_iter(bodies.by_ref().take(3));
+    let Ok(Record::Write(first)) = Record::decode(&start[2]) else { panic!("it has a write") };
+    start[2] = Record::Write(Write { pdu: &[6, 0xea, 0x60, 0, 7], ..first }).to_body();
+    let (id, (mut history, _)) = (PlantId::load(plant).unwrap(), History::open(folder).unwrap());
+    let secrets = cell.nodes.each_ref().map(|node| (node, NodeSecret::load(plant, node).unwrap()));
+    history.append(start).unwrap();
+    while bodies.peek().is_some() {
+        history.append(bodies.by_ref().take(4096)).unwrap();
+        let (len, hash) = (history.summary().len(), history.summary().head());
+        let heads = secrets.each_ref().map(|(node, secret)| {
+            SignedHead::sign(secret.signing_key(), &id.0, &cell.name, node, len, hash)
+        });
+        history.add_heads(&heads).unwrap();
+    }
+    history.sync().unwrap();
 }
 
 #[test]

@@ -10,8 +10,9 @@ use qgate_admin::{
     Author, Backend, BackendError, Declaration, Disk, FenceMode, LostTime, MoveAnswer, Offer,
     ReleaseOrder, Snapshot, Taken,
 };
+use qgate_audit::prune::NewStart;
 use qgate_audit::{NewRemark, Source};
-use qgate_cell::CellId;
+use qgate_cell::{CellId, Now};
 use qgate_chain::{Action, Origin, Topic};
 use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
@@ -34,6 +35,7 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 const ORDER_TIME_MAX: Duration = Duration::from_secs(4);
 /// A revision may bring hundreds of new cells.
 const OFFER_TIME_MAX: Duration = Duration::from_secs(15);
+const NO_ROOM_FOR_NOTE: &str = "this node doesn't guard the cell, or has no room for the note";
 
 pub(crate) struct AdminBackend {
     surroundings: Surroundings,
@@ -265,8 +267,19 @@ impl Backend for AdminBackend {
         let offer = move |it: &mut Engine, now| {
             it.handle_record(now, id, |origin| remark.record(origin, now.wall, &person))
         };
+        answer(&event_loop.with_engine(offer))?.ok_or_else(|| refused(NO_ROOM_FOR_NOTE))
+    }
+
+    fn note_pruning(&self, start: NewStart, person: String) -> Result<Origin, BackendError> {
+        let (id, event_loop) = (CellId::of(&start.cell), self.loops.of(&start.cell));
+        let (node, text) = (self.surroundings.setup.current().name.clone(), start.text(&person));
+        let offer = move |it: &mut Engine, now: Now| {
+            start.check(now.wall)?;
+            let offered = it
+                .handle_record(now, id, |origin| NewStart::record(origin, now.wall, &node, &text));
+            offered.ok_or_else(|| refused(NO_ROOM_FOR_NOTE))
+        };
         answer(&event_loop.with_engine(offer))?
-            .ok_or_else(|| refused("this node doesn't guard the cell, or has no room for the note"))
     }
 
     fn has_committed(&self, cell: &str, record: Origin) -> Result<bool, BackendError> {

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use qgate_audit::NewRemark;
+use qgate_audit::prune::NewStart;
 use qgate_cell::Parting;
 use qgate_chain::Origin;
 use qgate_config::keys::{MoveOrder, Placement, Roster};
@@ -55,6 +56,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Offers a note of `person` to its chain, and gives the id of its record.
     fn remark(&self, remark: NewRemark, person: String) -> Result<Origin, BackendError>;
+
+    /// The same, for the note that a cell's archive will begin at `start`.
+    fn note_pruning(&self, start: NewStart, person: String) -> Result<Origin, BackendError>;
 
     /// Whether a cell has committed one of this node's records.
     fn has_committed(&self, cell: &str, record: Origin) -> Result<bool, BackendError>;

@@ -26,6 +26,7 @@ use crate::error::{Error, at};
 use crate::location::Location;
 use crate::log::Utc;
 use crate::mounts;
+use crate::prune::Start;
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
 
@@ -90,6 +91,8 @@ pub enum Kept {
     Unproven,
     #[error("the cell has left this node, so only its present nodes add to the archive")]
     Moved,
+    #[error("this copy doesn't reach the record at which the pruned archive begins")]
+    Behind,
 }
 
 /// Why one cell wasn't archived.
@@ -275,42 +278,28 @@ impl<'a> Archiver<'a> {
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
-        let present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
+        let mut present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
+        let start = start_of(cell, &storage, &present, &signers)?;
+        let pruned_len = start.as_ref().map_or(0, |it| it.first);
+        present.retain(|name| name.first() >= Some(pruned_len));
         let has_left = self.has_left(cell);
-        if !has_left && folder.is_halted()? {
-            return Err(Failure::Halted { cell: cell.to_owned() });
-        }
-        check_same_chain(&chain, &storage, &present).map_err(|failure| match failure {
-            Failure::OtherChain { place, .. } | Failure::MissedLoss { place } if has_left => {
-                Failure::Superseded { cell: cell.to_owned(), place }
-            }
-            other => other,
-        })?;
-        // A run that was cut short leaves a segment's heads without it.
-        for name in present.iter().filter(|_| !has_left) {
-            if let FileName::Heads(first) = *name
-                && !present.contains(&FileName::Segment(first))
-            {
-                check_same_heads(&chain, &storage, first)?;
-            }
-        }
+        check_may_archive((&chain, &folder), has_left, &storage, &present)?;
         let last_archived = segments_in(&present).last().copied();
         let (mut copied, mut released) = (0, 0);
         if release_before.is_some() && self.is_proven {
             released = release_leftovers(&chain, &folder, &storage, &present)?;
         }
         let (mut kept, mut cold, mut archived_len) = (None, None, chain.range().start);
-        for first in chain.segments(0..archivable_len(&chain)?) {
+        if let Some(start) = &start {
+            (archived_len, kept) = self.release_pruned((&chain, &folder), start, release_before)?;
+            released += (archived_len - chain.range().start) / SEGMENT_RECORDS;
+        }
+        for first in chain.segments(pruned_len..archivable_len(&chain)?) {
             let end = first + SEGMENT_RECORDS;
             if has_left && Some(first) > last_archived {
                 break;
             }
-            let latest = latest_time(&chain, first)?;
-            kept = kept.or(match release_before {
-                None => Some(Kept::NotAsked),
-                Some(_) if !self.is_proven => Some(Kept::Unproven),
-                Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
-            });
+            kept = kept.or(self.why_kept(&chain, first, release_before)?);
             let absent = !present.contains(&FileName::Segment(first));
             let has_heads = present.contains(&FileName::Heads(first));
             let stays = kept.is_some() || cold.is_some();
@@ -357,7 +346,9 @@ impl<'a> Archiver<'a> {
         }
         let is_removed = self.plant.cells.iter().all(|listed| listed.name != cell);
         let rest = if archived_len > chain.range().start { &self.chain(cell)? } else { &chain };
-        let recent = if has_left { 0 } else { copy_part(rest, &signers, &storage, is_removed)? };
+        let adds_nothing = has_left || chain.snapshot().blocks_end() < pruned_len;
+        let recent =
+            if adds_nothing { 0 } else { copy_part(rest, &signers, &storage, is_removed)? };
         recheck(&chain, &storage, &present)?;
         cold.map_or(Ok(()), Err)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
@@ -367,11 +358,98 @@ impl<'a> Archiver<'a> {
         });
         Ok(Archived { copied, recent, released, kept })
     }
+
+    /// Deletes the segments that the archive is meant to lack, with their outlines, which tell of
+    /// values and stations. It says where the node's records then begin, and why if any of those stay.
+    fn release_pruned(
+        &self,
+        (chain, folder): (&Chain, &Folder),
+        start: &Start,
+        release_before: Option<Timestamp>,
+    ) -> Result<(u64, Option<Kept>), Error> {
+        let (mut len, mut kept) = (chain.range().start, None);
+        let is_of_chain = len >= start.first || chain.hash_at(start.first)? == Some(start.prev);
+        while len < start.first && kept.is_none() {
+            kept = self
+                .why_kept(chain, len, release_before)?
+                .or((!is_of_chain).then_some(Kept::Behind));
+            if kept.is_none() {
+                len += SEGMENT_RECORDS;
+                chain.close_segments();
+                folder.release(len)?;
+            }
+        }
+        if release_before.is_some() && self.is_proven {
+            for first in (0..len.min(start.first)).step_by(SEGMENT_RECORDS as usize) {
+                folder.remove(FileName::Contents(first))?;
+                folder.remove(FileName::Values(first))?;
+            }
+        }
+        Ok((len, kept))
+    }
+
+    /// Why a segment may not leave the node, even if the archive needs nothing more of it.
+    fn why_kept(
+        &self,
+        chain: &Chain,
+        first: u64,
+        release_before: Option<Timestamp>,
+    ) -> Result<Option<Kept>, Error> {
+        let latest = latest_time(chain, first)?;
+        Ok(match release_before {
+            None => Some(Kept::NotAsked),
+            Some(_) if !self.is_proven => Some(Kept::Unproven),
+            Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
+        })
+    }
+}
+
+/// Refuses a copy that may be of another chain than the cell's, or than the archive's.
+fn check_may_archive(
+    (chain, folder): (&Chain, &Folder),
+    has_left: bool,
+    storage: &Arc<dyn Storage>,
+    present: &BTreeSet<FileName>,
+) -> Result<(), Failure> {
+    let cell = chain.cell().to_owned();
+    if !has_left && folder.is_halted()? {
+        return Err(Failure::Halted { cell });
+    }
+    check_same_chain(chain, storage, present).map_err(|failure| match failure {
+        Failure::OtherChain { place, .. } | Failure::MissedLoss { place } if has_left => {
+            Failure::Superseded { cell, place }
+        }
+        other => other,
+    })?;
+    // A run that was cut short leaves a segment's heads without it.
+    for name in present.iter().filter(|_| !has_left) {
+        if let FileName::Heads(first) = *name
+            && !present.contains(&FileName::Segment(first))
+        {
+            check_same_heads(chain, storage, first)?;
+        }
+    }
+    Ok(())
+}
+
+/// The starting point of an archive that has been pruned.
+fn start_of(
+    cell: &str,
+    storage: &Arc<dyn Storage>,
+    present: &BTreeSet<FileName>,
+    signers: &Signers,
+) -> Result<Option<Start>, Error> {
+    let mut starts = present.iter().filter(|name| matches!(name, FileName::Start(_)));
+    let Some(first) = starts.next_back().and_then(|name| name.first()) else { return Ok(None) };
+    let (cell, place) = (cell.to_owned(), storage.to_string());
+    let damaged =
+        |_| Error::Damaged { cell, place, damage: Flaw::Corrupt("starting point").at(first) };
+    Start::read(&**storage, first, signers)?.map(Some).map_err(damaged)
 }
 
 /// A time by which all of a segment had been logged. One in the future came from a wrong clock, so
 /// the next block that has none speaks for it.
-fn latest_time(chain: &Chain, first: u64) -> Result<Option<WallTime>, Error> {
+pub(crate) fn latest_time(chain: &Chain, first: u64) -> Result<Option<WallTime>, Error> {
     let (now, mut latest, mut unexplained) = (Timestamp::now().as_microsecond(), None, None);
     for segment in chain.segments(first..chain.range().end) {
         for (_, scope) in chain.scopes(segment)? {

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 
 use crate::cache::RunCache;
 use crate::error::Error;
+use crate::log::Note;
 use crate::search::{Gap, InForce};
 use crate::signers::Signers;
 
@@ -447,7 +448,18 @@ impl Chain {
 
     /// Says that the records before this copy's first are needed.
     pub(crate) fn archived(&self) -> Error {
-        self.locate(qgate_history::Error::Archived(self.range().start))
+        match self.gap_at_start() {
+            gap @ Gap::Pruned { .. } => Error::Refused(Note::new(&self.cell, gap).to_string()),
+            _ => self.locate(qgate_history::Error::Archived(self.range().start)),
+        }
+    }
+
+    /// Where the records before this copy's first are.
+    pub(crate) fn gap_at_start(&self) -> Gap {
+        match self.snapshot.pruned() {
+            Some(_) => Gap::Pruned { pruned_before: self.range().start },
+            None => Gap::Archived { archived_before: self.range().start },
+        }
     }
 
     /// Says which copy of which chain has this damage.

@@ -3,7 +3,8 @@
 //! A [`Source`] is a node's folder, an archive or an export, and gives each cell's [`Chain`].
 //! A [`search`] finds records in one source or in a whole plant, for [`log`] to print with the
 //! names of tags, or for a [`feed`] to pass on. [`verify`] and [`export`] also only read.
-//! [`archive`] moves old segments away, and a [`witness`] keeps signed heads outside the cell.
+//! [`archive`] moves old segments away, [`prune`] deletes the oldest, and a
+//! [`witness`] keeps signed heads outside the cell.
 
 #![forbid(unsafe_code)]
 
@@ -21,6 +22,7 @@ pub mod log;
 mod mounts;
 mod outline;
 pub mod proof;
+pub mod prune;
 mod release_file;
 mod remark;
 pub mod report;

@@ -175,6 +175,12 @@ impl Storage for Prefix {
             }
         })
     }
+
+    fn remove(&self, name: FileName) -> Result<()> {
+        let key = self.key(name);
+        let url = self.bucket.delete_object(Some(&self.credentials), &key).sign(REQUEST_TIMEOUT);
+        self.request(name, || success(self.client.delete(url.clone()).send()?).map(drop))
+    }
 }
 
 struct Object {

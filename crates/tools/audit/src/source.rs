@@ -101,6 +101,11 @@ impl Source {
         matches!(self.contents, Contents::Node { .. } | Contents::OwnNode(_))
     }
 
+    /// Whether this is an archive.
+    pub fn is_archive(&self) -> bool {
+        matches!(self.contents, Contents::Archive)
+    }
+
     /// The proper spelling of a cell's name that a user gave.
     pub fn named_cell(&self, name: &str) -> Result<String, Error> {
         let logged = self.log().is_some_and(|log| log.cells.contains_key(&CellId::of(name)));
@@ -168,7 +173,8 @@ impl Source {
         let open = || {
             let whole = self.chain_with(chain.cell(), Some(&place.parse()?))?;
             let own = chain.snapshot().summary_at(first)?.head();
-            match whole.hash_at(first)? == Some(own) {
+            // A pruned archive may have nothing that the node lacks.
+            match whole.range().start == first || whole.hash_at(first)? == Some(own) {
                 true => Ok(whole.trusting(chain.outliners.as_deref().cloned())),
                 false => Err(Error::Refused("it holds another chain".into())),
             }
@@ -182,7 +188,7 @@ impl Source {
         let open = |histories: &Path| {
             let snapshot = Snapshot::open(&histories.join(cell))?;
             Ok::<_, Error>(match archive {
-                Some(archive) => snapshot.with_archive(archive.storage(cell)),
+                Some(archive) => snapshot.with_archive(archive.storage(cell))?,
                 None => snapshot,
             })
         };

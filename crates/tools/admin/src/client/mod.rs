@@ -17,6 +17,7 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use qgate_audit::NewRemark;
+use qgate_audit::prune::NewStart;
 use qgate_config::keys::{MoveOrder, Roster, TokenSecret};
 use qgate_config::{Plant, PublicKeys, Role};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -97,6 +98,11 @@ impl Client {
     /// Has one node log a note, and returns once that is committed.
     pub fn remark(&self, node: &str, remark: &NewRemark) -> Result<(), ClientError> {
         self.runtime.block_on(self.dialer.post(node, "/api/note", remark))
+    }
+
+    /// The same, for the note that a cell's archive will begin at `start`.
+    pub fn note_pruning(&self, node: &str, start: &NewStart) -> Result<(), ClientError> {
+        self.runtime.block_on(self.dialer.post(node, "/api/prune", start))
     }
 
     /// Gives all of `nodes` an order of `qgate release` at once, and returns their answers.

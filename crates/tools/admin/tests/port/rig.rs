@@ -226,6 +226,14 @@ impl Backend for Script {
         Err(BackendError::Unavailable)
     }
 
+    fn note_pruning(
+        &self,
+        _: qgate_audit::prune::NewStart,
+        _: String,
+    ) -> Result<qgate_chain::Origin, BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
     fn has_committed(&self, _: &str, _: qgate_chain::Origin) -> Result<bool, BackendError> {
         Err(BackendError::Unavailable)
     }

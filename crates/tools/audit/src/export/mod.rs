@@ -150,7 +150,7 @@ fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     let extent = search::extent(chain, window.indexes(), window.times())?;
     let is_archived = extent.is_none()
         && search::reaches_archive(chain, window.indexes().start, window.times().as_ref())?;
-    let archived = is_archived.then(|| Gap::Archived { archived_before: chain.range().start });
+    let archived = is_archived.then(|| chain.gap_at_start());
     extent.ok_or_else(|| {
         // A time in a release or a loss is mostly empty, though writes were made in it.
         let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));

@@ -70,6 +70,7 @@ impl Note {
     pub(crate) fn refusal(&self) -> Error {
         let cure = match self.gap {
             Gap::Archived { .. } => "Use the archive for those, or start at a later time",
+            Gap::Pruned { .. } => "Start at a later time, or add partial=true",
             _ => "Add partial=true to get the rest with such notes",
         };
         Error::Refused(format!("{self}. {cure}"))
@@ -116,7 +117,10 @@ impl Note {
 
     /// Whether it is due before the first line. The others are complete only once the search is.
     pub(super) fn comes_first(&self) -> bool {
-        matches!(self.gap, Gap::Archived { .. } | Gap::Excerpt { .. } | Gap::Untimed)
+        matches!(
+            self.gap,
+            Gap::Archived { .. } | Gap::Pruned { .. } | Gap::Excerpt { .. } | Gap::Untimed
+        )
     }
 }
 
@@ -133,6 +137,10 @@ impl fmt::Display for Note {
                 write!(f, "the records before {archived_before} are archived, and weren't searched")
             }
             Gap::Archived { .. } => write!(f, "older records are archived, and weren't searched"),
+            Gap::Pruned { pruned_before } if self.cells.len() == 1 => {
+                write!(f, "the records before {pruned_before} were pruned from the archive")
+            }
+            Gap::Pruned { .. } => write!(f, "older records were pruned from the archive"),
             Gap::Counted { count, from, until } => write!(
                 f,
                 "the gate refused {} more between {} and {}, and only counted them. None was \

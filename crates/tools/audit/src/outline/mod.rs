@@ -12,6 +12,7 @@ mod recall;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 pub(crate) use check::OutlineCheck;
 pub(crate) use contents::{Contents, Fates, Writer};
@@ -21,6 +22,7 @@ use qgate_history::{BLOCK_RECORDS, FileName, Outline, OutlineEntry, SEGMENT_RECO
 
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::signers::Signers;
 use crate::state::Ledger;
 
 /// The records in each chapter.
@@ -59,43 +61,51 @@ impl Chain {
     }
 
     /// The outlines of a sealed segment that are finished and lack nothing, for an archive to keep.
-    pub(crate) fn whole_outlines(&self, first: u64) -> impl Iterator<Item = FileName> {
-        let names = [FileName::Contents(first), FileName::Values(first)];
-        let [contents, values] = names.map(|name| self.outline(name));
-        let is_finished =
-            chapters(first, &contents).count() as u64 == SEGMENT_RECORDS / CHAPTER_RECORDS;
-        let knows_all =
-            values.entries().first().and_then(ledger_in).is_some_and(|it| it.known_from == 0);
-        names
-            .into_iter()
-            .zip([is_finished, is_finished && knows_all])
-            .filter(|it| it.1)
-            .map(|it| it.0)
+    pub(crate) fn whole_outlines(&self, first: u64) -> Vec<FileName> {
+        let names @ [contents, values] = [FileName::Contents(first), FileName::Values(first)];
+        let outlined = chapters(first, &self.outline(contents)).count() as u64 * CHAPTER_RECORDS;
+        match (outlined == SEGMENT_RECORDS, self.begins_whole(first, &self.outline(values))) {
+            (true, true) => names.into(),
+            (true, false) => vec![contents],
+            (false, _) => Vec::new(),
+        }
     }
 
-    /// The longest stored ledger of at most `len` records that `fits`.
+    /// Whether an outline counts, and has all the values that the records before `first` left.
+    pub(crate) fn begins_whole(&self, first: u64, values: &Outline) -> bool {
+        let ledger = values.entries().first().and_then(ledger_in);
+        self.accepts(values) && ledger.is_some_and(|it| (it.known_from, it.len) == (0, first))
+    }
+
+    /// The longest stored ledger of at most `len` records that `fits`. An archive may have one that
+    /// knows more than the node's own.
     fn stored_ledger(&self, len: u64, fits: impl Fn(&Ledger) -> bool) -> Option<Ledger> {
         let numbers = self.range().start / SEGMENT_RECORDS..=len / SEGMENT_RECORDS;
         numbers.rev().map(|number| number * SEGMENT_RECORDS).find_map(|first| {
-            let outline = self.outline(FileName::Values(first));
-            let entries = outline.entries().iter().filter(|it| (first..=len).contains(&it.len));
-            entries.rev().filter_map(ledger_in).find(&fits)
+            self.outlines(FileName::Values(first)).find_map(|outline| {
+                let entries = outline.entries().iter().filter(|it| (first..=len).contains(&it.len));
+                entries.rev().filter_map(ledger_in).find(&fits)
+            })
         })
     }
 
-    /// The outline of this name, which is empty unless it is signed and of this very chain.
+    /// The outline of this name, which is empty unless a copy counts.
     fn outline(&self, name: FileName) -> Outline {
-        let is_signed = |outline: &Outline| {
-            let signature = outline.signature();
-            (self.outliners.as_ref())
-                .is_none_or(|signers| signature.is_some_and(|it| signers.signed_outline(it)))
+        self.outlines(name).next().unwrap_or(Outline::new(name))
+    }
+
+    fn outlines(&self, name: FileName) -> impl Iterator<Item = Outline> {
+        self.snapshot().outlines(name).filter(|it| self.accepts(it))
+    }
+
+    /// Whether an outline is signed, and of this very chain.
+    fn accepts(&self, outline: &Outline) -> bool {
+        let is_signed = |signers: &Arc<Signers>| {
+            outline.signature().is_some_and(|it| signers.signed_outline(it))
         };
-        let is_of_chain = |outline: &Outline| {
-            let last = outline.entries().last().filter(|it| it.len <= self.snapshot().blocks_end());
-            last.is_some_and(|last| self.claimed_hash(last.len).is_ok_and(|it| it == last.head))
-        };
-        let mut copies = self.snapshot().outlines(name);
-        copies.find(|it| is_of_chain(it) && is_signed(it)).unwrap_or(Outline::new(name))
+        let last = outline.entries().last().filter(|it| it.len <= self.snapshot().blocks_end());
+        last.is_some_and(|last| self.claimed_hash(last.len).is_ok_and(|it| it == last.head))
+            && self.outliners.as_ref().is_none_or(is_signed)
     }
 
     /// What the files give as the hash of the first `len` records, where a whole block ends.

@@ -73,16 +73,18 @@ fn read_on(
 ) -> Result<(Hash, Ledger), Error> {
     let (start, storage) = (own.range().start, archive.parse::<Location>()?.storage(own.cell()));
     let whole =
-        Chain::new(own.cell(), archive.into(), Snapshot::open(&folder.0)?.with_archive(storage));
+        Chain::new(own.cell(), archive.into(), Snapshot::open(&folder.0)?.with_archive(storage)?);
     let whole = whole.trusting(own.outliners.as_deref().cloned());
     let (mut head, mut ledger) = match so_far.filter(|(_, it)| it.len < start) {
         Some(so_far) => so_far,
         None => {
-            let ledger = whole.ledger_within(start - 1);
+            let stored = whole.stored_ledger(start, |it| it.known_from == 0);
+            let ledger = stored.or_else(|| (whole.range().start == 0).then(Ledger::default));
+            let ledger = ledger.ok_or_else(|| whole.archived())?;
             (whole.claimed_hash(ledger.len)?, ledger)
         }
     };
-    for run in whole.walk(ledger.len..segment_of(ledger.len) + SEGMENT_RECORDS) {
+    for run in whole.walk(ledger.len..start.min(segment_of(ledger.len) + SEGMENT_RECORDS)) {
         let run = run?;
         if std::mem::replace(&mut head, run.head()) != run.prev() {
             return Err(whole.damaged(Flaw::Unlinked.at(ledger.len)));

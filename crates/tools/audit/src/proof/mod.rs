@@ -102,17 +102,30 @@ pub fn verify(plant: &Plant, path: &Path) -> Result<Result<String, Failure>, Err
     let mut text = Vec::new();
     let read = File::open(path).and_then(|file| file.take(BYTES_MAX).read_to_end(&mut text));
     read.map_err(at(path.display()))?;
-    let Some(proof) = Proof::parse(&text) else {
-        return Ok(Err(Failure::Changed(format!(
-            "it is not a {FORMAT:?} just as `qgate prove` printed it, on one line and in UTF-8"
-        ))));
-    };
+    let Some(proof) = Proof::parse(&text) else { return Ok(Err(misspelt())) };
     let signers = Signers::of(plant, &PublicKeys::load(plant)?, &proof.claim.cell);
     if signers.plant != proof.claim.plant.0 {
         let [found, wanted] = [proof.claim.plant.0, signers.plant].map(hex::encode);
         return Err(Error::ForeignPlant { place: path.display().to_string(), found, wanted });
     }
     Ok(proof.check(&signers))
+}
+
+/// The index and body of the record that `file` proves for the cell of `signers`.
+pub(crate) fn record_in(file: &[u8], signers: &Signers) -> Result<(u64, Vec<u8>), Failure> {
+    let mut proof = Proof::parse(file).ok_or_else(misspelt)?;
+    if (&proof.claim.cell, proof.claim.plant.0) != (&signers.cell, signers.plant) {
+        return Err("it is of another cell".into());
+    }
+    proof.check(signers)?;
+    let Shown { index, body, .. } = proof.claim.leaves.swap_remove(0);
+    Ok((index, body))
+}
+
+fn misspelt() -> Failure {
+    Failure::Changed(format!(
+        "it is not a {FORMAT:?} just as `qgate prove` printed it, on one line and in UTF-8"
+    ))
 }
 
 /// What nodes sign in place of a cell's name, so that no such signature can pass for a head.

@@ -126,9 +126,8 @@ impl Question {
         let mut survey = Survey::of(inquiry, &calendar, &period, &lists)?;
         let is_listed = |note: &EventRow| period.times.contains(&note.time);
         survey.events.extend(later_notes.into_iter().filter(|it| !is_listed(it)).collect());
-        let archived_before = inquiry.chain.range().start;
-        if archived_before > 0 && self.from.is_none() {
-            survey.gaps.push(crate::search::Gap::Archived { archived_before });
+        if inquiry.chain.range().start > 0 && self.from.is_none() {
+            survey.gaps.push(inquiry.chain.gap_at_start());
         }
         let (cell, copy) = (inquiry.chain.cell(), inquiry.chain.place());
         Ok(Page { cell, copy, lot, period: &period, survey: &survey, zone, now }.to_html())

@@ -86,6 +86,8 @@ pub struct Late {
 pub enum Gap {
     /// The records before this index have left the copy that was searched.
     Archived { archived_before: u64 },
+    /// The records before this index were deleted from the archive on purpose.
+    Pruned { pruned_before: u64 },
     /// Writes were refused in this time, and the chain has only their count.
     Counted { count: u64, from: WallTime, until: WallTime },
     /// Writes passed the other filters, and their functions don't say which addresses they touch.

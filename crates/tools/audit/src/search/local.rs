@@ -179,7 +179,7 @@ fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Re
     if !source.is_node_folder() {
         excerpt = Some(excerpt_of(chain));
     } else if reaches_archive(chain, wanted.start, request.times.as_ref())? {
-        archived = Some(Gap::Archived { archived_before: chain.range().start });
+        archived = Some(chain.gap_at_start());
     }
     let (held, owed) = (chain.range().end, bounds.owed.max(bounds.read_before()));
     let behind = (held < owed).then_some(Gap::Behind { held, owed });

@@ -41,7 +41,9 @@ impl Choices {
         if !self.declined.is_empty() && !self.untried.iter().any(|it| it.keeps) {
             let lack = |(gap, _): &(Gap, String)| match *gap {
                 Gap::Behind { held, owed } => (owed - held, 0),
-                Gap::Archived { archived_before } => (0, archived_before),
+                Gap::Archived { archived_before: first } | Gap::Pruned { pruned_before: first } => {
+                    (0, first)
+                }
                 _ => (u64::MAX, 0),
             };
             let best = (0..self.declined.len()).min_by_key(|&place| lack(&self.declined[place]))?;

@@ -9,6 +9,7 @@ use qgate_history::{Damage, FileName, Flaw};
 
 use crate::error::abridged;
 use crate::log::{Utc, printable};
+use crate::prune::Start;
 
 /// The verdict on every copy of every chain.
 #[derive(Debug, Default)]
@@ -53,6 +54,8 @@ pub struct Verdict {
     pub signed_len: u64,
     /// The time whose forwarded writes are all among the signed records.
     pub signed_period: Option<(WallTime, WallTime)>,
+    /// What explains that it lacks the chain's first records, if its archive was pruned.
+    pub start: Option<Start>,
     /// Where an operator accepted that committed records may have been lost.
     pub losses: Vec<AcceptedLoss>,
     /// The longest run of records whose own heads are missing, though later heads cover them.
@@ -93,6 +96,8 @@ pub enum Problem {
     Stored(Flaw),
     #[error("the chain doesn't begin as this cell's does")]
     OtherCell,
+    #[error("the archive's starting point is false: {0}")]
+    FalseStart(String),
     #[error("the export's first line has been changed")]
     OddManifest,
     #[error("it differs from the copy in {0}")]
@@ -196,6 +201,11 @@ impl fmt::Display for Report {
         if !lossy.is_empty() {
             write!(f, " An operator accepted a loss of records in {}.", abridged(lossy))?;
         }
+        let pruned = self.copies.iter().filter(|copy| copy.start.is_some());
+        let pruned = BTreeSet::from_iter(pruned.map(|copy| &copy.cell));
+        if !pruned.is_empty() {
+            write!(f, " Older records of {} were pruned.", abridged(pruned))?;
+        }
         writeln!(f)
     }
 }
@@ -237,6 +247,10 @@ impl fmt::Display for Verdict {
         if let Some(Range { start, end }) = heads_gap {
             write!(f, "; the heads for records {start} to {} are missing", end - 1)?;
             write!(f, ", but later ones cover them")?;
+        }
+        if let Some(Start { first, index, time, words, .. }) = &self.start {
+            write!(f, "\n{cell} in {place}: PRUNED before record {first}, as record {index} ")?;
+            write!(f, "noted at {}: {}", Utc(*time), printable(words))?;
         }
         self.losses.iter().try_for_each(|AcceptedLoss { index, time, text }| {
             write!(f, "\n{cell} in {place}: LOSS ACCEPTED at record {index}, {}: ", Utc(*time))?;

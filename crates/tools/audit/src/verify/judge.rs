@@ -8,6 +8,7 @@ use super::finding::{Finding, Problem, Verdict};
 use super::stretch::Stretch;
 use super::{Cell, Copy, kept_heads};
 use crate::error::Error;
+use crate::proof::Failure;
 use crate::signers::{SIGNERS_MIN, Signers, are_recent, claimed_heads, reach};
 
 pub(super) fn verdicts(cell: &Cell<'_>, wholes: &[Stretch]) -> Result<Vec<Verdict>, Error> {
@@ -32,7 +33,16 @@ impl Judge<'_> {
         let stored = copy.chain.damage().cloned().map(Finding::from);
         let cuts =
             [self.cut(copy, copy.reached, states_its_end(copy)), self.cut_behind_witness(copy)];
-        let found = [self.fork(number), whole.finding.clone(), rewritten, stored];
+        let (start, false_start) = match copy.chain.start(&self.cell.signers) {
+            Ok(Some(Ok(start))) => (Some(start), None),
+            Ok(Some(Err(Failure::Changed(why)))) => (None, Some(Problem::FalseStart(why))),
+            Ok(Some(Err(Failure::UnknownKey(node)))) => (None, Some(Problem::UnknownKey(node))),
+            // The check of the records has found that damage.
+            Ok(None) | Err(Error::Damaged { .. }) => (None, None),
+            Err(error) => return Err(error),
+        };
+        let false_start = false_start.map(|it| it.at(records.start));
+        let found = [self.fork(number), whole.finding.clone(), rewritten, stored, false_start];
         let (mut contradiction, mut lack) = (None, None);
         for found in found.into_iter().chain(cuts).flatten() {
             let first = if found.is_lack() { &mut lack } else { &mut contradiction };
@@ -68,6 +78,7 @@ impl Judge<'_> {
             writes: whole.writes,
             signed_len,
             signed_period: copy.chain.period(signed)?,
+            start,
             losses: whole.losses.clone(),
             heads_gap,
             has_any_signers: self.cell.signers.is_open,

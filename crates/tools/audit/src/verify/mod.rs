@@ -188,7 +188,8 @@ impl Place {
     fn copy(&self, cell: &str, options: &Options) -> Result<Copy<'_>, Error> {
         let chain = self.source.chain_or_empty(cell)?;
         let first = chain.range().start;
-        if first > 0 && self.source.owner().is_some() && !options.skip_archived {
+        let is_excused = options.skip_archived || chain.snapshot().pruned().is_some();
+        if first > 0 && self.source.owner().is_some() && !is_excused {
             return Err(chain.locate(qgate_history::Error::Archived(first)));
         }
         let heads = self.source.export().map(|export| &export.heads).or(self.reached.get(cell));

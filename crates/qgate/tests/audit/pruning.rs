@@ -1,0 +1,198 @@
+//! A pruned archive verifies and answers, and one that has merely lost its beginning does not.
+//!
+//! `tests/node/backup.rs` has running nodes note the starting point. Here the chain has it already.
+
+use std::fs;
+
+use qgate_audit::log::Utc;
+use qgate_audit::prune::NewStart;
+use qgate_chain::{Hash, Record, Topic};
+use qgate_history::{FileName, SEGMENT_RECORDS};
+use serde_json::json;
+
+use crate::archive::Seaweed;
+use crate::proofs::prove;
+use crate::records::{ORIGIN, SECOND, after, pad};
+use crate::site::{Bodies, Output, Site, traffic};
+use crate::state::set;
+
+const SEGMENT: usize = SEGMENT_RECORDS as usize;
+const START: &str = "archive/paint/0000000001048576.start";
+const OLDEST: &str = "archive/paint/0000000000000000.seg";
+const PRUNE: &str = "prune plant archive --keep-days 60000 --delete --reason old";
+
+fn order(first: u64, prev: Hash) -> NewStart {
+    let order = json!({"cell": "paint", "first": first, "prev": prev.to_string(), "until": after(0),
+        "keep_days": 2, "reason": "<retention>"});
+    serde_json::from_value(order).unwrap()
+}
+
+/// Two full segments and a little more. The last record notes the true start of the second, and
+/// the one before it another.
+fn chain() -> Bodies {
+    let mut bodies = traffic(0);
+    set(&mut bodies, 10, 40, 1800);
+    pad(&mut bodies, SEGMENT);
+    let prev = bodies.iter().fold(Hash::ZERO, |hash, body| hash.link(body));
+    (100..4200).for_each(|second| _ = set(&mut bodies, second, 41, second as u16));
+    let (origin, time, topic) = (ORIGIN, after(4500 * SECOND), Topic::Operator);
+    let filler = Record::Note { origin, time, topic, node: "a", text: "" };
+    bodies.resize(2 * SEGMENT + 5000, filler.to_body());
+    for prev in [Hash::ZERO, prev] {
+        let text = order(SEGMENT_RECORDS, prev).text("ann");
+        bodies.push(NewStart::record(ORIGIN, after(5000 * SECOND), "a", &text).to_body());
+    }
+    bodies
+}
+
+/// An archive as a run leaves it that is cut short once it has stored the starting point. The
+/// folder `a` has offloaded both segments, and `b` has them still.
+fn cut_short() -> (Site, u64) {
+    let bodies = chain();
+    let (site, note) = (Site::honest(&["a", "b"], &bodies), bodies.len() as u64 - 1);
+    ["a", "b"].iter().for_each(|node| site.outline(node));
+    site.offload("a");
+    fs::write(site.path(START), prove(&site, ["a", "b"], note)).unwrap();
+    (site, note)
+}
+
+fn pruned() -> (Site, u64) {
+    let (site, note) = cut_short();
+    site.qgate(PRUNE).expect(0, "segments deleted: 1");
+    (site, note)
+}
+
+fn has_first_segments_files(site: &Site, folder: &str) -> bool {
+    let mut files = fs::read_dir(site.path(folder)).unwrap().map(|it| it.unwrap().file_name());
+    files.any(|name| name.to_str().unwrap().starts_with("0000000000000000"))
+}
+
+#[test]
+fn the_rest_verifies_and_answers_and_says_what_is_gone() {
+    let (mut site, _) = cut_short();
+    site.qgate("verify plant archive").expect(0, "intact, records 0 to");
+    site.qgate("prune plant archive --keep-days 60000").expect(0, "nothing to prune");
+    assert!(site.path(OLDEST).exists());
+    site.qgate(PRUNE).expect(0, "segments deleted: 1");
+    assert!(!has_first_segments_files(&site, "archive/paint"));
+
+    let [early, late] = [50, 4000].map(|second| Utc(after(second * SECOND + 500_000)));
+    for place in ["archive", "a --archive archive"] {
+        let said = site.qgate(&format!("verify plant {place}")).expect(0, "records 1048576 to");
+        said.expect(0, "PRUNED before record 1048576").expect(0, "ann pruned the archive");
+        let state = |time| site.qgate(&format!("state plant {place} --cell paint --at {time}"));
+        state(late).expect(0, "1800").expect(0, "4000");
+        state(early).expect(2, "were pruned");
+        let found = site.qgate(&format!("log {place} --register 41 --from {late} --format jsonl"));
+        assert!(!found.err.contains("pruned"));
+        assert_eq!(found.json().len(), 199);
+    }
+    site.qgate("log a --archive archive --register 40").expect(0, "before 1048576 were pruned");
+
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    assert!(site.serve("log", "cell=paint&register=40").unwrap_err().contains("were pruned"));
+    let report = |from| site.serve("report", &format!("cell=paint&from={from}"));
+    assert!(report(late).unwrap().contains("1800"));
+    assert!(report(early).unwrap_err().contains("were pruned"));
+
+    // A new disk still gets the values whose writes are gone.
+    for first in [0, SEGMENT_RECORDS, 2 * SEGMENT_RECORDS] {
+        fs::remove_file(site.path(&format!("a/history/paint/{}", FileName::Values(first))))
+            .unwrap();
+    }
+    site.outline("a");
+    assert!(site.serve("state", "cell=paint").unwrap().contains("1800"));
+}
+
+#[test]
+fn a_node_that_still_has_pruned_records_does_not_archive_them_again() {
+    let (site, _) = pruned();
+    site.qgate("archive plant b --to archive").expect(0, "segments copied: 0, released: 0");
+    assert!(has_first_segments_files(&site, "b/history/paint"));
+    site.qgate("verify plant b archive").expect(0, "paint in b: intact, records 0 to");
+
+    // One that has fallen far behind can't tell that its records are of the same chain.
+    let early = &chain()[..SEGMENT - 5000];
+    site.fill("c", early, &site.sign(&["a", "b"], early));
+    site.qgate("archive plant c --to archive --keep-days 0").expect(0, "newer records copied: 0");
+
+    site.qgate("archive plant b --to archive --keep-days 0").expect(0, "released: 2");
+    for folder in ["archive/paint", "b/history/paint"] {
+        assert!(!has_first_segments_files(&site, folder), "{folder}");
+    }
+    site.qgate("verify plant b --archive archive").expect(0, "PRUNED");
+}
+
+/// Has `verify` judge each way to pass a loss off as pruning.
+fn excuses_only_what_was_noted(verify: impl Fn(&Site) -> Output) -> Site {
+    let (site, note) = pruned();
+    verify(&site).expect(0, "PRUNED before record 1048576");
+    let sound = fs::read_to_string(site.path(START)).unwrap();
+    fs::remove_file(site.path(START)).unwrap();
+    verify(&site).expect(2, "NOT PROVED");
+
+    let changed = sound.replace(&hex::encode("ann"), &hex::encode("bob"));
+    let of = |nodes, index| prove(&site, nodes, index);
+    let others = [of(["a", "a"], note), of(["a", "b"], note - 2), of(["a", "b"], note - 1)];
+    for forged in others.into_iter().chain([changed, String::new()]) {
+        fs::write(site.path(START), forged).unwrap();
+        verify(&site).expect(1, "NOT INTACT");
+    }
+    site
+}
+
+#[test]
+fn only_a_signed_note_excuses_a_missing_beginning() {
+    excuses_only_what_was_noted(|site| site.qgate("verify plant archive"));
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_only_a_signed_note_for_a_missing_beginning() {
+    excuses_only_what_was_noted(|site| site.python("archive/paint --keys keys"));
+}
+
+#[test]
+fn a_false_starting_point_hides_and_deletes_nothing() {
+    let (site, _) = cut_short();
+    fs::write(site.path(START), "").unwrap();
+    site.qgate("log archive --register 40").expect(0, "1800");
+    site.qgate(PRUNE).expect(2, "starting point");
+    site.qgate("archive plant b --to archive --keep-days 0").expect(1, "starting point");
+    assert!(site.path(OLDEST).exists() && has_first_segments_files(&site, "b/history/paint"));
+}
+
+#[test]
+fn nothing_goes_without_a_note_or_by_one_wrong_clock() {
+    let site = Site::honest(&["a"], &chain());
+    site.outline("a");
+    site.offload("a");
+    let prune = |words| site.qgate(&format!("prune plant archive --keep-days 0{words}"));
+    prune("").expect(0, "would delete the records before 1048576, up to 2027-01-01T00:00:10");
+    prune(" --delete").expect(2, "--reason");
+    prune(" --cell pant").expect(2, "no cell named");
+    site.qgate("prune plant a --keep-days 0").expect(2, "is not an archive");
+    // No node runs.
+    prune(" --delete --reason old").expect(2, "error: paint");
+    assert!(site.path(OLDEST).exists() && !site.path(START).exists());
+
+    let (order, day) = (order(SEGMENT_RECORDS, Hash::ZERO), 86_400 * SECOND);
+    assert!(order.check(after(3 * day)).is_ok());
+    assert!(order.check(after(day)).unwrap_err().to_string().contains("check the clocks"));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_bucket_is_pruned_too() {
+    let bodies = chain();
+    let mut site = Site::honest(&["a"], &bodies);
+    let server = Seaweed::start(&mut site);
+    site.outline("a");
+    site.qgate("archive plant a --to s3://audit/x --keep-days 0").expect(0, "released: 2");
+    prove(&site, ["a", "b"], bodies.len() as u64 - 1);
+    let upload = format!("-T {}", site.path("proof").display());
+    server.curl(&upload, &START.replace("archive", "audit/x")).unwrap();
+    site.qgate(&PRUNE.replace("archive", "s3://audit/x")).expect(0, "segments deleted: 1");
+    site.qgate("verify plant a --archive s3://audit/x").expect(0, "records 1048576 to");
+    site.qgate("state plant s3://audit/x --cell paint").expect(0, "1800");
+}

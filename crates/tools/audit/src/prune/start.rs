@@ -1,0 +1,103 @@
+//! Where a pruned archive begins, and what shows that nobody has just deleted its oldest files.
+//!
+//! The chain notes the first record that is kept, with the hash before it. The archive holds a
+//! [proof](crate::proof) of that note, since the note itself reaches it only hours later.
+
+use qgate_chain::{Hash, Origin, Record, Topic, WallTime};
+use qgate_config::revision::check_reason;
+use qgate_history::{FileName, Storage, segment_of};
+use serde::{Deserialize, Serialize};
+
+use crate::error::Error;
+use crate::log::Utc;
+use crate::proof::{self, Failure};
+use crate::signers::{Hex, Signers};
+
+const DAY_US: i64 = 86_400_000_000;
+
+/// An order to note that a cell's archive will begin later.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewStart {
+    /// The cell.
+    pub cell: String,
+    /// The index of the first record that is kept.
+    pub first: u64,
+    /// The hash of the records before it.
+    pub prev: Hex<32>,
+    /// None of those has a later time.
+    pub until: WallTime,
+    /// They are all older than this.
+    pub keep_days: u16,
+    /// One line.
+    pub reason: String,
+}
+
+/// A note of that kind which two nodes have signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Start {
+    /// The index of the first record that was kept.
+    pub first: u64,
+    pub(crate) prev: Hash,
+    /// The note's own index.
+    pub index: u64,
+    /// When it was made.
+    pub time: WallTime,
+    /// Who ordered it, and why.
+    pub words: String,
+}
+
+impl NewStart {
+    /// A node holds the order against its own clock, so that one wrong clock deletes nothing.
+    pub fn check(&self, now: WallTime) -> Result<(), Error> {
+        let Self { first, until, keep_days, .. } = *self;
+        check_reason(&self.reason).map_err(|error| Error::Refused(error.to_string()))?;
+        if first == 0 || first != segment_of(first) {
+            return Err(Error::Refused(format!("an archive can't be pruned to record {first}")));
+        }
+        let is_old = until.0 < now.0 - i64::from(keep_days) * DAY_US;
+        is_old.then_some(()).ok_or_else(|| {
+            Error::Refused(format!(
+                "by this node's clock, {} is less than {keep_days} days ago; check the clocks",
+                Utc(until)
+            ))
+        })
+    }
+
+    /// The text of its note. `person` is the name of its token.
+    pub fn text(&self, person: &str) -> String {
+        let Self { first, prev, until, keep_days, reason, .. } = self;
+        let (prev, until) = (Hash(prev.0), Utc(*until));
+        format!(
+            "{first} {prev} {person} pruned the archive up to {until}, to keep {keep_days} days: {reason}"
+        )
+    }
+
+    /// Its record, with that `text`.
+    pub fn record<'a>(origin: Origin, time: WallTime, node: &'a str, text: &'a str) -> Record<'a> {
+        Record::Note { origin, time, topic: Topic::Pruned, node, text }
+    }
+}
+
+impl Start {
+    /// Reads an archive's starting point at `first`.
+    pub(crate) fn read(
+        archive: &dyn Storage,
+        first: u64,
+        signers: &Signers,
+    ) -> Result<Result<Self, Failure>, Error> {
+        let file = archive.read(FileName::Start(first))?.unwrap_or_default();
+        Ok(proof::record_in(&file, signers).and_then(|(index, body)| {
+            let start = Record::decode(&body).ok().and_then(|it| Self::noted_in(index, &it));
+            start.filter(|it| it.first == first).ok_or("it proves another record".into())
+        }))
+    }
+
+    pub(super) fn noted_in(index: u64, record: &Record<'_>) -> Option<Self> {
+        let Record::Note { topic: Topic::Pruned, time, text, .. } = *record else { return None };
+        let mut fields = text.splitn(3, ' ');
+        let first = fields.next()?.parse().ok()?;
+        let prev = Hash(hex::decode_to_array(fields.next()?).ok()?);
+        Some(Self { first, prev, index, time, words: fields.next()?.to_owned() })
+    }
+}
