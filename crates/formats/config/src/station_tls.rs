@@ -153,6 +153,11 @@ impl StationTls {
         format!("{node}.tls.pem")
     }
 
+    /// Where `node` looks for it. That is never among a revision's keys.
+    pub fn path_of(plant: &Plant, node: &str) -> PathBuf {
+        plant.secrets.as_ref().unwrap_or(&plant.keys).join(Self::file_of(node))
+    }
+
     /// Reads what `node` needs, if the plant has a `station_ca`. Without a [file](Self::file_of) it
     /// shows the certificate that it makes for itself.
     pub fn load(
@@ -161,7 +166,7 @@ impl StationTls {
         self_made: impl FnOnce() -> Result<NodeCertificate, String>,
     ) -> Result<Option<Self>, CertificateFileError> {
         let Some(trust) = StationTrust::load(plant)? else { return Ok(None) };
-        let path = &plant.secrets.as_ref().unwrap_or(&plant.keys).join(Self::file_of(node));
+        let path = &Self::path_of(plant, node);
         let own = if path.exists() { parse_own(&read(path)?) } else { self_made() };
         let (chain, key) = own.map_err(at(path))?;
         let mut server = ServerConfig::builder_with_provider(Arc::new(default_provider()))

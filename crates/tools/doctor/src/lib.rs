@@ -65,9 +65,9 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
 
 fn certificate_for_stations(plant: &Plant, node: &Node) -> Option<Finding> {
     let mut controllers = plant.cells_of(&node.name).flat_map(|cell| &cell.controllers);
-    let file = StationTls::file_of(&node.name);
-    (controllers.any(|it| it.tls_port.is_some()) && !plant.keys.join(&file).exists()).then(|| {
-        let detail = format!("without {file}, stations see a self-signed certificate");
+    let file = StationTls::path_of(plant, &node.name);
+    (controllers.any(|it| it.tls_port.is_some()) && !file.exists()).then(|| {
+        let detail = format!("without {}, stations see a self-signed certificate", file.display());
         Finding::new(Verdict::Warn, "keys", detail)
     })
 }
@@ -127,6 +127,9 @@ mod tests {
         plant.cells[0].controllers.push(controller);
         assert!(certificate_for_stations(&plant, &node).is_some());
         std::fs::write(keys.path().join(StationTls::file_of(&node.name)), "").unwrap();
+        assert!(certificate_for_stations(&plant, &node).is_none());
+        // A revision has public keys of its own.
+        plant.secrets = Some(std::mem::replace(&mut plant.keys, "revision".into()));
         assert!(certificate_for_stations(&plant, &node).is_none());
     }
 
