@@ -29,6 +29,10 @@ We built the last. The outliner takes the archive's last whole ledger to its own
 
 A model of what the controllers received found one wrong value: a mask write under a unit id that may mean the same device as another. After the fix, 40 seeds gave 87,941 certain values, and none was wrong. A test of clocks showed that writes dated 1970 need a stretch of doubt.
 
+## Connections that a controller opens
+
+At first every passed connection ended what was known. A model that followed the manual then found that a controller with a time server never had a guarded lot. Leaving out all that a controller opens itself would be wrong, since it may fetch a recipe or hold a tunnel for remote service. The count of bytes doesn't help either, because a time server answers. So only its own UDP requests to the ports of DNS, NTP, SNMP traps and syslog are left out, and `qgate log` still shows them.
+
 ## Where a lot ends
 
 A report that ends early hides changes, so in doubt a lot is longer. The first version ended a lot at a doubtful write of its tag. It also took a comment on an older lot for a new lot, if that lot lay before `--from` or was spelt in another case. And it missed drops that a cut node logged after the lot. A model found these on real nodes.

@@ -65,3 +65,22 @@ fn a_write_has_the_last_revision_before_it_wherever_the_search_begins_and_ends()
         assert_eq!(Vec::from_iter(found), Vec::from_iter(expected), "{place} {range}");
     }
 }
+
+#[test]
+fn a_restored_node_takes_older_tags_from_the_archive() {
+    // No other test has this one, which the nodes of this process would then share.
+    let (revision, mut bodies) = (revisions(11).remove(10), traffic(0));
+    let (id, time, parent) = (revision.id(), after(0), Hash::ZERO);
+    let (number, hash, person, reason) = (id.number, Hash(id.hash), "a", "");
+    let record = qgate_chain::Revision { time, number, hash, parent, person, reason };
+    bodies.push(Record::Revision(record).to_body());
+    settle(&mut bodies, command("oven", 0, &[6, 0, 0, 0, 1]), CONFIRMED);
+    let mut site = Site::honest(&["a"], &bodies);
+    Shelf::of(&site.path("a")).keep(&revision).unwrap();
+    site.offload("a");
+    std::fs::remove_dir_all(site.path("a").join(Shelf::FOLDER)).unwrap();
+    let report = |site: &Site| site.serve("report", "cell=paint&from=2026-01-01").unwrap();
+    assert!(!report(&site).contains("setpoint"));
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    assert!(report(&site).contains("setpoint"));
+}

@@ -3,7 +3,7 @@
 use std::fs;
 
 use qgate_audit::log::Utc;
-use qgate_chain::{Outcome, Record, Remark, Topic, Write};
+use qgate_chain::{Opened, Outcome, Record, Remark, Topic, Transport, Write};
 
 use crate::modelled::{Modelled, closed, opened};
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle};
@@ -253,6 +253,29 @@ fn each_time_without_the_guard_is_named_wherever_its_records_lie() {
         );
     }
     assert_says(&between(&site, [105, 150]), &["Guarded throughout.", "10.0.0.7 0 Plots"]);
+}
+
+#[test]
+fn a_controller_that_only_asks_for_the_time_stays_guarded() {
+    let cases = [
+        (true, Transport::Udp, 123, true),
+        (true, Transport::Udp, 69, false),
+        (true, Transport::Tcp, 514, false),
+        (false, Transport::Udp, 123, false),
+    ];
+    for (is_outbound, transport, port, is_guarded) in cases {
+        let Record::Opened(usual) = opened(10 * SECOND) else { unreachable!() };
+        let own = Opened { is_outbound, transport, remote: ([10, 0, 0, 9], port).into(), ..usual };
+        let mut bodies = traffic(0);
+        let of = set(&mut bodies, 5, 40, 1) + 2;
+        bodies.extend([Record::Opened(own), closed(of, 12 * SECOND)].map(|it| it.to_body()));
+        let page = between(&site_with(&bodies), [8, 20]);
+        assert_eq!(
+            [page.contains("Guarded throughout."), !page.contains("uncertain")],
+            [is_guarded; 2],
+            "{page}"
+        );
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::log::{FetchRevision, Labels, Note, fields};
+use crate::revisions::StoredRevisions;
 use crate::search::{Gap, InForce, Remote, Searcher, Standing, Timeline, damage, excerpt_of};
 use crate::signers::Signers;
 use crate::source::{FLUSH_WAIT, Source};
@@ -94,7 +95,10 @@ impl Inquiry<'_> {
         let chain = owed.chain(source, cell)?;
         let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
         let (stored, chain) = (source.revisions(), chain.trusting(Some(signers)));
-        let fetch: FetchRevision = Box::new(move |_, id| stored.get(id));
+        let archive = plant.archive.clone();
+        // A node that was restored from the archive has only the revision that it runs.
+        let archived = move |id| StoredRevisions::of([&archive.as_ref()?.parse().ok()?]).get(id);
+        let fetch: FetchRevision = Box::new(move |_, id| stored.get(id).or_else(|| archived(id)));
         // A bad list of tags mustn't keep anyone from the values.
         let tags = plant.tags.as_deref().and_then(|path| TAGS.load(path).ok()).unwrap_or_default();
         let labels = &Labels { plant: Some(plant), tags, past: Some((&fetch, &TAGS)) };

@@ -103,7 +103,7 @@ impl Page<'_> {
             dl #findings {
                 dt { "Guard" }
                 @if survey.openings.count == 0 {
-                    dd { b.good { "Guarded throughout." } " The log shows no release, loss of records or passed connection." }
+                    dd { b.good { "Guarded throughout." } " The log shows no release, loss of records or passed connection that could set a value." }
                 } @else {
                     dd { b.warn { "Not guarded throughout." } " A controller could be changed without a record at " (count(survey.openings.count, "time")) "." }
                 }

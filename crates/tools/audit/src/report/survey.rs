@@ -21,6 +21,7 @@ use crate::search::{Gap, Resolution, ends_old_values, holes_noted, releases_from
 use crate::signers::SIGNATURES_WAIT;
 use crate::state::{
     Bits, Calendar, Deed, Device, Ledger, Line, Moment, Point, PointId, Verdict, Wiring, author,
+    may_set_values,
 };
 
 /// So that a heartbeat can't crowd the setpoints out of the list.
@@ -226,7 +227,7 @@ impl<'a, 'b> Reader<'a, 'b> {
                     |it| it.apply(record),
                 );
             }
-            Record::Opened(opened) => {
+            Record::Opened(opened) if may_set_values(&opened) => {
                 let cause = format!("a connection was passed: {}", event_in_words(record));
                 self.passages.insert(index, (opened.time, cause));
             }

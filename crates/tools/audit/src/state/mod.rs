@@ -21,7 +21,7 @@ pub(crate) use command::{Deed, Verdict};
 pub(crate) use device::Device;
 pub use doubt::Doubt;
 use jiff::Timestamp;
-pub(crate) use ledger::Ledger;
+pub(crate) use ledger::{Ledger, may_set_values};
 pub(crate) use line::{Line, author, station_in_words};
 pub(crate) use moment::Moment;
 pub(crate) use point::{Point, PointId};
