@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{Names, Observed, Outcome, Record, Topic, WallTime};
+use qgate_chain::{BODY_BYTES_MAX, Names, Observed, Outcome, Record, Topic, WallTime};
 use qgate_consensus::{Consensus, Instant, Log, Now};
 use qgate_controller::Poll;
 use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
@@ -33,6 +33,8 @@ const DOUBT: Duration = Duration::from_secs(60);
 const DOUBTS_MAX: usize = 64;
 /// The unit ids that are followed at one address.
 const UNITS_MAX: usize = 32;
+/// The addresses in one record. Each takes four bytes, and one poll can show 2,000 coils.
+const RUN_MAX: usize = BODY_BYTES_MAX / 8;
 
 /// The watches on one cell's controllers.
 #[derive(Default)]
@@ -353,7 +355,10 @@ impl Watch {
                 address.calm_from = now.instant;
                 continue;
             };
-            if changes.last().is_none_or(|it| it.span.last + 1 != number) {
+            if changes
+                .last()
+                .is_none_or(|it| it.span.last + 1 != number || it.seen.len() == RUN_MAX)
+            {
                 let (since, (expected, seen)) = (held.known_at, Default::default());
                 changes.push(Change { span, since, expected, seen });
             }

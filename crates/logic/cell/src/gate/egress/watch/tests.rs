@@ -1,7 +1,8 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use qgate_chain::{
-    Answer, CloseCause, Closed, DropReason, Opened, Origin, Transport, Write, WriteVersion,
+    Answer, BODY_BYTES_MAX, CloseCause, Closed, DropReason, Opened, Origin, Transport, Write,
+    WriteVersion,
 };
 
 use super::*;
@@ -219,6 +220,32 @@ fn after_a_gap_in_its_records_it_waits_for_the_writes_that_it_has_missed() {
     oven.end(99, CONFIRMED);
     assert!(!oven.alarms(9) && oven.alarms(8));
     assert!(!oven.watch.is_blind(oven.now + 2 * DOUBT, &log, true));
+}
+
+#[test]
+fn a_change_of_all_the_coils_that_can_be_watched_fits_in_records() {
+    let mut oven = Oven::new();
+    let watch = vec![Span::new(Table::Coils, 0, 1024)];
+    oven.watch = Watch::new(ControllerConfig { watch, ..oven.watch.config });
+    let [_, changes] = [0, 0xFF].map(|bits| {
+        let answer = [&[1, 128][..], &[bits; 128]].concat();
+        oven.changes(oven.now + SECOND / 2000, &[1, 0, 0, 4, 0], &answer)
+    });
+    assert!(changes.iter().flat_map(|it| it.span.start..=it.span.last).eq(0..1024));
+    for Change { span, since, expected, seen } in &changes {
+        let record = Record::Observed(Observed {
+            origin: ORIGIN,
+            time: *since,
+            since: *since,
+            controller: &"x".repeat(255),
+            unit: 1,
+            are_coils: true,
+            address: span.start,
+            expected,
+            seen,
+        });
+        assert!(record.to_body().len() <= BODY_BYTES_MAX);
+    }
 }
 
 #[test]
