@@ -29,3 +29,7 @@ With both causes removed, does the slice pass? And do turns of 1 ms, or fewer ba
 
 On the third cluster the host took up to half of one machine's time, and qgate then missed ten times as many writes as the model. Runs a minute apart meet different hosts, so they can't say why.
 Which of real time, inquiries, elections, leases, gaps and bare acknowledgements makes such a machine worse? One long run switches each at random every second.
+
+## The last question
+
+Does the slice pass with the package's build, with its logs checked? The same build from before the two fixes runs in turn with it and the model.
