@@ -76,4 +76,5 @@ A cell without `watch` tests for an empty list once for each poll and once for e
 
 - An answer that confirms another value, as from a device that clamps, was first treated like a write in doubt. That explains the value that was sent, and the device holds a different one. A unit test found it.
 - We sized a record by a poll of 125 registers, and forgot coils. When 1,024 of them changed at once, the leader appended a record that was too long to decode, and both peers dropped its link. A model found that by reading the code. A long run now takes several records.
+- Every passed connection first blinded the watch, even a controller's own request for the time, after which `state` stays certain. Both now go by one function, `may_set_values`.
 - We took the readers for finished. But `log --changes` and `feed --changes` would have hidden the write that undoes a panel's change, as a mere repeat of the write before. An `observed` record now ends all old values of its cell. That is coarse, and errs by showing a repeat.

@@ -37,7 +37,7 @@ pub use leaf::{Leaf, SaltPool};
 pub use link::{Hash, WriteRef};
 pub use observed::Observed;
 pub use outcome::{Answer, DropReason, Outcome};
-pub use passage::{CloseCause, Closed, Opened, Passage, Renewed};
+pub use passage::{CloseCause, Closed, Opened, Passage, Renewed, may_set_values};
 pub use people::{Act, Action, Remark, Revision, RevisionMark};
 pub use receipt::{Receipt, Receipts};
 pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Record};

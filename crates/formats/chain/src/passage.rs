@@ -163,6 +163,16 @@ impl CloseCause {
     }
 }
 
+/// Whether a passed connection may change a controller's values. One that it opens itself may fetch a
+/// recipe or carry a remote session, unless its protocol has no room for either.
+pub fn may_set_values(opened: &Opened<'_>) -> bool {
+    /// DNS, NTP, SNMP traps and syslog.
+    const HOUSEKEEPING_PORTS: [u16; 4] = [53, 123, 162, 514];
+    let is_housekeeping =
+        opened.transport == Transport::Udp && HOUSEKEEPING_PORTS.contains(&opened.remote.port());
+    !(opened.is_outbound && is_housekeeping)
+}
+
 impl<'a> Opened<'a> {
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(Self {

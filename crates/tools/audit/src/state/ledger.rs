@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use qgate_chain::{Names, Observed, Opened, Outcome, Record, Topic, Transport, Write};
+use qgate_chain::{Names, Observed, Outcome, Record, Topic, Write, may_set_values};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Deed, Verdict};
@@ -271,16 +271,6 @@ impl Ledger {
             }
         }
     }
-}
-
-/// Whether a passed connection may change a controller's values. One that it opens itself may fetch a
-/// recipe or carry a remote session, unless its protocol has no room for either.
-pub(crate) fn may_set_values(opened: &Opened<'_>) -> bool {
-    /// DNS, NTP, SNMP traps and syslog.
-    const HOUSEKEEPING_PORTS: [u16; 4] = [53, 123, 162, 514];
-    let is_housekeeping =
-        opened.transport == Transport::Udp && HOUSEKEEPING_PORTS.contains(&opened.remote.port());
-    !(opened.is_outbound && is_housekeeping)
 }
 
 impl Stations {

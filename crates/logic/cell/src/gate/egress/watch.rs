@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{BODY_BYTES_MAX, Names, Observed, Outcome, Record, Topic, WallTime};
+use qgate_chain::{
+    BODY_BYTES_MAX, Names, Observed, Opened, Outcome, Record, Topic, WallTime, may_set_values,
+};
 use qgate_consensus::{Consensus, Instant, Log, Now};
 use qgate_controller::Poll;
 use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
@@ -216,6 +218,10 @@ impl Watch {
         self.known_from.is_none_or(|(from, _)| index < from)
     }
 
+    fn is_reached_by(&self, opened: &Opened<'_>) -> bool {
+        may_set_values(opened) && self.neighbours.iter().any(|it| it == opened.controller)
+    }
+
     fn apply(&mut self, now: Instant, index: u64, record: &Record<'_>) {
         match *record {
             Record::Write(ref write) if write.controller == self.config.name => {
@@ -232,7 +238,7 @@ impl Watch {
                     address.under(it.unit).into_iter().for_each(|it| it.rests_until = now + REST);
                 }
             }
-            Record::Opened(it) if self.neighbours.iter().any(|name| name == it.controller) => {
+            Record::Opened(it) if self.is_reached_by(&it) => {
                 self.passages.insert(index);
             }
             Record::Closed(it) if self.passages.remove(&it.of) || self.has_missed(it.of) => {
@@ -379,7 +385,8 @@ impl Watch {
             Record::Observed(it) => {
                 it.controller == self.config.name && span_of(&it).overlaps(&span)
             }
-            Record::Opened(_) | Record::Layout { .. } => true,
+            Record::Opened(it) => self.is_reached_by(&it),
+            Record::Layout { .. } => true,
             Record::Note { topic, .. } => topic == Topic::LossAccepted,
             _ => false,
         })

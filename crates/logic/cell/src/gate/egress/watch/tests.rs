@@ -1,8 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use qgate_chain::{
-    Answer, BODY_BYTES_MAX, CloseCause, Closed, DropReason, Opened, Origin, Transport, Write,
-    WriteVersion,
+    Answer, BODY_BYTES_MAX, CloseCause, Closed, DropReason, Origin, Transport, Write, WriteVersion,
 };
 
 use super::*;
@@ -181,21 +180,23 @@ fn after_a_command_of_unknown_effect_the_next_poll_gives_the_value() {
 }
 
 #[test]
-fn a_passed_connection_explains_any_change_of_its_own_controller() {
-    for (controller, is_own) in [("oven", true), ("belt", false)] {
+fn a_passed_connection_explains_any_change_of_its_own_controller_unless_it_only_asks_the_time() {
+    for (controller, port, explains) in
+        [("oven", 69, true), ("belt", 69, false), ("oven", 123, false)]
+    {
         let (mut oven, time) = (Oven::new(), WallTime(0));
         let of = oven.apply(&Record::Opened(Opened {
             origin: ORIGIN,
             time,
             lease_ms: 1,
-            transport: Transport::Tcp,
-            is_outbound: false,
-            remote: STATION,
+            transport: Transport::Udp,
+            is_outbound: true,
+            remote: SocketAddr::new(STATION.ip(), port),
             port: 80,
             remote_name: "laptop",
             controller,
         }));
-        assert_eq!(oven.watch.is_blind(oven.now, &Log::of([]), false), is_own);
+        assert_eq!(oven.watch.is_blind(oven.now, &Log::of([]), false), explains);
         oven.apply(&Record::Closed(Closed {
             origin: ORIGIN,
             time,
@@ -206,7 +207,7 @@ fn a_passed_connection_explains_any_change_of_its_own_controller() {
         }));
         oven.now = oven.now + 2 * SECOND;
         assert!(!oven.watch.is_blind(oven.now, &Log::of([]), false));
-        assert_eq!([8, 9].map(|value| oven.alarms(value)), [!is_own, true]);
+        assert_eq!([8, 9].map(|value| oven.alarms(value)), [!explains, true]);
     }
 }
 
