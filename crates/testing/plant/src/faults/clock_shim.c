@@ -10,6 +10,7 @@
 #include <stdarg.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -147,6 +148,7 @@ long syscall(long number, ...) {
 }
 
 static uint32_t to_true_mark(uint32_t mark) {
+    if (mark >> MARK_TICK_BITS != MARK_TAG) return mark;
     const int spare_bits = 32 - MARK_TICK_BITS;
     int64_t now_ticks = to_node_monotonic(true_ns(CLOCK_MONOTONIC)) >> MARK_TICK_SHIFT;
     int32_t ahead_ticks = (int32_t)((mark - (uint32_t)now_ticks) << spare_bits) >> spare_bits;
@@ -156,9 +158,23 @@ static uint32_t to_true_mark(uint32_t mark) {
 
 int setsockopt(int socket, int level, int name, const void *value, socklen_t len) {
     uint32_t mark;
-    if (level == SOL_SOCKET && name == SO_MARK && *(const uint32_t *)value >> MARK_TICK_BITS == MARK_TAG) {
+    if (level == SOL_SOCKET && name == SO_MARK) {
         mark = to_true_mark(*(const uint32_t *)value);
         value = &mark;
     }
     return TRUE(setsockopt)(socket, level, name, value, len);
+}
+
+ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
+    if (!message->msg_controllen) return TRUE(sendmsg)(socket, message, flags);
+    _Alignas(struct cmsghdr) char control[message->msg_controllen];
+    struct msghdr copy = *message;
+    copy.msg_control = memcpy(control, message->msg_control, sizeof control);
+    for (struct cmsghdr *part = CMSG_FIRSTHDR(&copy); part; part = CMSG_NXTHDR(&copy, part)) {
+        if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SO_MARK) {
+            uint32_t *mark = (uint32_t *)CMSG_DATA(part);
+            *mark = to_true_mark(*mark);
+        }
+    }
+    return TRUE(sendmsg)(socket, &copy, flags);
 }

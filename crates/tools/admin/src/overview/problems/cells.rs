@@ -95,15 +95,15 @@ impl Found {
             let title =
                 "Writes are refused: the disks are empty, and nothing says that the cell is new";
             let advice = "An older version planned it. If it has never run, use `qgate init PLANT \
-                          --forget NAME`, and then `qgate apply`. Otherwise start the nodes \
+                          --forget NAME`, and then apply the change. Otherwise start the nodes \
                           on their old data folders, or if those are destroyed, run `qgate \
                           accept-loss PLANT --cell NAME`.";
             self.add(Critical, title, advice).cell(&views.cell.name);
             return;
         }
         let title = "Writes are refused: the cell may have run on other nodes";
-        let advice = "These nodes would know, and haven't answered. Start one of them, and run `qgate \
-                      apply`. If none can be started, see that they stay off, and run \
+        let advice = "These nodes would know, and haven't answered. Start one of them, and apply \
+                      the plant file. If none can be started, see that they stay off, and run \
                       `qgate accept-loss PLANT --cell NAME`.";
         let awaited = BTreeSet::from_iter(views.iter().flat_map(|view| view.awaited.clone()));
         self.add(Critical, title, advice).cell(&views.cell.name).nodes.extend(awaited);
