@@ -260,11 +260,12 @@ impl Board {
     }
 
     pub(crate) fn publish(&self, states: impl Iterator<Item = (IpAddr, State)>) {
-        let new = BTreeMap::from_iter(states);
-        let old = std::mem::replace(&mut *self.states.lock(), new.clone());
-        if old == new {
+        let new = Vec::from_iter(states);
+        if self.states.lock().iter().eq(new.iter().map(|(address, state)| (address, state))) {
             return;
         }
+        let new = BTreeMap::from_iter(new);
+        let old = std::mem::replace(&mut *self.states.lock(), new.clone());
         self.ways.set_isolated(|address| new.get(address)?.isolated_by);
         self.version.fetch_add(1, Ordering::Release);
         self.watchers.lock().iter().for_each(|wake| wake());

@@ -109,7 +109,9 @@ impl Speakers {
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
         let mut frames = self.listen(now);
         frames.append(&mut self.greetings);
-        let due = self.speakers.iter().filter_map(|(&address, it)| Some((it.check_at()?, address)));
+        // This runs for each packet of a move, and in a hall nearly all addresses await a routine check.
+        let able = self.speakers.iter().filter(|(_, it)| now >= self.check_from || it.is_urgent());
+        let due = able.filter_map(|(&address, it)| Some((it.check_at()?, address)));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
         let is_favoured =
             |address| self.favours_released && self.speakers[&address].follows_cable();
