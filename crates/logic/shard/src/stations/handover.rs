@@ -22,7 +22,7 @@ use crate::throttle::Throttle;
 
 /// Each move costs the next holder some dozens of system calls, so they begin this far apart,
 const START_GAP: Duration = Duration::from_millis(15);
-/// unless that would take longer than this for all.
+/// unless that would take longer than this for all that are here.
 const STARTS_TIME_MAX: Duration = PATIENCE.saturating_mul(2);
 /// How long a port waits for a lull. It then gives up, or makes one if the node is leaving.
 const LULL_WAIT: Duration = RETRY_GAP;
@@ -83,7 +83,9 @@ impl<N: Network> Stations<N> {
             Some(Step::Lingering { .. }) => return false,
             Some(&Step::Draining { from, .. }) => from,
             _ => {
-                let gap = START_GAP.min(STARTS_TIME_MAX * 2 / self.ports.len() as u32);
+                let floating = self.ports.iter().filter(|(_, it)| it.plan.listener.is_floating);
+                let held = floating.filter(|(_, it)| it.is_listening()).count();
+                let gap = START_GAP.min(STARTS_TIME_MAX / held.max(1) as u32);
                 *last_start = self.network.instant().max(*last_start + gap);
                 *last_start
             }

@@ -124,3 +124,21 @@ fn a_connection_whose_last_bytes_stay_in_the_old_node_is_closed() {
     }
     assert!(gaps > 0, "no pause kept a write from the next holder");
 }
+
+/// The moves take CPU from nodes that are also taking over the stopped one's load.
+#[test]
+fn a_node_that_stops_spreads_its_moves_over_the_time_that_it_has() {
+    for (cells, span_ms) in [(6, 100..120), (21, 390..420), (42, 470..510)] {
+        let usual = Settings { floating_addresses: true, ..Settings::default() };
+        let mut world = plant(Settings { cells, controllers_per_cell: 4, ..usual }, 0);
+        world.run_for(ms(100));
+        let held =
+            |it: &World| (0..cells * 4).filter(|&plc| it.floating_holder(plc) == Some(A)).count();
+        assert_eq!(held(&world), cells * 4 / 3);
+        let began = world.now();
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        assert!(world.run_until(ms(1_000), |it| held(it) == 0));
+        let took = (world.now() - began).as_millis();
+        assert!(span_ms.contains(&took), "{cells} cells took {took} ms");
+    }
+}
