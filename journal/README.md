@@ -27,8 +27,8 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | Storage | [One log for all cells](shared-log.md), [the flush schedule](flush-schedule.md), [history as columns](history-format.md), [torn sectors](torn-sectors.md), [record format 5](record-format-5.md) |
 | Losses | [The roster](roster.md), [when a chain may begin](births.md), [accepted losses](accepted-losses.md), [restored folders](restored-folders.md), [two nodes after a power cut](restart-with-two.md) |
 | Changes | [Signed revisions](revisions.md), [one set of rules for each write](switching-revisions.md), [moving a cell](moving-a-cell.md), [keys](keys.md), [releasing a cell](release.md) |
-| Audit | [When an answer is whole](whole-answers.md), [states and lots](outlines-states-and-lots.md), [a proof of one record](proof-of-one-record.md), [the feed](feed.md), [the archive as the backup](backup.md) |
-| Speed | [Several loops](several-loops.md), [what a small node carries](capacity.md), [how the program is built](building-the-program.md), [a fair comparison with etcd](benchmark.md), [many machines](many-machines.md) |
+| Audit | [When an answer is whole](whole-answers.md), [states and lots](outlines-states-and-lots.md), [a proof of one record](proof-of-one-record.md), [changes behind the gate's back](watch.md), [the feed](feed.md), [pruning](pruning.md), [the archive as the backup](backup.md) |
+| Speed | [Several loops](several-loops.md), [what a small node carries](capacity.md), [how the program is built](building-the-program.md), [a fair comparison with etcd](benchmark.md), [many machines](many-machines.md), [a flood on a slice of the plant](flood-on-a-slice.md) |
 | The manual | [Pages by task, a generated reference, and internals](the-manual.md) |
 | Testing | [The model check](model-check.md), [one turn for node and simulator](one-turn.md), [faults on real processes](fault-campaign.md), [the independent check](independent-check.md) |
 
