@@ -153,6 +153,23 @@ fn a_doubtful_write_of_the_lots_tag_belongs_to_both_lots() {
 }
 
 #[test]
+fn a_lot_is_found_among_others_even_if_only_a_part_of_its_id_was_written() {
+    let mut bodies = traffic(0);
+    let ids = [(b"A-4711", CONFIRMED), (b"B-4711", CONFIRMED), (b"C-4711", DROPPED)];
+    for (number, (id, end)) in (1..).zip(ids) {
+        set_lot(&mut bodies, 10 * number, id, end);
+        pad(&mut bodies, 5000 * number as usize);
+    }
+    set(&mut bodies, 40, 2, u16::from_be_bytes(*b"12"));
+    pad(&mut bodies, 20_000);
+    set_lot(&mut bodies, 50, b"D-4711", CONFIRMED);
+    let site = site_with(&bodies);
+    assert_says(&words(&site, "--lot B-4711"), &["09:00:20 JST to 2027-01-01 09:00:40 JST"]);
+    assert_says(&words(&site, "--lot B-4712"), &["09:00:40 JST to 2027-01-01 09:00:50 JST"]);
+    site.qgate("report plant a --cell paint --lot C-4712").expect(2, "no lot named");
+}
+
+#[test]
 fn a_lot_has_the_drops_that_were_logged_after_its_end() {
     let mut bodies = traffic(0);
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);

@@ -147,15 +147,50 @@ impl Search<'_> {
                 None,
             ));
         }
+        // The `words` are stale once it has passed over a write.
+        let (mut is_stale, mut has_parts) = (false, false);
         for (run, contents) in chain.runs_with_contents(records.clone()) {
             let mut writers = contents.iter().flat_map(|it| it.writers_in(run));
             let may_have = contents.is_none()
                 || writers.any(|it| {
                     reaches(&it.sample(0)) && it.spans_in(run).any(|it| it.overlaps(&tag.span))
                 });
-            let is_change = |record: &Record<'_>| matches!(record, Record::Write(it) if reaches(it) && changed(it, tag, &words).is_some());
-            if !may_have || !chain.may_have(run, is_change)? {
+            if !may_have {
                 continue;
+            }
+            // Each new value, as if only that write had been carried out, and whether it is whole.
+            let (mut news, blank) = (Vec::new(), vec![None; words.len()]);
+            chain.skim(
+                run.max(records.start)..records.end.min(run + BLOCK_RECORDS),
+                |_, record| {
+                    if let Record::Write(write) = record
+                        && reaches(write)
+                    {
+                        news.extend(
+                            changed(write, tag, if is_stale { &blank } else { &words }).map(
+                                |new| {
+                                    (
+                                        new,
+                                        changed(write, tag, &blank)
+                                            .is_some_and(|it| !it.contains(&None)),
+                                    )
+                                },
+                            ),
+                        );
+                    }
+                },
+            )?;
+            // Outside the lot, it doesn't matter what became of a write of some other whole id.
+            has_parts |= news.iter().any(|(_, is_whole)| !is_whole);
+            let is_outside = extent.is_none_or(|it| it.1.is_some());
+            if news.is_empty() {
+                continue;
+            } else if is_outside && !has_parts && !news.iter().any(|it| self.holds_lot(tag, &it.0))
+            {
+                is_stale = true;
+                continue;
+            } else if std::mem::take(&mut is_stale) {
+                words = self.words_before(run, tag, may_reach)?;
             }
             let (run, resolved) = self.calendar.resolved(run)?;
             for linked in run.iter().filter(|linked| records.contains(&linked.index)) {

@@ -423,7 +423,7 @@ struct Taken<'b> {
 }
 
 impl<'a> Survey<'a> {
-    /// Moves a track on, and says whether it certainly changed. Unless the record is the track's own,
+    /// Moves a track on, and says whether it changed. Unless the record is the track's own,
     /// it has another controller or unit, and `beside` has the points that it changed there.
     fn take(
         &mut self,
@@ -479,7 +479,7 @@ impl<'a> Survey<'a> {
                 ChangeRow { index, time: cause.time, track: number, old, new, by }
             });
         }
-        is_certain
+        true
     }
 
     /// The number of a point's track, which begins with what `device` holds now.
