@@ -42,6 +42,11 @@ pub(crate) fn wall_time(seconds: i64, nanos: i64) -> WallTime {
     WallTime(seconds * 1_000_000 + nanos / 1000)
 }
 
+/// How long this thread has run.
+pub(crate) fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it isn't negative")
+}
+
 /// Notices when the wall clock jumps, given readings of [`slewed_now`].
 pub(crate) struct StepWatch {
     last: Now,

@@ -7,6 +7,7 @@ use qgate_audit::{Outliner, Signers};
 use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender, channel};
 use qgate_store::{Network, Store};
 
+use crate::clock;
 use crate::setup::SharedSetup;
 
 /// Behind all else that a node does, since a late outline only makes a search slower.
@@ -14,10 +15,9 @@ const NICENESS: i32 = 10;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The outlines of one segment of one cell are looked at again this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
-/// Each step is followed by a pause this many times as long, which keeps to a quarter of a core.
+/// Each step is followed by a pause of this many times its work, which keeps to a quarter of a core.
+/// Time spent waiting for a core doesn't count, or it would fall far behind on a busy node.
 const PAUSE_FACTOR: u32 = 3;
-/// A step that took longer than this was kept waiting, and wasn't working.
-const STEP_MAX: Duration = Duration::from_millis(500);
 
 /// Works for as long as the result is kept.
 pub(crate) fn start(store: Store, setup: SharedSetup) -> io::Result<Sender<()>> {
@@ -43,9 +43,9 @@ fn run(store: &Store, setup: &SharedSetup, stop: &Receiver<()>) {
         has_more = false;
         for (cell, history) in &cells {
             if outliner.is_due(cell, history.signed) {
-                let began = Instant::now();
+                let began = clock::cpu_time();
                 has_more |= outliner.step(&signers(cell), &sign).map_err(log) == Ok(true);
-                if !rest(began.elapsed().min(STEP_MAX) * PAUSE_FACTOR) {
+                if !rest((clock::cpu_time() - began) * PAUSE_FACTOR) {
                     return;
                 }
             }

@@ -110,12 +110,12 @@ impl Worker {
     }
 
     fn run(mut self) {
-        let (mut rested_at, mut used) = (Instant::default(), cpu_time());
+        let (mut rested_at, mut used) = (Instant::default(), clock::cpu_time());
         loop {
             self.await_news();
             self.accept();
             self.advance();
-            let (now, before) = (clock::instant(), std::mem::replace(&mut used, cpu_time()));
+            let (now, before) = (clock::instant(), std::mem::replace(&mut used, clock::cpu_time()));
             self.handshakes.retain(|_, it| {
                 now < it.accepted_at + HANDSHAKE_TIME_MAX || {
                     it.refuse(&Refusal::TooSlow);
@@ -248,9 +248,4 @@ impl Worker {
         to.hand_in(TlsStation::new(records, peer, port, empty_at).into(), station, stops);
         Ok(())
     }
-}
-
-fn cpu_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.try_into().expect("it isn't negative")
 }
