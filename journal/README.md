@@ -47,6 +47,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | [Facts that go stale](facts-go-stale.md) | Nine bugs had one shape: the node learnt something once, and acted on it for good. |
 | [A cheaper store](what-the-store-costs.md) | Each idea was first built without its safeguards, to find the most that it could gain. None was kept. |
 | [The plant on 105 nodes](plant-on-105-nodes.md) | The target was missed, and a rehearsal on six nodes had been too hopeful. |
+| [The flood on a slice](flood-on-a-slice.md) | Three good runs were the luck of the host. Switching each suspect at random within one run cleared them all. |
 
 ## Designs that were replaced
 
