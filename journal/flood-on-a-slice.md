@@ -33,9 +33,9 @@ These are four rounds of 30 s on the fifth cluster, with 260,554 writes a run. B
 | The six gates' cores | 1.2-1.4 | 1.2-1.3 | 0.9 |
 | Cores stolen | 0.51; 0.44; 0.69; 0.06 | 0.32; 0.28; 0.16; 0.17 | 0.49; 0.22; 0.28; 0.30 |
 
-**The old build met worse hosts, so the fixes did not gain twentyfold.** Only the median's 3 to 4 ms repeated on every cluster.
+**The old build met worse hosts, so the fixes did not gain twentyfold.** Only the median's gain of 2 to 5 ms repeated in every round.
 
-All 223 misses came in two moments of one run, when one machine's packets were held up for about 40 ms. Of the late writes, 15 came within the deadline of reaching their node, and 28 had left it in time. No other check failed.
+All 223 misses came in two moments of one run, when one machine's packets were held up for 40 ms or more. Of the late writes, 15 came within the deadline of reaching their node, and 28 had left it in time. No other check failed.
 We didn't trace those stalls. The same machine had one in the old build's next run and none under the model, so our larger writes to its disk are a suspect.
 
 ## Where a write's time went
@@ -66,7 +66,7 @@ The proposal carries the time that is left, since a converted time could come ea
 
 ### A reset that a delay caused
 
-Some controllers got no write for 700 ms after a stall of 30. That was [bug 1000](bugs/1000-delay-passes-for-a-lost-write.md), and the outages after resets were over half of the loss in one traced run.
+Some controllers got no write for 700 ms after a stall of 30. That was [bug 1000](bugs/1000-delay-passes-for-a-lost-write.md), and drops as `controller_busy` were over half of the loss in one traced run. The longest spells of them began with a reset.
 
 A write that is really lost still ends its connection, and the next still waits for 34 reads, one after another. A line that resets its own connection knows that it held only 2 to 28 requests, and could ask for fewer.
 We didn't build that, since the count protects the order of writes and such losses were rare.
