@@ -1,0 +1,64 @@
+# 1180: a planned stop in a flood overloads nodes of two cores
+
+Two causes are fixed. The limit of 0.01% is still missed in some stops.
+
+## Found by
+A model that ran a hall's faults on 093ef182, three times, on an idle 32-core machine. Each node had two cores, and each run had two faults of each kind.
+
+| figure | limit | no packets lost | 0.1% lost |
+| --- | --- | --- | --- |
+| Writes of 5 s that the worse stop lost | 0.01% | 0.119, 0.118 and 0.118% | 0.35 to 0.44% |
+| Worst outage in a pause, in ms | 100 | 92, 88, 244 | 129, 94, 153 |
+| In a kill | 100 | not reported | 61, 133, 66 |
+| With a cable pulled | 100 | not reported | 99, 104, 124 |
+| In a power cut | 100 | not reported | 101, 121, 111 |
+| In a stop | 100 | not reported | 84, 121, 68 |
+
+Faults also lost 3 to 17% of the polls, against a limit of 1%. Nodes of one core lost 9 to 16% of a flood's polls after a reboot, against 5%.
+
+## How it showed
+We laid each lost write's reason against the time since the stop, and against each thread's CPU time and wait for a core in every 20 ms.
+Stops lost up to 0.075% with no packets lost, and one lost 0.34% on a node whose leads were already changing. Most drops were `late`, and the others `controller_busy` or `no_quorum`.
+They fell in the 250 ms in which the addresses moved, also in cells that didn't move. A node often had 21 cells when it stopped, since the one that had failed before it was on probation.
+
+## Cause
+The survivors ran out of CPU during the moves. Their ARP thread then took 30 to 50% of a core, beside two loops that wanted 75% each.
+
+- **The thread did a hall's work for each packet.** It sorted all addresses that awaited a routine check, with a search of a map in each comparison. That is nearly all 210, since only four are checked in a second. It also built two maps of all states, to find that none had changed.
+- **The moves came 6 ms apart, and not 15.** The gap was sized for a node that holds every address, and one holds a third or a half.
+
+## Fix
+The thread lists routine checks only when one may be made, and compares the states before it copies them. The gap goes by the addresses that the node holds.
+`a_node_that_stops_spreads_its_moves_over_the_time_that_it_has` fails without the second change, with 166 ms for 28 addresses. The first changes no behaviour and has no test.
+
+A hall's stop now takes 1.0 to 1.2 s, where it took 0.75 to 0.95. Stations on the stopping node's own address wait for that much longer.
+
+## Measurements
+Each run stopped one node after another, five times, in a flood on eight cores. Old and new builds, both without LTO, took turns. We counted the first 1.3 s of each stop. The limit of 0.01% is 8 writes.
+
+| build | packets lost | writes lost in each run | stops over the limit | polls lost |
+| --- | --- | --- | --- | --- |
+| Old | none | 12, 2, 1 | 0 of 15 | 360 |
+| Both changes | none | 0, 5, 1 | 0 of 15 | 1,012 |
+| Old | 0.1% | 775, 437, 71 | 8 of 15 | 17,701 |
+| Both changes | 0.1% | 352, 206, 225 | 6 of 15 | 4,913 |
+| The same, later and under a profiler | 0.1% | 263, 396 | 6 of 10 | 3,020 |
+| The first change alone, later still | 0.1% | 1, 211 | 1 of 10 | 587 |
+
+With both changes, the ARP thread mostly took 10 to 25% of a core during the moves, and a profile of one stop had 874 of its samples in place of 1,210.
+The gain in writes is within the noise, and we can't show that the second change gains any. The other 24 cores were very busy, and their work strayed onto ours.
+The new build's large losses came mostly in single bursts of about 40 ms, at any time of the stop. In the three that we examined, one loop and the flush thread had waited 20 to 35 ms for a core.
+In the profiled runs, two of five such bursts met another program on a node's core, or a gap in which that core gave no samples. We didn't trace the others.
+
+With both changes and lost packets, one run of ten faults had no outage over 95 ms, and its two stops lost 0.28 and 0.29%. The old build had none over 88 ms without lost packets, so we couldn't repeat the long outages.
+Nodes of one core lost 0.6% of the polls after a reboot and 0.015% without one, in one run each of the new build.
+
+## Wrong guesses
+- **Three equal figures mean a fixed number of writes.** We looked for a stale date on carried bytes, and for a connection in doubt. Neither showed, and we never repeated that steady 0.118%.
+- **It is a regression.** The gap's formula is as old as the handover of busy connections. We didn't bisect.
+- **The kernel throttles a real-time loop for 50 ms.** The machine had that limit switched off.
+- **The simulator would show it.** Its floating stations lost nothing in six stops, since it has no ARP thread.
+
+## Left
+- The thread still visits every address for each packet. Visiting only those that a packet or a timer concerns would end that.
+- A stopping leader picks its successor by rank, and not by who took the cell's addresses. We saw a second election follow 2 to 10 ms later.
