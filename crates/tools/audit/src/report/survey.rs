@@ -78,6 +78,8 @@ struct Reader<'a, 'b> {
     aliases: HashMap<(usize, u8), Vec<(usize, u8)>>,
     /// The points that the last write has changed under its own controller and unit.
     listed: Vec<Point<'a>>,
+    /// The changes that one poll has shown, each with its record's index and time.
+    polled: Vec<(Target, u64, WallTime)>,
     /// The passed connections that are open, by the index of their record.
     passages: BTreeMap<u64, (WallTime, String)>,
     releases: Releases,
@@ -120,6 +122,7 @@ impl<'a> Survey<'a> {
             for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
                 let record = linked.record();
                 if let Record::Revision(_) = record {
+                    reader.end_poll();
                     (reader.tags, reader.reached) = (tags_at(linked.index), HashMap::default());
                     reader.wiring = inquiry.wiring_before(linked.index + 1);
                     reader.aliases.clear();
@@ -128,6 +131,7 @@ impl<'a> Survey<'a> {
             }
         }
 
+        reader.end_poll();
         reader.read_strays(calendar)?;
         let tags = reader.tags;
         let (mut survey, ledger) = reader.finish(chain);
@@ -196,7 +200,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             points.filter(|it| it.tag.is_some()).for_each(|it| _ = survey.track(device, it));
         }
         let (passages, releases) = (open.collect(), releases_from(chain, 0));
-        let (reached, aliases, listed) = Default::default();
+        let (reached, aliases, listed, polled) = Default::default();
         let (cell, sent_at) = (chain.cell(), period.times.start);
         Self {
             survey,
@@ -208,6 +212,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             wiring,
             aliases,
             listed,
+            polled,
             passages,
             releases,
             sent_at,
@@ -215,17 +220,19 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     fn read(&mut self, index: u64, record: &Record<'_>, resolution: &Resolution) {
+        if !matches!(record, Record::Observed(it) if self.polled.iter().all(|to| to.2 == it.time)) {
+            self.end_poll();
+        }
         match *record {
             Record::Write(ref write) => return self.read_write(index, write, resolution),
             Record::Observed(seen) => {
                 self.survey.observed += 1;
                 let (deed, place) = (Deed::seen(&seen), self.ledger.place_of(seen.controller));
                 let span = deed.effect().map(|it| it.0).expect("a poll shows some addresses");
-                return self.follow(
-                    (place, seen.unit, span, false),
-                    (seen.time, Verdict::Done),
-                    |it| it.apply(record),
-                );
+                let target = (place, seen.unit, span, false);
+                let index = self.begin_tracks(target);
+                self.polled.push((target, index, seen.time));
+                return self.ledger.apply(record);
             }
             Record::Opened(opened) if may_set_values(&opened) => {
                 let cause = format!("a connection was passed: {}", event_in_words(record));
@@ -318,35 +325,41 @@ impl<'a, 'b> Reader<'a, 'b> {
         match qgate_modbus::Write::decode(write.pdu).filter(|_| verdict != Verdict::Nothing) {
             Some(effect) => {
                 let place = self.ledger.place_of(write.controller);
-                self.follow(
-                    (place, write.unit, effect.span, effect.is_wide()),
-                    (write.time, verdict),
-                    apply,
-                );
+                let target = (place, write.unit, effect.span, effect.is_wide());
+                let index = self.begin_tracks(target);
+                apply(&mut self.ledger);
+                self.follow(target, index, (write.time, verdict));
             }
             None => apply(&mut self.ledger),
         }
     }
 
-    /// Has the ledger `apply` the next record, and notes what that does to the tracks at `target`.
-    fn follow(
-        &mut self,
-        target: Target,
-        (time, verdict): (WallTime, Verdict),
-        apply: impl FnOnce(&mut Ledger),
-    ) {
-        let (survey, ledger, (place, unit, span, is_wide)) =
-            (&mut self.survey, &mut self.ledger, target);
-        let (device, index) = (&ledger.devices[place], ledger.len);
-        let reached = self.reached.entry(target).or_insert_with(|| {
+    /// A value may lie in several records of one poll, and is whole only after the last.
+    fn end_poll(&mut self) {
+        for (target, index, time) in std::mem::take(&mut self.polled) {
+            self.follow(target, index, (time, Verdict::Done));
+        }
+    }
+
+    /// Makes the tracks at `target` before the ledger takes the next record, and gives its index.
+    fn begin_tracks(&mut self, target: Target) -> u64 {
+        let (survey, (place, unit, span, is_wide)) = (&mut self.survey, target);
+        let device = &self.ledger.devices[place];
+        self.reached.entry(target).or_insert_with(|| {
             if !device.units().any(|it| it == unit) {
                 self.aliases.clear();
             }
             let points = Point::within(self.tags, (self.cell, &device.name, unit), span, is_wide);
             points.into_iter().filter_map(|it| Some((survey.track(device, it)?, it))).collect()
         });
-        apply(ledger);
-        let (devices, device) = (&ledger.devices, &ledger.devices[place]);
+        self.ledger.len
+    }
+
+    /// Notes what the record at `index` has done to the tracks at `target`.
+    fn follow(&mut self, target: Target, index: u64, (time, verdict): (WallTime, Verdict)) {
+        let (survey, (place, unit, span, is_wide)) = (&mut self.survey, target);
+        let (devices, reached) = (&self.ledger.devices, &self.reached[&target]);
+        let device = &devices[place];
         let step = step_of(time, &self.period.times);
         let taken = Taken { device, unit, span, index, verdict, step };
         self.listed.clear();

@@ -4,6 +4,8 @@
 //! judges each poll's answer by one rule: **a value is logged if it isn't that one, and nothing in
 //! the log can have put it there.** Where the chain gives no value, the first poll does.
 //!
+//! A value may span several registers, so the changes in one answer are logged all or not at all.
+//!
 //! The leader appends the record itself and offers it to no other. So it commits only if no other
 //! leader has written meanwhile.
 
@@ -24,7 +26,7 @@ use crate::config::ControllerConfig;
 use crate::gate::Gate;
 use crate::host::Host;
 
-/// An address is logged at most once in this time.
+/// A logged address sets off no other record for this time.
 const REST: Duration = Duration::from_secs(10);
 /// A cell logs one change in this time, after a burst.
 const RECORD_GAP: Duration = Duration::from_millis(200);
@@ -82,6 +84,8 @@ struct Held {
     known_at: WallTime,
     /// What another unit has got since. Many devices ignore the id.
     rival: Option<u16>,
+    /// The value that this leader has logged, until that record is folded in.
+    logged: Option<u16>,
     rests_until: Instant,
 }
 
@@ -125,16 +129,24 @@ impl Gate {
             return false;
         }
         let (changes, len_before) = (watch.compare(now, sent_at, poll, answer), log.len());
+        let is_spent = |paced_at: Instant| paced_at >= now.instant + RECORD_GAP * BURST;
+        if is_spent(*paced_at)
+            || self.ingress.relay.has_outgoing()
+            || changes.iter().any(|it| watch.may_be_explained(log, *len..len_before, it.span))
+        {
+            return false;
+        }
         for Change { span, since, expected, seen } in changes {
-            if *paced_at >= now.instant + RECORD_GAP * BURST || self.ingress.relay.has_outgoing() {
+            // A coil is a whole value, and one poll can show a thousand changes of them.
+            if span.table == Table::Coils && is_spent(*paced_at) {
                 break;
-            }
-            if watch.may_be_explained(consensus.log(), *len..len_before, span) {
-                continue;
             }
             *paced_at = now.instant.max(*paced_at) + RECORD_GAP;
             let held = watch.within(Some(span)).iter_mut().filter_map(|it| it.under(poll.unit));
-            held.for_each(|it| it.rests_until = now.instant + REST);
+            for (held, &seen) in held.zip(&seen) {
+                (held.logged, held.rests_until) =
+                    (Some(u16::from_be_bytes(seen)), now.instant + REST);
+            }
             let record = Record::Observed(Observed {
                 origin: host.origin(self.ingress.relay.take_sequence()),
                 time: now.wall,
@@ -238,6 +250,11 @@ impl Watch {
                     address.under(it.unit).into_iter().for_each(|it| it.rests_until = now + REST);
                 }
             }
+            // What the last leader logged has been folded in by now, or is lost.
+            Record::Term { .. } => {
+                let all = self.addresses.iter_mut().flat_map(|it| &mut it.units);
+                all.for_each(|it| it.logged = None);
+            }
             Record::Opened(it) if self.is_reached_by(&it) => {
                 self.passages.insert(index);
             }
@@ -315,7 +332,7 @@ impl Watch {
     fn forget(&mut self, now: Instant) {
         for address in &mut self.addresses {
             address.calm_from = now + self.config.timeout;
-            address.units.iter_mut().for_each(|it| it.value = None);
+            address.units.iter_mut().for_each(|it| (it.value, it.logged) = (None, None));
         }
     }
 
@@ -331,7 +348,7 @@ impl Watch {
 
     /// Takes in a poll's values, and gives those that the folded records don't explain.
     fn compare(&mut self, now: Now, sent_at: Instant, poll: &Poll, answer: &[u8]) -> Vec<Change> {
-        let mut changes = Vec::<Change>::new();
+        let (mut changes, mut is_due) = (Vec::<Change>::new(), false);
         let is_whole = reply_length(&poll.pdu) == Some(answer.len()) && answer[0] == poll.pdu[0];
         let Some(read) = Span::read_by(&poll.pdu).filter(|_| is_whole) else { return changes };
         self.end_doubts(now.instant);
@@ -348,7 +365,7 @@ impl Watch {
                 (held.known_at, held.rival) = (polled_at, None);
                 continue;
             }
-            if sent_at < held.rests_until || self.open.values().any(|it| may_touch(it.span, span)) {
+            if held.logged == Some(seen) || self.open.values().any(|it| may_touch(it.span, span)) {
                 continue;
             }
             let may_leave_it = |(_, it): &(Instant, Command)| {
@@ -361,6 +378,7 @@ impl Watch {
                 address.calm_from = now.instant;
                 continue;
             };
+            is_due |= held.rests_until <= sent_at;
             if changes
                 .last()
                 .is_none_or(|it| it.span.last + 1 != number || it.seen.len() == RUN_MAX)
@@ -373,7 +391,7 @@ impl Watch {
             change.expected.push(expected.to_be_bytes());
             change.seen.push(seen.to_be_bytes());
         }
-        changes
+        if is_due { changes } else { Vec::new() }
     }
 
     /// Whether one of the records that aren't folded in yet bears on `span`.
@@ -408,8 +426,8 @@ impl Watch {
 impl Address {
     fn under(&mut self, unit: u8) -> Option<&mut Held> {
         if self.units.len() < UNITS_MAX && self.units.iter().all(|it| it.unit != unit) {
-            let (value, known_at, rival, rests_until) = Default::default();
-            self.units.push(Held { unit, value, known_at, rival, rests_until });
+            let (value, known_at, rival, logged, rests_until) = Default::default();
+            self.units.push(Held { unit, value, known_at, rival, logged, rests_until });
         }
         self.units.iter_mut().find(|it| it.unit == unit)
     }
@@ -421,7 +439,7 @@ impl Address {
             other.value.take_if(|it| Some(*it) != value);
         }
         let Some(held) = self.under(unit) else { return false };
-        (held.known_at, held.rival) = (time, None);
+        (held.known_at, held.rival, held.logged) = (time, None, None);
         std::mem::replace(&mut held.value, value) == value && value.is_some()
     }
 }
