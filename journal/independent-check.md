@@ -6,7 +6,7 @@ Each check was made by a separate model, which is the "I" of its section. The fi
 [A third](#the-third-check) added checks of service. [The fourth](#the-fourth-check) ran on saturated machines.
 [The fifth](#the-fifth-check) closed gaps in the checks. [The sixth](#the-sixth-check) ran on separate machines.
 [The seventh](#the-seventh-check) ran on one busy machine, and [the eighth](#the-eighth-check) on an idle one. [The ninth](#the-ninth-check) found a false link. [The tenth](#the-tenth-check) was the last on the first release. [The eleventh](#the-eleventh-check) has new tools, and [the thirteenth](#the-thirteenth-check) ended the second release.
-[The fourteenth](#the-fourteenth-check) judges from packets, and has the latest results.
+[The fourteenth](#the-fourteenth-check) judges from packets. [The check of 0.5.0](check-of-0.5.0.md) has the latest results.
 
 ## The promises that a black box can test
 

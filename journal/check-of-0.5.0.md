@@ -1,0 +1,57 @@
+# The independent check of 0.5.0
+
+A model that wrote none of qgate listed the promises of the brief and the manual, and checked each against a record of real nodes under faults.
+It read the product's source only to explain a finding. [Earlier checks](independent-check.md) used `tools/blackbox`, whose own faults are in [bug 1020](bugs/1020-black-box-misjudges-its-faults.md).
+
+## Method
+A round is 11 runs of about 45 s. Each has three nodes in namespaces, 6 cells, 18 controllers, about 180 stations, the feed, a witness and a packet recorder.
+Most deadlines are 50 ms. Five runs have cores of their own, and six share a machine with a load of 30 to 90.
+
+Up to three of 39 kinds of fault overlap: pauses, kills, stops, power cuts of one to three nodes, wipes, rollbacks of folders and of disk images, frozen disks, cuts, stalls, and 5 or 10% of lost packets.
+An administrator meanwhile applies revisions of rules, limits and addresses, and kills a quarter of those commands. Wiped nodes start from their first bundles.
+
+The checker parses the raw records itself. Each round also plants 24 faults in its own record, and a promise counts as tested only if they are caught.
+On real nodes, `fence = "off"` gave 24 late writes where the fence gave none, and `repeat_window_ms = 0` gave 240 resends that ran again.
+
+## Verdicts
+The counts are those of the last round, on 99ae81b0: 863 faults, 283 applies, 2,179,530 writes and 1,078,936 polls.
+
+| promise | evidence | verdict |
+| --- | --- | --- |
+| P1: logged first, unchanged and once | 1,255,332 forwarded writes; 14 power cuts of all three nodes with a lost disk | held |
+| P2: on time or never | 1,103,897 departures timed from packets | held |
+| Outcomes are true, and late writes are marked | 2,292 in doubt, 756 marks | held; see [bug 1021](bugs/1021-drops-dated-at-a-pause.md) for times |
+| P3: one chain, which `verify` and the witness accept | 1,953 terms, 18 wipes, 29 rollbacks | held |
+| P4: in order, and no record twice | 1,256,595 arrivals | held, apart from 2 findings of bug 31 |
+| A resend doesn't run again | 1,483 commands were resent after they had run | held within the assumptions: 151 ran again under a new id, and 6 under the same |
+| Receipts, confirmations and exceptions are true | 1,217,266, 1,251,502 and 692,732 | held |
+| A poll's answer is its own, fresh and in order | 1,016,762 answers | held |
+| P5: no write without a quorum, and polls go on | 74,187 writes and 1,131 polls | held |
+| The chain's revision judges each write, and `apply` tells the truth | 51,146 forbidden writes | held |
+| `qgate log` and the feed agree with the records | 566,258 and 1,541,875 lines | held |
+| Nodes return by themselves, and one fault costs the others little | 11 single faults | held |
+
+It doesn't cover UDP, TLS and RTU stations, logged reads, passed protocols, releases, moves, tokens, the archive or clock steps.
+
+## Where the checker was wrong
+No round passed as it first ran. Each finding was traced, and the checker then learned only that shape. The rounds sent 1.9, 1.4, 1.7 and 2.2 million writes.
+
+| finding | why it breaks no promise |
+| --- | --- |
+| A resend ran again, even at a `run_once` address. Its station had a timeout of 150 ms, and reset soon after a lost answer. | A reset within 100 ms of an answer counts as a prompt close. The manual asks for a timeout 300 ms above the device's time. |
+| A retry on the same connection waited for the first answer to be repeated, and then ran. | The same assumption. The retry's own acknowledgement number shows that its station lacked the answer, so a gate could hold it back. |
+| The network held a try up, and it came with or after its retry. | Assumption 90. In one case a pipeline reconnected and resent a write that was only 57 ms old, which no longer timeout would prevent. |
+| An exception crossed a retry, and three tries of a forbidden write got three exceptions. | Bug 503, and each try had its own reply. |
+| A record was dated 1.6 ms before its write was sent. | The checker allowed 1 ms here and 3 ms elsewhere. It now allows 3. |
+
+Two gaps showed only when the fence was turned off and nothing failed. The checker skipped departures near any packet loss, and no fault paused a node within
+50 ms of a lost write. Both are closed. A planted record had passed for proof that this check could fail.
+
+## The scripts of old bugs
+Of 214 scripts, 188 passed unchanged on 093ef182 on the busy machine. The others were outdated or starved, and none showed a fault of the product but bug 31.
+
+- Three expected the first answer for a station that hadn't counted 256 ids. They now count, and two have a twin that must get silence and run once.
+- Six cuts stopped only TCP between the nodes, which UDP now bridges. Some of their scripts passed without their fault. All pass with whole cuts.
+- Four sent equal frames in their set-up, which are now repeats. Four more needed small changes for format 5, bundles or their own races.
+
+The 216 adapted scripts gave 199 passes on db85ff24 at a load of 70. Fourteen couldn't stage their case and two failed there, and those passed on free cores or after a change to their set-up.
