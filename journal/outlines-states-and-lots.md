@@ -13,6 +13,33 @@ The first version outlined only whole segments. One event then made a search rea
 
 After those floods a cell's state took 0.18 to 0.23 s, a hall's 0.67 to 1.45 s, and a cell's report 1.1 s. In a folder with about 24 million synthetic records of one cell, a state took 0.06 to 0.08 s, a search by outcome 0.26 s, and the report of an hour's lot 1.7 s. Nothing longer was timed.
 
+## Long chains
+
+`examples/synthesize.rs` filled one cell with 208 writes a second, of 10 random registers each, and a new lot every hour. Three release nodes without LTO shared 8 cores of a machine whose load was over 50, with the files in the page cache. The same run could take twice as long a minute later. These are the seconds of the whole command, over two or three runs.
+
+| question | 24 million records, after | 240 million, before | 240 million, after |
+| --- | --- | --- | --- |
+| State at a time | 0.08 to 0.10 | 0.16 to 0.21 | 0.17 |
+| Proof | 0.37 to 0.38 | 0.10 to 0.13 | 0.09 to 0.10 |
+| Report of a lot with 750,000 writes | 1.6 to 1.7 | 3.7 to 4.4 | 2.1 |
+| A register with one match, or a station with none | 0.08 to 0.11 | 0.28 to 0.35 | 0.27 to 0.33 |
+| `--outcome in_doubt`, with one match | 0.11 | 8.4 to 9.2 | 0.32 to 0.42 |
+| The lot's register, with a match each hour | 0.25 to 0.26 | 2.4 to 2.7 | 1.2 to 1.3 |
+| The same with `--changes` | 0.54 to 0.55 | Over 40, when we stopped it | 3.5 to 3.7 |
+| `--events`, with 266 or 2,521 lines | 2.2 to 2.4 | 22 to 25 | 30 to 35 |
+| `verify` of one folder | 2.7 | Not timed | 25 |
+
+A proof's time depends on its place in its segment. Each change had its own question:
+
+- The search for doubts read every block that had ever had one. An outline now lists the doubts and their amendments.
+- `--changes` gave up on outlines beyond 256 blocks, and skimmed every block as it looked back for old values. It now passes over a block whose writers touch only addresses that it knows.
+- An outline had one mask of blocks for each writer, so one rare write cost eight blocks. It now has one for each range of addresses.
+- A report resolved the write of every other lot's id. It now only skims those.
+
+`--events` reads several blocks for each amendment, and this chain has one for every 50,000 writes. We left that, since real doubts come in a few bursts.
+
+A real flood showed another fault. The outliner rested three times as long as each step had taken, waiting for a core included, so one cell had no outline at all after 43 s. A search of 3.45 million records took 0.87 to 1.2 s. With the rest counted from its CPU time, that took 0.32 and 0.33 s.
+
 ## Outlines in the archive
 
 At first outlines stayed on their node, even after their segments had gone to the archive. A new disk therefore knew no value from before its first record, and neither did a node that had offloaded segments under 0.4.0. Once that was true of all three nodes, `state` left those values out for good.

@@ -3,7 +3,7 @@
 use std::fs;
 
 use qgate_audit::log::Utc;
-use qgate_chain::{Opened, Outcome, Record, Remark, Topic, Transport, Write};
+use qgate_chain::{Observed, Opened, Outcome, Record, Remark, Topic, Transport, Write};
 
 use crate::modelled::{Modelled, closed, opened};
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle};
@@ -167,6 +167,64 @@ fn a_lot_is_found_among_others_even_if_only_a_part_of_its_id_was_written() {
     assert_says(&words(&site, "--lot B-4711"), &["09:00:20 JST to 2027-01-01 09:00:40 JST"]);
     assert_says(&words(&site, "--lot B-4712"), &["09:00:40 JST to 2027-01-01 09:00:50 JST"]);
     site.qgate("report plant a --cell paint --lot C-4712").expect(2, "no lot named");
+}
+
+#[test]
+fn a_lot_keeps_its_period_once_older_notes_are_offloaded() {
+    let mut bodies = traffic(0);
+    bodies.extend([remark(10, "OLD", false, ""), remark(20, "A", false, "")]);
+    bodies.resize(qgate_history::SEGMENT_RECORDS as usize + 5000, event(25, Topic::Archived, ""));
+    set(&mut bodies, 26, 40, 1);
+    let notes = [(30, "A", true), (40, "B", false), (50, "OLD", false), (60, "C", false)];
+    bodies.extend(notes.map(|(second, lot, ends)| remark(second, lot, ends, "text")));
+    let mut site = site_with(&bodies);
+    site.outline("a");
+    site.offload("a");
+    let with_time = format!("B&from={}", Utc(after(35 * SECOND)));
+    let cases = [
+        ("A", "00:20", "00:30"),
+        ("OLD", "00:10", "00:20"),
+        ("B", "00:40", "01:00"),
+        (&with_time, "00:40", "01:00"),
+    ];
+    let report = |site: &Site, lot| site.serve("report", &format!("cell=paint&lot={lot}"));
+    cases.iter().for_each(|it| assert!(report(&site, it.0).unwrap_err().contains("are archived")));
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    for (lot, from, to) in cases {
+        assert_says(
+            &report(&site, lot).unwrap(),
+            &[&format!("{from} UTC</b> to <b>2027-01-01 00:{to}")],
+        );
+    }
+}
+
+#[test]
+fn an_id_that_a_poll_shows_begins_a_lot_and_ends_the_last() {
+    let mut bodies = traffic(0);
+    set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
+    pad(&mut bodies, 40_000);
+    let (origin, time, since) = (ORIGIN, after(20 * SECOND), after(19 * SECOND));
+    let (controller, expected, seen) = ("oven", &[*b"11"], &[*b"12"]);
+    let poll = Observed {
+        origin,
+        time,
+        since,
+        controller,
+        unit: 1,
+        are_coils: false,
+        address: 2,
+        expected,
+        seen,
+    };
+    bodies.push(Record::Observed(poll).to_body());
+    pad(&mut bodies, 80_000);
+    set_lot(&mut bodies, 30, b"B-4713", CONFIRMED);
+    let site = site_with(&bodies);
+    for _ in 0..2 {
+        assert_says(&words(&site, "--lot B-4711"), &["09:00:10 JST to 2027-01-01 09:00:20 JST"]);
+        assert_says(&words(&site, "--lot B-4712"), &["09:00:20 JST to 2027-01-01 09:00:30 JST"]);
+        site.outline("a");
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::line::EventRow;
 use crate::error::{Error, unknown_name};
 use crate::inquiry::Inquiry;
 use crate::outline::Contents;
-use crate::state::Calendar;
+use crate::state::{Calendar, Deed};
 
 /// A record's index and time.
 type Mark = (u64, WallTime);
@@ -38,6 +38,13 @@ pub(super) fn find(
     window: &Period,
 ) -> Result<(Period, Vec<EventRow>), Error> {
     let (chain, records) = (&inquiry.chain, &window.records);
+    // The oldest note or write that a copy has of a lot need not be the lot's first.
+    let first = chain.range().start;
+    let is_offloaded =
+        first > 0 && inquiry.source.is_node_folder() && chain.snapshot().pruned().is_none();
+    if is_offloaded && window.times.start == WallTime(i64::MIN) {
+        return Err(chain.archived());
+    }
     let mut search = Search { calendar, lot, known: BTreeSet::new(), notes: Vec::new() };
     let by_notes = search.by_notes(window)?;
     let lists = inquiry.lists_in(records.clone());
@@ -58,10 +65,19 @@ pub(super) fn find(
     let by_tags = Vec::from_iter(by_tags.into_values().filter_map(|it| it.1));
     // Where a tag holds the lot, a note that doesn't end it is only a comment.
     let by_notes = by_notes.filter(|(_, is_ended)| *is_ended || by_tags.is_empty());
+    // Nor need a lot be new that it shows for the first time.
+    if is_offloaded && matches!(by_notes, Some((Extent(_, Some(_)), false))) {
+        return Err(chain.archived());
+    }
+    let lacks_beginning = matches!(by_notes, Some((Extent(start, Some(end)), true)) if end.0 == start.0 + 1)
+        && by_tags.is_empty();
     let extents = Vec::from_iter(by_notes.map(|it| it.0).into_iter().chain(by_tags));
 
-    let (start, first) = (extents.iter().map(|it| it.0).min(), chain.range().start);
-    if first > 0 && records.start == first && start.is_none_or(|it| it.0 == first) {
+    let start = extents.iter().map(|it| it.0).min();
+    if first > 0
+        && records.start == first
+        && (lacks_beginning || start.is_none_or(|it| it.0 == first))
+    {
         return Err(chain.archived());
     }
     let owner =
@@ -125,7 +141,7 @@ impl Search<'_> {
         Ok(start.map(|start| (Extent(start, end.or(successor)), end.is_some())))
     }
 
-    /// A lot runs from the write that gives a tag its id to the last that gives the tag another.
+    /// A lot runs from the write or poll that gives a tag its id to the last that gives it another.
     fn by_tag(
         &mut self,
         (tags, tag): (&Tags, &Tag),
@@ -137,9 +153,8 @@ impl Search<'_> {
         let is_own = |unit| units.includes(qgate_tags::Units::one(unit));
         let is_alias = |unit| tag.unit.is_some_and(|own| may_be_one_unit(own, unit));
         let may_reach = |unit| is_own(unit) || is_alias(unit);
-        let reaches = |write: &Write<'_>| {
-            write.controller.eq_ignore_ascii_case(&tag.controller) && may_reach(write.unit)
-        };
+        let reaches =
+            |name: &str, unit| name.eq_ignore_ascii_case(&tag.controller) && may_reach(unit);
         let mut words = self.words_before(records.start, tag, may_reach)?;
         if self.holds_lot(tag, &words) {
             extent.get_or_insert(Extent(
@@ -151,42 +166,28 @@ impl Search<'_> {
         let (mut is_stale, mut has_parts) = (false, false);
         for (run, contents) in chain.runs_with_contents(records.clone()) {
             let mut writers = contents.iter().flat_map(|it| it.writers_in(run));
-            let may_have = contents.is_none()
+            let has_poll = |it: &Contents| it.observed_since.is_some() && it.events.has(run);
+            let may_have = contents.as_deref().is_none_or(has_poll)
                 || writers.any(|it| {
-                    reaches(&it.sample(0)) && it.spans_in(run).any(|it| it.overlaps(&tag.span))
+                    let Write { controller, unit, .. } = it.sample(0);
+                    reaches(controller, unit) && it.spans_in(run).any(|it| it.overlaps(&tag.span))
                 });
             if !may_have {
                 continue;
             }
-            // Each new value, as if only that write had been carried out, and whether it is whole.
-            let (mut news, blank) = (Vec::new(), vec![None; words.len()]);
-            chain.skim(
-                run.max(records.start)..records.end.min(run + BLOCK_RECORDS),
-                |_, record| {
-                    if let Record::Write(write) = record
-                        && reaches(write)
-                    {
-                        news.extend(
-                            changed(write, tag, if is_stale { &blank } else { &words }).map(
-                                |new| {
-                                    (
-                                        new,
-                                        changed(write, tag, &blank)
-                                            .is_some_and(|it| !it.contains(&None)),
-                                    )
-                                },
-                            ),
-                        );
-                    }
-                },
-            )?;
-            // Outside the lot, it doesn't matter what became of a write of some other whole id.
-            has_parts |= news.iter().any(|(_, is_whole)| !is_whole);
+            let (within, mut news) =
+                (run.max(records.start)..records.end.min(run + BLOCK_RECORDS), Vec::new());
+            chain.skim(within, |_, record| {
+                news.extend(put_by(record, tag, reaches).map(|it| it.1))
+            })?;
+            news.dedup();
+            has_parts |= news.iter().any(|it| it.contains(&None));
             let is_outside = extent.is_none_or(|it| it.1.is_some());
-            if news.is_empty() {
+            if news.iter().all(|it| !is_stale && over(it, &words) == words) {
                 continue;
-            } else if is_outside && !has_parts && !news.iter().any(|it| self.holds_lot(tag, &it.0))
-            {
+            }
+            // Outside the lot, it doesn't matter what became of a write of some other whole id.
+            if is_outside && !has_parts && !news.iter().any(|it| self.holds_lot(tag, it)) {
                 is_stale = true;
                 continue;
             } else if std::mem::take(&mut is_stale) {
@@ -194,25 +195,28 @@ impl Search<'_> {
             }
             let (run, resolved) = self.calendar.resolved(run)?;
             for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
-                let Record::Write(write) = linked.record() else { continue };
-                if reaches(&write)
-                    && !resolved.of(linked.index).had_no_effect(write.pdu)
-                    && let Some(new) = changed(&write, tag, &words)
-                {
-                    let (mark, is_on) = ((linked.index, write.time), self.holds_lot(tag, &new));
-                    // A doubtful write may begin a lot, but only one that surely reached the tag ends it.
-                    let is_confirmed = resolved.of(linked.index).is_confirmed(write.pdu);
-                    if !(is_on || is_confirmed && is_own(write.unit)) {
-                        continue;
+                let (record, resolution) = (linked.record(), resolved.of(linked.index));
+                let Some((unit, put)) = put_by(&record, tag, reaches) else { continue };
+                let (new, is_confirmed) = match record {
+                    Record::Write(write) if resolution.had_no_effect(write.pdu) => continue,
+                    Record::Write(write) => {
+                        (over(&put, &words), resolution.is_confirmed(write.pdu))
                     }
-                    words = new;
-                    *extent = match *extent {
-                        Some(Extent(start, end)) => {
-                            Some(Extent(start, end.or(Some(mark)).filter(|_| !is_on)))
-                        }
-                        None => is_on.then_some(Extent(mark, None)),
-                    };
+                    _ => (over(&put, &words), true),
+                };
+                // A doubtful write may begin a lot, but only one that surely reached the tag ends it.
+                let is_on = self.holds_lot(tag, &new);
+                if new == words || !(is_on || is_confirmed && is_own(unit)) {
+                    continue;
                 }
+                let mark = (linked.index, record.time().unwrap_or_default());
+                words = new;
+                *extent = match *extent {
+                    Some(Extent(start, end)) => {
+                        Some(Extent(start, end.or(Some(mark)).filter(|_| !is_on)))
+                    }
+                    None => is_on.then_some(Extent(mark, None)),
+                };
             }
         }
         Ok(())
@@ -253,10 +257,30 @@ impl Search<'_> {
     }
 }
 
-/// The tag's `words` after a write, if that changes any.
-fn changed(write: &Write<'_>, tag: &Tag, words: &[Option<u32>]) -> Option<Vec<Option<u32>>> {
-    let effect = qgate_modbus::Write::decode(write.pdu).filter(|it| it.span.overlaps(&tag.span))?;
-    let new =
-        (tag.span.start..=tag.span.last).zip(words).map(|(at, &old)| effect.left_at(at).or(old));
-    new.clone().ne(words.iter().copied()).then(|| new.collect())
+/// The unit of a write or a poll that `reaches` the tag, and what it gives each of its addresses.
+fn put_by(
+    record: &Record<'_>,
+    tag: &Tag,
+    reaches: impl Fn(&str, u8) -> bool,
+) -> Option<(u8, Vec<Option<u32>>)> {
+    let addresses = tag.span.start..=tag.span.last;
+    let (unit, words) = match record {
+        Record::Write(write) if reaches(write.controller, write.unit) => {
+            let effect =
+                qgate_modbus::Write::decode(write.pdu).filter(|it| it.span.overlaps(&tag.span))?;
+            (write.unit, Vec::from_iter(addresses.map(|at| effect.left_at(at))))
+        }
+        Record::Observed(seen) if reaches(seen.controller, seen.unit) => {
+            let deed = Deed::seen(seen);
+            let (span, bits_at) = deed.effect().filter(|it| it.0.overlaps(&tag.span))?;
+            let word_at = |at| Some(span.contains(at).then(|| bits_at(at))??.value);
+            (seen.unit, addresses.map(word_at).collect())
+        }
+        _ => return None,
+    };
+    Some((unit, words))
+}
+
+fn over(new: &[Option<u32>], old: &[Option<u32>]) -> Vec<Option<u32>> {
+    new.iter().zip(old).map(|(new, old)| new.or(*old)).collect()
 }
