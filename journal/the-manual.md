@@ -44,4 +44,16 @@ The commands were cut out of the pages by a script, and run on six nodes in netw
 
 - The example of `pass` named stations that the page never declared, and `apply` refused it. Declaring the plant's first station shuts out every other host, which the page now says.
 - `doctor` on the first node of a retrofit logs an error about the source address, because nobody on the empty isolated switch answers. The page now says that this is normal.
+- The page on TLS led to [a packaged node that couldn't read its certificate](bugs/1199-packaged-node-cant-read-its-certificate.md).
 - P2 said that a node drops a write after 300 ms of silence. That is the bound, and drops begin at 225 ms ([bug 940](bugs/940-one-lost-packet-passes-for-a-cut.md)). The same holds for 220 and 300 ms, and for 2.5 and 3 s, so the pages give both ends.
+
+A model that had seen no code then commissioned two halls from the pages alone, and sent 13 corrections. Running the commands had found none of these, since each command worked:
+
+- The night shift's page said to start the nodes and then move the cables back, while `status` said the opposite. `status` was right, since a node that missed the release serves the cell at once.
+- The example of `may_reach` was a time server, and one request for the time made every value uncertain. We first wrote a warning, and then changed the product.
+- `--learn-rules` also suspends a tag's `Min` and `Max`, which "bind every host" had denied.
+
+One correction named an option that `report` doesn't have, so check a reader's cure against `--help` too.
+
+## What is left
+`qgate archive` still prints "released" for offloaded segments, and a stored file has that name. The internals are nearly three times as long as the users' pages, and nothing but the check of links keeps the two in step.
