@@ -29,9 +29,9 @@ These were weighed by reasoning, and only the last was written.
 | where | for | test of a sentence | words |
 | --- | --- | --- | --- |
 | `README.md` | Someone who decides whether to read on | Could it change that decision? | 650 |
-| `docs/*.md` | Someone with a task | Does it say what to do, or what to expect? | 11,200 |
-| `docs/reference/` | Someone who looks up a name | Its tables come from the code, and a test compares them. | 5,400 |
-| `docs/internals/` | Someone who checks or changes the gate | Is it a rule, a limit, a format or a reason? | 32,200 |
+| `docs/*.md` | Someone with a task | Does it say what to do, or what to expect? | 12,100 |
+| `docs/reference/` | Someone who looks up a name | Its tables come from the code, and a test compares them. | 5,500 |
+| `docs/internals/` | Someone who checks or changes the gate | Is it a rule, a limit, a format or a reason? | 33,100 |
 
 - A rule on a user's page has at most three sentences. Its cases are in the internals, as a table where they had been a chain of "unless".
 - A user's page gives advice that is safe in every case, even where a weaker one would often do. "Connect again after each timeout" replaced three assumptions about kinds of pipeline.
