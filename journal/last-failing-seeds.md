@@ -54,8 +54,21 @@ Three tenths each had no option and `--repeats`, a fifth `--lossy`, and a tenth 
 | With more of the checkers' changes, 18cf30d7 | 903000000 | 300,000 | 7 |
 | With the fix of bug 1083, 5bfba22e. We stopped it early. | 904000000 | 250,000 and part of 150,000 | 3 |
 | With the fix of bug 1084, b20d365a. We stopped it after `--repeats`. | 905000000 | 300,000 | 4 |
+| With the fix of bug 1085, 17ab15cd | 907000000 | 1,000,000 | 9 |
 
 ## What still fails
+These are the nine of the million. None confirmed a write falsely, ran a retry twice or logged a false outcome.
+
+| seed | what happened |
+| --- | --- |
+| 907212988 | A cell had moved off all three of its machines. One never heard of that, one came back empty and one from an old copy, and they began a second chain. The manual assumes that away, as [bug 93](bugs/093-old-nodes-start-second-chain.md). |
+| `--scans` 907054197 | A replaced machine that ran on made a recovering node halt. This is [bug 1086](bugs/1086-replaced-machine-halts-a-recovering-node.md), which is open. |
+| 907012338 | An equal new command ran 107 ms after the first on one connection, which passed for under 100 ms. A new term had dated the first late, and its node's wall clock was slewed by 8.3%. A retry that soon would have run too. |
+| `--repeats` 907165123 and 907096806 | A pipeline's two equal polls passed for one. The first got the answer to the second, a later read of the same registers, and the connection closed. `TrueConfirmations` allows a pipeline only a poll's own answer. |
+| 907079689, also with `--no-ids` and `--scans`, and `--no-ids` 907075558 | A flood left 2,300 to 4,800 writes in doubt, and an engine at rest held up to 4.6 MB, which is over the limit of `BoundedMemory`. We measured the cause only in the seed 903019063 below. |
+
+These are from the earlier sweeps, and nothing was changed for them.
+
 | seed | what happened |
 | --- | --- |
 | `--repeats` 905194947 | A poll waited a second for its connection's write in doubt, and had no reply 0.8 s later when its node lost power. A read-back waits a further `timeout_ms`, and `OneReply` allows a second in all. Its station had long closed. |
