@@ -40,7 +40,8 @@ impl Hall {
 
     pub(crate) fn with(controllers_per_cell: usize) -> Self {
         let now = Now { instant: Instant(1_000_000_000), ..Now::default() };
-        let engines = [0, 1, 2].map(|node| start(now, node, node as u64, controllers_per_cell));
+        let mut engines = [0, 1, 2].map(|node| start(now, node, node as u64));
+        engines.iter_mut().for_each(|engine| add_cells(engine, now, controllers_per_cell));
         let mut controllers = Vec::new();
         for cell in 0..CELLS {
             let CellConfig { name, controllers: configs, .. } = config(cell, controllers_per_cell);
@@ -71,11 +72,14 @@ impl Hall {
         (0..20).for_each(|_| self.turn());
     }
 
-    /// Starts the last node afresh, and gives it its peers' packets one by one. After each, `look`
-    /// gets for each cell whether it knows the leader, and how many controllers it would probe.
-    pub(crate) fn restart(&mut self, mut look: impl FnMut(bool, usize)) {
-        let (now, per_cell) = (self.now, self.controllers.len() / CELLS);
-        self.engines[2] = start(now, 2, 3, per_cell);
+    /// Starts the last node afresh, and has it talk to its peers for `idle_turns` without its cells.
+    /// Then it gets its peers' packets one by one. After each, `look` gets for each cell whether it
+    /// knows the leader, and how many controllers it would probe.
+    pub(crate) fn restart(&mut self, idle_turns: usize, mut look: impl FnMut(bool, usize)) {
+        let per_cell = self.controllers.len() / CELLS;
+        self.engines[2] = start(self.now, 2, 3);
+        (0..idle_turns).for_each(|_| self.turn());
+        add_cells(&mut self.engines[2], self.now, per_cell);
         let mut probes = [0; CELLS];
         for peer in [0, 1].repeat(20) {
             self.now.instant = self.now.instant + TURN;
@@ -223,13 +227,15 @@ impl Hall {
     }
 }
 
-fn start(now: Now, node: usize, incarnation: u64, controllers_per_cell: usize) -> Engine<NoDisk> {
+fn start(now: Now, node: usize, incarnation: u64) -> Engine<NoDisk> {
     let identity = Identity { name: NODES[node].into(), incarnation, boot: 1, secret: [0; 32] };
-    let mut engine = Engine::new(now, identity, Timing::new(DEADLINE), NoDisk);
+    Engine::new(now, identity, Timing::new(DEADLINE), NoDisk)
+}
+
+fn add_cells(engine: &mut Engine<NoDisk>, now: Now, controllers_per_cell: usize) {
     for cell in 0..CELLS {
         engine.add_cell(now, config(cell, controllers_per_cell), Restored::default());
     }
-    engine
 }
 
 fn config(cell: usize, controllers: usize) -> CellConfig {
