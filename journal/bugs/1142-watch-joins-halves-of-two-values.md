@@ -23,3 +23,10 @@ A resting address is now logged again if another in the same answer changes. The
 burst by up to 62. A value that a station reads in two polls can still be logged in two steps, as it can be read in two.
 
 Our first version also held a whole answer back while an earlier record was being committed, so changes of neighbouring registers merged into fewer records, and a test of the pace failed. A value that is on its way into the chain now counts as no change.
+
+## A second way in
+Two more models found that a device which limits a value just after a write still gave a value that it never held. The write had repeated one word, which was judged at once, and changed the other, which was judged a timeout later.
+Now the registers of one write are judged from one time on. And a change waits while a register within three of it differs but can't be judged. Holding the whole answer back would have let one busy register hide every change.
+The tests are `watch_logs_half_after_a_write` and `no_register_is_logged_while_the_rest_of_its_value_cannot_be_judged`.
+
+What remains of the kind is [bug 1122](1122-watch-joins-a-word-to-an-old-one.md).

@@ -37,6 +37,8 @@ const DOUBT: Duration = Duration::from_secs(60);
 const DOUBTS_MAX: usize = 64;
 /// The unit ids that are followed at one address.
 const UNITS_MAX: usize = 32;
+/// The registers of one number lie no further apart.
+const NUMBER_REACH: u16 = 3;
 /// The addresses in one record. Each takes four bytes, and one poll can show 2,000 coils.
 const RUN_MAX: usize = BODY_BYTES_MAX / 8;
 
@@ -293,15 +295,20 @@ impl Watch {
         self.confirmed = index;
         // A device may confirm a write before its polls show it.
         let (shown_by, value_at) = (now + self.config.timeout, command.values());
+        let mut is_repeat = true;
         for address in self.within(command.span) {
             let value = value_at(address.at.1);
-            let is_repeat = address.set(command.unit, value, command.time);
-            address.calm_from = address.calm_from.max(if is_repeat { now } else { shown_by });
+            is_repeat &= address.set(command.unit, value, command.time);
             address.units.iter_mut().filter(|it| it.unit != command.unit).for_each(|other| {
                 other.rival = value;
                 other.value = other.value.filter(|_| value.is_some());
             });
         }
+        // The registers of one value must come to be judged together.
+        let calm_from = if is_repeat { now } else { shown_by };
+        self.within(command.span)
+            .iter_mut()
+            .for_each(|it| it.calm_from = it.calm_from.max(calm_from));
     }
 
     fn doubt(&mut self, now: Instant, mut command: Command) {
@@ -353,19 +360,29 @@ impl Watch {
         let Some(read) = Span::read_by(&poll.pdu).filter(|_| is_whole) else { return changes };
         self.end_doubts(now.instant);
         let (places, polled_at) = (self.places(Some(read)), now.back_at(sent_at).wall);
-        for address in self.addresses[places].iter_mut().filter(|it| it.calm_from < sent_at) {
-            let (table, number) = address.at;
+        // Those that differ from what the chain says or is about to say, but can't be judged yet.
+        let mut unjudged = Vec::new();
+        for address in &mut self.addresses[places] {
+            let ((table, number), is_calm) = (address.at, address.calm_from < sent_at);
             let (span, offset) = (Span::new(table, number, 1), usize::from(number - read.start));
             let seen = match table {
                 Table::Coils => u16::from(answer[2 + offset / 8] >> (offset % 8) & 1),
                 _ => u16::from_be_bytes([answer[2 + 2 * offset], answer[3 + 2 * offset]]),
             };
             let Some(held) = address.under(poll.unit) else { continue };
-            if held.value == Some(seen) {
+            let is_written = || self.open.values().any(|it| may_touch(it.span, span));
+            if held.logged.or(held.value).is_some_and(|it| it != seen)
+                && (!is_calm || held.logged.is_some() || is_written())
+            {
+                unjudged.push(number);
+            }
+            if !is_calm {
+                continue;
+            } else if held.value == Some(seen) {
                 (held.known_at, held.rival) = (polled_at, None);
                 continue;
             }
-            if held.logged == Some(seen) || self.open.values().any(|it| may_touch(it.span, span)) {
+            if held.logged == Some(seen) || is_written() {
                 continue;
             }
             let may_leave_it = |(_, it): &(Instant, Command)| {
@@ -391,7 +408,12 @@ impl Watch {
             change.expected.push(expected.to_be_bytes());
             change.seen.push(seen.to_be_bytes());
         }
-        if is_due { changes } else { Vec::new() }
+        let is_part = |Change { span, .. }: &Change| {
+            let near =
+                span.start.saturating_sub(NUMBER_REACH)..=span.last.saturating_add(NUMBER_REACH);
+            span.table != Table::Coils && unjudged.iter().any(|it| near.contains(it))
+        };
+        if is_due && !changes.iter().any(is_part) { changes } else { Vec::new() }
     }
 
     /// Whether one of the records that aren't folded in yet bears on `span`.

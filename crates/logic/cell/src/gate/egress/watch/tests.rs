@@ -106,6 +106,32 @@ fn a_poll_counts_only_if_it_left_well_after_the_last_change_had_ended() {
 }
 
 #[test]
+fn no_register_is_logged_while_the_rest_of_its_value_cannot_be_judged() {
+    const FIRST: &[u8] = &[16, 0, 40, 0, 2, 4, 0, 1, 0, 1];
+    let (both, low): (&[u8], &[u8]) = (&[16, 0, 40, 0, 2, 4, 0, 1, 0, 2], &[6, 0, 41, 0, 2]);
+    for (pdu, is_open) in [(both, false), (low, false), (low, true)] {
+        let mut oven = Oven::new();
+        let watch = vec![Span::new(Table::HoldingRegisters, 40, 2)];
+        oven.watch = Watch::new(ControllerConfig { watch, ..oven.watch.config });
+        oven.watch.begin(oven.now, 0);
+        let first = oven.send(1, FIRST);
+        oven.end(first, CONFIRMED);
+        let second = oven.send(1, pdu);
+        if !is_open {
+            oven.watch.settle(oven.now, second, CONFIRMED);
+        }
+        let logged = |oven: &mut Oven| {
+            let sent_at = oven.now + SECOND / 2000;
+            let changes = oven.changes(sent_at, &[3, 0, 40, 0, 2], &[3, 4, 0, 8, 0, 9]);
+            Vec::from_iter(changes.iter().map(|it| it.span.count()))
+        };
+        assert_eq!(logged(&mut oven), []);
+        oven.end(second, CONFIRMED);
+        assert_eq!(logged(&mut oven), [2]);
+    }
+}
+
+#[test]
 fn a_station_that_keeps_writing_one_value_hides_no_change() {
     let mut oven = Oven::new();
     let index = oven.send(1, &[6, 0, 40, 0, 7]);
