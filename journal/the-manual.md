@@ -29,7 +29,7 @@ These were weighed by reasoning, and only the last was written.
 | where | for | test of a sentence | words |
 | --- | --- | --- | --- |
 | `README.md` | Someone who decides whether to read on | Could it change that decision? | 650 |
-| `docs/*.md` | Someone with a task | Does it say what to do, or what to expect? | 12,100 |
+| `docs/*.md` | Someone with a task | Does it say what to do, or what to expect? | 12,200 |
 | `docs/reference/` | Someone who looks up a name | Its tables come from the code, and a test compares them. | 5,500 |
 | `docs/internals/` | Someone who checks or changes the gate | Is it a rule, a limit, a format or a reason? | 33,100 |
 
