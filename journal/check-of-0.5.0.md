@@ -14,27 +14,27 @@ The checker parses the raw records itself. Each round also plants 24 faults in i
 On real nodes, `fence = "off"` gave 24 late writes where the fence gave none, and `repeat_window_ms = 0` gave 240 resends that ran again.
 
 ## Verdicts
-The counts are those of the last round, on 99ae81b0: 863 faults, 283 applies, 2,179,530 writes and 1,078,936 polls.
+The counts are those of the last round, on ce80658a: 969 faults, 298 applies, 2,081,529 writes and 965,659 polls. It passed at its first try, with fresh seeds.
 
 | promise | evidence | verdict |
 | --- | --- | --- |
-| P1: logged first, unchanged and once | 1,255,332 forwarded writes; 14 power cuts of all three nodes with a lost disk | held |
-| P2: on time or never | 1,103,897 departures timed from packets | held |
-| Outcomes are true, and late writes are marked | 2,292 in doubt, 756 marks | held; see [bug 1021](bugs/1021-drops-dated-at-a-pause.md) for times |
-| P3: one chain, which `verify` and the witness accept | 1,953 terms, 18 wipes, 29 rollbacks | held |
-| P4: in order, and no record twice | 1,256,595 arrivals | held, apart from 2 findings of bug 31 |
-| A resend doesn't run again | 1,483 commands were resent after they had run | held within the assumptions: 151 ran again under a new id, and 6 under the same |
-| Receipts, confirmations and exceptions are true | 1,217,266, 1,251,502 and 692,732 | held |
-| A poll's answer is its own, fresh and in order | 1,016,762 answers | held |
-| P5: no write without a quorum, and polls go on | 74,187 writes and 1,131 polls | held |
-| The chain's revision judges each write, and `apply` tells the truth | 51,146 forbidden writes | held |
-| `qgate log` and the feed agree with the records | 566,258 and 1,541,875 lines | held |
-| Nodes return by themselves, and one fault costs the others little | 11 single faults | held |
+| P1: logged first, unchanged and once | 1,058,545 forwarded writes; 14 power cuts of all three nodes with a lost disk | held |
+| P2: on time or never | 903,315 departures timed from packets | held |
+| Outcomes are true, and late writes are marked | 2,744 in doubt, 501 marks | held; see [bug 1021](bugs/1021-drops-dated-at-a-pause.md) for times |
+| P3: one chain, which `verify` and the witness accept | 2,149 terms, 22 wipes, 39 rollbacks | held |
+| P4: in order, and no record twice | 1,059,731 arrivals | held, apart from 48 findings of bug 31 |
+| A resend doesn't run again | 996 commands were resent after they had run | held within the assumptions: 80 ran again under a new id, and 4 under the same |
+| Receipts, confirmations and exceptions are true | 1,023,292, 1,055,404 and 821,341 | held |
+| A poll's answer is its own, fresh and in order | 889,032 answers | held |
+| P5: no write without a quorum, and polls go on | 37,163 writes and 469 polls | held |
+| The chain's revision judges each write, and `apply` tells the truth | 58,046 forbidden writes | held |
+| `qgate log` and the feed agree with the records | 510,276 and 1,334,054 lines | held |
+| Nodes return by themselves, and one fault costs the others little | 17 single faults | held |
 
 It doesn't cover UDP, TLS and RTU stations, logged reads, passed protocols, releases, moves, tokens, the archive or clock steps.
 
 ## Where the checker was wrong
-No round passed as it first ran. Each finding was traced, and the checker then learned only that shape. The rounds sent 1.9, 1.4, 1.7 and 2.2 million writes.
+None of the four earlier rounds passed as it first ran. Each finding was traced, and the checker then learned only that shape. They sent 1.9, 1.4, 1.7 and 2.2 million writes.
 
 | finding | why it breaks no promise |
 | --- | --- |
