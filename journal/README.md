@@ -58,7 +58,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | [Shedding at each port](overload.md) | [One rule for overload](one-rule-for-overload.md), as [later](crowded-machines.md) [amended](capacity.md#the-rule) |
 | [Lists of unreported writes](resends.md) | [Receipts in the chain](repeats-from-the-chain.md) |
 
-The files named `figures-of-…` keep earlier versions' measurements, and [plant-reports](plant-reports) has the raw reports of large runs. [The page on performance](../docs/reference/performance.md) has today's.
+The files named `figures-of-…` keep each version's measurements, such as [those of 0.5.0](figures-of-0.5.0.md), and [plant-reports](plant-reports) has the raw reports of large runs. [The page on performance](../docs/reference/performance.md) has today's.
 
 ## Bugs
 
