@@ -77,6 +77,8 @@ had merged them and kept one stamp. Only an eBPF program on each packet could ha
 So the record states what is known: `time` is the latest that the write can have arrived, and `early_ms` how much earlier it
 may have. A search matches the whole span.
 
+A turn's own time is no such upper bound, since the node can be paused between the clock and the socket. We once used it as one ([bug 1021](bugs/1021-drops-dated-at-a-pause.md)).
+
 ## A first write that was dated 200 ms late
 In one black-box run, a station connected and sent two frames within 0.1 ms. It sent two more 200.7 ms later. The node read all four 0.3 ms after that, and forwarded both writes.
 Of the run's 110,000 writes, no other that was forwarded was dated over 20 ms after its send.

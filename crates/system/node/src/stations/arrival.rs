@@ -46,16 +46,17 @@ pub(super) fn date(
     empty_at: Now,
     now: Now,
 ) -> Received {
-    if now.instant.since(empty_at.instant) <= TIGHT {
-        // It may have come since `now` was read. A stamp that is further off has met a step.
-        let stamp = stamp.filter(|&it| empty_at.wall <= it && it.since(now.wall) <= TIGHT);
+    let is_tight = now.instant.since(empty_at.instant) <= TIGHT;
+    // It may have come since `now` was read. A stamp that is further off has met a step, or the
+    // node was held up since then. Only the clocks can tell which.
+    if is_tight && stamp.is_some_and(|it| empty_at.wall <= it && it.since(now.wall) <= TIGHT) {
         return Received { len, last_byte: empty_at.instant, time: dated(stamp, now) };
     }
     qgate_tally::Step::LateRead.count();
     let after = clock::now();
     let placed =
         stamp.and_then(|stamp| stamps.place(stamp, empty_at.instant, after, wall_offset()));
-    let exact = placed.filter(|_| len < room && !may_be_fin);
+    let exact = placed.filter(|_| !is_tight && len < room && !may_be_fin);
     let last_byte = exact.unwrap_or(empty_at.instant);
     // A segment that waited behind a lost one is stamped before the one that has now filled the gap.
     let stamp = placed.and(stamp).map(|stamp| stamp.max(empty_at.wall));
@@ -169,6 +170,21 @@ mod tests {
         let receipt = receive(&mut stamps, &node, &mut [0; 64], empty_at, soon).unwrap();
         assert!(sent.contains(&receipt.time.wall));
         assert_eq!(soon.instant.since(receipt.time.instant), soon.wall.since(receipt.time.wall));
+    }
+
+    #[test]
+    fn a_request_that_came_during_a_pause_in_the_turn_is_not_dated_by_the_turn() {
+        let (mut station, node, _) = pair();
+        let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
+        let turn = clock::now();
+        sleep(PAUSE);
+        let before = clock::now().wall;
+        station.write_all(b"request").unwrap();
+        let sent = before..=clock::now().wall;
+        sleep(PAUSE);
+        let receipt = receive(&mut stamps, &node, &mut [0; 64], turn, turn).unwrap();
+        assert!(sent.contains(&receipt.time.wall));
+        assert_eq!(receipt.last_byte, turn.instant);
     }
 
     /// So it is when the last segment has waited behind a lost one.
