@@ -1,7 +1,6 @@
 //! Limits and ends on a running cell, and what the log says of them.
 
 use std::fs;
-use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
@@ -42,8 +41,7 @@ fn a_limit_holds_at_a_node_that_cannot_run_its_revision_and_the_log_quotes_that_
     let mut office = start();
     office.apply("first").succeeds();
     for (node, max) in [(0, "220"), (1, "210"), (2, "200")] {
-        let taken = TcpListener::bind(office.rig.address(node, 0)).unwrap();
-        office.rig.plant.cells[0].controllers[1].port = taken.local_addr().unwrap().port();
+        let _taken = office.block(&[node]);
         let (mut station, highest) = (office.rig.station(node, 0), 2200 - 100 * node as u16);
         set_max(&office, "tags.csv", max);
         office.apply("lower --force").ends(1, "2 of 3");

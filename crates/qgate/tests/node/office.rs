@@ -1,6 +1,7 @@
 //! A plant whose nodes each have files of their own, and the computer on which those are made.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -59,6 +60,14 @@ impl Office {
         let controller = &self.rig.plant.cells[0].controllers[0].name;
         let list = format!("Name,Controller,Address,Scale\nsetpoint,{controller},0,{scale}\n");
         fs::write(self.folder.join("tags.csv"), list).unwrap();
+    }
+
+    /// Gives the second controller a port that only these `nodes` can't have, while the result lives.
+    pub(crate) fn block(&mut self, nodes: &[usize]) -> Vec<TcpListener> {
+        // If the kernel chose it, another node's outgoing connection might have it too.
+        let port = self.rig.plant.cells[0].controllers[1].port + 100;
+        self.rig.plant.cells[0].controllers[1].port = port;
+        nodes.iter().map(|&node| TcpListener::bind(self.rig.address(node, port)).unwrap()).collect()
     }
 
     pub(crate) fn name(&self, node: usize) -> String {

@@ -127,8 +127,7 @@ fn a_bad_revision_is_refused_with_its_cause() {
         assert!(answers.contains(cause), "{answers}, and not {cause}");
     }
 
-    let taken = std::net::TcpListener::bind(office.rig.address(1, 0)).unwrap();
-    office.rig.plant.cells[0].controllers[1].port = taken.local_addr().unwrap().port();
+    let taken = office.block(&[1]);
     office.apply("port").ends(2, "nothing changed").ends(2, "can't listen");
     office.await_revisions(&[2; 3]);
     assert!(!is_denied(&office, 0));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
@@ -191,9 +191,7 @@ fn a_node_that_cannot_run_a_revision_lets_nothing_past_it_even_as_the_leader() {
     let mut office = Office::start(|plant| set_rules(plant, 1));
     office.apply("first").succeeds();
     for node in 0..3 {
-        let (revision, taken) =
-            (2 + 4 * node as u64, TcpListener::bind(office.rig.address(node, 0)).unwrap());
-        office.rig.plant.cells[0].controllers[1].port = taken.local_addr().unwrap().port();
+        let (revision, _taken) = (2 + 4 * node as u64, office.block(&[node]));
         set_rules(&mut office.rig.plant, revision);
         office.apply("next --force").ends(1, "2 of 3");
         let [shut_out, still_in] = [0, 1].map(|step| HOSTS[(revision as usize + step) % 3]);
@@ -201,18 +199,6 @@ fn a_node_that_cannot_run_a_revision_lets_nothing_past_it_even_as_the_leader() {
         office.rig.station_at(still_in, node, 0).set(node as u16);
     }
     assert_eq!(office.rig.devices[0].values(), [0, 1, 2]);
-}
-
-/// Gives the second controller a port that these `nodes` can't have while the result lives.
-fn block(office: &mut Office, nodes: &[usize]) -> Vec<TcpListener> {
-    let mut port = 0;
-    let taken = Vec::from_iter(nodes.iter().map(|&node| {
-        let listener = TcpListener::bind(office.rig.address(node, port)).unwrap();
-        port = listener.local_addr().unwrap().port();
-        listener
-    }));
-    office.rig.plant.cells[0].controllers[1].port = port;
-    taken
 }
 
 fn await_fates(office: &Office, expected: &[&str]) {
@@ -229,7 +215,7 @@ fn await_fates(office: &Office, expected: &[&str]) {
 fn the_plant_file_holds_until_the_chain_has_the_first_revision() {
     for node in 0..3 {
         let mut office = Office::start(|plant| set_rules(plant, 1));
-        let _taken = block(&mut office, &[(node + 1) % 3, (node + 2) % 3]);
+        let _taken = office.block(&[(node + 1) % 3, (node + 2) % 3]);
         set_rules(&mut office.rig.plant, 2);
         office.apply("first --force").ends(1, "1 of 3");
         let [always_in, let_in, shut_out] = HOSTS.map(|it| office.rig.station_at(it, node, 0));
@@ -246,7 +232,7 @@ fn the_plant_file_holds_until_the_chain_has_the_first_revision() {
 fn a_read_that_the_chains_revision_logs_passes_no_node_as_a_poll() {
     let mut office = Office::start(|plant| set_rules(plant, 1));
     for node in 0..3 {
-        let (_taken, read) = (block(&mut office, &[node]), [3, 0, 50 + node as u8, 0, 1]);
+        let (_taken, read) = (office.block(&[node]), [3, 0, 50 + node as u8, 0, 1]);
         let span = Span::new(Table::HoldingRegisters, read[2].into(), 1);
         office.rig.plant.cells[0].controllers[0].logged_reads.push(span);
         office.apply("next --force").ends(1, "2 of 3");
@@ -267,7 +253,7 @@ fn a_name_means_the_device_that_the_chains_revision_gives_it() {
     let mut office = Office::start_for("--cells 1 --controllers 3", |plant| set_rules(plant, 1));
     office.apply("first").succeeds();
     let leader = office.rig.leader();
-    let _taken = block(&mut office, &[(leader + 1) % 3, (leader + 2) % 3]);
+    let _taken = office.block(&[(leader + 1) % 3, (leader + 2) % 3]);
     let [one, _, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
     std::mem::swap(&mut one.address, &mut other.address);
     office.apply("swap --force").ends(1, "1 of 3");
