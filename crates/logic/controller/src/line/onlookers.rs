@@ -79,7 +79,10 @@ impl Onlookers {
         if has_failed {
             // Until then the polls go with the writes, and show whether that connection has broken too.
             self.failures = if has_served { 0 } else { self.failures };
-            self.retry_at = now + RETEST_AFTER * 4_u32.pow(self.failures);
+            // A device that has only turned slow needs it again as soon as it is quick.
+            if is_allowed(step) {
+                self.retry_at = now + RETEST_AFTER * 4_u32.pow(self.failures);
+            }
             self.failures = (self.failures + u32::from(mode == SERVE)).min(FAILURES_MAX);
             self.since = None;
             self.channel.close(step);

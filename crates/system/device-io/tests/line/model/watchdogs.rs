@@ -78,6 +78,23 @@ fn an_onlooker_gets_a_second_connection_which_takes_turns_with_the_first() {
 }
 
 #[test]
+fn an_onlooker_stays_off_the_first_connection_of_a_device_that_is_slow_at_times() {
+    let answer_time = std::rc::Rc::new(Cell::new(Duration::ZERO));
+    let time = answer_time.clone();
+    let device = Device::on_request(async move |peer, request| {
+        sleep(time.get()).await;
+        peer.answer(&request);
+    });
+    let mut rig = with_room(&device);
+    for time in [0, 5, 0, 5, 0].into_iter().flat_map(|ms| [ms * MS; 20]) {
+        answer_time.set(time);
+        let poll = rig.queue_poll(WATCHED, 1);
+        assert_eq!(rig.fate(&poll), Fate::Answered);
+        assert_ne!(connection_of(&device, &poll), 0);
+    }
+}
+
+#[test]
 fn a_device_that_takes_one_client_loses_no_request_to_the_trials_of_a_second() {
     for device in devices_for_one_client() {
         let (mut rig, end) = (with_room(&device), now() + 4 * AMPLE);
