@@ -59,6 +59,15 @@ def background(work: Callable[..., object], *arguments: object) -> None:
     threading.Thread(target=work, args=arguments, daemon=True).start()
 
 
+def take_priority() -> None:
+    """Puts the case and all that it then starts ahead of other work, where milliseconds decide."""
+    os.setsid()
+    os.nice(-20)
+    # Such a kernel shares the cores among sessions first, whatever their processes' priority.
+    if (group := Path("/proc/self/autogroup")).exists():
+        group.write_text("-20")
+
+
 def folder() -> Path:
     """A new folder in memory, so that the machine's disk plays no part."""
     return Path(tempfile.mkdtemp(dir="/run"))

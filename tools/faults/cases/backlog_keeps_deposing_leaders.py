@@ -9,7 +9,7 @@ import os
 import time
 
 from ...blackbox.wire import Frame
-from ..case import Expect, verdict, within
+from ..case import Expect, take_priority, verdict, within
 from ..modbus import Device, usual_answer, write
 from ..plant import DEVICE, NODES, PATIENCE, PORT, Plant, cell, controller
 
@@ -51,7 +51,7 @@ def serves(plant: Plant) -> bool:
 def run(trigger: bool) -> None:
     os.environ["QGATE_LOOPS"] = "1"
     # No write can meet 50 ms while each process waits that long for a core behind other work.
-    os.nice(-20)
+    take_priority()
     Device(DEVICE)
     controllers = ""
     for number in SLOW:

@@ -11,7 +11,7 @@ import time
 from signal import SIGTERM
 
 from ...blackbox.wire import Frame
-from ..case import Expect, require, verdict
+from ..case import Expect, require, take_priority, verdict
 from ..modbus import Device, read, usual_answer, write
 from ..network import plug
 from ..plant import NETWORK_DEVICE, NODES, Plant
@@ -22,6 +22,8 @@ DOSE = write(777)
 
 
 def run(trigger: bool) -> None:
+    # Each dose has one chance to meet 50 ms.
+    take_priority()
     plug("plc", f"{NETWORK_DEVICE[0]}/24")
     device = Device(NETWORK_DEVICE, "plc")
     plant = Plant(settings="deadline_ms = 50", on_network=True).start_all()

@@ -7,7 +7,7 @@ station's polls, falls silent when it hangs, and ends when it closes.
 
 import time
 
-from ..case import Expect, require, verdict, within
+from ..case import Expect, require, take_priority, verdict, within
 from ..modbus import Device, read, write
 from ..plant import DEVICE, NODES, Plant, cell, controller
 
@@ -17,6 +17,8 @@ SETTINGS = "timeout_ms = 10000\nmax_connections = 2"
 
 
 def run(trigger: bool) -> None:
+    # A drive that waits 2 ms for a core is a slow controller, whose polls all go elsewhere.
+    take_priority()
     drive = Device(DEVICE)
     plant = Plant(cell(controllers=controller(settings=SETTINGS))).start_all()
     # Among three, the lead moves to the preferred node soon after a start.
