@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use super::{Contents, chapters, ledger_in};
 use crate::chain::Chain;
 use crate::state::Ledger;
+use crate::verify::{Finding, Problem};
 
 /// Checks the copies of one chain in turn. An outline that no reader would use is no fault.
 #[derive(Default)]
@@ -18,21 +19,22 @@ pub(crate) struct OutlineCheck {
 }
 
 impl OutlineCheck {
-    /// The first outline that says something else than the records, with its segment's first index.
-    pub(crate) fn first_false(&mut self, chain: &Chain) -> Option<(u64, FileName)> {
+    /// The first outline that says something else than the records, or else that can't be checked.
+    pub(crate) fn finding(&mut self, chain: &Chain) -> Option<Finding> {
         // The values at a segment's start are stored before it has a record.
         let mut segments = Vec::from_iter(chain.segments(0..u64::MAX));
         segments.push(qgate_history::segment_of(chain.range().end));
         segments.dedup();
         let checked = segments.into_par_iter().map(|first| self.check(chain, first));
-        match checked.collect::<Vec<_>>().into_iter().collect::<Result<Vec<_>, _>>() {
-            Ok(entries) => self.true_entries.extend(entries.into_iter().flatten()),
-            Err(found) => return Some(found),
+        let checked: Vec<_> = checked.collect();
+        let found = checked.iter().filter_map(|it| it.as_ref().err()).min_by_key(|it| it.is_lack());
+        if found.is_none() {
+            self.true_entries.extend(checked.iter().flatten().flatten());
         }
-        None
+        found.cloned()
     }
 
-    fn check(&self, chain: &Chain, first: u64) -> Result<Vec<Hash>, (u64, FileName)> {
+    fn check(&self, chain: &Chain, first: u64) -> Result<Vec<Hash>, Finding> {
         let names = [FileName::Contents(first), FileName::Values(first)];
         let [contents, values] = &names.map(|name| chain.outline(name));
         let is_new = |entry: &OutlineEntry| !self.true_entries.contains(&digest(entry));
@@ -42,10 +44,14 @@ impl OutlineCheck {
                 .is_some_and(|it| Contents::of(chain, start..entry.len).is_ok_and(|own| own != it))
         };
         if Vec::from_iter(chapters(first, contents)).par_iter().any(is_false) {
-            return Err((first, names[0]));
+            return Err(Problem::FalseOutline(names[0]).at(first));
         }
-        if values.entries().par_iter().any(|it| is_new(it) && is_false_ledger(chain, it)) {
-            return Err((first, names[1]));
+        let ledgers = values.entries().par_iter().filter(|it| is_new(it));
+        let verdicts: Vec<_> = ledgers.map(|it| is_false_ledger(chain, it)).collect();
+        if verdicts.contains(&Some(true)) {
+            return Err(Problem::FalseOutline(names[1]).at(first));
+        } else if verdicts.contains(&None) {
+            return Err(Problem::UnfoundedOutline(names[1]).at(first));
         }
         Ok([contents, values].into_iter().flat_map(Outline::entries).map(digest).collect())
     }
@@ -55,17 +61,17 @@ fn digest(entry: &OutlineEntry) -> Hash {
     entry.link_to(Hash::ZERO)
 }
 
-/// Whether a ledger fails to follow from the one before it. Only its node's signature vouches for
-/// the first one of a copy that lacks the chain's beginning.
-fn is_false_ledger(chain: &Chain, entry: &OutlineEntry) -> bool {
+/// Whether a ledger fails to follow from the one before it, unless that is missing. Only its node's
+/// signature vouches for the first one of a copy that lacks the chain's beginning.
+fn is_false_ledger(chain: &Chain, entry: &OutlineEntry) -> Option<bool> {
     let start = chain.range().start;
-    let Some(stored) = ledger_in(entry) else { return false };
+    let Some(stored) = ledger_in(entry) else { return Some(false) };
     let earlier = (stored.len.checked_sub(1))
         .and_then(|len| chain.stored_ledger(len, |it| it.known_from == stored.known_from));
     let mut own = match earlier {
         Some(earlier) => earlier,
         None if stored.known_from >= start => Ledger::starting_at(stored.known_from),
-        None => return stored.len > start,
+        None => return (stored.len <= start).then_some(false),
     };
-    chain.skim(own.len..stored.len, |_, record| own.apply(record)).is_ok() && own != stored
+    Some(chain.skim(own.len..stored.len, |_, record| own.apply(record)).is_ok() && own != stored)
 }

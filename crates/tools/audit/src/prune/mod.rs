@@ -111,14 +111,7 @@ impl<'a> Pruner<'a> {
     pub fn delete(&self) -> Result<usize, Error> {
         let mut names = self.storage.list()?;
         names.retain(|name| name.first().is_some_and(|first| first < self.first));
-        for first in BTreeSet::from_iter(names.iter().filter_map(|name| name.first())) {
-            // No list has the outlines, so they go while another file still leads to them.
-            let own = names.iter().copied().filter(|name| name.first() == Some(first));
-            for name in [FileName::Contents(first), FileName::Values(first)].into_iter().chain(own)
-            {
-                self.storage.remove(name)?;
-            }
-        }
+        in_order_of_deletion(&names).try_for_each(|name| self.storage.remove(name))?;
         Ok(names.iter().filter(|name| matches!(name, FileName::Segment(_))).count())
     }
 
@@ -163,6 +156,17 @@ impl Chain {
     }
 }
 
+/// A segment goes before its outlines, since the oldest one that is left needs its values. No list has
+/// the outlines, so they go while the segment's heads still lead to them.
+fn in_order_of_deletion(listed: &[FileName]) -> impl Iterator<Item = FileName> {
+    let firsts = BTreeSet::from_iter(listed.iter().filter_map(|name| name.first()));
+    firsts.into_iter().flat_map(move |first| {
+        let own = listed.iter().copied().filter(move |name| name.first() == Some(first));
+        let (heads, rest): (BTreeSet<_>, _) = own.partition(|it| matches!(it, FileName::Heads(_)));
+        rest.into_iter().chain([FileName::Contents(first), FileName::Values(first)]).chain(heads)
+    })
+}
+
 fn values_on(remote: &Remote, node: &str, start: &NewStart) -> Option<Vec<u8>> {
     let question = ValuesQuestion { cell: start.cell.clone(), first: start.first };
     let answer = remote.nodes().ask(node, "values", &serde_urlencoded::to_string(question).ok()?);
@@ -195,4 +199,29 @@ fn find_note(remote: &mut Remote, start: &NewStart, from: u64) -> Result<u64, Er
         }
     }
     Err(Error::Refused("no node shows the note yet; run this again".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use FileName::{Contents, Heads, Segment, Start, Values};
+
+    use super::*;
+
+    #[test]
+    fn a_run_that_is_cut_short_leaves_each_segment_whole_and_each_outline_in_reach() {
+        let (first, next) = (SEGMENT_RECORDS, 2 * SEGMENT_RECORDS);
+        let listed = [Heads(next), Start(first), Heads(first), Segment(first), Segment(next)];
+        let outlines = [Contents(first), Values(first), Contents(next), Values(next)];
+        let mut left = BTreeSet::from_iter(listed.into_iter().chain(outlines));
+        for name in in_order_of_deletion(&listed) {
+            left.remove(&name);
+            let needs = |one, other| !left.contains(&one) || left.contains(&other);
+            assert!(needs(Segment(first), Start(first)), "{left:?}");
+            for it in [first, next] {
+                assert!(needs(Segment(it), Values(it)), "{left:?}");
+                assert!(needs(Values(it), Heads(it)) && needs(Contents(it), Heads(it)), "{left:?}");
+            }
+        }
+        assert_eq!(left, BTreeSet::new());
+    }
 }

@@ -127,9 +127,11 @@ pub enum Problem {
     #[error("one of its two signatures is that of a node that had left the cell")]
     SignedAfterLeaving,
     #[error(
-        "the outline {0} misstates the records; delete the cell's files that end in .contents and .values, and its node makes them again"
+        "the outline {0} misstates the records; delete the cell's files that end in .contents and .values, apart from a pruned archive's oldest .values, and its node makes them again"
     )]
     FalseOutline(FileName),
+    #[error("the outline {0} can't be checked, since the values at the first record are missing")]
+    UnfoundedOutline(FileName),
 }
 
 impl Report {
@@ -260,7 +262,7 @@ impl fmt::Display for Verdict {
 }
 
 impl Problem {
-    pub(super) fn at(self, index: u64) -> Finding {
+    pub(crate) fn at(self, index: u64) -> Finding {
         self.within(index..index + 1)
     }
 
@@ -273,7 +275,8 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Departed, Short, SignedAfterLeaving, Stored, UnknownKey, Unsigned, Unvouched,
+            Departed, Short, SignedAfterLeaving, Stored, UnfoundedOutline, UnknownKey, Unsigned,
+            Unvouched,
         };
         matches!(
             self.problem,
@@ -281,6 +284,7 @@ impl Finding {
                 | Short { .. }
                 | Unsigned
                 | Unvouched
+                | UnfoundedOutline(_)
                 | UnknownKey(_)
                 | Departed(_)
                 | SignedAfterLeaving

@@ -234,9 +234,10 @@ impl Cell<'_> {
         let mut check = OutlineCheck::default();
         for (copy, verdict) in self.copies.iter().zip(&mut verdicts) {
             if verdict.finding.as_ref().is_none_or(Finding::is_lack)
-                && let Some((first, name)) = check.first_false(&copy.chain)
+                && let Some(found) = check.finding(&copy.chain)
+                && (verdict.finding.is_none() || !found.is_lack())
             {
-                verdict.finding = Some(Problem::FalseOutline(name).at(first));
+                verdict.finding = Some(found);
             }
         }
         verdicts
