@@ -43,7 +43,7 @@ pub(crate) struct Setup {
     pub(crate) contested: BTreeSet<String>,
     /// What peers compare: the revision's hash, or without one the plant file's fingerprint.
     pub(crate) fingerprint: Fingerprint,
-    /// Set when a peer names another. All of a node's setups share it.
+    /// Set when a peer names another than this, or than before. All of a node's setups share it.
     pub(crate) has_heard_other: Arc<AtomicBool>,
     pub(crate) revision: Option<Arc<Revision>>,
     /// A setting of the revision that takes effect only with a restart.

@@ -39,7 +39,7 @@ pub trait Backend: Send + Sync + 'static {
     /// The rules, keys and tokens that the node goes by.
     fn honoured(&self) -> Result<Honoured, BackendError>;
 
-    /// The revisions that the node has run.
+    /// The revisions that the node keeps.
     fn shelf(&self) -> Result<Shelf, BackendError>;
 
     /// Checks a revision, and unless it's a rehearsal keeps it and runs it.
@@ -48,7 +48,8 @@ pub trait Backend: Send + Sync + 'static {
     /// Lets the node's cells judge writes by a revision that their chains name.
     fn consult(&self, revision: Arc<Revision>) -> Result<(), BackendError>;
 
-    /// Whether a peer has said since the last call that it runs on other files. This never blocks.
+    /// Whether a peer has said since the last call that it runs on other files than this node,
+    /// or than before. This never blocks.
     fn has_heard_of_other_files(&self) -> bool;
 
     /// Takes a cell out of its stations' way until further notice, or ends that.

@@ -9,6 +9,7 @@
 pub(crate) mod files;
 mod shelf;
 
+use std::collections::HashSet;
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
@@ -217,6 +218,12 @@ impl Revision {
     /// Whether its signer knew of `earlier`, and meant this to take its place.
     pub fn follows(&self, earlier: &RevisionId) -> bool {
         self.header.number > earlier.number && self.header.follows.contains(&mark(&earlier.hash))
+    }
+
+    /// Whether all that it follows are among `ids`.
+    pub fn follows_only(&self, ids: &[RevisionId]) -> bool {
+        let marks = HashSet::<_>::from_iter(ids.iter().map(|id| mark(&id.hash)));
+        self.header.follows.iter().all(|earlier| marks.contains(earlier))
     }
 
     /// Whether it is `other`, or follows it.

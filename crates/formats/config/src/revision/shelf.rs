@@ -1,6 +1,6 @@
 //! The revisions in a node's data folder.
 //!
-//! Each one that the node has run is a file, named for its number and hash. The one that it runs
+//! Each is a file, named for its number and hash. The newest is the one that the node runs. That
 //! is also unpacked into a folder, which is made again from that file at each start.
 
 use std::fs::{self, File};
@@ -13,7 +13,7 @@ use crate::Plant;
 
 const EXTENSION: &str = "zst";
 
-/// Every revision that one node has run.
+/// The revision that one node runs, and those before it.
 #[derive(Clone, Debug)]
 pub struct Shelf(PathBuf);
 

@@ -151,12 +151,10 @@ impl Peer {
                 }
                 PeerMessage::Plant(plant) => {
                     let differs = plant != setup.fingerprint;
-                    setup.has_heard_other.fetch_or(differs, Ordering::Relaxed);
+                    let is_news = self.plant.replace(plant) != Some(plant);
+                    setup.has_heard_other.fetch_or(differs || is_news, Ordering::Relaxed);
                     // Revisions reach the nodes one after another, and need nobody's attention.
-                    if self.plant.replace(plant) != Some(plant)
-                        && differs
-                        && setup.revision.is_none()
-                    {
+                    if is_news && differs && setup.revision.is_none() {
                         tracing::warn!(peer = %self.name, "the peer runs on a different plant file");
                     }
                 }

@@ -10,8 +10,6 @@ use super::{Listeners, Supervisor, editions, room_for_stations};
 use crate::setup::Setup;
 use crate::{Error, Options, revisions};
 
-const OFFERED_MAX: usize = 8;
-
 /// What the last rehearsal made, since reading a large plant twice would cost a third more.
 pub(super) struct Rehearsed {
     /// The result holds only while the node still has this setup, and so this roster.
@@ -88,9 +86,6 @@ fn take(
         return Ok(old);
     }
     new.check(old.keys.plant_id(), old.revision_id(), old.access.named())?;
-    node.offered.retain(|it| it.id() != new.id());
-    node.offered.truncate(OFFERED_MAX - 1);
-    node.offered.insert(0, new.clone());
     let fits =
         |it: &Rehearsed| Arc::ptr_eq(&it.from, &old) && it.to.revision_id() == Some(new.id());
     let new = match node.rehearsed.take().filter(|it| !is_rehearsal && fits(it)) {
@@ -114,7 +109,6 @@ fn take(
 fn change_over(node: &mut Supervisor, new: Setup) -> Result<Arc<Setup>, Error> {
     let (old, new) = (node.setup(), Arc::new(new));
     node.take_up(&new)?;
-    keep_skipped(node, &new);
     node.former_rules.retain(|rules| Arc::strong_count(rules) > 1);
     node.former_rules.push(old.rules.clone());
     editions::note_changes(node, &old.edition, &new.edition);
@@ -122,17 +116,4 @@ fn change_over(node: &mut Supervisor, new: Setup) -> Result<Arc<Setup>, Error> {
     let revision = new.revision_id().map(tracing::field::display);
     tracing::info!(cells, %plant, revision, "reloaded");
     Ok(new)
-}
-
-/// Keeps the revisions that the node couldn't run on its way to `setup`, since its chains name them.
-/// It can't keep them sooner, as it starts on the newest that it has.
-fn keep_skipped(node: &mut Supervisor, setup: &Setup) {
-    let (Some(revision), shelf) = (&setup.revision, Shelf::of(&node.options.data)) else { return };
-    for skipped in node.offered.extract_if(.., |it| revision.covers(&it.id())) {
-        if revision.follows(&skipped.id())
-            && let Err(error) = shelf.keep(&skipped)
-        {
-            tracing::warn!("can't keep revision {}: {error}", skipped.id());
-        }
-    }
 }

@@ -66,8 +66,6 @@ pub(crate) struct Supervisor {
     owed_notes: OwedNotes,
     /// This machine's own files, as of the last start or reload.
     given: Edition,
-    /// The last authentic revisions that the node was offered and hasn't run, newest first.
-    offered: Vec<Arc<qgate_config::revision::Revision>>,
     rehearsed: Option<changes::Rehearsed>,
     tags_seen: editions::TagsSeen,
     /// Those that an event loop may still have. Freeing them there would stall it.
@@ -169,7 +167,6 @@ impl Supervisor {
             move_error: None,
             releases,
             owed_notes,
-            offered: Vec::new(),
             rehearsed: None,
             tags_seen: None,
             former_rules: Vec::new(),

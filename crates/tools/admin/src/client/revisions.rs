@@ -29,7 +29,7 @@ impl Client {
         self.runtime.block_on(self.dialer.get_all(nodes, "/api/node/standing"))
     }
 
-    /// The revisions that `node` has run, oldest first.
+    /// The revisions that `node` keeps, oldest first.
     pub fn revisions(&self, node: &str) -> Result<Vec<Heading>, ClientError> {
         self.runtime.block_on(self.dialer.revisions(node))
     }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_config::revision::RevisionId;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::earlier_revisions;
 use super::monitor::call;
 use super::revisions::id_of;
 use super::shared::Shared;
@@ -27,6 +29,12 @@ struct Fetcher<'a> {
 
 /// Keeps the node as new as its peers, for as long as it is polled.
 pub(super) async fn keep_up(shared: &Shared) {
+    // A long history must not hold up a new revision, which may revoke something.
+    let (rounds, after_each) = watch::channel(None);
+    tokio::join!(make_rounds(shared, rounds), earlier_revisions::keep_copying(shared, after_each));
+}
+
+async fn make_rounds(shared: &Shared, rounds: watch::Sender<Option<Arc<Snapshot>>>) {
     let mut fetcher = Fetcher { shared, refused: HashMap::new() };
     let (mut next_round, mut gap) = (Instant::now(), LOOK_GAP);
     loop {
@@ -36,15 +44,17 @@ pub(super) async fn keep_up(shared: &Shared) {
         }
         if next_round <= Instant::now() {
             gap = ROUND_GAP_MAX.min(2 * gap);
-            fetcher.ask_peers().await;
+            if let Ok(own) = shared.monitor.snapshot().await {
+                fetcher.ask_peers(&own).await;
+                rounds.send_replace(Some(own));
+            }
             next_round = Instant::now() + gap;
         }
     }
 }
 
 impl Fetcher<'_> {
-    async fn ask_peers(&mut self) {
-        let Ok(own) = self.shared.monitor.snapshot().await else { return };
+    async fn ask_peers(&mut self, own: &Snapshot) {
         self.refused.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFE);
         let mut runs = own.revision.map_or(0, |id| id.number);
         for peer in own.peers.iter().filter(|peer| peer.plant_differs) {
@@ -56,7 +66,7 @@ impl Fetcher<'_> {
         let wanted = BTreeSet::from_iter(wanted.map(id_of));
         if own.revision.map_or(0, |id| id.number) == runs {
             for &id in &wanted {
-                self.consult(&own, id).await;
+                self.consult(own, id).await;
             }
         }
     }

@@ -6,6 +6,7 @@ mod audit;
 mod connections;
 mod console;
 mod counts;
+mod earlier_revisions;
 mod fetching;
 mod identity;
 mod listener;

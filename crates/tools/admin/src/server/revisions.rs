@@ -42,7 +42,7 @@ pub(super) async fn one(State(shared): Node, Path(name): Path<String>) -> Result
         let id = shelf.ids().map_err(failed)?.into_iter().find(|id| id.to_string() == name);
         id.map_or(Ok(None), |id| shelf.get(id)).map_err(failed)
     });
-    let missing = || Refusal(StatusCode::NOT_FOUND, "this node never ran that revision".into());
+    let missing = || Refusal(StatusCode::NOT_FOUND, "this node lacks that revision".into());
     Ok(found.await?.ok_or_else(missing)?.packed().to_vec())
 }
 
@@ -63,6 +63,6 @@ pub(super) fn id_of(RevisionRef { number, hash }: RevisionRef) -> RevisionId {
     RevisionId { number, hash: hash.0 }
 }
 
-fn failed(error: RevisionError) -> BackendError {
+pub(super) fn failed(error: RevisionError) -> BackendError {
     BackendError::Failed(error.to_string())
 }
