@@ -14,7 +14,7 @@ from ..modbus import Device, read, usual_answer
 from ..plant import CELL, DEVICE, FILE, NODES, Plant, cell, controller
 
 BUG = 1122
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 TAGS = "Name,Controller,Address,Type,Word order\ncount,oven,40,uint32,high first\n"
 WATCH = 'watch = ["holding 40-41"]'

@@ -19,6 +19,7 @@ mod old_values;
 mod outlines;
 mod past_names;
 mod past_tags;
+mod polls;
 mod proofs;
 mod pruning;
 mod receivers;

@@ -120,8 +120,12 @@ fn values_that_change_at_every_poll_get_few_records() {
         (0..3).for_each(|register| device.set_register(2 * register, value));
         station.ask(&POLL);
     }
-    eventually(|| (observed(&office).len() >= 3).then_some(()).ok_or("none is logged".into()));
-    assert!(observed(&office).len() as u64 <= 3 * (1 + start.elapsed().as_secs() / 10));
+    // One record has all three.
+    let is_whole = |it: &String| it.matches("in place of").count() == 3;
+    eventually(|| {
+        observed(&office).iter().any(is_whole).then_some(()).ok_or("none is logged".into())
+    });
+    assert!(observed(&office).len() as u64 <= 1 + start.elapsed().as_secs() / 10);
 
     // Each of these has a rest of its own, so only the cell's limit holds them back.
     for register in 5..125 {

@@ -1,4 +1,4 @@
-//! Whatever faults strike, the chain has an `observed` record only for a change at a panel.
+//! Whatever faults strike, a leader calls a value changed only if somebody changed it at a panel.
 
 use qgate_chain::Record;
 use qgate_modbus::Write;
@@ -11,8 +11,9 @@ fn count_logged(history: &History) -> Result<usize, String> {
     for entry in history.cells.iter().flat_map(|cell| cell.chain()) {
         let Ok(Record::Observed(it)) = Record::decode(&entry.body) else { continue };
         let controller = it.controller.strip_prefix("plc").unwrap().parse().unwrap();
-        for (register, &seen) in (it.address..).zip(it.seen) {
-            let change = (controller, register, u16::from_be_bytes(seen));
+        for place in it.changes().flatten() {
+            let change =
+                (controller, it.address + place as u16, u16::from_be_bytes(it.seen[place]));
             match unlogged.iter().position(|&it| it == change) {
                 Some(place) => _ = unlogged.swap_remove(place),
                 None if came_from_a_forgotten_stall(history, change) => {}

@@ -33,7 +33,9 @@ pub enum Kind {
 impl Kind {
     pub(super) fn includes(self, entry: &Entry) -> bool {
         let (record, end) = (entry.record(), &entry.resolution);
-        let Record::Write(write) = record else { return self.includes_event(&record) };
+        let Record::Write(write) = record else {
+            return self.includes_event(&entry.observed().map_or(record, Record::Observed));
+        };
         match self {
             Self::Writes => true,
             Self::Events | Self::Observed => false,
@@ -60,7 +62,7 @@ impl Kind {
                     matches!(self, Self::Writes | Self::Denied | Self::Dropped)
                 }
                 Record::Outcomes(_) => !matches!(self, Self::Denied | Self::Late | Self::Observed),
-                Record::Observed(_) => self == Self::Observed,
+                Record::Observed(it) => self == Self::Observed && it.expected != it.seen,
                 Record::Late { .. } | Record::MaybeLate { .. } => {
                     matches!(self, Self::Writes | Self::Late)
                 }

@@ -1,5 +1,6 @@
 //! The line that shows something which happened to a cell.
 
+use std::ops::Range;
 use std::{fmt, io};
 
 use qgate_chain::{
@@ -46,10 +47,11 @@ impl<'a> EventLine<'a> {
     pub(super) const COLUMNS: &'static str = "cell,index,time,event,node,details,hash";
 
     pub(super) fn new(entry: &'a Entry) -> Self {
-        let record = entry.record();
+        let record = entry.observed().map_or_else(|| entry.record(), Record::Observed);
         let (node, details) = describe(&record, &entry.amended);
         let (event, writes) = match record {
             Record::Note { topic, .. } => (topic.name(), Vec::new()),
+            Record::Observed(it) if it.expected == it.seen => ("polled", Vec::new()),
             Record::Outcomes(_) => ("amended", entry.amended.clone()),
             Record::Resend { of, .. } | Record::Late { of, .. } | Record::MaybeLate { of, .. } => {
                 (record.kind(), vec![of])
@@ -187,7 +189,15 @@ fn observed(it: &Observed<'_>) -> String {
     let table = if it.are_coils { "coil" } else { "holding" };
     let [seen, expected] = [it.seen, it.expected]
         .map(|all| Vec::from_iter(all.iter().copied().map(u16::from_be_bytes)));
-    format!("{controller} unit {unit} {table} {address} held {seen:?} in place of {expected:?}")
+    let change = |places: Range<usize>| {
+        let address = usize::from(*address) + places.start;
+        format!("{address} held {:?} in place of {:?}", &seen[places.clone()], &expected[places])
+    };
+    let values = match expected == seen {
+        true => format!("{address} held {seen:?}"),
+        false => Vec::from_iter(it.changes().map(change)).join(", and "),
+    };
+    format!("{controller} unit {unit} {table} {values}")
 }
 
 fn amendments(outcomes: Outcomes<'_>, amended: &[u64]) -> String {

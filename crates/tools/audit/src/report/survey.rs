@@ -1,11 +1,12 @@
 //! Reads a period's records once, checks their links, and gathers all that a report says.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use qgate_chain::{Outcome, Record, Releases, Topic, WallTime, Write};
+use qgate_chain::{Observed, Outcome, Record, Releases, Topic, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Flaw, SignedHead};
 use qgate_modbus::Span;
 use qgate_tags::Tags;
@@ -20,8 +21,8 @@ use crate::log::event_in_words;
 use crate::search::{Gap, Resolution, ends_old_values, holes_noted, releases_from};
 use crate::signers::SIGNATURES_WAIT;
 use crate::state::{
-    Bits, Calendar, Deed, Device, Ledger, Line, Moment, Point, PointId, Verdict, Wiring, author,
-    may_set_values,
+    Author, Bits, Calendar, Cause, Device, Ledger, Line, Moment, Point, PointId, Poll, Verdict,
+    Wiring, author, may_set_values,
 };
 
 /// So that a heartbeat can't crowd the setpoints out of the list.
@@ -78,8 +79,6 @@ struct Reader<'a, 'b> {
     aliases: HashMap<(usize, u8), Vec<(usize, u8)>>,
     /// The points that the last write has changed under its own controller and unit.
     listed: Vec<Point<'a>>,
-    /// The changes that one poll has shown, each with its record's index and time.
-    polled: Vec<(Target, u64, WallTime)>,
     /// The passed connections that are open, by the index of their record.
     passages: BTreeMap<u64, (WallTime, String)>,
     releases: Releases,
@@ -122,7 +121,6 @@ impl<'a> Survey<'a> {
             for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
                 let record = linked.record();
                 if let Record::Revision(_) = record {
-                    reader.end_poll();
                     (reader.tags, reader.reached) = (tags_at(linked.index), HashMap::default());
                     reader.wiring = inquiry.wiring_before(linked.index + 1);
                     reader.aliases.clear();
@@ -131,7 +129,6 @@ impl<'a> Survey<'a> {
             }
         }
 
-        reader.end_poll();
         reader.read_strays(calendar)?;
         let tags = reader.tags;
         let (mut survey, ledger) = reader.finish(chain);
@@ -200,7 +197,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             points.filter(|it| it.tag.is_some()).for_each(|it| _ = survey.track(device, it));
         }
         let (passages, releases) = (open.collect(), releases_from(chain, 0));
-        let (reached, aliases, listed, polled) = Default::default();
+        let (reached, aliases, listed) = Default::default();
         let (cell, sent_at) = (chain.cell(), period.times.start);
         Self {
             survey,
@@ -212,7 +209,6 @@ impl<'a, 'b> Reader<'a, 'b> {
             wiring,
             aliases,
             listed,
-            polled,
             passages,
             releases,
             sent_at,
@@ -220,20 +216,9 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     fn read(&mut self, index: u64, record: &Record<'_>, resolution: &Resolution) {
-        if !matches!(record, Record::Observed(it) if self.polled.iter().all(|to| to.2 == it.time)) {
-            self.end_poll();
-        }
         match *record {
             Record::Write(ref write) => return self.read_write(index, write, resolution),
-            Record::Observed(seen) => {
-                self.survey.observed += 1;
-                let (deed, place) = (Deed::seen(&seen), self.ledger.place_of(seen.controller));
-                let span = deed.effect().map(|it| it.0).expect("a poll shows some addresses");
-                let target = (place, seen.unit, span, false);
-                let index = self.begin_tracks(target);
-                self.polled.push((target, index, seen.time));
-                return self.ledger.apply(record);
-            }
+            Record::Observed(ref seen) => return self.read_poll(seen),
             Record::Opened(opened) if may_set_values(&opened) => {
                 let cause = format!("a connection was passed: {}", event_in_words(record));
                 self.passages.insert(index, (opened.time, cause));
@@ -334,11 +319,14 @@ impl<'a, 'b> Reader<'a, 'b> {
         }
     }
 
-    /// A value may lie in several records of one poll, and is whole only after the last.
-    fn end_poll(&mut self) {
-        for (target, index, time) in std::mem::take(&mut self.polled) {
-            self.follow(target, index, (time, Verdict::Done));
-        }
+    fn read_poll(&mut self, seen: &Observed<'_>) {
+        let expected = &self.ledger.expected_by(seen);
+        self.survey.observed += Observed { expected, ..*seen }.changes().count() as u64;
+        let place = self.ledger.place_of(seen.controller);
+        let target = (place, seen.unit, Poll::of(seen).span(), false);
+        let index = self.begin_tracks(target);
+        self.ledger.apply(&Record::Observed(*seen));
+        self.follow(target, index, (seen.time, Verdict::Done));
     }
 
     /// Makes the tracks at `target` before the ledger takes the next record, and gives its index.
@@ -452,22 +440,37 @@ impl<'a> Survey<'a> {
             return false;
         }
         let (words, mut cause, mut is_certain) = (&mut self.spare_words, None, false);
+        let mut rests_on_poll = false;
         words.clear();
         for (place, at) in addresses.enumerate() {
             let held = device.slot(at).and_then(|slot| slot.held.as_ref());
-            cause = cause.or(held.map(|it| &it.last).filter(|it| it.index == index));
+            let last = held.map(|it| &it.last).filter(|it| it.index == index);
+            cause = cause.into_iter().chain(last).max_by_key(|it: &&Rc<Cause>| it.rank());
             is_certain |= is_own && held.is_some_and(|it| it.since.index == index);
+            rests_on_poll |= held.is_some_and(|it| it.since.station().is_none());
             words.push(match is_own && !track.is_shared || span.contains(at.number) {
                 true => held.and_then(|it| own_bits(it.bits, mask)),
                 false => track.words.get(place).copied().flatten(),
             });
         }
+        if rests_on_poll && (Point { unit, ..point }).is_torn(device) {
+            words.fill(None);
+        }
+        // A torn value is whole again once its other registers are given, changed or not.
+        let was_unknown = track.words.iter().all(Option::is_none);
+        is_certain |= is_own && was_unknown;
         let Some(cause) = cause.filter(|_| is_certain || !is_own || track.is_shared) else {
             return false;
         };
-        if *words == track.words {
+        if *words == track.words && !(was_unknown && cause.author == Author::Stranger) {
             // Unless another bit of its register changed, the write ended a doubt.
             track.has_doubt |= is_certain && mask == u32::MAX;
+            return false;
+        } else if was_unknown && cause.author == Author::Unknown {
+            // The first sight of a value is no change of it.
+            std::mem::swap(words, &mut track.words);
+            (track.point, track.has_doubt) = (point, true);
+            track.plot(step);
             return false;
         }
         // A change gets no second row unless that gives it a name.
@@ -477,14 +480,16 @@ impl<'a> Survey<'a> {
         let old = is_listed.then(|| track.reading()).flatten().map(|it| track.point.words(&it));
         std::mem::swap(words, &mut track.words);
         (track.point, track.is_shared) = (point, track.is_shared || !is_own);
-        track.has_doubt |= !is_certain || cause.station.is_none();
+        track.has_doubt |= !is_certain || cause.station().is_none();
         track.possible += u64::from(!is_certain);
-        track.count_change(step);
+        track.changes += 1;
+        track.plot(step);
         self.unlisted += u64::from(!has_row && !is_listed);
         if is_listed {
             track.listed += 1;
             self.changes[usize::from(point.tag.is_none())].push(|| {
-                let new = track.reading().map_or("partly written".into(), |it| point.words(&it));
+                let part = if cause.station().is_some() { "partly written" } else { "partly seen" };
+                let new = track.reading().map_or(part.into(), |it| point.words(&it));
                 let mut by = author(cause);
                 if !is_own {
                     by += &format!(", if unit {unit} of {} is this device", device.name);
@@ -510,7 +515,7 @@ impl<'a> Survey<'a> {
 
 /// A point's own bits of what each of its addresses holds.
 fn words_of(device: &Device, point: Point<'_>) -> impl Iterator<Item = Option<Bits>> {
-    let mask = point.mask();
+    let mask = if point.is_torn(device) { 0 } else { point.mask() };
     point.addresses().map(move |at| own_bits(device.slot(at)?.held.as_ref()?.bits, mask))
 }
 

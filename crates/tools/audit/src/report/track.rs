@@ -66,9 +66,8 @@ impl<'a> Track<'a> {
         self.point.read(|address| self.bits_at(address))
     }
 
-    /// Counts a change to its present words, in the step `at`.
-    pub(super) fn count_change(&mut self, at: u16) {
-        self.changes += 1;
+    /// Draws its present words, from the step `at` on.
+    pub(super) fn plot(&mut self, at: u16) {
         let Some(number) = self.note_extremes() else { return };
         // The nodes' clocks differ a little, and a line never runs backwards.
         match self.steps.last_mut().filter(|step| step.at >= at) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qgate_chain::{Answer, Outcome, Record, WallTime, Write};
+use qgate_chain::{Answer, Observed, Outcome, Record, WallTime, Write};
 use qgate_history::Linked;
 use qgate_modbus::{Exception, is_usual_answer};
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -57,6 +57,9 @@ pub struct Entry {
     pub old_values: Option<Vec<Option<u32>>>,
     /// In a record of outcomes, the writes that had been in doubt.
     pub amended: Vec<u64>,
+    /// In a poll's record, what earlier records say that it should have shown, if it doesn't say so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) expected: Option<Arc<Vec<[u8; 2]>>>,
 }
 
 /// What later records say about a write.
@@ -213,6 +216,7 @@ impl Entry {
             retry_of: None,
             old_values: None,
             amended: Vec::new(),
+            expected: None,
         }
     }
 
@@ -224,6 +228,13 @@ impl Entry {
     /// The station's command, if the record is one.
     pub fn write(&self) -> Option<Write<'_>> {
         if let Record::Write(write) = self.record() { Some(write) } else { None }
+    }
+
+    /// What a poll showed and should have shown, if the record is of one.
+    pub(crate) fn observed(&self) -> Option<Observed<'_>> {
+        let Record::Observed(seen) = self.record() else { return None };
+        let judged = self.expected.as_deref().filter(|it| it.len() == seen.seen.len());
+        Some(Observed { expected: judged.map_or(seen.expected, Vec::as_slice), ..seen })
     }
 
     /// The hashed bytes.

@@ -171,6 +171,7 @@ impl Pages {
             retries::label(&self.resolver, &run, &mut entries)?;
         }
         if kinds.has_events() {
+            crate::state::judge_polls(&self.resolver.chain, &mut entries)?;
             let mut amendments = self.resolver.amendments(&self.cell, &run)?;
             amendments.retain(|entry| {
                 let is_in_time = |times| may_be_logged_in(&run, entry.index, times);

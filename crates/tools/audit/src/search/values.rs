@@ -234,10 +234,10 @@ fn mask_of(part: Span) -> u64 {
 /// Whether the writes before a record say nothing of what any address holds after it.
 pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
     hole_in(record).is_some()
+        || matches!(record, Record::Observed(it) if it.may_have_changes())
         || matches!(
             record,
             Record::Late { overtaken: true, .. }
-                | Record::Observed(_)
                 | Record::Layout { names: Names::Changed | Names::Unknown, .. }
         )
 }

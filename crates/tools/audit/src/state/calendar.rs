@@ -65,15 +65,7 @@ impl Calendar {
 
     /// The fold of the first `len` records, each of whose links since the last outline is checked.
     pub(crate) fn ledger_before(&self, len: u64) -> Result<Ledger, Error> {
-        let chain = self.chain();
-        if len < chain.range().start {
-            return Err(chain.archived());
-        }
-        let mut ledger = chain.ledger_within(len);
-        for run in chain.walk(ledger.len..len) {
-            run?.iter().take_while(|it| it.index < len).for_each(|it| ledger.apply(&it.record()));
-        }
-        Ok(ledger)
+        Ledger::before(self.chain(), len, None)
     }
 
     /// Gives a ledger all that the later records say of its writes.

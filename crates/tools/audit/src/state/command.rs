@@ -6,6 +6,7 @@ use qgate_chain::{Observed, Outcome};
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
 
+use super::device::Address;
 use super::doubt::Doubt;
 use super::slot::{Bits, Cause};
 use crate::search::Resolution;
@@ -23,8 +24,18 @@ pub(crate) struct Command {
 pub(crate) enum Deed {
     /// A station's PDU, and what became of it.
     Write(Vec<u8>, Option<Outcome>),
-    /// A poll showed these values.
-    Seen { are_coils: bool, start: u16, values: Vec<u16> },
+    Seen(Box<Poll>),
+}
+
+/// What an [`Observed`] record says of its addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Poll {
+    are_coils: bool,
+    start: u16,
+    pub(super) seen: Vec<u16>,
+    pub(super) expected: Vec<u16>,
+    /// Its leader didn't know what the chain gives.
+    pub(super) is_first: bool,
 }
 
 /// What a command did to its addresses.
@@ -49,13 +60,30 @@ impl Verdict {
     }
 }
 
+impl Poll {
+    pub(crate) fn of(it: &Observed<'_>) -> Self {
+        let [seen, expected] = [it.seen, it.expected]
+            .map(|all| Vec::from_iter(all.iter().copied().map(u16::from_be_bytes)));
+        let is_first = it.since == Observed::NEVER;
+        Self { are_coils: it.are_coils, start: it.address, seen, expected, is_first }
+    }
+
+    pub(crate) fn span(&self) -> Span {
+        let table = if self.are_coils { Table::Coils } else { Table::HoldingRegisters };
+        Span::new(table, self.start, self.seen.len() as u16)
+    }
+
+    /// What it showed at each address.
+    pub(super) fn values(&self, unit: u8) -> impl Iterator<Item = (Address, u16)> {
+        let Span { table, start, last } = self.span();
+        let addresses = (start..=last).map(move |number| Address { unit, table, number });
+        addresses.zip(self.seen.iter().copied())
+    }
+}
+
 impl Deed {
-    pub(crate) fn seen(&Observed { are_coils, address: start, seen, .. }: &Observed<'_>) -> Self {
-        Self::Seen {
-            are_coils,
-            start,
-            values: seen.iter().copied().map(u16::from_be_bytes).collect(),
-        }
+    pub(crate) fn seen(seen: &Observed<'_>) -> Self {
+        Self::Seen(Poll::of(seen).into())
     }
 
     pub(crate) fn is_pending(&self) -> bool {
@@ -74,10 +102,7 @@ impl Deed {
                 let write = qgate_modbus::Write::decode(pdu)?;
                 (write.span, Some(write), &[][..])
             }
-            Self::Seen { are_coils, start, ref values } => {
-                let table = if are_coils { Table::Coils } else { Table::HoldingRegisters };
-                (Span::new(table, start, values.len() as u16), None, &values[..])
-            }
+            Self::Seen(ref poll) => (poll.span(), None, &poll.seen[..]),
         };
         let bits_at = move |address| match write {
             None => seen.get(usize::from(address - span.start)).map(|&it| Bits::whole(it.into())),

@@ -45,8 +45,8 @@ impl Doubt {
             Self::Lost => "records were lost",
             Self::Renamed => "the controller's name may have meant another device",
             Self::Passed => "a passed connection reached the controller",
-            Self::Changing => "a later poll showed a value that no write put there",
-            Self::Partial => "only some of its registers were written",
+            Self::Changing => "a later poll showed another value",
+            Self::Partial => "only some of its registers were written or polled",
         }
     }
 }

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::command::{Command, Deed, Verdict};
 use super::device::{Break, Device};
 use super::doubt::Doubt;
-use super::slot::{Cause, Rival, Station};
+use super::slot::{Author, Cause, Rival, Station};
+use crate::chain::Chain;
+use crate::error::Error;
 use crate::outline::CHAPTER_RECORDS;
 
 /// More writes than a cell can have under way. Beyond this, the oldest counts as in doubt.
@@ -49,6 +51,23 @@ struct Stations(foldhash::HashMap<SocketAddr, Rc<Station>>);
 impl Ledger {
     pub(crate) fn starting_at(index: u64) -> Self {
         Self { known_from: index, len: index, ..Self::default() }
+    }
+
+    /// The fold of a chain's first `len` records. It goes on from an `earlier` one if that saves work.
+    pub(super) fn before(chain: &Chain, len: u64, earlier: Option<Self>) -> Result<Self, Error> {
+        if len < chain.range().start {
+            return Err(chain.archived());
+        }
+        let stored = chain.ledger_within(len);
+        let mut ledger =
+            earlier.filter(|it| (stored.len..=len).contains(&it.len)).unwrap_or(stored);
+        let missing = ledger.len..len;
+        for run in chain.walk(missing.clone()) {
+            let run = run?;
+            let records = run.iter().filter(|it| missing.contains(&it.index));
+            records.for_each(|it| ledger.apply(&it.record()));
+        }
+        Ok(ledger)
     }
 
     /// How many addresses it has made room for.
@@ -125,16 +144,18 @@ impl Ledger {
 
     fn add_write(&mut self, write: &Write<'_>) {
         let is_wide = qgate_modbus::Write::decode(write.pdu).is_some_and(|it| it.is_wide());
-        let (station, transit_us) = (Some(self.stations.of(write)), self.deadline_us.unwrap_or(0));
+        let (author, transit_us) =
+            (Author::Station(self.stations.of(write)), self.deadline_us.unwrap_or(0));
         let cause =
-            Rc::new(Cause { index: self.len, time: write.time, transit_us, station, is_wide });
+            Rc::new(Cause { index: self.len, time: write.time, transit_us, author, is_wide });
         let (controller, deed) =
             (self.place_of(write.controller), Deed::Write(write.pdu.into(), None));
         self.waiting.push_back(Command { cause, controller, unit: write.unit, deed });
     }
 
     fn add_seen(&mut self, seen @ &Observed { time, unit, .. }: &Observed<'_>) {
-        let cause = Cause { index: self.len, time, transit_us: 0, station: None, is_wide: false };
+        let cause =
+            Cause { index: self.len, time, transit_us: 0, author: Author::Unknown, is_wide: false };
         let (controller, deed) = (self.place_of(seen.controller), Deed::seen(seen));
         self.waiting.push_back(Command { cause: cause.into(), controller, unit, deed });
     }
@@ -225,10 +246,22 @@ impl Ledger {
         }
     }
 
+    /// If a command is a poll, the cause of the changes that nothing explains, and their addresses.
+    fn stranger_in(&self, command: &Command) -> Option<(Rc<Cause>, BTreeSet<u16>)> {
+        let Command { cause, controller, unit, deed: Deed::Seen(poll) } = command else {
+            return None;
+        };
+        let all = poll.values(*unit).zip(self.expected(*controller, *unit, poll));
+        let changed =
+            all.filter_map(|((at, seen), expected)| (seen != expected).then_some(at.number));
+        Some((Rc::new(Cause { author: Author::Stranger, ..**cause }), changed.collect()))
+    }
+
     /// An amendment counts only at the addresses that no later write has settled.
     fn take_in(&mut self, command: Command, is_amendment: bool) {
         let (Command { cause, controller, unit, deed }, verdict) =
             (&command, command.deed.verdict());
+        let stranger = self.stranger_in(&command);
         // A forged outline may name any place.
         let Some(device) = self.devices.get_mut(*controller) else { return };
         let (has_run, effect) = (verdict != Verdict::Nothing, deed.effect());
@@ -244,7 +277,8 @@ impl Ledger {
                     (Verdict::Done, Some(bits)) => {
                         let is_stale =
                             slot.held.as_ref().is_some_and(|it| it.basis().index < stale_before);
-                        slot.confirm(cause, bits, is_stale);
+                        let stranger = stranger.as_ref().filter(|it| it.1.contains(&address));
+                        slot.confirm(stranger.map_or(cause, |it| &it.0), bits, is_stale);
                     }
                     (Verdict::Done, None) => slot.add_rival(rival(Doubt::UnknownEffect, None)),
                     (Verdict::Perhaps(Doubt::OddAnswer), _) => {

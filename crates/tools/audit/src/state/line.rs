@@ -12,7 +12,7 @@ use super::device::Device;
 use super::doubt::Doubt;
 use super::moment::{Moment, Reason};
 use super::point::{Point, PointId};
-use super::slot::{Cause, Station};
+use super::slot::{Author, Cause};
 use super::wiring::Wiring;
 use crate::log::{Utc, csv_row, printable, spreadsheet_text};
 
@@ -73,12 +73,12 @@ impl Line {
         );
         let held = || found.iter().filter_map(|it| it.as_ref()?.held);
         let reading = point.read(|at| Some(found[usize::from(at - point.span.start)]?.held?.0));
-        let since = held().map(|it| it.1).max_by_key(|it| it.index);
+        let reading = reading.filter(|_| !point.is_torn(device));
+        let since = held().map(|it| it.1).max_by_key(|it| it.rank());
         let last = held().map(|it| it.2).max_by_key(|it| it.index);
         let reason = found.iter().find_map(|it| it.as_ref()?.reason);
         let reason = reason.or(reading.is_none().then_some(Reason(Doubt::Partial, None)));
-        let (station, record) =
-            (since.and_then(|it| it.station.as_deref()), reason.and_then(|it| it.1));
+        let (station, record) = (since.and_then(Cause::station), reason.and_then(|it| it.1));
         let text = |text: &String| Some(text.clone()).filter(|text| !text.is_empty());
         let certain = reading.as_ref().filter(|_| reason.is_none());
         Self {
@@ -98,7 +98,7 @@ impl Line {
             station: station.map(|it| it.address),
             station_name: station.and_then(|it| text(&it.name)),
             certificate: station.and_then(|it| text(&it.certificate)),
-            observed: since.is_some_and(|it| it.station.is_none()).then_some(true),
+            observed: since.is_some_and(|it| it.author == Author::Stranger).then_some(true),
             by: since.map(author),
             last_time: last.map(|it| Utc(it.time).to_string()),
             last_index: last.map(|it| it.index),
@@ -183,8 +183,11 @@ impl Line {
 
 /// Who is behind a value, for people.
 pub(crate) fn author(cause: &Cause) -> String {
-    let words = |it: &Station| station_in_words(&it.certificate, &it.name, it.address);
-    cause.station.as_deref().map_or("not through the gate".into(), words)
+    match &cause.author {
+        Author::Station(it) => station_in_words(&it.certificate, &it.name, it.address),
+        Author::Stranger => "not through the gate".into(),
+        Author::Unknown => "seen in a poll".into(),
+    }
 }
 
 pub(crate) fn station_in_words(certificate: &str, name: &str, address: SocketAddr) -> String {

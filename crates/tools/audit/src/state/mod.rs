@@ -11,13 +11,14 @@ mod ledger;
 mod line;
 mod moment;
 mod point;
+mod polls;
 mod slot;
 mod wiring;
 
 use std::io::{self, Read, Write};
 
 pub(crate) use calendar::Calendar;
-pub(crate) use command::{Deed, Verdict};
+pub(crate) use command::{Deed, Poll, Verdict};
 pub(crate) use device::Device;
 pub use doubt::Doubt;
 use jiff::Timestamp;
@@ -25,13 +26,14 @@ pub(crate) use ledger::Ledger;
 pub(crate) use line::{Line, author, station_in_words};
 pub(crate) use moment::Moment;
 pub(crate) use point::{Point, PointId};
+pub(crate) use polls::judge_polls;
 use qgate_chain::WallTime;
 pub(crate) use qgate_chain::may_set_values;
 use qgate_config::Plant;
 use qgate_history::BLOCK_RECORDS;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-pub(crate) use slot::Bits;
+pub(crate) use slot::{Author, Bits, Cause};
 pub(crate) use wiring::Wiring;
 
 use crate::error::{Error, unknown_name};

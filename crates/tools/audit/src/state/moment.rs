@@ -1,16 +1,17 @@
 //! A cell's values at one moment, with all that later records say of that moment.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use qgate_chain::{Record, Releases, WallTime};
-use qgate_history::{BLOCK_RECORDS, SEGMENT_RECORDS};
-use qgate_modbus::{Span, may_be_one_unit};
+use qgate_chain::{Releases, WallTime};
+use qgate_history::SEGMENT_RECORDS;
+use qgate_modbus::may_be_one_unit;
 
 use super::calendar::Calendar;
-use super::command::Deed;
 use super::device::{Address, Device};
 use super::doubt::Doubt;
 use super::ledger::Ledger;
+use super::polls::{Place, changing};
 use super::slot::{Bits, Cause, Slot};
 use super::wiring::Wiring;
 use crate::chain::Chain;
@@ -33,7 +34,7 @@ pub(crate) struct Moment {
     hole: Option<Doubt>,
     releases: Releases,
     /// The addresses that a later poll found changed, perhaps by then.
-    changing: Vec<(String, u8, Span, Reason)>,
+    changing: BTreeMap<Place, Reason>,
 }
 
 /// What is known of one address.
@@ -86,7 +87,7 @@ impl Moment {
         let holes = holes_noted(chain, time..WallTime(time.0.saturating_add(1)), &chain.range());
         let hole =
             holes.first().map(|&it| if it == Gap::Lost { Doubt::Lost } else { Doubt::Released });
-        let (releases, changing) = (releases_from(chain, 0), changing(chain, ledger.len, time)?);
+        let (releases, changing) = (releases_from(chain, 0), changing(chain, &ledger, time)?);
         Ok(Self { time, is_timed: false, sure_len: ledger.len, hole, releases, changing, ledger })
     }
 
@@ -140,11 +141,11 @@ impl Moment {
         let last_break = breaks.max_by_key(|it| it.index);
         let passage = on_host().filter_map(|it| it.passages.first_key_value()).min();
         let passage = passage.map(|(&index, &time)| (index, time));
-        let is_seen = |(controller, unit, span, _): &&(String, u8, Span, Reason)| {
-            *controller == device.name
-                && may_be_one_unit(*unit, at.unit)
-                && span.overlaps(&Span::new(at.table, at.number, 1))
-        };
+        let changing = self.changing.iter().find(|((place, other), _)| {
+            Address { unit: at.unit, ..*other } == at
+                && may_be_one_unit(other.unit, at.unit)
+                && devices[*place].name == device.name
+        });
         // A release needs no quorum, so its note may come any time later.
         let was_released = self.releases.overlap(basis.time, self.time, self.ledger.len);
         let reasons = [
@@ -157,7 +158,7 @@ impl Moment {
             rival.map(|it| of(it.doubt, &it.cause)),
             self.may_precede(since).then(|| of(Doubt::UnderWay, since)),
             alias,
-            self.changing.iter().find(is_seen).map(|it| it.3),
+            changing.map(|it| *it.1),
             (held.bits.mask & mask != mask).then(|| of(Doubt::Masked, &held.last)),
         ];
         let reason = reasons.into_iter().flatten().next();
@@ -171,28 +172,4 @@ fn deeds(slot: &Slot) -> impl Iterator<Item = (&Cause, Option<Bits>)> {
     let held =
         slot.held.iter().map(|it| (&*it.last, Some(it.bits).filter(|it| it.mask == u32::MAX)));
     held.chain(slot.rivals.iter().map(|it| (&*it.cause, it.bits)))
-}
-
-/// What polls from record `from` on showed to have changed, perhaps by `time`.
-fn changing(
-    chain: &Chain,
-    from: u64,
-    time: WallTime,
-) -> Result<Vec<(String, u8, Span, Reason)>, Error> {
-    let mut found = Vec::new();
-    for (run, contents) in chain.runs_with_contents(from..u64::MAX) {
-        if contents.is_some_and(|it| it.observed_since.is_none_or(|since| since > time)) {
-            continue;
-        }
-        chain.skim(run.max(from)..run + BLOCK_RECORDS, |index, record| {
-            if let Record::Observed(it) = record
-                && it.since <= time
-                && let Some((span, _)) = Deed::seen(it).effect()
-            {
-                let reason = Reason(Doubt::Changing, Some((index, it.time)));
-                found.push((it.controller.to_owned(), it.unit, span, reason));
-            }
-        })?;
-    }
-    Ok(found)
 }

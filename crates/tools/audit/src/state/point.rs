@@ -85,6 +85,15 @@ impl<'a> Point<'a> {
         (start..=last).map(move |number| Address { unit, table, number })
     }
 
+    /// Whether a poll found some of its registers changed, and nothing has shown the others since.
+    /// Those may have changed too, so the registers make no value together.
+    pub(crate) fn is_torn(&self, device: &Device) -> bool {
+        let held = || self.addresses().filter_map(|at| device.slot(at)?.held.as_ref());
+        let polls = held().filter(|it| it.since.station().is_none()).map(|it| it.since.index);
+        self.span.count() > 1
+            && polls.max().is_some_and(|poll| held().any(|it| it.basis().index < poll))
+    }
+
     /// Its value, if `bits_at` has all that it takes.
     pub(crate) fn read(&self, bits_at: impl Fn(u16) -> Option<Bits>) -> Option<Reading> {
         let word_at = |address| bits_at(address)?.word(self.mask());

@@ -19,10 +19,18 @@ pub(crate) struct Cause {
     pub(crate) time: WallTime,
     /// It had reached its controller this many microseconds after its time.
     pub(crate) transit_us: u32,
-    /// It has none if a poll showed the value.
-    pub(crate) station: Option<Rc<Station>>,
+    pub(crate) author: Author,
     /// Its registers have 32 bits.
     pub(crate) is_wide: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Author {
+    /// A poll showed a change that nothing in the log explains.
+    Stranger,
+    Station(Rc<Station>),
+    /// A poll showed the value, which contradicts nothing in the log.
+    Unknown,
 }
 
 /// Where a write came from.
@@ -52,7 +60,7 @@ pub(crate) struct Slot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Held {
     pub(crate) bits: Bits,
-    /// The first of the last writes that all left this value,
+    /// The first of the last writes and polls that all left this value,
     pub(crate) since: Rc<Cause>,
     /// and the last of them.
     pub(crate) last: Rc<Cause>,
@@ -70,6 +78,15 @@ pub(crate) struct Rival {
 }
 
 impl Cause {
+    pub(crate) fn station(&self) -> Option<&Station> {
+        if let Author::Station(station) = &self.author { Some(station) } else { None }
+    }
+
+    /// The highest among those of a value's registers stands for the value.
+    pub(crate) fn rank(&self) -> (u64, bool) {
+        (self.index, matches!(self.author, Author::Stranger))
+    }
+
     pub(crate) fn arrived_by(&self) -> WallTime {
         WallTime(self.time.0.saturating_add(self.transit_us.into()))
     }

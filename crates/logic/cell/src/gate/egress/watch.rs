@@ -1,34 +1,35 @@
-//! Logs the changes that polls show at the addresses in `watch`, and that no write explains.
+//! Logs what polls show at the addresses in `watch`, where that isn't what the chain gives.
 //!
-//! Every node folds the committed chain into the value that each such address should hold. The leader
-//! judges each poll's answer by one rule: **a value is logged if it isn't that one, and nothing in
-//! the log can have put it there.** Where the chain gives no value, the first poll does.
+//! Every node folds the committed chain into the value that each such address should hold, and
+//! **knows no value but from the chain**. So the leader logs whatever else a poll shows. It calls that
+//! a change if it had expected another value, and nothing in the log can have put this one there.
 //!
-//! A value may span several registers, so the changes in one answer are logged all or not at all.
+//! A value may span several registers, so a record also has the watched neighbours in that answer.
 //!
 //! The leader appends the record itself and offers it to no other. So it commits only if no other
 //! leader has written meanwhile.
+
+mod run;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{
-    BODY_BYTES_MAX, Names, Observed, Opened, Outcome, Record, Topic, WallTime, may_set_values,
-};
+use qgate_chain::{Names, Observed, Opened, Outcome, Record, Topic, WallTime, may_set_values};
 use qgate_consensus::{Consensus, Instant, Log, Now};
 use qgate_controller::Poll;
 use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
 use qgate_types::Pdu;
+use run::{Run, Sighting};
 
 use super::Controllers;
 use crate::config::ControllerConfig;
 use crate::gate::Gate;
 use crate::host::Host;
 
-/// A logged address sets off no other record for this time.
+/// After a change of an address, the next one sets off no record for this time.
 const REST: Duration = Duration::from_secs(10);
-/// A cell logs one change in this time, after a burst.
+/// A cell logs one record with changes in this time, and one without, after a burst of each.
 const RECORD_GAP: Duration = Duration::from_millis(200);
 const BURST: u32 = 64;
 /// A write that wasn't confirmed may run for this long after it has left the network.
@@ -37,10 +38,6 @@ const DOUBT: Duration = Duration::from_secs(60);
 const DOUBTS_MAX: usize = 64;
 /// The unit ids that are followed at one address.
 const UNITS_MAX: usize = 32;
-/// The registers of one number lie no further apart.
-const NUMBER_REACH: u16 = 3;
-/// The addresses in one record. Each takes four bytes, and one poll can show 2,000 coils.
-const RUN_MAX: usize = BODY_BYTES_MAX / 8;
 
 /// The watches on one cell's controllers.
 #[derive(Default)]
@@ -48,8 +45,9 @@ pub(crate) struct Watches {
     all: Vec<Watch>,
     /// How many records have been folded in.
     len: u64,
-    /// When the records so far would have been logged without a burst.
-    paced_at: Instant,
+    /// When the records so far would have been logged without a burst: those without changes, which
+    /// must not crowd out the others, and those with.
+    paced_at: [Instant; 2],
 }
 
 struct Watch {
@@ -82,12 +80,14 @@ struct Address {
 struct Held {
     unit: u8,
     value: Option<u16>,
-    /// It was last known to hold that then.
+    /// It was last known to hold what the chain gives then.
     known_at: WallTime,
     /// What another unit has got since. Many devices ignore the id.
     rival: Option<u16>,
     /// The value that this leader has logged, until that record is folded in.
     logged: Option<u16>,
+    /// Its neighbour's record had to leave it out, and readers join only what one poll showed.
+    is_owed: bool,
     rests_until: Instant,
 }
 
@@ -99,14 +99,6 @@ struct Command {
     span: Option<Span>,
     /// This is empty if it may leave any values there.
     pdu: Pdu,
-}
-
-/// Neighbouring addresses that have changed.
-struct Change {
-    span: Span,
-    since: WallTime,
-    expected: Vec<[u8; 2]>,
-    seen: Vec<[u8; 2]>,
 }
 
 impl Gate {
@@ -122,44 +114,32 @@ impl Gate {
         let Some(watch) = all.iter_mut().find(|it| it.slot == slot) else { return false };
         let (controller, log) = (&self.egress.controllers[slot], consensus.log());
         let Some(sent_at) = controller.sent_at(poll) else { return false };
+        // After a restart, a controller also counts a sealed write whose answer was applied later.
+        let has_unanswered_write = controller.has_unanswered_write()
+            && log.applied().unread().any(|it| it.is_for(&watch.config.name));
         if !consensus.is_open_in(consensus.term())
             || consensus.must_note_loss()
             // A write that is earlier in the chain could still undo what the record says.
             || controller.is_held()
-            || watch.is_blind(now.instant, log, controller.has_unanswered_write())
+            || watch.is_blind(now.instant, log, has_unanswered_write)
         {
             return false;
         }
-        let (changes, len_before) = (watch.compare(now, sent_at, poll, answer), log.len());
-        let is_spent = |paced_at: Instant| paced_at >= now.instant + RECORD_GAP * BURST;
-        if is_spent(*paced_at)
-            || self.ingress.relay.has_outgoing()
-            || changes.iter().any(|it| watch.may_be_explained(log, *len..len_before, it.span))
-        {
+        let len_before = log.len();
+        let unfolded = (*len..len_before).filter_map(|index| log.get(index)).map(|it| it.record());
+        let sightings = watch.compare(now, sent_at, (poll, answer), unfolded);
+        if self.ingress.relay.has_outgoing() {
             return false;
         }
-        for Change { span, since, expected, seen } in changes {
-            // A coil is a whole value, and one poll can show a thousand changes of them.
-            if span.table == Table::Coils && is_spent(*paced_at) {
-                break;
+        for run in Run::all(&sightings) {
+            let paced_at = &mut paced_at[usize::from(run.has_changes())];
+            if *paced_at >= now.instant + RECORD_GAP * BURST {
+                continue;
             }
             *paced_at = now.instant.max(*paced_at) + RECORD_GAP;
-            let held = watch.within(Some(span)).iter_mut().filter_map(|it| it.under(poll.unit));
-            for (held, &seen) in held.zip(&seen) {
-                (held.logged, held.rests_until) =
-                    (Some(u16::from_be_bytes(seen)), now.instant + REST);
-            }
-            let record = Record::Observed(Observed {
-                origin: host.origin(self.ingress.relay.take_sequence()),
-                time: now.wall,
-                since: since.min(now.wall),
-                controller: &watch.config.name,
-                unit: poll.unit,
-                are_coils: span.table == Table::Coils,
-                address: span.start,
-                expected: &expected,
-                seen: &seen,
-            });
+            watch.note_logged(now.instant, poll, &run);
+            let origin = host.origin(self.ingress.relay.take_sequence());
+            let record = run.record(origin, now.wall, (&watch.config.name, poll.unit));
             consensus.propose_record(host, &record);
         }
         consensus.log().len() > len_before
@@ -224,7 +204,7 @@ impl Watch {
             self.doubt(now, command);
         }
         if from > 0 {
-            self.forget(now);
+            self.lose_track(now);
         }
     }
 
@@ -247,9 +227,7 @@ impl Watch {
             Record::Outcomes(list) => list.for_each(|(of, outcome)| self.settle(now, of, outcome)),
             Record::Observed(it) if it.controller == self.config.name => {
                 for address in self.within(Some(span_of(&it))) {
-                    let seen = u16::from_be_bytes(it.seen[usize::from(address.at.1 - it.address)]);
-                    address.set(it.unit, Some(seen), it.time);
-                    address.under(it.unit).into_iter().for_each(|it| it.rests_until = now + REST);
+                    address.take_seen(&it);
                 }
             }
             // What the last leader logged has been folded in by now, or is lost.
@@ -260,9 +238,8 @@ impl Watch {
             Record::Opened(it) if self.is_reached_by(&it) => {
                 self.passages.insert(index);
             }
-            Record::Closed(it) if self.passages.remove(&it.of) || self.has_missed(it.of) => {
-                self.forget(now)
-            }
+            Record::Closed(it) if self.passages.remove(&it.of) => self.forget(now),
+            Record::Closed(it) if self.has_missed(it.of) => self.lose_track(now),
             Record::Note { topic: Topic::LossAccepted, .. } => self.doubt(now, Command::default()),
             Record::Layout { names: Names::Changed, .. } => self.begin(now, index),
             _ => {}
@@ -273,7 +250,7 @@ impl Watch {
         let Some(command) = self.open.remove(&index) else {
             // A write that it has missed may have run after the first polls.
             if self.has_missed(index) && !matches!(outcome, Outcome::Dropped(_)) {
-                self.forget(now);
+                self.lose_track(now);
             }
             return;
         };
@@ -343,6 +320,13 @@ impl Watch {
         }
     }
 
+    /// The chain may give values that it has missed, so readers must judge the next polls.
+    fn lose_track(&mut self, now: Instant) {
+        self.forget(now);
+        let all = self.addresses.iter_mut().flat_map(|it| &mut it.units);
+        all.for_each(|it| it.known_at = Observed::NEVER);
+    }
+
     /// Whether a passed connection, or a write that it has missed, may change anything just now.
     fn is_blind(&self, now: Instant, log: &Log, has_unanswered_write: bool) -> bool {
         let Some((from, began_at)) = self.known_from else { return true };
@@ -353,83 +337,104 @@ impl Watch {
             || from > 0 && has_unanswered_write && now < began_at + self.config.transit_max + DOUBT
     }
 
-    /// Takes in a poll's values, and gives those that the folded records don't explain.
-    fn compare(&mut self, now: Now, sent_at: Instant, poll: &Poll, answer: &[u8]) -> Vec<Change> {
-        let (mut changes, mut is_due) = (Vec::<Change>::new(), false);
+    /// What a poll shows at the addresses that no write is changing. It's empty if nothing is new.
+    fn compare<'a>(
+        &mut self,
+        now: Now,
+        sent_at: Instant,
+        (poll, answer): (&Poll, &[u8]),
+        unfolded: impl Iterator<Item = Record<'a>>,
+    ) -> Vec<Sighting> {
         let is_whole = reply_length(&poll.pdu) == Some(answer.len()) && answer[0] == poll.pdu[0];
-        let Some(read) = Span::read_by(&poll.pdu).filter(|_| is_whole) else { return changes };
+        let Some(read) = Span::read_by(&poll.pdu).filter(|_| is_whole) else { return Vec::new() };
         self.end_doubts(now.instant);
-        let (places, polled_at) = (self.places(Some(read)), now.back_at(sent_at).wall);
-        // Those that differ from what the chain says or is about to say, but can't be judged yet.
-        let mut unjudged = Vec::new();
-        for address in &mut self.addresses[places] {
-            let ((table, number), is_calm) = (address.at, address.calm_from < sent_at);
-            let (span, offset) = (Span::new(table, number, 1), usize::from(number - read.start));
-            let seen = match table {
-                Table::Coils => u16::from(answer[2 + offset / 8] >> (offset % 8) & 1),
-                _ => u16::from_be_bytes([answer[2 + 2 * offset], answer[3 + 2 * offset]]),
-            };
+        let (polled_at, mut has_news) = (now.back_at(sent_at).wall, false);
+        for address in self.within(Some(read)).iter_mut().filter(|it| it.calm_from < sent_at) {
+            let seen = value_in(answer, read, address.at.1);
             let Some(held) = address.under(poll.unit) else { continue };
-            let is_written = || self.open.values().any(|it| may_touch(it.span, span));
-            if held.logged.or(held.value).is_some_and(|it| it != seen)
-                && (!is_calm || held.logged.is_some() || is_written())
-            {
-                unjudged.push(number);
-            }
-            if !is_calm {
-                continue;
-            } else if held.value == Some(seen) {
+            has_news |= held.logged.or(held.value) != Some(seen) || held.is_owed;
+            if held.value == Some(seen) {
                 (held.known_at, held.rival) = (polled_at, None);
-                continue;
             }
-            if held.logged == Some(seen) || is_written() {
-                continue;
-            }
-            let may_leave_it = |(_, it): &(Instant, Command)| {
-                may_touch(it.span, span) && it.values()(number).is_none_or(|it| it == seen)
-            };
-            let is_explained = held.rival == Some(seen) || self.doubts.iter().any(may_leave_it);
-            let Some(expected) = held.value.filter(|_| !is_explained) else {
-                (held.value, held.known_at, held.rival) = (Some(seen), polled_at, None);
-                // Polls on several connections can end out of order.
-                address.calm_from = now.instant;
-                continue;
-            };
-            is_due |= held.rests_until <= sent_at;
-            if changes
-                .last()
-                .is_none_or(|it| it.span.last + 1 != number || it.seen.len() == RUN_MAX)
-            {
-                let (since, (expected, seen)) = (held.known_at, Default::default());
-                changes.push(Change { span, since, expected, seen });
-            }
-            let change = changes.last_mut().expect("there is one now");
-            (change.span.last, change.since) = (number, change.since.min(held.known_at));
-            change.expected.push(expected.to_be_bytes());
-            change.seen.push(seen.to_be_bytes());
         }
-        let is_part = |Change { span, .. }: &Change| {
-            let near =
-                span.start.saturating_sub(NUMBER_REACH)..=span.last.saturating_add(NUMBER_REACH);
-            span.table != Table::Coils && unjudged.iter().any(|it| near.contains(it))
+        if !has_news {
+            return Vec::new();
+        }
+        let open = self.open.values().map(|it| it.span);
+        let busy = Vec::from_iter(open.chain(unfolded.filter_map(|it| self.reach_of(&it))));
+        let is_still = |&&Address { at: (table, number), .. }: &&Address| {
+            !busy.iter().any(|&it| may_touch(it, Span::new(table, number, 1)))
         };
-        if is_due && !changes.iter().any(is_part) { changes } else { Vec::new() }
+        let still = self.addresses[self.places(Some(read))].iter().filter(is_still);
+        let judge =
+            |it: &Address| self.judge(it, poll.unit, sent_at, value_in(answer, read, it.at.1));
+        still.filter_map(judge).collect()
     }
 
-    /// Whether one of the records that aren't folded in yet bears on `span`.
-    fn may_be_explained(&self, log: &Log, unfolded: Range<u64>, span: Span) -> bool {
-        unfolded.filter_map(|index| log.get(index)).any(|entry| match entry.record() {
-            Record::Write(it) => {
-                it.controller == self.config.name && may_touch(Span::changed_by(it.pdu), span)
+    /// Gives nothing if the address may not keep the value that was `seen`.
+    fn judge(&self, address: &Address, unit: u8, sent_at: Instant, seen: u16) -> Option<Sighting> {
+        let (at, held) = (address.at, address.units.iter().find(|it| it.unit == unit)?);
+        let value = held.logged.or(held.value);
+        let is_new = value != Some(seen);
+        if sent_at <= address.calm_from {
+            return None;
+        }
+        let doubts = self.doubts.iter().map(|it| &it.1);
+        let mut doubts = doubts.filter(|it| may_touch(it.span, Span::new(at.0, at.1, 1)));
+        let may_leave_it = |it: &Command| it.values()(at.1).is_none_or(|it| it == seen);
+        let is_explained = || held.rival == Some(seen) || doubts.clone().any(may_leave_it);
+        let since = is_new.then_some(held.known_at);
+        if let Some(expected) = value.filter(|_| is_new && !is_explained()) {
+            return Some(Sighting {
+                at,
+                seen,
+                expected,
+                since,
+                is_due: held.rests_until <= sent_at,
+            });
+        }
+        // A record ends the readers' doubts, so it waits for a write that may yet run.
+        let may_change = doubts.any(|it| {
+            (it.span.is_none() || may_be_one_unit(it.unit, unit)) && it.values()(at.1) != Some(seen)
+        });
+        let is_due = is_new || held.is_owed;
+        (!may_change).then_some(Sighting { at, seen, expected: seen, since, is_due })
+    }
+
+    /// What a record may change, if anything. That is a span, or else all.
+    fn reach_of(&self, record: &Record<'_>) -> Option<Option<Span>> {
+        match record {
+            Record::Write(it) if it.controller == self.config.name => {
+                Some(Span::changed_by(it.pdu))
             }
-            Record::Observed(it) => {
-                it.controller == self.config.name && span_of(&it).overlaps(&span)
+            Record::Opened(it) if self.is_reached_by(it) => Some(None),
+            // The last leader's records lie before a term's.
+            Record::Term { .. }
+            | Record::Layout { .. }
+            | Record::Note { topic: Topic::LossAccepted, .. } => Some(None),
+            _ => None,
+        }
+    }
+
+    /// Notes that a `run` is on its way into the chain.
+    fn note_logged(&mut self, now: Instant, poll: &Poll, run @ &Run { span, .. }: &Run) {
+        let read = Span::read_by(&poll.pdu).unwrap_or(span);
+        let start = span.start.saturating_sub(1).max(read.start);
+        let last = span.last.saturating_add(1).min(read.last);
+        for address in self.within(Some(Span { start, last, ..span })) {
+            let place = usize::from(address.at.1.wrapping_sub(span.start));
+            let seen = run.seen.get(place).copied().map(u16::from_be_bytes);
+            let Some(held) = address.under(poll.unit) else { continue };
+            held.is_owed = seen.is_none() && (run.since.is_some() || held.is_owed);
+            if run.seen.get(place) != run.expected.get(place) {
+                held.rests_until = now + REST;
             }
-            Record::Opened(it) => self.is_reached_by(&it),
-            Record::Layout { .. } => true,
-            Record::Note { topic, .. } => topic == Topic::LossAccepted,
-            _ => false,
-        })
+            if seen.is_some() && seen != held.logged.or(held.value) {
+                held.logged = seen;
+                // Polls on several connections can end out of order.
+                address.calm_from = now;
+            }
+        }
     }
 
     /// Where the addresses of `span` are, or all of them.
@@ -448,21 +453,40 @@ impl Watch {
 impl Address {
     fn under(&mut self, unit: u8) -> Option<&mut Held> {
         if self.units.len() < UNITS_MAX && self.units.iter().all(|it| it.unit != unit) {
-            let (value, known_at, rival, logged, rests_until) = Default::default();
-            self.units.push(Held { unit, value, known_at, rival, logged, rests_until });
+            let (value, rival, logged, is_owed, rests_until) = Default::default();
+            let known_at = Observed::NEVER;
+            self.units.push(Held { unit, value, known_at, rival, logged, is_owed, rests_until });
         }
         self.units.iter_mut().find(|it| it.unit == unit)
     }
 
     /// Takes the chain's word on a unit's value, and says whether it was known to have it already.
     fn set(&mut self, unit: u8, value: Option<u16>, time: WallTime) -> bool {
+        self.unsettle_aliases(unit, value);
+        let Some(held) = self.under(unit) else { return false };
+        (held.known_at, held.rival, held.logged) = (time, None, None);
+        std::mem::replace(&mut held.value, value) == value && value.is_some()
+    }
+
+    /// A unit has got `value`, so the ids that may be other names for it may have that too.
+    fn unsettle_aliases(&mut self, unit: u8, value: Option<u16>) {
         let is_other_name = |it: &&mut Held| it.unit != unit && may_be_one_unit(it.unit, unit);
         for other in self.units.iter_mut().filter(is_other_name) {
             other.value.take_if(|it| Some(*it) != value);
         }
-        let Some(held) = self.under(unit) else { return false };
-        (held.known_at, held.rival, held.logged) = (time, None, None);
-        std::mem::replace(&mut held.value, value) == value && value.is_some()
+    }
+
+    /// Takes the chain's word on what a poll showed.
+    fn take_seen(&mut self, it: &Observed<'_>) {
+        let place = usize::from(self.at.1 - it.address);
+        let [seen, expected] = [it.seen, it.expected].map(|all| u16::from_be_bytes(all[place]));
+        if seen != expected {
+            self.unsettle_aliases(it.unit, Some(seen));
+        }
+        let Some(held) = self.under(it.unit) else { return };
+        // A later record may be on its way already.
+        held.logged.take_if(|it| *it == seen);
+        (held.value, held.known_at, held.rival) = (Some(seen), it.time, None);
     }
 }
 
@@ -471,6 +495,15 @@ impl Command {
     fn values(&self) -> impl Fn(u16) -> Option<u16> {
         let write = qgate_modbus::Write::decode(&self.pdu).filter(|it| !it.is_wide());
         move |address| write?.left_at(address)?.try_into().ok()
+    }
+}
+
+/// What the whole answer to a poll of `read` shows at an address.
+fn value_in(answer: &[u8], read: Span, number: u16) -> u16 {
+    let offset = usize::from(number - read.start);
+    match read.table {
+        Table::Coils => u16::from(answer[2 + offset / 8] >> (offset % 8) & 1),
+        _ => u16::from_be_bytes([answer[2 + 2 * offset], answer[3 + 2 * offset]]),
     }
 }
 

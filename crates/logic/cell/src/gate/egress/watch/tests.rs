@@ -10,6 +10,8 @@ use crate::config::DeviceId;
 const ORIGIN: Origin = Origin { incarnation: 1, sequence: 1 };
 const STATION: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
 const SECOND: Duration = Duration::from_secs(1);
+const NOON: WallTime = WallTime(43_200_000_000);
+const POLL_BOTH: &[u8] = &[3, 0, 40, 0, 2];
 const CONFIRMED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 0, answer: Answer::Echo };
 
 /// A watch on holding register 40 and coil 9, and a clock.
@@ -75,17 +77,42 @@ impl Oven {
         self.end(index, outcome);
     }
 
-    fn changes(&mut self, sent_at: Instant, pdu: &[u8], answer: &[u8]) -> Vec<Change> {
+    /// Watches `span` in place of those, and knows nothing of it.
+    fn watching(span: Span) -> Self {
+        let mut oven = Self::new();
+        oven.watch = Watch::new(ControllerConfig { watch: vec![span], ..oven.watch.config });
+        oven.watch.begin(oven.now, 0);
+        oven
+    }
+
+    /// The records for a poll of unit 1. Those without a change commit at once.
+    fn poll_at(&mut self, sent_at: Instant, pdu: &[u8], answer: &[u8]) -> Vec<Run> {
         self.now = self.now + SECOND / 1000;
         let poll = Poll { turn: 0, unit: 1, pdu: pdu.into() };
-        self.watch.compare(Now { instant: self.now, wall: WallTime(0) }, sent_at, &poll, answer)
+        let now = Now { instant: self.now, wall: NOON };
+        let sightings = self.watch.compare(now, sent_at, (&poll, answer), std::iter::empty());
+        let runs = Vec::from_iter(Run::all(&sightings));
+        for run in runs.iter().filter(|it| !it.has_changes()) {
+            self.commit(pdu, run);
+        }
+        runs
+    }
+
+    fn poll(&mut self, pdu: &[u8], answer: &[u8]) -> Vec<Run> {
+        self.poll_at(self.now + SECOND / 2000, pdu, answer)
+    }
+
+    fn commit(&mut self, pdu: &[u8], run: &Run) {
+        self.watch.note_logged(self.now, &Poll { turn: 0, unit: 1, pdu: pdu.into() }, run);
+        self.apply(&run.record(ORIGIN, NOON, ("oven", 1)));
     }
 
     fn alarms_if_sent_at(&mut self, sent_at: Instant, value: u8) -> bool {
-        !self.changes(sent_at, &[3, 0, 39, 0, 2], &[3, 4, 9, 9, 0, value]).is_empty()
+        let runs = self.poll_at(sent_at, &[3, 0, 39, 0, 2], &[3, 4, 9, 9, 0, value]);
+        runs.iter().any(Run::has_changes)
     }
 
-    /// Whether a poll of unit 1 that shows `value` is to be logged.
+    /// Whether a poll of unit 1 that shows `value` is logged as a change.
     fn alarms(&mut self, value: u8) -> bool {
         self.alarms_if_sent_at(self.now + SECOND / 2000, value)
     }
@@ -106,14 +133,12 @@ fn a_poll_counts_only_if_it_left_well_after_the_last_change_had_ended() {
 }
 
 #[test]
-fn no_register_is_logged_while_the_rest_of_its_value_cannot_be_judged() {
+fn a_register_that_could_not_be_judged_is_later_logged_with_the_rest_of_its_value() {
     const FIRST: &[u8] = &[16, 0, 40, 0, 2, 4, 0, 1, 0, 1];
     let (both, low): (&[u8], &[u8]) = (&[16, 0, 40, 0, 2, 4, 0, 1, 0, 2], &[6, 0, 41, 0, 2]);
-    for (pdu, is_open) in [(both, false), (low, false), (low, true)] {
-        let mut oven = Oven::new();
-        let watch = vec![Span::new(Table::HoldingRegisters, 40, 2)];
-        oven.watch = Watch::new(ControllerConfig { watch, ..oven.watch.config });
-        oven.watch.begin(oven.now, 0);
+    let cases = [(both, false, &[][..]), (low, false, &[1]), (low, true, &[1])];
+    for ((pdu, is_open, early), last) in cases.into_iter().flat_map(|it| [(it, 2), (it, 9)]) {
+        let mut oven = Oven::watching(Span::new(Table::HoldingRegisters, 40, 2));
         let first = oven.send(1, FIRST);
         oven.end(first, CONFIRMED);
         let second = oven.send(1, pdu);
@@ -121,14 +146,39 @@ fn no_register_is_logged_while_the_rest_of_its_value_cannot_be_judged() {
             oven.watch.settle(oven.now, second, CONFIRMED);
         }
         let logged = |oven: &mut Oven| {
-            let sent_at = oven.now + SECOND / 2000;
-            let changes = oven.changes(sent_at, &[3, 0, 40, 0, 2], &[3, 4, 0, 8, 0, 9]);
-            Vec::from_iter(changes.iter().map(|it| it.span.count()))
+            let runs = oven.poll(POLL_BOTH, &[3, 4, 0, 8, 0, last]);
+            runs.iter().filter(|it| it.has_changes()).for_each(|it| oven.commit(POLL_BOTH, it));
+            Vec::from_iter(runs.iter().map(|it| it.span.count()))
         };
-        assert_eq!(logged(&mut oven), []);
+        assert_eq!(logged(&mut oven), early);
         oven.end(second, CONFIRMED);
         assert_eq!(logged(&mut oven), [2]);
+        assert_eq!(logged(&mut oven), []);
     }
+}
+
+#[test]
+fn a_value_that_the_chain_lacks_is_logged_once_though_it_is_no_change() {
+    let mut oven = Oven::watching(Span::new(Table::HoldingRegisters, 40, 2));
+    let logged = |oven: &mut Oven, high| {
+        let runs = oven.poll(POLL_BOTH, &[3, 4, 0, high, 0, 1]);
+        assert!(runs.iter().all(|it| !it.has_changes() && it.seen == [[0, high], [0, 1]]));
+        Vec::from_iter(runs.iter().map(|it| it.since == Some(Observed::NEVER)))
+    };
+    assert_eq!([5, 5].map(|it| logged(&mut oven, it)), [vec![true], vec![]]);
+    for (unit, value, outcome) in [(2, 6, CONFIRMED), (1, 7, Outcome::InDoubt)] {
+        oven.write(unit, value, outcome);
+        assert_eq!([value; 2].map(|it| logged(&mut oven, it)), [vec![false], vec![]]);
+    }
+    oven.watch.begin(oven.now, 100);
+    oven.now = oven.now + 2 * SECOND;
+    assert_eq!(logged(&mut oven, 7), [true]);
+
+    // The record would end the doubt about a write that may yet run.
+    oven.write(1, 8, answered(&[6, 0, 40, 0, 100]));
+    assert_eq!(logged(&mut oven, 9), []);
+    oven.now = oven.now + 2 * DOUBT;
+    assert_eq!(logged(&mut oven, 9), [false]);
 }
 
 #[test]
@@ -251,35 +301,24 @@ fn after_a_gap_in_its_records_it_waits_for_the_writes_that_it_has_missed() {
 
 #[test]
 fn a_change_of_all_the_coils_that_can_be_watched_fits_in_records() {
-    let mut oven = Oven::new();
-    let watch = vec![Span::new(Table::Coils, 0, 1024)];
-    oven.watch = Watch::new(ControllerConfig { watch, ..oven.watch.config });
+    let mut oven = Oven::watching(Span::new(Table::Coils, 0, 1024));
     let [_, changes] = [0, 0xFF].map(|bits| {
         let answer = [&[1, 128][..], &[bits; 128]].concat();
-        oven.changes(oven.now + SECOND / 2000, &[1, 0, 0, 4, 0], &answer)
+        oven.poll(&[1, 0, 0, 4, 0], &answer)
     });
     assert!(changes.iter().flat_map(|it| it.span.start..=it.span.last).eq(0..1024));
-    for Change { span, since, expected, seen } in &changes {
-        let record = Record::Observed(Observed {
-            origin: ORIGIN,
-            time: *since,
-            since: *since,
-            controller: &"x".repeat(255),
-            unit: 1,
-            are_coils: true,
-            address: span.start,
-            expected,
-            seen,
-        });
-        assert!(record.to_body().len() <= BODY_BYTES_MAX);
+    for run in &changes {
+        let body = run.record(ORIGIN, NOON, (&"x".repeat(255), 1)).to_body();
+        assert!(run.has_changes() && body.len() <= BODY_BYTES_MAX);
     }
 }
 
 #[test]
 fn a_coil_that_was_never_written_is_held_to_its_first_poll() {
     let mut oven = Oven::new();
-    let mut poll =
-        |answer: &[u8]| oven.changes(oven.now + SECOND / 2000, &[1, 0, 0, 0, 10], answer);
+    let mut poll = |answer: &[u8]| {
+        Vec::from_iter(oven.poll(&[1, 0, 0, 0, 10], answer).into_iter().filter(Run::has_changes))
+    };
     for answer in [&[1, 2, 0, 2][..], &[1, 2, 0xFF, 3], &[0x81, 2], &[1, 1, 0], &[2, 2, 0, 0]] {
         assert!(poll(answer).is_empty());
     }
