@@ -12,7 +12,7 @@ Such writes share the budget of the hosts that may not write. Past that budget t
 ## Fix
 A host that may write can fill a disk anyway. So these writes join the count of an overload, which is logged at the next sweep and is kept on the disk without a quorum.
 
-**What is left:** the count of denied writes beyond their budget still waits in memory, since anyone can send those. A crash loses it.
+**What is left:** the count of denied writes beyond their budget still waits in memory, since anyone can send those. A crash loses it ([bug 1221](1221-crash-loses-newest-denials.md)).
 
 ## Test
 `writes_behind_a_break_are_counted_though_their_node_is_soon_killed` fails without the fix and passes with it. It was not shown on real processes.

@@ -9,7 +9,7 @@ use qgate_consensus::MEMORY;
 use qgate_types::{Due, Reply, Ticket};
 
 use super::answers::Ending;
-use super::{EXPIRED_MAX, Listed, Relay};
+use super::{Listed, Relay};
 use crate::host::Host;
 use crate::request::{Event, LateAt};
 use crate::slab::Pending;
@@ -192,7 +192,7 @@ impl Relay {
         let mut committed = std::mem::take(&mut self.committed);
         committed.retain(|&(_, it)| self.place_of(it).or(self.place_of_abandoned(it)).is_some());
         self.committed = committed;
-        if self.expired < EXPIRED_MAX {
+        if self.logs_counts() {
             let counts = [self.refusals.take(), self.forbidden.take_count(now, is_leaving)];
             for refusals in counts.into_iter().flatten() {
                 self.push_record(host, |origin| refusals.record(origin));

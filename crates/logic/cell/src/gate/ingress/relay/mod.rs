@@ -188,10 +188,11 @@ impl Relay {
             return self.list_dropped(host, handle, reason);
         }
         let time = host.records.remove(handle).time;
-        match reason {
-            DropReason::Denied | DropReason::OutOfRange => self.forbidden.count(time),
-            // Its host may write, so its count needn't wait in memory for the budget.
-            _ => self.refusals = Some(Refusals::and(self.refusals, time, 1)),
+        // A count waits in memory for the budget only if any host could fill the chain with them.
+        if matches!(reason, DropReason::Denied | DropReason::OutOfRange) && self.logs_counts() {
+            self.forbidden.count(time);
+        } else {
+            self.refusals = Some(Refusals::and(self.refusals, time, 1));
         }
     }
 
@@ -343,6 +344,11 @@ impl Relay {
 
     fn place_of(&self, sequence: u64) -> Option<usize> {
         self.pending.binary_search_by_key(&sequence, |it| it.sequence).ok()
+    }
+
+    /// Behind a full backlog of expired writes, one count grows instead.
+    fn logs_counts(&self) -> bool {
+        self.expired < EXPIRED_MAX
     }
 
     fn has_room_for_write(&self) -> bool {
