@@ -68,7 +68,7 @@ pub enum DropReason {
     IdInUse = 12,
     /// It repeated an earlier write, and its station got the first answer. The command ran once.
     Replayed = 13,
-    /// Its node refused it under another revision than the chain's, or the leader lacked the
+    /// Its node judged it under another revision than the chain's, or the leader lacked the
     /// chain's.
     Revised = 14,
 }

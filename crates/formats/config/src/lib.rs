@@ -14,6 +14,7 @@ pub mod import;
 pub mod keys;
 pub mod limits;
 mod passing;
+mod pedigree;
 mod plant;
 pub mod revision;
 mod rules;
@@ -30,6 +31,7 @@ pub use entrance::Entrance;
 pub use file::PlantError;
 pub use keys::{AccessKeys, KeyError, NodeSecret, PlantId, PublicKey, PublicKeys, Role};
 pub use passing::{Pass, Port, Reach};
+pub use pedigree::Pedigrees;
 pub use plant::{
     Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX, Node, OnDrop, Plant,
     Protocol, RuleMode, UnknownNode, default_loops,

@@ -16,12 +16,16 @@ use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 
 use crate::Plant;
+use crate::pedigree::{Pedigrees, mark, pedigree};
+use crate::revision::Revision;
 
 /// The extension that holds a station's role.
 const ROLE: Oid<'static> = oid!(1.3.6.1.4.1.50316.802.1);
 /// A header and 512 bytes. Stations may ask for records no longer than that, and rustls can't agree
 /// to it, so none ever is.
 const RECORD_LEN_MAX: usize = 5 + 512;
+/// rustls follows no longer chain, and each certificate adds to each write's message to the leader.
+const CHAIN_LEN_MAX: usize = 16;
 
 /// A node's certificates, its own first, and its key.
 pub type NodeCertificate = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
@@ -34,6 +38,7 @@ pub struct StationTrust {
     authorities: Vec<Authority>,
     /// The issuer and the serial number of each revoked certificate.
     revoked: HashSet<[Vec<u8>; 2]>,
+    pedigrees: Arc<Pedigrees>,
 }
 
 /// rustls ignores a listed authority's dates, and doesn't say which one it has gone by.
@@ -64,6 +69,11 @@ pub struct StationCertificate {
     pub role: String,
     /// The first microsecond of Unix time in which one of them has expired.
     pub expires_us: i64,
+    /// The same for its authority.
+    pub vouched_until_us: i64,
+    /// The marks of its authority and of each certificate that could be revoked. Another node can
+    /// [judge](StationTrust::honours) it by those, without checking a signature.
+    pub pedigree: Box<[u8]>,
 }
 
 /// Why a file of certificates can't be used.
@@ -81,13 +91,32 @@ impl StationTrust {
         plant.station_ca.as_deref().map(load).transpose()
     }
 
+    /// Those of the `station_ca` that the `plant` of a `revision` names.
+    pub fn pedigrees_in(
+        revision: &Revision,
+        plant: &Plant,
+    ) -> Result<Arc<Pedigrees>, CertificateFileError> {
+        let Some(path) = &plant.station_ca else { return Ok(Arc::default()) };
+        let text = tidy(&revision.files().text(path).unwrap_or_default());
+        Ok(Self::parse(text).map_err(at(path))?.pedigrees)
+    }
+
+    /// What a leader needs of it.
+    pub fn pedigrees(&self) -> &Arc<Pedigrees> {
+        &self.pedigrees
+    }
+
     /// The microsecond of Unix time in which the last authority that accepts these certificates
     /// expires, if any accepts them. The station's own is first.
     pub fn vouches_until_us(&self, chain: &[CertificateDer<'_>]) -> Option<i64> {
+        self.authority_of(chain).map(|it| it.expires_us)
+    }
+
+    fn authority_of(&self, chain: &[CertificateDer<'_>]) -> Option<&Authority> {
         let (own, rest) = chain.split_first()?;
         let accepts =
             |it: &&Authority| it.verifier.verify_client_cert(own, rest, UnixTime::now()).is_ok();
-        self.authorities.iter().filter(accepts).map(|it| it.expires_us).max()
+        self.authorities.iter().filter(accepts).max_by_key(|it| it.expires_us)
     }
 
     /// Whether `other` admits a certificate that this doesn't.
@@ -137,7 +166,11 @@ impl StationTrust {
                 verifier: verifier(std::slice::from_ref(authority), &lists)?,
             });
         }
-        Ok(Self { verifier: verifier(&listed, &lists)?, authorities, revoked, text })
+        let pedigrees = Arc::new(Pedigrees {
+            authorities: authorities.iter().map(|it| mark(&it.identity)).collect(),
+            revoked: revoked.iter().map(mark).collect(),
+        });
+        Ok(Self { verifier: verifier(&listed, &lists)?, authorities, revoked, pedigrees, text })
     }
 }
 
@@ -186,8 +219,12 @@ impl StationTls {
 }
 
 impl StationCertificate {
-    /// Reads a chain that has been verified. The station's own certificate is first.
-    pub fn parse(chain: &[CertificateDer<'_>]) -> Result<Self, &'static str> {
+    /// Reads a chain that `trust` has accepted. The station's own certificate is first.
+    pub fn parse(chain: &[CertificateDer<'_>], trust: &StationTrust) -> Result<Self, &'static str> {
+        if chain.len() > CHAIN_LEN_MAX {
+            return Err("it comes with too many others");
+        }
+        let authority = trust.authority_of(chain).ok_or("no authority vouches for it")?;
         let parsed = chain.iter().map(|it| X509Certificate::from_der(it).ok().map(|(_, it)| it));
         let chain = parsed.collect::<Option<Vec<_>>>().unwrap_or_default();
         let own = chain.first().ok_or("it can't be read")?;
@@ -202,7 +239,16 @@ impl StationCertificate {
         name.truncate(name.floor_char_boundary(u8::MAX.into()));
         // A station may send along an old one of its authority's, which the check has passed over.
         let used = chain.iter().filter(|it| it.validity().is_valid()).chain([own]);
-        Ok(Self { name, role, expires_us: used.map(expires_us).fold(i64::MAX, i64::min) })
+        // No list revokes a root, whose serial number may well be a station's too.
+        let revocable = used.clone().filter(|&it| it == own || it.subject() != it.issuer());
+        let marks = revocable.map(|it| mark(&[it.issuer().as_raw(), it.raw_serial()]));
+        Ok(Self {
+            name,
+            role,
+            expires_us: used.map(expires_us).fold(i64::MAX, i64::min),
+            vouched_until_us: authority.expires_us,
+            pedigree: pedigree(mark(&authority.identity), marks.collect()),
+        })
     }
 }
 
@@ -272,12 +318,15 @@ fn damaged(why: impl Display) -> String {
     format!("a part of it is damaged: {why}")
 }
 
+fn read(path: &Path) -> Result<String, CertificateFileError> {
+    Ok(tidy(&crate::text::read(path).map_err(|why| at(path)(why.to_string()))?))
+}
+
 /// A section that went unnoticed could be a list of revocations. So this forgives what joining files
 /// or pasting them does: a missing end of line, a byte order mark in the middle, and indented lines.
-fn read(path: &Path) -> Result<String, CertificateFileError> {
-    let text = crate::text::read(path).map_err(|why| at(path)(why.to_string()))?;
+fn tidy(text: &str) -> String {
     let text = text.replace("-----BEGIN", "\n-----BEGIN");
-    Ok(text.lines().flat_map(|line| [line.trim(), "\n"]).collect())
+    text.lines().flat_map(|line| [line.trim(), "\n"]).collect()
 }
 
 fn at(path: &Path) -> impl Fn(String) -> CertificateFileError {

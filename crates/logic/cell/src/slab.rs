@@ -5,11 +5,12 @@
 
 use std::marker::PhantomData;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Origin, WallTime};
 use qgate_consensus::{Instant, micros};
-use qgate_types::{Due, Reply, Ticket, wait_of_drop};
+use qgate_types::{Credentials, Due, Reply, Ticket, wait_of_drop};
 use smallvec::SmallVec;
 
 use crate::config::DeviceId;
@@ -65,6 +66,7 @@ pub(crate) struct Outgoing {
     pub(crate) slot: usize,
     /// The device that this was when the write arrived.
     pub(crate) device: DeviceId,
+    pub(crate) credentials: Option<Arc<Credentials>>,
 }
 
 /// When a write may last be sent, and why it's dropped if that passes on this node.
@@ -91,6 +93,7 @@ impl Pending {
                 condition: Condition::Refused,
                 slot: 0,
                 device: DeviceId::default(),
+                credentials: None,
             },
             late_at: LateAt::NEVER,
             timed_out_from: Instant::NEVER,
@@ -150,10 +153,22 @@ impl Outgoing {
         term: u64,
         delay_max: Option<Duration>,
     ) -> Proposal<'_> {
-        let Self { deadline, not_before, ref body, condition, slot, device } = *self;
+        let Self { deadline, not_before, ref body, condition, slot, device, .. } = *self;
+        let pedigree = self.credentials.as_ref().map_or(&[][..], |it| &it.pedigree);
         let (arrival, deadline) = (convert(deadline.arrival), deadline.at(now).map(convert));
         let wait_us = micros(not_before.since(now));
-        Proposal { term, condition, deadline, arrival, wait_us, delay_max, slot, device, body }
+        Proposal {
+            term,
+            condition,
+            deadline,
+            arrival,
+            wait_us,
+            delay_max,
+            slot,
+            device,
+            pedigree,
+            body,
+        }
     }
 }
 

@@ -169,6 +169,9 @@ pub(crate) struct Proposal<'a> {
     pub(crate) slot: usize,
     /// The device that the write's station meant.
     pub(crate) device: DeviceId,
+    /// That of the station's certificate, if it has one.
+    #[serde(with = "serde_bytes")]
+    pub(crate) pedigree: &'a [u8],
     #[serde(with = "serde_bytes")]
     pub(crate) body: &'a [u8],
 }
@@ -220,7 +223,7 @@ packed!(enum<'a> Message<'a> {
 });
 packed!(struct<'a> RelayedPoll<'a> { route, turn, connection, slot, pdu, station, device, unit });
 packed!(struct<'a> Proposal<'a> {
-    term, condition, deadline, arrival, wait_us, delay_max, slot, device, body
+    term, condition, deadline, arrival, wait_us, delay_max, slot, device, pedigree, body
 });
 packed!(enum<'a> Condition { 0 => None {}, 1 => Floating { epoch } });
 

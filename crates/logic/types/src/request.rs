@@ -44,13 +44,15 @@ pub enum Carrier {
     Tls(Arc<Credentials>),
 }
 
-/// What a station's certificate says. Each field has at most 255 bytes.
+/// What a station's certificate says. Each text has at most 255 bytes.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Credentials {
     /// The name of its subject.
     pub name: String,
     /// Its role, which is empty if it has none.
     pub role: String,
+    /// What a leader needs to tell whether a revision still admits it.
+    pub pedigree: Box<[u8]>,
 }
 
 impl Carrier {
@@ -59,10 +61,14 @@ impl Carrier {
         matches!(self, Self::Udp)
     }
 
+    /// Those of a station with a certificate.
+    pub fn credentials(&self) -> Option<&Arc<Credentials>> {
+        if let Self::Tls(it) = self { Some(it) } else { None }
+    }
+
     /// Who the station has proved to be.
     pub fn certificate(&self) -> Option<Certificate<'_>> {
-        let Self::Tls(it) = self else { return None };
-        Some(Certificate { name: &it.name, role: &it.role })
+        self.credentials().map(|it| Certificate { name: &it.name, role: &it.role })
     }
 
     /// What a write's record says of its connection.

@@ -14,9 +14,9 @@ use qgate_audit::prune::NewStart;
 use qgate_audit::{NewRemark, Source};
 use qgate_cell::{CellId, Now};
 use qgate_chain::{Action, Origin, Topic};
-use qgate_config::Honoured;
 use qgate_config::keys::{MoveOrder, MoveStep, Roster};
 use qgate_config::revision::{Revision, Shelf};
+use qgate_config::{Honoured, StationTrust};
 use qgate_fence::Mode;
 use qgate_priority::Mutex;
 use qgate_priority::channel::{Receiver, Sender, channel};
@@ -250,7 +250,8 @@ impl Backend for AdminBackend {
     fn consult(&self, revision: Arc<Revision>) -> Result<(), BackendError> {
         let (setup, rules) =
             (self.surroundings.setup.current(), Arc::new(revision.rules().map_err(refused)?));
-        revisions::consult(&self.loops, &setup, &revision, &rules);
+        let trust = StationTrust::pedigrees_in(&revision, rules.plant()).map_err(refused)?;
+        revisions::consult(&self.loops, &setup, &revision, &rules, &trust);
         Ok(())
     }
 

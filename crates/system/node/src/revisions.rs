@@ -6,7 +6,7 @@ use std::sync::Arc;
 use qgate_cell::{CellId, CellRevision, DeviceId, Now, RevisionRef, Rulebook, Verdict};
 use qgate_chain::{Hash, WallTime, Write};
 use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId, Shelf};
-use qgate_config::{Attempt, CellRules, Controller, Plant, PlantId, Refusal, Rules};
+use qgate_config::{Attempt, CellRules, Controller, Pedigrees, Plant, PlantId, Refusal, Rules};
 
 use crate::loops::Loops;
 use crate::setup::Setup;
@@ -16,6 +16,7 @@ use crate::{Engine, Error};
 struct ForCell<Origin> {
     origin: Origin,
     rules: CellRules,
+    trust: Arc<Pedigrees>,
 }
 
 struct Signed {
@@ -61,16 +62,25 @@ pub(crate) fn in_key_folder(
 /// the ports, since the leader must hear of a revision before any write that it has judged.
 pub(crate) fn run(engine: &mut Engine, now: Now, setup: &Setup, cell: &str) {
     let (id, rules) = (CellId::of(cell), CellRules::new(setup.rules.clone(), cell));
+    let trust =
+        setup.station_tls.as_ref().map(|it| it.trust.pedigrees().clone()).unwrap_or_default();
     match &setup.revision {
-        Some(revision) => engine.run_revision(now, id, signed(revision, rules)),
-        None => engine.run_files(now, id, Box::new(ForCell { origin: (), rules })),
+        Some(revision) => engine.run_revision(now, id, signed(revision, rules, trust)),
+        None => engine.run_files(now, id, Box::new(ForCell { origin: (), rules, trust })),
     }
 }
 
-/// Gives each cell of `setup` a `revision` that the node doesn't run, with its `rules`.
-pub(crate) fn consult(loops: &Loops, setup: &Setup, revision: &Arc<Revision>, rules: &Arc<Rules>) {
+/// Gives each cell of `setup` a `revision` that the node doesn't run, with its `rules` and `trust`.
+pub(crate) fn consult(
+    loops: &Loops,
+    setup: &Setup,
+    revision: &Arc<Revision>,
+    rules: &Arc<Rules>,
+    trust: &Arc<Pedigrees>,
+) {
     for cell in setup.plant.cells_of(&setup.name).map(|cell| &cell.name) {
-        let (id, given) = (CellId::of(cell), signed(revision, CellRules::new(rules.clone(), cell)));
+        let (id, rules) = (CellId::of(cell), CellRules::new(rules.clone(), cell));
+        let given = signed(revision, rules, trust.clone());
         loops.of(cell).with_engine(move |engine, now| engine.consult_revision(now, id, given));
     }
 }
@@ -79,9 +89,13 @@ pub(crate) fn device_id(controller: &Controller) -> DeviceId {
     DeviceId::new(&controller.address.canonical().to_string(), controller.port)
 }
 
-fn signed(revision: &Arc<Revision>, rules: CellRules) -> Box<dyn CellRevision> {
+fn signed(
+    revision: &Arc<Revision>,
+    rules: CellRules,
+    trust: Arc<Pedigrees>,
+) -> Box<dyn CellRevision> {
     let origin = Signed { revision: revision.clone(), heading: revision.heading() };
-    Box::new(ForCell { origin, rules })
+    Box::new(ForCell { origin, rules, trust })
 }
 
 impl CellRevision for ForCell<Signed> {
@@ -97,6 +111,10 @@ impl CellRevision for ForCell<Signed> {
 }
 
 impl<Origin: Send> Rulebook for ForCell<Origin> {
+    fn admits(&self, pedigree: &[u8]) -> bool {
+        self.trust.admit(pedigree)
+    }
+
     fn device(&self, controller: &str) -> Option<DeviceId> {
         self.rules.controller(controller).map(device_id)
     }

@@ -39,8 +39,12 @@ impl CellRevision for Revision {
     }
 }
 
-/// No revision changes a controller.
+/// No revision changes a controller, or has an authority for certificates.
 impl Rulebook for Revision {
+    fn admits(&self, _pedigree: &[u8]) -> bool {
+        false
+    }
+
     fn device(&self, controller: &str) -> Option<DeviceId> {
         Some(DeviceId::new(controller, 0))
     }

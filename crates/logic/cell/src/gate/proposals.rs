@@ -29,11 +29,12 @@ impl Gate {
             delay_max,
             slot,
             device,
+            pedigree,
             body,
         } = proposal;
         let record = Record::decode(body)?;
         let corrected = match &record {
-            Record::Write(write) => self.revisions.judge(consensus, write, &mut deadline),
+            Record::Write(write) => self.revisions.judge(consensus, write, pedigree, &mut deadline),
             _ => None,
         };
         let (record, body) = match &corrected {

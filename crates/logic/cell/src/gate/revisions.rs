@@ -17,6 +17,8 @@ use crate::host::Host;
 pub trait Rulebook: Send {
     /// What it calls the station of `write`, and what its rules say.
     fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict);
+    /// Whether it lets in the certificate that has this pedigree.
+    fn admits(&self, pedigree: &[u8]) -> bool;
     /// The device that it means by this name.
     fn device(&self, controller: &str) -> Option<DeviceId>;
     /// Whether it counts this read as a write.
@@ -137,6 +139,7 @@ impl Revisions {
         &mut self,
         consensus: &Consensus,
         write: &Write<'_>,
+        pedigree: &[u8],
         fate: &mut Fate,
     ) -> Option<Vec<u8>> {
         let present = in_force(consensus);
@@ -155,12 +158,13 @@ impl Revisions {
             }
             return None;
         };
+        let is_shut_out = !pedigree.is_empty() && !rules.admits(pedigree);
         let (station_name, verdict) = rules.judge(write);
         if verdict == Verdict::Denied {
             *fate = Err(DropReason::Denied);
         } else if verdict == Verdict::OutOfRange {
             *fate = Err(DropReason::OutOfRange);
-        } else if was_denied || is_astray && fate.is_ok() {
+        } else if was_denied || (is_astray || is_shut_out) && fate.is_ok() {
             *fate = Err(DropReason::Revised);
         }
         let mut version = write.version;

@@ -4,7 +4,7 @@ mod authority;
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{IpAddr, Ipv4Addr, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
 use std::thread;
@@ -20,7 +20,7 @@ use self::authority::{Authority, Client, certificate, expiring, role_extension};
 use crate::addresses::{FLOATING, GATE, addressed, attach, holder};
 use crate::clients::{assert_logged, pymodbus_server, python};
 use crate::recorder::{Message, Recorder, receive, send};
-use crate::rig::{Lan, NODES, PLANT_FILE, PORT, Rig, eventually, succeeded};
+use crate::rig::{Lan, NODES, PLANT_FILE, PORT, Rig, controller, eventually, succeeded};
 use crate::station::{Station, Verdict, connect, write_pdu};
 
 const TLS_PORT: u16 = 6802;
@@ -177,6 +177,39 @@ fn a_revision_or_an_expiry_ends_a_right_on_an_open_connection_and_on_no_other() 
     assert!(doctor.contains("certificate") && !doctor.lines().any(blames_node), "{doctor}");
     assert_eq!(kept.exchange(&write(6)).unwrap(), write(6));
     assert_eq!(site.values(), [6]);
+}
+
+#[test]
+fn a_node_that_lacks_a_revision_runs_the_writes_of_just_the_certificates_that_it_admits() {
+    let (mut site, former) = (Site::new(), Authority::new("former"));
+    site.start();
+    let ca_file = site.rig.folder().join(CA_FILE);
+    fs::write(&ca_file, site.authority.pem() + &former.pem()).unwrap();
+    site.apply();
+    let [mut kept, stolen] = ["kept", "stolen"].map(|name| site.client(name, Some("operator")));
+    let orphan = site.authority.station_of(Some((&former, certificate("a", Some("operator")))));
+    let mut barred = [(2, stolen), (3, site.connect(&orphan))];
+    barred.iter_mut().for_each(|(_, client)| await_service(client));
+    await_service(&mut kept);
+
+    // The stations' node can't open the new port, and so can't run the revision.
+    let _occupant = TcpListener::bind(site.rig.gate(site.node, PORT + 1)).unwrap();
+    let belt = Recorder::new();
+    site.rig.plant.cells[0].controllers.push(controller("belt", belt.address, PORT + 1));
+    fs::write(&ca_file, site.authority.pem() + &site.authority.revocation_pem("stolen")).unwrap();
+    site.rig.init();
+    site.rig.qgate(&["apply", PLANT_FILE, "--reason", "a theft", "--force"]);
+    eventually("the chain has the revision", || {
+        let events = site.rig.qgate(&["log", "--plant", PLANT_FILE, "--events"]).stdout;
+        String::from_utf8(events).unwrap().contains("a theft").then_some(())
+    });
+    await_service(&mut kept);
+    for (value, client) in &mut barred {
+        client.send(&write(*value)).unwrap();
+        assert_eq!(site.record_of(*value)["reason"], "revised");
+    }
+    assert_eq!(kept.exchange(&write(4)).unwrap(), write(4));
+    assert_eq!(site.values(), [4]);
 }
 
 #[test]

@@ -232,8 +232,7 @@ impl Worker {
     fn finish(&self, handshake: Handshake, to: &TlsPort) -> Result<(), Refusal> {
         let Handshake { mut records, station, port, stops, tls, empty_at, .. } = handshake;
         let chain = records.tls.peer_certificates().expect("the verifier demands one");
-        let peer = Arc::new(Peer::new(station, chain)?);
-        peer.review(Some(&tls.trust));
+        let peer = Arc::new(Peer::new(station, chain, &tls.trust)?);
         peer.lapse_at(clock::now().wall).map_or(Ok(()), Err)?;
         self.poll.registry().deregister(&mut records.tcp.stream)?;
         let Shared { tls: present, peers, .. } = &mut *self.shared.lock();

@@ -61,24 +61,28 @@ pub(super) enum Refusal {
 }
 
 impl Peer {
-    /// It has no rights before its first [review](Self::review).
     pub(super) fn new(
         station: SocketAddr,
         chain: &[CertificateDer<'static>],
+        trust: &StationTrust,
     ) -> Result<Self, Refusal> {
-        let StationCertificate { name, role, expires_us } =
-            StationCertificate::parse(chain).map_err(|why| Refusal::Unusable(why.into()))?;
+        let StationCertificate { name, role, expires_us, vouched_until_us, pedigree } =
+            StationCertificate::parse(chain, trust).map_err(|why| Refusal::Unusable(why.into()))?;
+        trust.pedigrees().admit(&pedigree).then_some(()).ok_or(Refusal::Revoked)?;
         Ok(Self {
             station,
-            carrier: Carrier::Tls(Credentials { name, role }.into()),
+            carrier: Carrier::Tls(Credentials { name, role, pedigree }.into()),
             chain: chain.to_vec(),
             expires: WallTime(expires_us),
-            trusted_until_us: DISTRUSTED.into(),
+            trusted_until_us: vouched_until_us.into(),
         })
     }
 
     /// Checks its certificate against `station_ca`. This takes too long for an event loop.
     pub(super) fn review(&self, trust: Option<&StationTrust>) {
+        // The leader goes by its pedigree, so it must connect anew to change its authority.
+        let pedigree = self.carrier.credentials().map_or(&[][..], |it| &it.pedigree);
+        let trust = trust.filter(|it| it.pedigrees().admit(pedigree));
         let until_us = trust.and_then(|it| it.vouches_until_us(&self.chain));
         self.trusted_until_us.store(until_us.unwrap_or(DISTRUSTED), Relaxed);
     }

@@ -424,6 +424,7 @@ pub(super) fn keep_write(
         not_before: Instant(0),
         slot: request.controller.slot,
         device: controller.id,
+        credentials: request.carrier.credentials().cloned(),
         body: encode(host, &Record::Write(write)),
         condition: request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
     };
