@@ -44,6 +44,8 @@ So a cell that has no quorum yet is spared during any other cell's aftermath.
 These rows are from different commits, on a machine whose other load varied. The last also has the other work on capacity that landed meanwhile, so only the simulator shows the rule's effect by itself.
 
 ## What is left
-- The simulator's stations poll what they write, and still lose up to 0.3% of their polls. Those weren't refused. We take them for polls that a write has passed, as in [bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md).
+- The simulator's stations poll what they write, and still lose up to 1% of their polls. In 60 runs, none of those was refused, timed out, or was sent during the absence.
+  Each was given up after a later write of its connection had come, as in [bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md). After a pause that is 5 to 136 of 14,000, all in the first 200 ms.
+  The test held one seed of each fault to 0.5%, which 3 of 20 pauses exceed, so any change could fail it. It now checks those facts for each lost poll of eight seeds, and holds their sum to 0.5%.
 - Up to 1.1% of those stations' polls are answered only after a second, behind the read-back of a write that may still arrive. P4 demands that wait, and a station with a timeout of a second loses them.
 - Bug 449 stays open. It needs the expired writes to have a sequence of their own.

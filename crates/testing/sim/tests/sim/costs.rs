@@ -100,28 +100,44 @@ fn last_node_answers_its_polls_from_the_moment_that_the_quorum_goes() {
     }
 }
 
+/// How many polls the last node is sent and loses while its peers suffer a fault and come back.
 /// One loop carries the whole hall, as on a node of two cores.
+fn polls_around_an_outage(fault: fn(usize) -> Fault, seed: u64) -> (usize, usize) {
+    let mut world = hall(seed, 2.0 * WRITES_PER_SECOND, 0.5, 1);
+    let absence = ms(1_500);
+    let back_at = world.now() + absence;
+    [A, B].into_iter().for_each(|node| world.inject(fault(node), absence));
+    world.run_for(absence + ms(1_000));
+    world.set_loaded(false);
+    world.run_for(ms(1_100));
+
+    let (history, run) = (world.history(), format!("{:?}, seed {seed}", fault(A)));
+    let at_c = history.requests.iter().filter(|it| history.processes[it.process].node == C);
+    let (writes, polls): (Vec<_>, Vec<_>) = at_c.partition(|it| it.is_write);
+    assert!(polls.len() > 10_000);
+    let lost = Vec::from_iter(polls.iter().filter(|it| it.answer().is_none()));
+    for poll in &lost {
+        assert!(poll.dated.is_some(), "{run}: a poll was refused");
+        let &(ended_at, _) = poll.replies.first().expect("each poll ends");
+        assert!(ended_at > back_at, "{run}: a poll was lost in the absence");
+        // Only a later write of its own connection may cost it its answer, as in bug 501.
+        let mut own = writes.iter().filter(|it| it.connection() == poll.connection());
+        let is_passed = own.any(|it| (poll.sent..ended_at).contains(&it.sent));
+        assert!(is_passed && ended_at < poll.sent + ms(500), "{run}: no write passed {poll:?}");
+    }
+    (polls.len(), lost.len())
+}
+
 #[test]
 fn last_node_answers_its_polls_while_the_writes_of_an_outage_are_logged() {
     let faults: [fn(usize) -> Fault; 3] =
         [|it| Fault::Kill(it, Moment::Now), |it| Fault::Pause(it, Moment::Now), Fault::Isolate];
-    faults.into_par_iter().enumerate().for_each(|(seed, fault)| {
-        let mut world = hall(seed as u64, 2.0 * WRITES_PER_SECOND, 0.5, 1);
-        let absence = ms(1_500);
-        [A, B].into_iter().for_each(|node| world.inject(fault(node), absence));
-        world.run_for(absence + ms(1_000));
-        world.set_loaded(false);
-        world.run_for(ms(1_100));
-
-        let history = world.history();
-        let at_c = history.requests.iter().filter(|it| history.processes[it.process].node == C);
-        let polls = at_c.filter(|it| !it.is_write);
-        let lost = polls.clone().filter(|it| it.answer().is_none());
-        // The others were passed by a write of their registers, as in bug 501.
-        let refused = lost.clone().filter(|it| it.dated.is_none()).count();
-        let (sent, lost, fault) = (polls.count(), lost.count(), fault(A));
-        assert!(refused * 1_000 < sent, "{fault:?} had {refused} of {sent} polls refused");
-        assert!(sent > 10_000 && lost * 200 < sent, "{fault:?} cost {lost} of {sent} polls");
+    faults.into_par_iter().for_each(|fault| {
+        // How many are passed varies thirtyfold from one return to the next.
+        let (sent, lost): (Vec<_>, Vec<_>) =
+            (0..8).into_par_iter().map(|seed| polls_around_an_outage(fault, seed)).unzip();
+        let is_few = lost.iter().sum::<usize>() * 200 < sent.iter().sum();
+        assert!(is_few, "{:?} cost {lost:?} of {sent:?} polls", fault(A));
     });
 }
 
