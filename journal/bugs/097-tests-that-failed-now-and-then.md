@@ -17,6 +17,9 @@ long pipeline failed under load. Three other tests had each failed once.
 - The failures of the slow controller's test were mostly [bug 337](337-short-stall-discards-floating-answer.md). Beside 16 busy loops on four cores, 17 of 26 runs had a station fail, and the timelines showed writes that were forwarded and never confirmed.
   With that bug fixed, 1 of 16 failed, in a run where the leader had been deposed. Once, `doctor` had reached no node in time.
 - `backlog_keeps_deposing_leaders` had failed once too. Beside 20 busy loops a core it failed in 1 of 4 runs, because its plant never became healthy at a deadline of 50 ms. The first failure's output was not kept, so that may have had another cause.
+- Tests of revisions kept one node from a port that the kernel had chosen. By the code, another node's outgoing connection could have that port too. They now take one below the kernel's range.
+- `datagrams_carry_every_write…` failed twice, and its output was not kept. It then passed 1,100 runs at loads of 50 to 160, of which 200 were crowded on two cores and 150 had random waits between their steps.
+  A node that stalls for 225 ms drops a write, which would fail it, so it now runs at a higher priority. That is a guess.
 
 ## Fix
 The slow controller's test runs at a higher priority, and is otherwise unchanged: no request may fail. It passed 16 of 16 runs beside 36 busy loops on four cores.

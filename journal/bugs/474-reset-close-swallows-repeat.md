@@ -14,6 +14,7 @@ A reset doesn't acknowledge the answer that its sender has read. After a lost pe
 
 ## Test
 The cases `reset_close_swallows_next_command` and `reset_close_swallows_next_run` failed before that judge.
+The first missed its deadline of 50 ms in 5 of 120 runs on a very busy machine. It now runs ahead of other work, and passed 60 of 60.
 
 ## Cost
 None.

@@ -4,17 +4,27 @@
 `a_node_with_a_bad_cable_gives_its_cell_away_and_no_station_notices`, which loses 1 packet in 101. Run ten at a time on a busy machine, 5 of 40 runs failed.
 
 ## How it showed
-In four of them the node logged "dropped a write that a cut may have held up", though nothing was cut.
+In four of them the node logged "dropped a write that a cut may have held up", though nothing was cut. The fifth was probably [bug 1231](1231-slow-answer-costs-the-lost-one.md).
 
 ## Cause
 A node drops a write that may have been missing for 300 ms. It looks every 75 ms, so that can be one that has been missing for 225.
 Linux repeats a lost segment after 200 ms plus the round trip, which includes the wait for the answer, so a single repeat can fall into that span.
-We read that in the code, and confirmed it only by its cure: with the stations' least wait set to 30 ms, none of 70 runs logged that line.
+
+We read that in the code, and wrongly took it for the cause of all those failures. Of 40 more runs with their packets captured, 10 failed:
+
+| runs | what had happened |
+| --- | --- |
+| 7 | A request was lost twice, and came after 416 to 442 ms. The promise forbids such a write to run. After such a poll, the doubt cost the next write. |
+| 3, and one of the 7 | A write was sent just before its address moved, and the new holder dropped it after 205 to 230 ms. |
+
+Only the old holder's cable was captured. By the code, a node that first sees bytes missing takes them for two probes old, so a new holder doubts 150 ms after its first look.
 
 ## Fix
-None. More probes would narrow the span, and would load slow links (bug 700). The test's stations now repeat sooner, and still lose packets.
+None. A write that is sent just after one probe and repeated after 301 ms brings the same packets as one that is sent just before the next, and repeated after 227.
+So only more probes would narrow the span, and they would load slow links (bug 700).
+The old holder could say since when the bytes have been missing. We left that, since it takes a loss in the 200 ms before a move.
 
-The fifth run, and 1 of those 70, had a station fail a step without that line. That isn't traced.
+No fix would let the test run at Linux's usual wait. A run loses about 12 requests, so about one in nine loses one twice. Its stations therefore repeat after 30 ms, and still lose packets.
 
 ## Test
 The simulator's `write_that_tcp_repeats_in_under_300_ms_runs` has TCP repeat a write after 270 ms, and is marked as expected to fail.

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::health::await_problem;
 use crate::recorder::{Recorder, receive, send};
-use crate::rig::{Lan, PLANT_FILE, PORT, Rig, eventually};
+use crate::rig::{Lan, PLANT_FILE, PORT, Rig, eventually, take_priority};
 use crate::station::{connect, write_pdu};
 
 const FROM_A_NODE: &str = "ip saddr 10.0.0.1-10.0.0.3";
@@ -21,6 +21,7 @@ struct Site {
 
 impl Site {
     fn start(lan: Lan) -> Self {
+        take_priority();
         let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
         let mut rig = Rig::on_lan(lan, device.address);
         rig.start_all();

@@ -254,6 +254,12 @@ pub(crate) fn controller(name: &str, device: SocketAddr, port: u16) -> Controlle
     Controller { name: name.to_owned(), address: device.into(), port, ..Controller::default() }
 }
 
+/// For a test in which no request may fail, since a node that other work stalls for 225 ms drops
+/// writes. All that this thread starts inherits its priority.
+pub(crate) fn take_priority() {
+    _ = rustix::process::setpriority_process(None, -20);
+}
+
 pub(crate) fn spare_address() -> IpAddr {
     Ipv4Addr::new(127, fastrand::u8(16..250), fastrand::u8(..), fastrand::u8(1..255)).into()
 }

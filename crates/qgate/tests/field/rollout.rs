@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::addresses::{FLOATING, GATE, addressed, holder};
 use crate::clients::{compile, libmodbus_station, python};
-use crate::rig::{CELL, Lan, PLANT_FILE, Process, Rig, eventually};
+use crate::rig::{CELL, Lan, PLANT_FILE, Process, Rig, eventually, take_priority};
 use crate::station::{Station, Verdict};
 
 const SCAN_MS: &str = "120";
@@ -19,8 +19,7 @@ const WAY_BACK_MAX: Duration = Duration::from_secs(5);
 #[test]
 #[ignore = "needs root, pymodbus, libmodbus and a C compiler"]
 fn a_slow_controller_is_retrofitted_ruled_released_and_guarded_again() {
-    // No request may fail, so other work must not stall the nodes. They inherit this thread's priority.
-    _ = rustix::process::setpriority_process(None, -20);
+    take_priority();
     let (mut rig, isolated) = reporting_cell();
     let (plc, mut program) = (Host::new(), compile(&rig, "libmodbus_controller", &["-lmodbus"]));
     plug(&plc, &rig.lan().floor);

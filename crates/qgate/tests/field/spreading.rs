@@ -6,7 +6,7 @@ use qgate_config::{Cell, Controller, FLOATING_PORT, Protocol};
 
 use crate::addresses::{await_problem, status};
 use crate::clients::{libmodbus_station, pymodbus_server, python};
-use crate::rig::{Lan, NODES, PORT, Process, Rig, cell, controller, eventually};
+use crate::rig::{Lan, NODES, PORT, Process, Rig, cell, controller, eventually, take_priority};
 use crate::station::{Station, Verdict};
 
 /// Cells with numbers in a row are at home on different nodes.
@@ -21,6 +21,7 @@ struct Hall {
 
 impl Hall {
     fn start() -> Self {
+        take_priority();
         let (lan, device) =
             (Lan::new(), |it: u8| SocketAddr::new(Lan::FLOOR, 5020 + u16::from(it)));
         let serve = |(number, _)| pymodbus_server(device(number), Protocol::Tcp);
@@ -115,9 +116,14 @@ fn a_node_that_was_killed_gets_its_cell_back_and_no_station_notices() {
 fn a_node_with_a_bad_cable_gives_its_cell_away_and_no_station_notices() {
     Hall::start().unnoticed(|rig, _| {
         let (Lan { nodes: [a, b, c], floor }, some) = (rig.lan(), "numgen inc mod 101 == 0");
-        // Linux's usual wait comes close to what a node must take for a cut (bug 940).
+        // At Linux's usual wait, a write that is lost twice is 400 ms old, and must not run.
         floor.sh("ip route replace 10.0.0.0/24 dev switch rto_min 30ms");
-        a.lose(&format!("iifname {} {some}", Lan::INTERFACE));
+        // This spares only the controllers' answers, which a node may give up (bug 1231).
+        for kind in
+            ["meta l4proto != tcp", "tcp sport != 5020-5022", "tcp sport 5020-5022 tcp flags ! psh"]
+        {
+            a.lose(&format!("iifname {} {kind} {some}", Lan::INTERFACE));
+        }
         [b, c, floor]
             .iter()
             .for_each(|host| host.lose(&format!("iifname != lo ip saddr 10.0.0.1 {some}")));

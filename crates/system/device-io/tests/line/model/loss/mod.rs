@@ -112,6 +112,20 @@ fn a_write_s_answer_is_given_up_only_for_another_write() {
     assert_eq!((rig.report().connects, rig.report().diagnosis), (1, None));
 }
 
+/// This is a known issue, bug 1231.
+#[test]
+#[should_panic(expected = "its answer was given up")]
+fn a_write_s_answer_is_coaxed_out_by_a_slow_one_if_the_next_write_has_time() {
+    let device = Device::on_request(async |peer, request| {
+        sleep(if request.unit == 2 { 20 * MS } else { Duration::ZERO }).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::warm(&device, LINUX, |it| it.deadline = Some(1000 * MS));
+    rig.lose(&[Kind::Answer]);
+    let [first, ..] = [1, 2, 1].map(|unit| rig.queue_write(unit, 900 * MS));
+    assert_eq!(rig.fate(&first), Fate::Answered, "its answer was given up");
+}
+
 #[test]
 fn a_write_keeps_its_answer_if_its_retry_would_look_like_a_new_command() {
     let mut rig = Rig::warm(&healthy(), NAGLE, |_| {});
