@@ -3,6 +3,8 @@
 A model that wrote none of qgate listed the promises of the brief and the manual, and checked each against a record of real nodes under faults.
 It read the product's source only to explain a finding. [Earlier checks](independent-check.md) used `tools/blackbox`, whose own faults are in [bug 1020](bugs/1020-black-box-misjudges-its-faults.md).
 
+The first check is below. [A second](#the-second-check) has its own harness, and covers more of the product and its last fixes.
+
 ## Method
 A round is 11 runs of about 45 s. Each has three nodes in namespaces, 6 cells, 18 controllers, about 180 stations, the feed, a witness and a packet recorder.
 Most deadlines are 50 ms. Five runs have cores of their own, and six share a machine with a load of 30 to 90.
@@ -55,3 +57,37 @@ Of 214 scripts, 188 passed unchanged on 093ef182 on the busy machine. The others
 - Four sent equal frames in their set-up, which are now repeats. Four more needed small changes for format 5, bundles or their own races.
 
 The 216 adapted scripts gave 199 passes on db85ff24 at a load of 70. Fourteen couldn't stage their case and two failed there, and those passed on free cores or after a change to their set-up.
+
+## The second check
+The first harness was lost. Another model that wrote none of qgate built one from the manual alone, and read the source only to explain findings. It isn't in the repository.
+
+### Method
+A round is 11 runs with 50 s of faults each, on a shared machine with a load of up to 190. Each has three or four nodes in namespaces, 3 cells, 12 controllers and about 130 stations. Every deadline is 50 ms, and the disks are ext4 images in memory.
+Stations speak TCP, UDP, TLS and RTU, and controllers all but TLS. A packet recorder times each write at its node, as it leaves, and at its controller.
+
+Up to three faults overlap: pauses, kills, stops and power cuts of one to three nodes, empty, old and frozen disks, cuts in one or both directions, stalls, and 1 to 10% of lost packets.
+An operator meanwhile changes rules, revokes tokens and a certificate, replaces keys, releases and moves cells, and archives. Some of those commands are killed. Two runs end by restoring the archive onto three empty disks.
+
+Each round plants 70 faults in its own record, and all must be caught. Two more runs on real nodes must fail: one with `fence = "off"`, and one with `repeat_window_ms = 0`.
+
+### Findings
+The first two rounds had 764 faults and 3.0 million writes. P1 to P5 held.
+
+| bug | what happened |
+| --- | --- |
+| [1260](bugs/1260-revoked-certificate-writes.md) | A revoked certificate wrote through a node that had missed the revocation. |
+| [1261](bugs/1261-new-key-and-old-disk-stop-a-node.md) | The steps for a new key left a node unable to start on an old disk. |
+| [1262](bugs/1262-held-write-and-retry-both-run.md) | A write that came after its station's timeout ran, and so did its resend. |
+
+### Where this checker was wrong
+| mistake | change |
+| --- | --- |
+| Logged reads of different controllers had equal bytes, so they looked like repeats. | Each has its own size. |
+| It took a starved controller's time of reading for a write's arrival. | It uses the packet's time, and no longer allows 50 ms more. |
+| It wanted an end for passed UDP that hadn't been idle for 10 s. | That traffic stops earlier. |
+| It wanted answers from a node that the cell had left. | Looser: only the cell's nodes count. |
+| It wanted a new token to work on a node whose disk was set back during that `apply`. | Looser: the node gets 10 s, as after any old disk. |
+| It failed on bug 1262, which is now an assumption. | Looser: it counts those apart. |
+
+It holds abandoned commands to 300 ms only after a lone cut with five calm seconds before it, and otherwise to 3 s. In the second round, 400 ran within those 3 s, 81 of them after lost packets.
+Two bursts followed a one-way cut without loss or handover, shortly after other faults. Their hosts had many connections, which the manual excepts. We didn't trace which rule let them pass, and a lone cut never repeated them.
