@@ -38,7 +38,7 @@ pub use link::{Hash, WriteRef};
 pub use observed::Observed;
 pub use outcome::{Answer, DropReason, Outcome};
 pub use passage::{CloseCause, Closed, Opened, Passage, Renewed, may_set_values};
-pub use people::{Act, Action, Remark, Revision, RevisionMark};
+pub use people::{Act, Action, Purpose, Remark, Revision, RevisionMark};
 pub use receipt::{Receipt, Receipts};
 pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Record};
 pub use releases::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Releases, release_start_in};

@@ -79,8 +79,8 @@ pub struct Remark<'a> {
     pub origin: Origin,
     /// When it arrived.
     pub time: WallTime,
-    /// Whether its lot ends here.
-    pub ends_lot: bool,
+    /// What it does to its lot.
+    pub purpose: Purpose,
     /// Whose token it came with.
     pub person: &'a str,
     /// The user for whom a screen or server says that it speaks, if any.
@@ -89,6 +89,22 @@ pub struct Remark<'a> {
     pub lot: &'a str,
     /// The note itself.
     pub text: &'a str,
+}
+
+/// What a [`Remark`] does to its lot. It says so itself, since a reader may lack all earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Nothing.
+    Comment = 0,
+    /// The lot ends here.
+    End = 1,
+    /// The lot begins here.
+    Begin = 2,
+}
+
+impl Purpose {
+    /// Every purpose, in the order of its number.
+    pub const ALL: [Self; 3] = [Self::Comment, Self::End, Self::Begin];
 }
 
 impl Action {
@@ -155,7 +171,7 @@ impl<'a> Remark<'a> {
         Ok(Self {
             origin: origin(reader)?,
             time: time(reader)?,
-            ends_lot: reader.bool()?,
+            purpose: reader.one_of(&Purpose::ALL, "purpose")?,
             person: reader.name()?,
             user: reader.name()?,
             lot: reader.name()?,
@@ -165,7 +181,7 @@ impl<'a> Remark<'a> {
 
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         put_head(out, REMARK, self.origin, self.time);
-        out.push(self.ends_lot.into());
+        out.push(self.purpose as u8);
         put_texts(out, [self.person, self.user, self.lot], self.text);
     }
 }

@@ -8,8 +8,9 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use qgate_chain::{
     Act, Action, Answer, Certificate, CloseCause, Closed, DecodeError, DropReason, Hash, IdStyle,
-    Names, Observed, Opened, Origin, Outcome, Outcomes, PDU_BYTES_MAX, Receipt, Receipts, Record,
-    Remark, Renewed, Revision, Session, Statement, Topic, Transport, WallTime, Write, WriteVersion,
+    Names, Observed, Opened, Origin, Outcome, Outcomes, PDU_BYTES_MAX, Purpose, Receipt, Receipts,
+    Record, Remark, Renewed, Revision, Session, Statement, Topic, Transport, WallTime, Write,
+    WriteVersion,
 };
 
 fn pdu() -> impl Strategy<Value = Vec<u8>> {
@@ -192,8 +193,8 @@ impl Fields {
                 })
             }
             _ => {
-                let (ends_lot, person, lot) = (self.flag, "batch", "B-4711");
-                Record::Remark(Remark { origin, time, ends_lot, person, user: name, lot, text })
+                let (purpose, person, lot) = (Purpose::ALL[text.len() % 3], "batch", "B-4711");
+                Record::Remark(Remark { origin, time, purpose, person, user: name, lot, text })
             }
         }
     }
@@ -386,13 +387,13 @@ fn the_events_of_version_5_are_encoded_as_the_manual_says() {
             Record::Remark(Remark {
                 origin,
                 time,
-                ends_lot: true,
+                purpose: Purpose::Begin,
                 person,
                 user: "u",
                 lot: "l",
                 text: reason,
             }),
-            format!("13 {head} 01 01 70 01 75 01 6c 776879"),
+            format!("13 {head} 02 01 70 01 75 01 6c 776879"),
         ),
         (
             Record::Opened(Opened {

@@ -3,6 +3,7 @@
 use std::fs;
 
 use qgate_audit::log::Utc;
+use qgate_chain::Purpose::{self, Begin, Comment, End};
 use qgate_chain::{Observed, Opened, Outcome, Record, Remark, Topic, Transport, Write};
 
 use crate::modelled::{Modelled, closed, opened};
@@ -24,9 +25,9 @@ fn set_lot(bodies: &mut Bodies, second: i64, id: &[u8; 6], end: Outcome<&[u8]>) 
     settle(bodies, command("oven", second * SECOND, &[&[16, 0, 0, 0, 3, 6][..], id].concat()), end);
 }
 
-fn remark(second: i64, lot: &str, ends_lot: bool, text: &str) -> Vec<u8> {
+fn remark(second: i64, lot: &str, purpose: Purpose, text: &str) -> Vec<u8> {
     let (origin, time) = (ORIGIN, after(second * SECOND));
-    Record::Remark(Remark { origin, time, ends_lot, person: "mes", user: "ann", lot, text })
+    Record::Remark(Remark { origin, time, purpose, person: "mes", user: "ann", lot, text })
         .to_body()
 }
 
@@ -71,7 +72,7 @@ fn a_lots_tag_gives_its_period_with_each_change_and_each_failed_write() {
     set_lot(&mut bodies, 120, b"B-4712", CONFIRMED);
     set(&mut bodies, 130, 40, 999);
     pad(&mut bodies, 80_000);
-    bodies.extend([outcome(amended, DROPPED), remark(140, "B-4711", false, "<i>passed</i>")]);
+    bodies.extend([outcome(amended, DROPPED), remark(140, "B-4711", Comment, "<i>passed</i>")]);
     let site = site_with(&bodies);
     for _ in 0..2 {
         let page = words(&site, "--lot b-4711");
@@ -101,10 +102,15 @@ fn a_lots_tag_gives_its_period_with_each_change_and_each_failed_write() {
 #[test]
 fn a_lot_of_notes_ends_with_its_end_or_with_the_next_new_lot() {
     let mut bodies = traffic(0);
-    let notes =
-        [(10, "A", false), (20, "B", false), (30, "A", false), (40, "C", false), (50, "B", true)];
-    for (second, lot, ends) in notes.into_iter().chain([(55, "A", false), (60, "D", false)]) {
-        bodies.push(remark(second, lot, ends, "text"));
+    let notes = [
+        (10, "A", Comment),
+        (20, "B", Begin),
+        (30, "A", Comment),
+        (40, "C", Begin),
+        (50, "B", End),
+    ];
+    for (second, lot, purpose) in notes.into_iter().chain([(55, "A", Comment), (60, "D", Begin)]) {
+        bodies.push(remark(second, lot, purpose, "text"));
         let len = bodies.len() + 20_000;
         pad(&mut bodies, len);
     }
@@ -126,8 +132,11 @@ fn a_lot_of_notes_ends_with_its_end_or_with_the_next_new_lot() {
 #[test]
 fn a_comment_on_an_older_lot_ends_no_lot() {
     let mut bodies = traffic(0);
-    for (second, lot) in [(10, "A"), (20, "B"), (30, "A"), (35, "a"), (40, "C")] {
-        bodies.push(remark(second, lot, false, "text"));
+    let notes = [(10, "A", Begin), (17, "B", Comment), (20, "B", Begin), (30, "A", Comment)];
+    // The first try of a note is logged late.
+    let later = [(9, "A", Begin), (35, "a", Comment), (40, "C", Begin)];
+    for (second, lot, purpose) in notes.into_iter().chain(later) {
+        bodies.push(remark(second, lot, purpose, "text"));
         let len = bodies.len() + 20_000;
         bodies.resize(len, event(second, Topic::Operator, "filler"));
     }
@@ -138,6 +147,39 @@ fn a_comment_on_an_older_lot_ends_no_lot() {
         }
         site.outline("a");
     }
+}
+
+#[test]
+fn a_comment_on_a_lot_from_before_an_export_ends_no_lot_and_begins_none() {
+    let mut bodies = traffic(0);
+    let notes = [(10, "OLD", Begin), (30, "B", Begin), (40, "OLD", Comment), (50, "C", Begin)];
+    for (second, lot, purpose) in notes {
+        set(&mut bodies, second - 1, 41, second as u16);
+        bodies.push(remark(second, lot, purpose, "text"));
+    }
+    let site = site_with(&bodies);
+    let export = format!("export plant a --cell paint --from {}", Utc(after(20 * SECOND)));
+    fs::write(site.path("part.jsonl"), site.qgate(&export).expect(0, "").out).unwrap();
+    let report = |lot| site.qgate(&format!("report plant part.jsonl --cell paint --lot {lot}"));
+    report("B").expect(0, "09:00:30 JST</b> to <b>2027-01-01 09:00:50").expect(0, "2 changes");
+    report("OLD").expect(2, "");
+}
+
+#[test]
+fn times_choose_among_the_runs_of_a_lot_that_begins_twice() {
+    let mut bodies = traffic(0);
+    let notes = [(10, "A", Begin), (20, "B", Begin), (30, "A", Comment), (40, "A", Begin)];
+    for (second, lot, purpose) in notes.into_iter().chain([(50, "A", End), (60, "A", Comment)]) {
+        bodies.push(remark(second, lot, purpose, "text"));
+        set(&mut bodies, second + 2, 41, 1);
+    }
+    let site = site_with(&bodies);
+    let since = |second| format!("--lot A --from {}", Utc(after(second * SECOND)));
+    for (second, start) in [(5, 10), (11, 11), (15, 15), (25, 40), (41, 41), (45, 45)] {
+        let period = format!("09:00:{start} JST to 2027-01-01 09:00:50");
+        assert_says(&words(&site, &since(second)), &[&period]);
+    }
+    site.qgate(&format!("report plant a --cell paint {}", since(55))).expect(2, "no lot");
 }
 
 #[test]
@@ -172,11 +214,11 @@ fn a_lot_is_found_among_others_even_if_only_a_part_of_its_id_was_written() {
 #[test]
 fn a_lot_keeps_its_period_once_older_notes_are_offloaded() {
     let mut bodies = traffic(0);
-    bodies.extend([remark(10, "OLD", false, ""), remark(20, "A", false, "")]);
+    bodies.extend([remark(10, "OLD", Begin, ""), remark(20, "A", Begin, "")]);
     bodies.resize(qgate_history::SEGMENT_RECORDS as usize + 5000, event(25, Topic::Archived, ""));
     set(&mut bodies, 26, 40, 1);
-    let notes = [(30, "A", true), (40, "B", false), (50, "OLD", false), (60, "C", false)];
-    bodies.extend(notes.map(|(second, lot, ends)| remark(second, lot, ends, "text")));
+    let notes = [(30, "A", End), (40, "B", Begin), (50, "OLD", Comment), (60, "C", Begin)];
+    bodies.extend(notes.map(|(second, lot, purpose)| remark(second, lot, purpose, "text")));
     let mut site = site_with(&bodies);
     site.outline("a");
     site.offload("a");
@@ -188,7 +230,10 @@ fn a_lot_keeps_its_period_once_older_notes_are_offloaded() {
         (&with_time, "00:40", "01:00"),
     ];
     let report = |site: &Site, lot| site.serve("report", &format!("cell=paint&lot={lot}"));
-    cases.iter().for_each(|it| assert!(report(&site, it.0).unwrap_err().contains("are archived")));
+    for (lot, ..) in &cases[..3] {
+        assert!(report(&site, *lot).unwrap_err().contains("are archived"));
+    }
+    assert_says(&report(&site, &with_time).unwrap(), &["00:40 UTC</b> to <b>2027-01-01 00:01:00"]);
     site.add_setting(&format!("archive={:?}", site.path("archive")));
     for (lot, from, to) in cases {
         assert_says(
@@ -252,7 +297,7 @@ fn drops_and_notes_belong_to_the_period_of_their_time() {
     set(&mut bodies, 5, 40, 1);
     // These lie before the first write of their shift.
     drop(&mut bodies, 11);
-    bodies.push(remark(12, "", false, "door jammed"));
+    bodies.push(remark(12, "", Comment, "door jammed"));
     set(&mut bodies, 15, 40, 1);
     set(&mut bodies, 25, 40, 1);
     // A node returns.

@@ -1,6 +1,6 @@
 //! A note for a chain, as a person, a screen or a batch server gives it.
 
-use qgate_chain::{Origin, Record, Remark, WallTime};
+use qgate_chain::{Origin, Purpose, Record, Remark, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
@@ -15,9 +15,12 @@ pub struct NewRemark {
     /// The cell
     #[arg(long, value_name = "NAME")]
     pub cell: String,
-    /// The lot that it is about. The first note on a lot begins it
+    /// The lot that it is about
     #[arg(long, value_name = "ID")]
     pub lot: Option<String>,
+    /// Begin the lot, which ends the one before unless that gets an --end
+    #[arg(long, requires = "lot", conflicts_with = "end")]
+    pub begin: bool,
     /// End the lot
     #[arg(long, requires = "lot")]
     pub end: bool,
@@ -38,8 +41,10 @@ impl NewRemark {
             format!("a note may have {TEXT_BYTES_MAX} bytes at most")
         } else if [user, lot].concat().contains(char::is_control) {
             "a lot or a user may have no control characters".into()
-        } else if lot.is_empty() && (self.end || text.is_empty()) {
-            "a note needs a text or a lot, and only a lot can end".into()
+        } else if self.begin && self.end {
+            "a note can't both begin and end a lot".into()
+        } else if lot.is_empty() && (self.begin || self.end || text.is_empty()) {
+            "a note needs a text or a lot, and only a lot can begin or end".into()
         } else {
             return Ok(());
         };
@@ -49,7 +54,12 @@ impl NewRemark {
     /// Its record, once it has been [checked](Self::check). `person` is the name of its token.
     pub fn record<'a>(&'a self, origin: Origin, time: WallTime, person: &'a str) -> Record<'a> {
         let [user, lot, text] = self.texts();
-        Record::Remark(Remark { origin, time, ends_lot: self.end, person, user, lot, text })
+        let purpose = match (self.begin, self.end) {
+            (true, _) => Purpose::Begin,
+            (_, true) => Purpose::End,
+            _ => Purpose::Comment,
+        };
+        Record::Remark(Remark { origin, time, purpose, person, user, lot, text })
     }
 
     fn texts(&self) -> [&str; 3] {

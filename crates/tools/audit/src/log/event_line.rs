@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::{fmt, io};
 
 use qgate_chain::{
-    Act, CloseCause, Closed, Names, Observed, Opened, Outcome, Outcomes, Record, Remark, Revision,
+    Act, CloseCause, Closed, Names, Observed, Opened, Outcome, Outcomes, Purpose, Record, Remark,
+    Revision,
 };
 use serde::Serialize;
 
@@ -159,10 +160,14 @@ fn describe<'a>(record: &Record<'a>, amended: &[u64]) -> (Option<&'a str>, Strin
     }
 }
 
-fn remark(&Remark { ends_lot, person, user, lot, text, .. }: &Remark<'_>) -> String {
+fn remark(&Remark { purpose, person, user, lot, text, .. }: &Remark<'_>) -> String {
     let part =
         |words, name: &str| if name.is_empty() { String::new() } else { [words, name].concat() };
-    let lot = part(if ends_lot { " ends lot " } else { " on lot " }, lot);
+    let lot = match purpose {
+        Purpose::Comment => part(" on lot ", lot),
+        Purpose::End => part(" ends lot ", lot),
+        Purpose::Begin => part(" begins lot ", lot),
+    };
     format!("{person}{}{lot}: {text}", part(" for ", user))
 }
 

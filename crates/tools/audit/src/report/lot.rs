@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use qgate_chain::{Record, Remark, WallTime, Write};
+use qgate_chain::{Purpose, Record, Remark, WallTime, Write};
 use qgate_history::BLOCK_RECORDS;
 use qgate_modbus::may_be_one_unit;
 use qgate_tags::{Reading, Tag, Tags};
@@ -21,6 +21,20 @@ type Mark = (u64, WallTime);
 /// A lot's first record, and the one after its last unless it hasn't ended.
 #[derive(Clone, Copy)]
 struct Extent(Mark, Option<Mark>);
+
+/// What notes say of a lot.
+#[derive(Clone, Copy)]
+struct Noted {
+    /// The note that begins it, or else the first that names it.
+    start: Mark,
+    is_begun: bool,
+    /// The record after the last note that ends it.
+    end: Option<Mark>,
+    /// The note that begins the next lot.
+    successor: Option<Mark>,
+    /// When it last began or ended.
+    since: WallTime,
+}
 
 struct Search<'a> {
     calendar: &'a Calendar,
@@ -63,21 +77,19 @@ pub(super) fn find(
         }
     }
     let by_tags = Vec::from_iter(by_tags.into_values().filter_map(|it| it.1));
-    // Where a tag holds the lot, a note that doesn't end it is only a comment.
-    let by_notes = by_notes.filter(|(_, is_ended)| *is_ended || by_tags.is_empty());
-    // Nor need a lot be new that it shows for the first time.
-    if is_offloaded && matches!(by_notes, Some((Extent(_, Some(_)), false))) {
+    let by_tags_start = by_tags.iter().map(|it| it.0.0).min();
+    // Where a tag holds the lot, its notes count only if one ends it.
+    let by_notes = by_notes.filter(|it| it.end.is_some() || by_tags.is_empty());
+    // Only the whole chain shows that a note is a lot's first.
+    if first > 0 && by_tags.is_empty() && by_notes.is_some_and(|it| !it.is_begun) {
         return Err(chain.archived());
     }
-    let lacks_beginning = matches!(by_notes, Some((Extent(start, Some(end)), true)) if end.0 == start.0 + 1)
-        && by_tags.is_empty();
-    let extents = Vec::from_iter(by_notes.map(|it| it.0).into_iter().chain(by_tags));
+    let by_notes = by_notes.map(|it| Extent(it.start, it.end.or(it.successor)));
+    let extents = Vec::from_iter(by_notes.into_iter().chain(by_tags));
 
     let start = extents.iter().map(|it| it.0).min();
-    if first > 0
-        && records.start == first
-        && (lacks_beginning || start.is_none_or(|it| it.0 == first))
-    {
+    let may_be_older = start.is_none() || by_tags_start == Some(first);
+    if first > 0 && records.start == first && may_be_older {
         return Err(chain.archived());
     }
     let owner =
@@ -97,22 +109,43 @@ pub(super) fn find(
     Ok((Period { records: start.0..end, times: from..until.max(from), is_open }, notes))
 }
 
+impl Noted {
+    fn first(start: Mark) -> Self {
+        Self { start, is_begun: false, end: None, successor: None, since: start.1 }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.end.or(self.successor).is_some()
+    }
+
+    /// Takes in a note on this lot, or on another.
+    fn add(&mut self, mark @ (index, time): Mark, purpose: Purpose, is_own: bool) {
+        match (purpose, is_own) {
+            (Purpose::Begin, true) if !self.is_begun && self.end.is_none() => {
+                *self = Self { is_begun: true, ..Self::first(mark) };
+            }
+            // A node that was cut off may log a note long after its retry.
+            (Purpose::Begin, _) if time < self.since => {}
+            (Purpose::Begin, true) => (self.end, self.successor, self.since) = (None, None, time),
+            (Purpose::Begin, false) => _ = self.successor.get_or_insert(mark),
+            (Purpose::End, true) => (self.end, self.since) = (Some((index + 1, time)), time),
+            _ => {}
+        }
+    }
+}
+
 impl Search<'_> {
-    /// A lot runs from its first note to the last that ends it, or else until a new lot's first.
-    /// This also says whether a note ended it.
-    fn by_notes(&mut self, window: &Period) -> Result<Option<(Extent, bool)>, Error> {
+    /// A lot runs from the note that begins it to the last that ends it, or else until another begins.
+    fn by_notes(&mut self, window: &Period) -> Result<Option<Noted>, Error> {
         let (chain, records) = (self.calendar.chain(), &window.records);
-        let (mut start, mut end, mut successor) = (None, None, None);
-        // A lot isn't new if it was met before these records, or in another case.
-        let (first, mut met) = (chain.range().start, BTreeSet::new());
+        let (first, mut noted) = (chain.range().start, None::<Noted>);
+        // It ended before the window, unless a later note says otherwise.
+        let mut is_past = false;
         for (run, contents) in chain.runs_with_contents(first..records.end) {
-            if let Some(Contents { lots, .. }) = contents.as_deref() {
-                let ids = lots.iter().map(|it| it.to_ascii_lowercase());
-                let may_succeed = start.is_some()
-                    && successor.is_none()
-                    && ids.clone().any(|it| !met.contains(&it));
-                if !may_succeed && !lots.iter().any(|it| it.eq_ignore_ascii_case(self.lot)) {
-                    met.extend(ids);
+            if let Some(Contents { lots, events, .. }) = contents.as_deref() {
+                let is_running = noted.is_some_and(|it| !it.has_ended());
+                let matters = |id: &String| is_running || id.eq_ignore_ascii_case(self.lot);
+                if !events.has(run) || !lots.iter().any(matters) {
                     if run + BLOCK_RECORDS > records.start {
                         self.known.extend(lots.iter().cloned());
                     }
@@ -120,25 +153,27 @@ impl Search<'_> {
                 }
             }
             chain.skim(run.max(first)..records.end.min(run + BLOCK_RECORDS), |index, record| {
-                let Record::Remark(Remark { lot, time, ends_lot, .. }) = *record else {
-                    return;
-                };
-                let is_new = !lot.is_empty() && met.insert(lot.to_ascii_lowercase());
-                // A window's records begin at its first write, which a note may precede.
-                if index < records.start && !window.times.contains(&time) || lot.is_empty() {
-                    return;
+                let Record::Remark(Remark { lot, time, purpose, .. }) = *record else { return };
+                let is_own = lot.eq_ignore_ascii_case(self.lot);
+                if is_own {
+                    noted.take_if(|it| is_past && purpose == Purpose::Begin && time >= it.since);
+                    noted.get_or_insert(Noted::first((index, time)));
                 }
-                self.known.insert(lot.to_owned());
-                if lot.eq_ignore_ascii_case(self.lot) {
-                    start.get_or_insert((index, time));
-                    end = ends_lot.then_some((index + 1, time)).or(end);
-                    self.notes.push(EventRow::of(index, record));
-                } else if is_new && !ends_lot && start.is_some() {
-                    successor.get_or_insert((index, time));
+                noted.iter_mut().for_each(|it| it.add((index, time), purpose, is_own));
+                // A window's records begin at its first write, which a note may precede.
+                if index < records.start && !window.times.contains(&time) {
+                    is_past = noted.is_some_and(|it| it.has_ended());
+                    noted.iter_mut().for_each(|it| it.start.0 = records.start);
+                } else if !lot.is_empty() {
+                    is_past &= !(is_own && purpose == Purpose::End);
+                    noted.iter_mut().for_each(|it| it.start.0 = it.start.0.min(index));
+                    self.known.insert(lot.to_owned());
+                    self.notes.extend(is_own.then(|| EventRow::of(index, record)));
                 }
             })?;
         }
-        Ok(start.map(|start| (Extent(start, end.or(successor)), end.is_some())))
+        self.known.retain(|it| !it.eq_ignore_ascii_case(self.lot));
+        Ok(noted.filter(|_| !is_past))
     }
 
     /// A lot runs from the write or poll that gives a tag its id to the last that gives it another.
