@@ -12,7 +12,7 @@ use crate::storage::{FileName, Folder};
 
 /// The digit must rise whenever the same records would give other entries. The values at the start of
 /// a pruned archive can't be worked out again, so a later version must still read those.
-const MAGIC: &[u8] = b"qgateOL2";
+const MAGIC: &[u8] = b"qgateOL3";
 /// No entry is longer once it is unpacked.
 const ENTRY_BYTES_MAX: u64 = 256 << 20;
 const ZSTD_LEVEL: i32 = 1;

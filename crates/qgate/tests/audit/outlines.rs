@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use qgate_chain::{Hash, Outcome};
-use qgate_history::{FileName, Folder, Outline, SEGMENT_RECORDS, SignedHead, Snapshot, Storage};
+use qgate_history::{
+    BLOCK_RECORDS, FileName, Folder, Outline, SEGMENT_RECORDS, SignedHead, Snapshot, Storage,
+};
 use serde_json::{Value, json};
 
 use crate::modelled::Modelled;
@@ -39,6 +41,25 @@ fn answers(site: &Site, searches: &[&str]) -> Vec<(i32, String, BTreeSet<String>
     outputs.map(|it| (it.code, it.out, it.err.lines().map(String::from).collect())).collect()
 }
 
+/// Damages the block of record `index`, which shows whether it is read.
+fn damage(site: &Site, index: u64) {
+    let file = fs::read(folder(site).path(FileName::Segment(0))).unwrap();
+    let segment = Snapshot::open(&folder(site).0).unwrap().segment(0).unwrap();
+    let block = segment.block(index).unwrap();
+    let start = file.windows(block.as_bytes().len()).position(|it| it == block.as_bytes()).unwrap();
+    site.flip("a/history/paint/0000000000000000.seg", start + block.as_bytes().len() - 20);
+}
+
+fn fill(bodies: &mut Bodies, blocks: u64) {
+    while (bodies.len() as u64) < blocks * BLOCK_RECORDS {
+        set(bodies, 20, 41, 7);
+    }
+}
+
+fn doubt(bodies: &mut Bodies, register: u8) -> u64 {
+    settle(bodies, command("oven", 20 * SECOND, &[6, 0, register, 0, 9]), Outcome::InDoubt)
+}
+
 #[test]
 fn a_search_finds_the_same_with_outlines_and_reads_less() {
     let site = Site::honest(&["a"], &Modelled::new(1, 270_000).bodies);
@@ -63,18 +84,9 @@ fn a_search_finds_the_same_with_outlines_and_reads_less() {
 
 #[test]
 fn a_search_for_changes_or_doubts_reads_only_near_its_matches() {
-    const BLOCK: usize = 4096;
     let mut bodies = traffic(0);
-    let fill = |bodies: &mut Bodies, blocks: usize| {
-        while bodies.len() < blocks * BLOCK {
-            set(bodies, 20, 41, 7);
-        }
-    };
     set(&mut bodies, 10, 40, 1);
     fill(&mut bodies, 1);
-    let doubt = |bodies: &mut Bodies, register| {
-        settle(bodies, command("oven", 20 * SECOND, &[6, 0, register, 0, 9]), Outcome::InDoubt)
-    };
     let lasting = doubt(&mut bodies, 42);
     fill(&mut bodies, 5);
     let amended = doubt(&mut bodies, 41);
@@ -86,12 +98,7 @@ fn a_search_for_changes_or_doubts_reads_only_near_its_matches() {
     let site = Site::honest(&["a"], &bodies);
     site.outline("a");
 
-    // Damage shows which blocks are read.
-    let file = fs::read(folder(&site).path(FileName::Segment(0))).unwrap();
-    let segment = Snapshot::open(&folder(&site).0).unwrap().segment(0).unwrap();
-    let block = segment.block(amended).unwrap();
-    let start = file.windows(block.as_bytes().len()).position(|it| it == block.as_bytes()).unwrap();
-    site.flip("a/history/paint/0000000000000000.seg", start + block.as_bytes().len() - 20);
+    damage(&site, amended);
     site.qgate("log a --register 41").expect(2, "not intact");
 
     let field = |words, name| {
@@ -100,6 +107,30 @@ fn a_search_for_changes_or_doubts_reads_only_near_its_matches() {
     };
     assert_eq!(field("--register 40 --changes", "old_values"), json!([[null], [1]]));
     assert_eq!(field("--outcome in_doubt", "index"), json!([lasting]));
+}
+
+#[test]
+fn a_search_for_events_reads_only_the_blocks_that_settle_a_doubt() {
+    let (mut bodies, mut amendments) = (traffic(0), Vec::new());
+    // An outline's chapters begin at every eighth block.
+    for (from, to) in [(1, 1), (2, 3), (7, 8), (10, 13), (14, 26), (31, 32), (33, 34)] {
+        fill(&mut bodies, from);
+        let write = doubt(&mut bodies, 42);
+        fill(&mut bodies, to);
+        amendments.push(json!(bodies.len()));
+        bodies.push(outcome(write, DROPPED));
+    }
+    let site = Site::honest(&["a"], &bodies);
+    site.outline("a");
+    let found = |start| {
+        let lines = site
+            .qgate(&format!("log a --cell paint --events --start {start} --format jsonl"))
+            .json();
+        Vec::from_iter(lines.iter().map(|line| line["index"].clone()))
+    };
+    assert_eq!(found(17 * BLOCK_RECORDS), amendments[4..]);
+    [10, 15].into_iter().for_each(|block| damage(&site, block * BLOCK_RECORDS));
+    assert_eq!(found(2), amendments);
 }
 
 #[test]

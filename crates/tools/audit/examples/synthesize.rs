@@ -35,6 +35,9 @@ struct Args {
     /// The time over which they are spread, from 2027-01-01T00:00:00Z on
     #[arg(long)]
     seconds: u32,
+    /// Another seed gives other values and outcomes
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
 }
 
 fn main() -> Result<()> {
@@ -94,7 +97,7 @@ fn fill(args: &Args, plant: &Plant, id: PlantId, cell: &Cell, node: &str) -> Res
 
 fn bodies(args: &Args, cell: &str) -> impl Iterator<Item = Vec<u8>> {
     let (gap_us, mut writes) = (1e6 * f64::from(args.seconds) / args.writes as f64, 0u32);
-    Traffic::new(cell, args.writes, 1).map(move |body| {
+    Traffic::new(cell, args.writes, args.seed).map(move |body| {
         let Ok(Record::Write(write)) = Record::decode(&body) else { return body };
         let time = WallTime(START.0 + (f64::from(writes) * gap_us) as i64);
         let (station, station_name) = match writes % 200 {

@@ -24,10 +24,10 @@ pub(crate) struct Contents {
     writers: Vec<Writer>,
     /// The outcomes that they give to the writes of each block, which may lie before them.
     pub(crate) fates: BTreeMap<u64, Fates>,
-    /// The writes that they leave in doubt.
+    /// The writes that they put in doubt.
     pub(crate) doubts: BTreeSet<u64>,
-    /// The writes that they settle two or more blocks later, as nearly only amendments do.
-    pub(crate) amended: BTreeSet<u64>,
+    /// The block that settles each of those, and each other write that has waited for two or more.
+    pub(crate) amended: BTreeMap<u64, u64>,
     /// The blocks with a record that is neither a write nor a list of outcomes.
     pub(crate) events: Blocks,
     /// Those with one that ends all old values, or tells of writes that the chain lacks.
@@ -104,10 +104,10 @@ impl ContentsBuilder {
                     *fates |= Fates::of(&outcome);
                     if !outcome.is_final() {
                         contents.doubts.insert(write);
-                    } else if !contents.doubts.remove(&write)
-                        && block_of(write) + BLOCK_RECORDS < block_of(index)
+                    } else if contents.doubts.contains(&write)
+                        || block_of(write) + BLOCK_RECORDS < block_of(index)
                     {
-                        contents.amended.insert(write);
+                        contents.amended.entry(write).or_insert(block_of(index));
                     }
                 }
                 return;

@@ -100,12 +100,19 @@ impl Resolver {
     }
 
     /// An entry for each record in `run` that settles a write which had been in doubt.
-    pub(super) fn amendments(&self, cell: &Arc<str>, run: &Records) -> Result<Vec<Entry>, Error> {
+    /// Unless it is given those `doubts`, it reads earlier runs for them.
+    pub(super) fn amendments(
+        &self,
+        cell: &Arc<str>,
+        run: &Records,
+        doubts: Option<BTreeSet<u64>>,
+    ) -> Result<Vec<Entry>, Error> {
         let first = run.range().start;
         let statements = self.statements(first)?;
-        let settled = statements.outcomes.iter().filter(|(.., outcome)| outcome.is_final());
-        let homes = settled.map(|&(_, write, _)| block_of(write)).collect();
-        let (mut doubted, read_from) = self.doubts(&homes, block_of(first));
+        let (mut doubted, read_from) = doubts.map(|it| (it, 0)).unwrap_or_else(|| {
+            let settled = statements.outcomes.iter().filter(|(.., outcome)| outcome.is_final());
+            self.doubts(&settled.map(|&(_, write, _)| block_of(write)).collect(), block_of(first))
+        });
         let mut entries = Vec::<Entry>::new();
         for (at, write, outcome) in &statements.outcomes {
             if !outcome.is_final() {

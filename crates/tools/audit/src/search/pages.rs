@@ -1,6 +1,7 @@
 //! Turns each run of a chain into a page of matches. A page needs nothing from the one before, so
 //! memory stays bounded however late an outcome is amended, and pages are made on all cores.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -46,6 +47,8 @@ pub(super) struct Pages {
     shapes: Option<Shapes>,
     /// Covers the runs of the plan, in a search that has a use for it.
     pub(super) timeline: Timeline,
+    /// The doubts that each run may settle, where the outlines show them.
+    pub(super) amendable: BTreeMap<u64, BTreeSet<u64>>,
 }
 
 /// The matches in one run.
@@ -82,6 +85,7 @@ impl Pages {
             lead_out: Vec::new(),
             shapes,
             timeline: Timeline::default(),
+            amendable: BTreeMap::new(),
         }
     }
 
@@ -172,7 +176,8 @@ impl Pages {
         }
         if kinds.has_events() {
             crate::state::judge_polls(&self.resolver.chain, &mut entries)?;
-            let mut amendments = self.resolver.amendments(&self.cell, &run)?;
+            let doubts = self.amendable.get(&index).cloned();
+            let mut amendments = self.resolver.amendments(&self.cell, &run, doubts)?;
             amendments.retain(|entry| {
                 let is_in_time = |times| may_be_logged_in(&run, entry.index, times);
                 records.contains(&entry.index) && self.request.times.as_ref().is_none_or(is_in_time)

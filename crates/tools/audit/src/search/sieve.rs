@@ -35,13 +35,15 @@ struct Survey {
     runs: BTreeMap<u64, Worth>,
     /// By the first index of a run, every outcome that one of its writes was ever given.
     fates: BTreeMap<u64, Fates>,
-    /// The writes that were put in doubt, less those that are known to have been settled since.
+    /// The writes that were put in doubt.
     doubts: BTreeSet<u64>,
+    /// The run that settles each of those, unless it is the very next and begins another outline.
+    amended: BTreeMap<u64, u64>,
 }
 
 impl Pages {
     /// Those of `runs` that may give an entry or a gap. `scopes` has all the runs from them on.
-    pub(super) fn sift(&self, runs: Vec<u64>, scopes: &[(u64, Scope)]) -> Vec<u64> {
+    pub(super) fn sift(&mut self, runs: Vec<u64>, scopes: &[(u64, Scope)]) -> Vec<u64> {
         let is_narrow = match self.request.kinds {
             Kinds::Events => true,
             Kinds::Writes => {
@@ -51,6 +53,9 @@ impl Pages {
         };
         let survey = (is_narrow && runs.len() >= RUNS_MIN).then(|| self.survey(&runs, scopes));
         let Some(survey) = survey.flatten() else { return runs };
+        if self.request.kinds == Kinds::Events {
+            self.amendable = survey.amendable(scopes);
+        }
         let (chain, wanted) = (&self.resolver.chain, self.wanted_fates());
         let pending_from = match self.request.filter.outcome {
             Some(Fate::Pending) if chain.snapshot().has_tail() => chain.settled_len().unwrap_or(0),
@@ -62,11 +67,13 @@ impl Pages {
             None | Some(Worth::Something) => true,
             Some(Worth::Nothing) => false,
             Some(Worth::ByOutcome) if self.request.kinds == Kinds::Events => {
-                survey.may_amend(*run, scopes)
+                let known = self.amendable.get(run);
+                known.map_or_else(|| survey.may_amend(*run, scopes), |it| !it.is_empty())
             }
             Some(Worth::ByOutcome) if run + BLOCK_RECORDS > open_from => true,
             Some(Worth::ByOutcome) if wanted == Some(Fates::IN_DOUBT) => {
-                survey.doubts.range(*run..run + BLOCK_RECORDS).next().is_some()
+                let mut doubts = survey.doubts.range(*run..run + BLOCK_RECORDS);
+                doubts.any(|write| !survey.amended.contains_key(write))
             }
             Some(Worth::ByOutcome) => wanted.is_none_or(|it| survey.has(*run, it)),
         };
@@ -148,9 +155,8 @@ impl Pages {
 
     fn add_to(&self, survey: &mut Survey, records: Range<u64>, contents: &Contents) {
         contents.fates.iter().for_each(|(&run, &it)| *survey.fates.entry(run).or_default() |= it);
-        // An amendment that is taken in before its doubt, or not at all, only leaves a run to read.
         survey.doubts.extend(&contents.doubts);
-        contents.amended.iter().for_each(|write| _ = survey.doubts.remove(write));
+        survey.amended.extend(&contents.amended);
         for run in records.step_by(BLOCK_RECORDS as usize) {
             survey.runs.insert(run, self.worth(run, contents));
             survey.passages.extend(contents.passages.has(run).then_some(run));
@@ -191,6 +197,21 @@ impl Pages {
 impl Survey {
     fn has(&self, run: u64, wanted: Fates) -> bool {
         self.fates.get(&run).is_some_and(|fates| fates.meets(wanted))
+    }
+
+    /// The doubts that each run may settle, if all runs are outlined from its oldest write on.
+    fn amendable(&self, scopes: &[(u64, Scope)]) -> BTreeMap<u64, BTreeSet<u64>> {
+        let (mut all, mut outlined) = (BTreeMap::new(), 0..0);
+        for (run, scope) in scopes.iter().filter(|(run, _)| self.runs.contains_key(run)) {
+            let start = if outlined.end == *run { outlined.start } else { *run };
+            outlined = start..run + BLOCK_RECORDS;
+            all.extend((scope.settles_from >= start).then_some((*run, BTreeSet::new())));
+        }
+        for &write in &self.doubts {
+            let run = self.amended.get(&write).copied().unwrap_or(block_of(write) + BLOCK_RECORDS);
+            all.entry(run).and_modify(|it| _ = it.insert(write));
+        }
+        all
     }
 
     /// Whether a run may settle a write that was in doubt.
