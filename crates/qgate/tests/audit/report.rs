@@ -4,7 +4,9 @@ use std::fs;
 
 use qgate_audit::log::Utc;
 use qgate_chain::Purpose::{self, Begin, Comment, End};
-use qgate_chain::{Observed, Opened, Outcome, Record, Remark, Topic, Transport, Write};
+use qgate_chain::{Hash, Observed, Opened, Outcome, Record, Remark, Topic, Transport, Write};
+use qgate_config::PlantId;
+use qgate_config::revision::{Files, Revision, Shelf};
 
 use crate::modelled::{Modelled, closed, opened};
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle};
@@ -183,6 +185,64 @@ fn times_choose_among_the_runs_of_a_lot_that_begins_twice() {
 }
 
 #[test]
+fn a_note_that_is_logged_late_leaves_a_lot_the_writes_of_its_period() {
+    let mut bodies = traffic(0);
+    set(&mut bodies, 5, 40, 1800);
+    set(&mut bodies, 12, 40, 2600);
+    set(&mut bodies, 14, 40, 1800);
+    bodies.extend([(10, Begin), (15, Begin), (21, End)].map(|(at, it)| remark(at, "A", it, "")));
+    bodies.push(remark(25, "B", Begin, ""));
+    set(&mut bodies, 30, 40, 999);
+    set(&mut bodies, 40, 40, 888);
+    // A node returns with a note that was retried elsewhere, and one that wasn't.
+    bodies.extend([remark(20, "A", End, ""), remark(35, "B", End, "")]);
+    let site = site_with(&bodies);
+    let page = words(&site, "--lot A");
+    assert_says(&page, &["09:00:10 JST to 2027-01-01 09:00:21", "2 in all", "180.0 to 260.0 °C"]);
+    assert_says(&words(&site, "--lot B"), &["09:00:25 JST to 2027-01-01 09:00:40", "2 in all"]);
+}
+
+#[test]
+fn each_unit_of_a_gateway_has_a_lot_of_its_own() {
+    let mut bodies = traffic(0);
+    for (second, unit, id) in [(10, 1, b"B-4711"), (20, 2, b"B-4712"), (30, 1, b"B-4713")] {
+        let pdu = [&[16, 0, 0, 0, 3, 6][..], id].concat();
+        settle(&mut bodies, Write { unit, ..command("oven", second * SECOND, &pdu) }, CONFIRMED);
+    }
+    let site = site_with(&bodies);
+    assert_says(&words(&site, "--lot B-4711"), &["09:00:10 JST to 2027-01-01 09:00:30 JST"]);
+    assert_says(&words(&site, "--lot B-4712"), &["09:00:20 JST", "had not ended"]);
+}
+
+#[test]
+fn a_lot_is_followed_through_its_controllers_new_name_but_not_past_a_missing_list() {
+    let (mut bodies, mut revisions) = (traffic(0), Vec::new());
+    let plant = fs::read_to_string(site_with(&bodies).path("plant")).unwrap();
+    let whole = [&[16, 0, 0, 0, 3, 6][..], b"B-4711"].concat();
+    let parts: [&[u8]; 2] = [&[6, 0, 2, b'1', b'1'], &[6, 0, 2, b'1', b'2']];
+    for (second, name, pdus) in [(10, "oven", &[&whole[..]][..]), (20, "kiln", &parts)] {
+        let (mut files, key, person) = (Files::default(), [7; 32].into(), "a");
+        files.insert("plant.toml", plant.replace("oven", name));
+        files.insert("tags.csv", TAGS.replace("oven", name));
+        let signed =
+            Revision::sign(PlantId([0; 16]), (&revisions, &[]), files, (person, &key), "why");
+        revisions.push(signed.unwrap());
+        let (id, time) = (revisions.last().unwrap().id(), after(second * SECOND));
+        let (number, hash, parent) = (id.number, Hash(id.hash), Hash::ZERO);
+        let record = qgate_chain::Revision { time, number, hash, parent, person, reason: "" };
+        bodies.push(Record::Revision(record).to_body());
+        for (second, pdu) in (second + 1..).zip(pdus) {
+            settle(&mut bodies, command(name, second * SECOND, pdu), CONFIRMED);
+        }
+    }
+    let site = site_with(&bodies);
+    Shelf::of(&site.path("a")).keep(&revisions[1]).unwrap();
+    site.qgate("report plant a --cell paint --lot B-4711").expect(2, "can't be had");
+    Shelf::of(&site.path("a")).keep(&revisions[0]).unwrap();
+    assert_says(&words(&site, "--lot B-4711"), &["09:00:11 JST to 2027-01-01 09:00:22 JST"]);
+}
+
+#[test]
 fn a_doubtful_write_of_the_lots_tag_belongs_to_both_lots() {
     let mut bodies = traffic(0);
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
@@ -248,6 +308,8 @@ fn an_id_that_a_poll_shows_begins_a_lot_and_ends_the_last() {
     let mut bodies = traffic(0);
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
     pad(&mut bodies, 40_000);
+    // A station saw the new id before the poll that was logged.
+    settle(&mut bodies, command("oven", 19 * SECOND + 1, &[6, 0, 40, 1, 4]), CONFIRMED);
     let (origin, time, since) = (ORIGIN, after(20 * SECOND), after(19 * SECOND));
     let (controller, expected, seen) = ("oven", &[*b"11"], &[*b"12"]);
     let poll = Observed {
@@ -267,7 +329,10 @@ fn an_id_that_a_poll_shows_begins_a_lot_and_ends_the_last() {
     let site = site_with(&bodies);
     for _ in 0..2 {
         assert_says(&words(&site, "--lot B-4711"), &["09:00:10 JST to 2027-01-01 09:00:20 JST"]);
-        assert_says(&words(&site, "--lot B-4712"), &["09:00:20 JST to 2027-01-01 09:00:30 JST"]);
+        assert_says(
+            &words(&site, "--lot B-4712"),
+            &["09:00:19 JST to 2027-01-01 09:00:30 JST", "26.0 °C", "1 in all"],
+        );
         site.outline("a");
     }
 }

@@ -16,6 +16,11 @@ impl Wiring {
         Self(cell.controllers.iter().map(|it| (it.name.clone(), it.address.canonical())).collect())
     }
 
+    /// Lists of tags may spell a controller in any case.
+    pub(crate) fn address_of(&self, controller: &str) -> Option<&Address> {
+        self.0.iter().find(|it| it.0.eq_ignore_ascii_case(controller)).map(|it| it.1)
+    }
+
     /// Whether writes to both reach the same registers.
     pub(crate) fn share_device(&self, one: &str, other: &str) -> bool {
         one == other || self.0.get(one).is_some_and(|it| self.0.get(other) == Some(it))
