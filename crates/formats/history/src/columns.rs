@@ -57,6 +57,14 @@ pub(crate) fn compress(packer: &Packer<'_>, width: usize, is_lasting: bool, out:
     COMPRESSOR.with_borrow_mut(compress).expect("compressing into memory can't fail");
 }
 
+/// Unpacks one zstd frame, unless it would be longer than `len_max`.
+pub(crate) fn decompress(packed: &[u8], len_max: usize) -> Option<Vec<u8>> {
+    let len = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
+    let mut plain = Vec::with_capacity(usize::try_from(len).ok().filter(|&len| len <= len_max)?);
+    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut plain, packed)).ok()?;
+    Some(plain)
+}
+
 /// What takes the records of a block as they are unpacked.
 pub(crate) trait Sink {
     fn reserve(&mut self, _records: usize, _bytes: usize) {}
@@ -87,11 +95,8 @@ pub(crate) fn unpack(
     count: usize,
     records: &mut impl Sink,
 ) -> Option<Scope> {
-    let len = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
-    let len = usize::try_from(len).ok().filter(|&len| len <= FRAME_BYTES_MAX)?;
-    let mut plain = Vec::with_capacity(len);
-    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut plain, packed)).ok()?;
-    let mut plain = Fields(&plain);
+    let plain = decompress(packed, FRAME_BYTES_MAX)?;
+    let (len, mut plain) = (plain.len(), Fields(&plain));
     let mut lengths = Fields(plain.bytes(4 * width)?);
     let mut unpacker = Unpacker::default();
     for column in &mut unpacker.columns[..width] {

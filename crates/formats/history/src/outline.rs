@@ -5,6 +5,7 @@
 
 use qgate_chain::Hash;
 
+use crate::columns::decompress;
 use crate::error::Error;
 use crate::frame::{self, Fields, Kind};
 use crate::head::SignedHead;
@@ -14,7 +15,7 @@ use crate::storage::{FileName, Folder};
 /// a pruned archive can't be worked out again, so a later version must still read those.
 const MAGIC: &[u8] = b"qgateOL3";
 /// No entry is longer once it is unpacked.
-const ENTRY_BYTES_MAX: u64 = 256 << 20;
+const ENTRY_BYTES_MAX: usize = 256 << 20;
 const ZSTD_LEVEL: i32 = 1;
 
 /// The sound beginning of one such file.
@@ -106,9 +107,7 @@ impl OutlineEntry {
 
     /// What was packed, if it is a `T`.
     pub fn value<T: serde::de::DeserializeOwned>(&self) -> Option<T> {
-        let bytes = zstd::zstd_safe::get_frame_content_size(&self.packed).ok()??;
-        let plain = zstd::bulk::decompress(&self.packed, bytes.min(ENTRY_BYTES_MAX) as usize);
-        postcard::from_bytes(&plain.ok()?).ok()
+        postcard::from_bytes(&decompress(&self.packed, ENTRY_BYTES_MAX)?).ok()
     }
 
     /// About how much room it takes.

@@ -10,7 +10,7 @@ use qgate_history::{BLOCK_RECORDS, block_of};
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
 
-use super::CHAPTER_RECORDS;
+use super::{CHAPTER_RECORDS, is_same};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::search::ends_old_values;
@@ -135,10 +135,10 @@ impl ContentsBuilder {
     }
 
     fn writer_of(&mut self, write: &Write<'_>) -> &mut Writer {
-        let (writers, key) = (&mut self.contents.writers, key_of(write));
+        let writers = &mut self.contents.writers;
         let alike = self.places.entry((write.station.ip(), write.unit)).or_default();
         let place =
-            alike.iter().copied().find(|&it| writers[it].key() == key).unwrap_or_else(|| {
+            alike.iter().copied().find(|&it| writers[it].is_like(write)).unwrap_or_else(|| {
                 alike.push(writers.len());
                 writers.push(Writer::of(write));
                 writers.len() - 1
@@ -160,18 +160,6 @@ impl Blocks {
     fn bit(index: u64) -> u8 {
         1 << (index % CHAPTER_RECORDS / BLOCK_RECORDS)
     }
-}
-
-type Key<'a> = (&'a str, u8, IpAddr, &'a str, bool);
-
-fn key_of<'a>(write: &Write<'a>) -> Key<'a> {
-    (
-        write.controller,
-        write.unit,
-        write.station.ip(),
-        write.station_name,
-        write.version.is_denied(),
-    )
 }
 
 impl Writer {
@@ -201,14 +189,17 @@ impl Writer {
     }
 
     fn of(write: &Write<'_>) -> Self {
-        let (controller, unit, host, station_name, is_denied) = key_of(write);
-        let (controller, station_name) = (controller.to_owned(), station_name.to_owned());
+        let (unit, host, is_denied) = (write.unit, write.station.ip(), write.version.is_denied());
+        let [controller, station_name] = [write.controller, write.station_name].map(String::from);
         let (blocks, has_unknown_effect, ranges) = Default::default();
         Self { controller, unit, host, station_name, is_denied, blocks, has_unknown_effect, ranges }
     }
 
-    fn key(&self) -> Key<'_> {
-        (&self.controller, self.unit, self.host, &self.station_name, self.is_denied)
+    /// Whether a write of its host to its unit is one of its own.
+    fn is_like(&self, write: &Write<'_>) -> bool {
+        self.controller == write.controller
+            && is_same(&self.station_name, write.station_name)
+            && self.is_denied == write.version.is_denied()
     }
 
     fn add(&mut self, index: u64, pdu: &[u8]) {

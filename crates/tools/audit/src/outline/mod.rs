@@ -33,6 +33,12 @@ pub(crate) const fn chapter_of(index: u64) -> u64 {
     index - index % CHAPTER_RECORDS
 }
 
+/// Compares names that are often empty. An empty `String` points at no page, which makes the masked
+/// loads of glibc's `memcmp` take about 200 ns.
+pub(crate) fn is_same(one: &str, other: &str) -> bool {
+    one.len() == other.len() && (one.is_empty() || one == other)
+}
+
 impl Chain {
     /// The first index and the contents of each outlined chapter of the segment at `first`.
     pub(crate) fn contents(&self, first: u64) -> Vec<(u64, Contents)> {

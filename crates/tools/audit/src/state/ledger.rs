@@ -16,7 +16,7 @@ use super::doubt::Doubt;
 use super::slot::{Author, Cause, Rival, Station};
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::outline::CHAPTER_RECORDS;
+use crate::outline::{CHAPTER_RECORDS, is_same};
 
 /// More writes than a cell can have under way. Beyond this, the oldest counts as in doubt.
 const WAITING_MAX: usize = 1 << 16;
@@ -310,8 +310,9 @@ impl Ledger {
 impl Stations {
     fn of(&mut self, write: &Write<'_>) -> Rc<Station> {
         let certificate = write.session.and_then(|it| it.certificate).map_or("", |it| it.name);
-        let fits =
-            |it: &&Rc<Station>| it.name == write.station_name && it.certificate == certificate;
+        let fits = |it: &&Rc<Station>| {
+            is_same(&it.name, write.station_name) && is_same(&it.certificate, certificate)
+        };
         if let Some(known) = self.0.get(&write.station).filter(fits) {
             return Rc::clone(known);
         }
