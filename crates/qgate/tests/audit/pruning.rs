@@ -153,6 +153,17 @@ fn python_takes_only_a_signed_note_for_a_missing_beginning() {
 }
 
 #[test]
+fn an_archive_without_its_oldest_values_is_not_called_false() {
+    let (site, _) = pruned();
+    fs::remove_file(site.path(&START.replace(".start", ".values"))).unwrap();
+    let next = FileName::Values(2 * SEGMENT_RECORDS);
+    site.qgate("verify plant archive").expect(0, "PRUNED");
+    fs::remove_file(site.path(&format!("a/history/paint/{}", FileName::Values(SEGMENT_RECORDS))))
+        .unwrap();
+    site.qgate("verify plant a --archive archive").expect(2, &format!("{next} can't be checked"));
+}
+
+#[test]
 fn a_false_starting_point_hides_and_deletes_nothing() {
     let (site, _) = cut_short();
     fs::write(site.path(START), "").unwrap();
