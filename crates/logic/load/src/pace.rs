@@ -61,9 +61,14 @@ pub struct CoreUse {
 }
 
 impl CoreUse {
-    /// Whether other work takes much of the cores, and leaves no whole one free.
+    /// Whether other work takes much of the cores.
+    pub fn is_shared(self) -> bool {
+        self.others >= CROWDING.start
+    }
+
+    /// Whether it also leaves no whole one free.
     pub(crate) fn is_crowded(self) -> bool {
-        self.others >= CROWDING.start && self.idle < REAL_TIME_IDLE_CORES.end
+        self.is_shared() && self.idle < REAL_TIME_IDLE_CORES.end
     }
 
     /// Whether the node fills its cores by itself.

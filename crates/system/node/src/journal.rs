@@ -48,6 +48,10 @@ impl MeteredLog {
         });
     }
 
+    pub(crate) fn set_crowded(&self, is_crowded: bool) {
+        self.log.set_crowded(is_crowded);
+    }
+
     /// Starts a flush that the engine hears nothing of.
     pub(crate) fn flush_for(&mut self, done: Sender<()>) {
         self.flushes.push_back(Flush {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use qgate_priority::channel::{Receiver, Sender};
 
+use crate::disk_core::DiskCore;
 use crate::error::{Context, Error};
 use crate::file_pool::FILE_BYTES;
 use crate::flush_queue::{Flush, Wake};
@@ -42,7 +43,11 @@ pub(crate) struct Flusher {
 impl Flusher {
     pub(crate) fn run(mut self) -> Result<(), Error> {
         let (mut flush, mut check_at) = (Flush::default(), Instant::now() + MEMO_CHECK_INTERVAL);
+        let mut disk_core = DiskCore::of(&self.shared.folder.log());
         loop {
+            if let Some(core) = &mut disk_core {
+                core.follow(self.shared.is_crowded.load(Relaxed));
+            }
             match self.shared.queue.wait(&mut flush, check_at) {
                 Wake::Due => self.flush(&mut flush)?,
                 Wake::Idle => {

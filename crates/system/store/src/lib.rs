@@ -12,6 +12,7 @@
 
 pub mod format;
 
+mod disk_core;
 mod error;
 mod file_pool;
 mod flush_queue;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
@@ -25,6 +25,8 @@ pub(crate) struct Shared {
     pub(crate) queue: FlushQueue,
     /// How much of the log follows the checkpoint, with padding at a discount.
     pub(crate) backlog_bytes: AtomicU64,
+    /// Whether other work takes much of the machine, as the loops last said.
+    pub(crate) is_crowded: AtomicBool,
     pub(crate) usage: Mutex<DiskUsage>,
     pub(crate) scrubs: Mutex<Scrubs>,
     /// The cells that this process has opened.
@@ -45,6 +47,7 @@ impl Shared {
             memo,
             queue: FlushQueue::new(),
             backlog_bytes: AtomicU64::new(0),
+            is_crowded: AtomicBool::new(false),
             usage: Mutex::default(),
             scrubs: Mutex::default(),
             cells: Mutex::default(),

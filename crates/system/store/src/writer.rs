@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress};
 use qgate_chain::{Hash, WriteRef};
@@ -41,6 +42,11 @@ impl LogWriter {
         self.shared.queue.push(&self.payload, demand, &self.inbox);
         self.payload.clear();
         self.payload.shrink_to(KEPT_BYTES);
+    }
+
+    /// Says whether other work takes much of the machine, which decides where the flush thread runs.
+    pub fn set_crowded(&self, is_crowded: bool) {
+        self.shared.is_crowded.store(is_crowded, Relaxed);
     }
 
     /// The next notice, if there is one.

@@ -145,6 +145,7 @@ impl EventLoop {
         loop {
             shard.turn(&mut system)?;
             let lap = shard.lap(&system);
+            shard.engine.journal().set_crowded(lap.cores.is_shared());
             let stall = system.lost_time.handle_lap(lap, || account.read());
             shard.engine.journal().end_turn(stall);
             if let Some(leave_by) = system.leave_by {
