@@ -197,7 +197,7 @@ These are three alternating rounds of 05fe47be on an idle EPYC machine, each pro
 | Those lost, % | 0.5-2.4 | 0.8-2.9 | 0-0.004 | | 0.01 |
 
 **Every target is missed.** To save time, the model's ladder began at 3 halls and left out 3.5 and 4.5, so the share may be 0.57. That of 0.4.0 ended at its first miss.
-The first version, d639862, took 4.4 to 4.6 cores in the flood, with a p50 of 1.9 to 2.0 ms. The losses on 27 nodes aren't traced.
+The first version, d639862, took 4.4 to 4.6 cores in the flood, with a p50 of 1.9 to 2.0 ms. The losses on 27 nodes were [traced later](writes-lost-on-27-nodes.md).
 
 Nobody tuned on these loads, which ran on nodes of two cores:
 

@@ -117,5 +117,5 @@ The starved loop lost its core in every stage, and about two thirds of that time
 
 ## The loss of 27 nodes on one machine
 
-[That loss](capacity.md#against-the-target) is still not traced. We ran 6 of the 27 nodes at their share of the load, with a skew that keeps the busiest controller at 566 writes a second. On eight Intel cores and on four they lost nothing.
+[That loss](capacity.md#against-the-target) was [traced later](writes-lost-on-27-nodes.md). Here we ran 6 of the 27 nodes at their share of the load, with a skew that keeps the busiest controller at 566 writes a second. On eight Intel cores and on four they lost nothing.
 On three, which they filled, they lost 15%, and 2% without real time, where the model lost none. Most of those drops were `controller_busy`, and the busiest cell lost most. These are single runs of 5 s.
