@@ -9,7 +9,7 @@ import time
 
 from ...blackbox.wire import Frame
 from ..abandoning import Abandoning
-from ..case import Expect, require, verdict
+from ..case import Expect, require, take_priority, verdict
 from ..modbus import usual_answer, write
 from ..network import lose
 
@@ -18,6 +18,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     site = Abandoning("deadline_ms = 50")
     screen, is_armed = site.screen(site.plant.address("a")), threading.Event()
 

@@ -6,7 +6,7 @@ The right result is that the node blames no write on a cut.
 import time
 
 from ..abandoning import SCREEN, Abandoning
-from ..case import Expect
+from ..case import Expect, take_priority
 from ..modbus import Station, write
 from ..plant import PORT
 
@@ -15,6 +15,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     site = Abandoning()
     to = (site.plant.address("a"), PORT)
 

@@ -9,7 +9,7 @@ import threading
 
 from ...blackbox.wire import Frame
 from ..abandoning import OLD, SCREEN, Abandoning
-from ..case import Expect, require, verdict
+from ..case import Expect, require, take_priority, verdict
 from ..modbus import Station, write
 from ..network import lose
 from ..plant import NODES, PORT
@@ -19,6 +19,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     site = Abandoning()
     screen = site.screen_without_ids("a")
     if trigger:

@@ -7,7 +7,7 @@ The right result is that every write is confirmed.
 import time
 
 from ..abandoning import SCREEN, Abandoning
-from ..case import Expect, shell
+from ..case import Expect, shell, take_priority
 from ..modbus import Station, write
 from ..network import lose, plug
 from ..plant import PORT
@@ -17,6 +17,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     site = Abandoning()
     plug(SCREEN, "10.7.0.1/24", "office", "eth1")
     nat = "chain out { type nat hook postrouting priority 100; oifname eth0 masquerade; };"

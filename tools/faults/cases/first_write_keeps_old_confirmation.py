@@ -7,7 +7,7 @@ The right result is that it takes no confirmation for that of "set 200", unless 
 import time
 
 from ..abandoning import SCREEN, Abandoning
-from ..case import Expect
+from ..case import Expect, take_priority
 from ..modbus import Station
 from ..plant import PORT
 
@@ -16,6 +16,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     site = Abandoning()
     screen = Station((site.plant.address("a"), PORT), SCREEN)
     time.sleep(1)

@@ -5,7 +5,7 @@ The right result is that the log puts no drop down to a busy controller.
 
 import time
 
-from ..case import Expect, background, require, verdict
+from ..case import Expect, background, require, take_priority, verdict
 from ..modbus import write
 from ..stalls import Stallable
 
@@ -14,6 +14,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     cell = Stallable("deadline_ms = 20")
 
     def keep_writing() -> None:
