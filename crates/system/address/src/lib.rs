@@ -8,6 +8,7 @@
 //! Who should hold an address is decided elsewhere. A node gives [`Addresses`] its plant file, tells
 //! it each [`Claim`](qgate_types::Claim), and reads back each [`State`].
 
+mod agenda;
 mod arp;
 mod blocked;
 mod claims;

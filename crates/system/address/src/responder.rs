@@ -173,7 +173,7 @@ impl Responder {
         // A hall's move is a thousand packets, and most stations need only the first of their tickles.
         frames.sort_by_key(|it| matches!(it.packet, Packet::Tickle { sequence: 1.., .. }));
         // The event loop must know that an address is held before its first station connects.
-        self.board.publish(self.speakers.states());
+        self.board.publish(self.speakers.take_states());
         let Some(Ok(socket)) = &self.socket else { return };
         // A packet that can't be sent is like one that is lost, and all that matter are repeated.
         for frame in frames {

@@ -259,24 +259,30 @@ impl Board {
         }
     }
 
-    pub(crate) fn publish(&self, states: impl Iterator<Item = (IpAddr, State)>) {
-        let new = Vec::from_iter(states);
-        if self.states.lock().iter().eq(new.iter().map(|(address, state)| (address, state))) {
+    /// Posts these states, and removes each address that has none.
+    pub(crate) fn publish(&self, mut news: Vec<(IpAddr, Option<State>)>) {
+        let mut states = self.states.lock();
+        news.retain(|(address, state)| states.get(address) != state.as_ref());
+        if news.is_empty() {
             return;
         }
-        let new = BTreeMap::from_iter(new);
-        let old = std::mem::replace(&mut *self.states.lock(), new.clone());
-        self.ways.set_isolated(|address| new.get(address)?.isolated_by);
+        let mut new_troubles = Vec::new();
+        for (address, state) in news {
+            let former = states.remove(&address).and_then(|it| it.trouble);
+            let Some(state) = state else { continue };
+            if state.trouble != former {
+                new_troubles.extend(state.trouble.clone().map(|it| (address, it)));
+            }
+            states.insert(address, state);
+        }
+        self.ways.set_isolated(|address| states.get(address)?.isolated_by);
+        drop(states);
         self.version.fetch_add(1, Ordering::Release);
         self.watchers.lock().iter().for_each(|wake| wake());
         // One cause often concerns all of a node's addresses.
         let mut troubles = BTreeMap::<String, Vec<_>>::new();
-        for (address, State { trouble, .. }) in &new {
-            if old.get(address).is_none_or(|old| old.trouble != *trouble) {
-                trouble
-                    .iter()
-                    .for_each(|it| troubles.entry(it.to_string()).or_default().push(address));
-            }
+        for (address, trouble) in new_troubles {
+            troubles.entry(trouble.to_string()).or_default().push(address);
         }
         for (trouble, addresses) in troubles {
             let (first, others) = (addresses[0], addresses.len() - 1);

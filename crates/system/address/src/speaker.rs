@@ -294,8 +294,7 @@ impl Speaker {
                 self.probe_isolated();
             }
         }
-        // In a retrofit, the controller's answer on the isolated side shows that nobody else has it.
-        if self.is_probed && !self.is_the_cells && self.isolation.is_none() {
+        if self.is_free() {
             self.probation_until = Some(now + PROBATION);
         }
         let epoch = self.epoch_to_hold();
@@ -409,6 +408,11 @@ impl Speaker {
         speech.chain(self.is_probing().then_some(self.probe_at)).min()
     }
 
+    /// Whether it must advance at every turn, since any host's packet or mere time is news to it.
+    pub(crate) fn is_restless(&self) -> bool {
+        self.is_listening() || self.is_urgent() || self.is_free()
+    }
+
     pub(crate) fn state(&self) -> State {
         let tenure = match &self.holding {
             Some(holding) if !holding.is_introduced => Tenure::Announced,
@@ -448,6 +452,12 @@ impl Speaker {
             Ok(_) if self.is_probed => Readiness::Ready,
             Ok(_) => Readiness::Waiting,
         }
+    }
+
+    /// Whether its first use would be on probation. In a retrofit, the controller's answer on the
+    /// isolated side shows that nobody else has it.
+    fn is_free(&self) -> bool {
+        self.is_probed && !self.is_the_cells && self.isolation.is_none()
     }
 
     fn is_on_probation(&self, now: Instant) -> bool {

@@ -2,6 +2,9 @@
 //!
 //! A move is announced at once. Routine checks take turns, because a switch with dynamic ARP
 //! inspection shuts a port that sends more than 15 ARP packets a second.
+//!
+//! A hall's move is thousands of packets, on nodes that have little CPU to spare just then. So a
+//! turn visits only the addresses that a packet, an order or a timer has *stirred*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
@@ -9,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use qgate_types::Claim;
 
+use crate::agenda::Agenda;
 use crate::arp::{Arp, Frame, Link, Operation};
 use crate::hearing::Hearing;
 use crate::speaker::{PROBE_GAP, Speaker, State};
@@ -20,6 +24,13 @@ const CHECK_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Speakers {
     speakers: BTreeMap<IpAddr, Speaker>,
+    /// Those that the next turn visits.
+    stirred: BTreeSet<IpAddr>,
+    /// Those that were visited or removed since [`Self::take_states`].
+    visited: BTreeSet<IpAddr>,
+    /// Each one's [`Speaker::wake_at`] and [`Speaker::check_at`], as of its last visit.
+    wakes: Agenda,
+    checks: Agenda,
     /// By interface.
     hearing: BTreeMap<u32, Hearing>,
     /// The interfaces that addresses are on.
@@ -36,6 +47,10 @@ impl Speakers {
         let (speakers, hearing, links, greetings, released) = Default::default();
         Self {
             speakers,
+            stirred: BTreeSet::new(),
+            visited: BTreeSet::new(),
+            wakes: Agenda::default(),
+            checks: Agenda::default(),
             hearing,
             links,
             greetings,
@@ -46,7 +61,12 @@ impl Speakers {
     }
 
     pub(crate) fn set_sites(&mut self, now: Instant, sites: Sites) {
-        self.speakers.retain(|address, _| sites.contains_key(address));
+        for (address, _) in self.speakers.extract_if(.., |it, _| !sites.contains_key(it)) {
+            self.wakes.set(address, None);
+            self.checks.set(address, None);
+            self.visited.insert(address);
+        }
+        self.stirred = sites.keys().copied().collect();
         self.links = sites.values().filter_map(|it| Some(it.port.as_ref().ok()?.link)).collect();
         self.links.sort_by_key(|link| link.interface);
         self.links.dedup();
@@ -65,6 +85,7 @@ impl Speakers {
         for (address, speaker) in &mut self.speakers {
             speaker.set_released(now, released.contains(address));
         }
+        self.stirred.extend(self.speakers.keys());
         self.released = released;
     }
 
@@ -75,12 +96,15 @@ impl Speakers {
         claim: Claim,
         stations: Vec<(Ipv4Addr, SocketAddrV4)>,
     ) {
-        self.speakers.entry(address).and_modify(|speaker| speaker.set_claim(claim, stations));
+        if let Some(speaker) = self.stir(address) {
+            speaker.set_claim(claim, stations);
+        }
     }
 
     /// Notes that this process has not run for a while, and so may have missed packets.
     pub(crate) fn handle_pause(&mut self, now: Instant) {
         self.speakers.values_mut().for_each(|speaker| speaker.handle_pause(now));
+        self.stirred.extend(self.speakers.keys());
     }
 
     pub(crate) fn handle_arp(&mut self, now: Instant, interface: u32, arp: Arp) {
@@ -99,26 +123,52 @@ impl Speakers {
             self.greetings.extend(hearing.greet(now, link, arp.sender_mac));
         }
         for address in [Some(arp.sender), (arp.target != arp.sender).then_some(arp.target)] {
-            if let Some(speaker) = address.and_then(|ip| self.speakers.get_mut(&ip.into())) {
+            if let Some(speaker) = address.and_then(|ip| self.stir(ip.into())) {
                 speaker.handle_arp(now, interface, arp);
             }
         }
     }
 
+    fn stir(&mut self, address: IpAddr) -> Option<&mut Speaker> {
+        self.speakers.get_mut(&address).inspect(|_| _ = self.stirred.insert(address))
+    }
+
     /// Acts on what has been heard, and gives the packets to send.
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
+        self.stirred.extend(self.wakes.due(now));
         let mut frames = self.listen(now);
         frames.append(&mut self.greetings);
-        // This runs for each packet of a move, and in a hall nearly all addresses await a routine check.
-        let able = self.speakers.iter().filter(|(_, it)| now >= self.check_from || it.is_urgent());
-        let due = able.filter_map(|(&address, it)| Some((it.check_at()?, address)));
+        frames.extend(self.check(now));
+        self.stirred.retain(|&address| {
+            let speaker = self.speakers.get_mut(&address).expect("only speakers are stirred");
+            frames.extend(speaker.advance(now));
+            self.wakes.set(address, speaker.wake_at());
+            self.checks.set(address, speaker.check_at());
+            self.visited.insert(address);
+            speaker.is_restless()
+        });
+        // One answer does for all the addresses that have moved together.
+        let mut asked = BTreeSet::new();
+        frames.retain(|it| it.asks_again().is_none_or(|host| asked.insert((it.interface, host))));
+        frames
+    }
+
+    /// Makes the checks whose turn has come, and gives the questions to their witnesses.
+    fn check(&mut self, now: Instant) -> Vec<Frame> {
+        let urgent = self.stirred.iter().copied().filter(|it| self.speakers[it].is_urgent());
+        let mut able = BTreeSet::from_iter(urgent);
+        let may_be_cut_off = !able.is_empty();
+        if now >= self.check_from {
+            able.extend(self.checks.due(now).chain(self.stirred.iter().copied()));
+        }
+        let due = able.into_iter().filter_map(|it| Some((self.speakers[&it].check_at()?, it)));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
         let is_favoured =
             |address| self.favours_released && self.speakers[&address].follows_cable();
         due.sort_unstable_by_key(|&(at, address)| (!is_favoured(address), at, address));
-        let may_be_cut_off = !due.is_empty() && self.speakers.values().any(Speaker::is_urgent);
-        for speaker in due.iter().map(|(_, address)| address) {
-            let speaker = self.speakers.get_mut(speaker).expect("it was just listed");
+        let mut frames = Vec::new();
+        for (_, address) in due {
+            let speaker = self.speakers.get_mut(&address).expect("it was just listed");
             let link = speaker.port().expect("only a speaker with a port has checks").link;
             let hearing = self.hearing.entry(link.interface).or_default();
             let hears = hearing.heard_at.is_some_and(|at| now <= at + 2 * PROBE_GAP);
@@ -131,18 +181,16 @@ impl Speakers {
             }
             speaker.check(now, hearing.heard_at, may_be_cut_off);
             frames.extend(hearing.ask(now, link, speaker.witnesses()));
+            self.stirred.insert(address);
         }
-        frames.extend(self.speakers.values_mut().flat_map(|speaker| speaker.advance(now)));
-        // One answer does for all the addresses that have moved together.
-        let mut asked = BTreeSet::new();
-        frames.retain(|it| it.asks_again().is_none_or(|host| asked.insert((it.interface, host))));
         frames
     }
 
     /// Tells each speaker what has been heard, and asks the witnesses of those that need more.
     fn listen(&mut self, now: Instant) -> Vec<Frame> {
         let mut witnesses = BTreeMap::<u32, (Link, Vec<Ipv4Addr>)>::new();
-        for speaker in self.speakers.values_mut() {
+        for address in &self.stirred {
+            let speaker = self.speakers.get_mut(address).expect("only speakers are stirred");
             let Some(link) = speaker.port().map(|port| port.link) else { continue };
             let hearing = self.hearing.entry(link.interface).or_default();
             speaker.handle_hearing(now, hearing.answered_at);
@@ -159,7 +207,8 @@ impl Speakers {
 
     /// When [`Self::advance`] is next due, if there are any addresses. Checks wait for `at_latest`.
     pub(crate) fn wake_at(&self, at_latest: Instant) -> Option<Instant> {
-        self.speakers.values().map(|it| it.wake_at().unwrap_or(at_latest).min(at_latest)).min()
+        let wake_at = self.wakes.next_at().unwrap_or(at_latest).min(at_latest);
+        (!self.speakers.is_empty()).then_some(wake_at)
     }
 
     /// Whether a host on the network of `address` has answered this node `since` then. If none has, it asks.
@@ -183,8 +232,11 @@ impl Speakers {
         self.speakers.get(&address.into()).is_some_and(|it| it.state().is_held())
     }
 
-    pub(crate) fn states(&self) -> impl Iterator<Item = (IpAddr, State)> {
-        self.speakers.iter().map(|(&address, speaker)| (address, speaker.state()))
+    /// The states that may have changed since the last call. An address that has gone has none.
+    pub(crate) fn take_states(&mut self) -> Vec<(IpAddr, Option<State>)> {
+        self.visited.extend(&self.stirred);
+        let visited = std::mem::take(&mut self.visited).into_iter();
+        visited.map(|it| (it, self.speakers.get(&it).map(Speaker::state))).collect()
     }
 }
 

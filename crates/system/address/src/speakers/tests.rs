@@ -1,5 +1,8 @@
 //! Nodes and other hosts on switches that deliver at once.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::take;
+
 use qgate_types::Tenure;
 
 use super::*;
@@ -51,18 +54,19 @@ fn site(node: usize) -> Site {
     Site { port: Ok(port), is_source: false, is_assigned: false, isolated: None }
 }
 
+fn retrofit_site(node: usize) -> Site {
+    let (link, name) = (link(node, ISOLATED), "eth1".to_owned());
+    let isolated = Some(IsolatedPort { link, own: own(node, ISOLATED), name, has_carrier: true });
+    Site { isolated, ..site(node) }
+}
+
 impl Network {
     fn new() -> Self {
         Self::with(|node| [(ADDRESS.into(), site(node))].into())
     }
 
     fn retrofit() -> Self {
-        Self::with(|node| {
-            let (link, name) = (link(node, ISOLATED), "eth1".to_owned());
-            let isolated =
-                Some(IsolatedPort { link, own: own(node, ISOLATED), name, has_carrier: true });
-            [(ADDRESS.into(), Site { isolated, ..site(node) })].into()
-        })
+        Self::with(|node| [(ADDRESS.into(), retrofit_site(node))].into())
     }
 
     fn with(sites: impl Fn(usize) -> Sites) -> Self {
@@ -154,7 +158,7 @@ impl Network {
     }
 
     fn state(&self, node: usize) -> State {
-        self.nodes[node].states().next().unwrap().1
+        self.nodes[node].speakers.values().next().unwrap().state()
     }
 
     fn holders(&self) -> Vec<usize> {
@@ -560,5 +564,88 @@ fn a_retrofit_sends_nothing_that_a_controller_s_check_of_its_address_takes_for_a
         assert!(questions.clone().any(|(_, interface, _)| interface == ISOLATED));
         questions
             .for_each(|(node, interface, sender)| assert_eq!(Some(sender), own(node, interface)));
+    }
+}
+
+#[test]
+fn a_move_in_a_hall_visits_no_other_address_but_for_its_routine_check() {
+    let addresses = || (1..=168).map(|number| IpAddr::from([10, 0, 0, 49 + number]));
+    let mut network = Network::with(|node| addresses().map(|it| (it, site(node))).collect());
+    addresses().for_each(|it| network.nodes[0].set_claim(it, Claim::Holder { epoch: 1 }, vec![]));
+    network.run(3_000);
+    network.nodes.iter_mut().for_each(|node| drop(node.take_states()));
+    network.take_over(1, Claim::Holder { epoch: 2 });
+    network.run(CHECK_GAP.as_millis() as u64);
+    assert_eq!(network.holders(), [1]);
+    for node in &mut network.nodes {
+        // Each node hears the checks of all three.
+        let visited = node.take_states().len();
+        assert!((1..=4).contains(&visited), "{visited}");
+    }
+}
+
+/// Does one of the things that can happen to a node or its network, as `number` says.
+fn disturb(network: &mut Network, mut number: u64, epoch: u64) {
+    let mut digit = |base: u64| {
+        let digit = number % base;
+        number /= base;
+        digit as usize
+    };
+    let (now, node, is_on) = (network.now, digit(3), digit(3) == 0);
+    let addresses = [50, 51, 52].map(|it| IpAddr::from([10, 0, 0, it]));
+    let (address, speakers) = (addresses[digit(3)], &mut network.nodes[node]);
+    let stations = vec![(STATION, SocketAddrV4::new(STATION, 40_000))];
+    match digit(12) {
+        0 | 1 => speakers.set_claim(address, Claim::Holder { epoch }, stations),
+        2 => speakers.set_claim(address, Claim::Fallback { rank: node as u8 }, stations),
+        3 => speakers.set_claim(address, Claim::None, Vec::new()),
+        4 => speakers.set_released(now, is_on.then_some(address).into_iter().collect()),
+        5 => speakers.handle_pause(now),
+        6 => network.deaf[node] = is_on,
+        7 => network.mute[node] = is_on,
+        8 => network.other_host = [None, Some(FRONT), Some(ISOLATED)][digit(3)],
+        9 => network.other_host_asks(ADDRESS, STATION),
+        10 => network.cables[node] = if is_on { FRONT } else { ISOLATED },
+        _ => {
+            let mut sites = Sites::from(addresses.map(|it| (it, site(node))));
+            match digit(4) {
+                0 => sites.remove(&address),
+                1 => sites.insert(address, Site { port: Err(Trouble::NoRoute), ..site(node) }),
+                2 => sites.insert(address, retrofit_site(node)),
+                _ => None,
+            };
+            speakers.set_sites(now, sites);
+        }
+    }
+}
+
+#[test]
+fn nodes_say_and_post_the_same_as_if_each_turn_visited_every_address() {
+    for seed in 0..8 {
+        let [mut sparing, mut thorough] = [(); 2].map(|()| Network::new());
+        thorough.now = sparing.now;
+        for node in 0..3 {
+            sparing.restart(node);
+            thorough.restart(node);
+        }
+        let mut boards = [(); 3].map(|()| BTreeMap::new());
+        for step in 0..150 {
+            let number = BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, step));
+            disturb(&mut sparing, number, step);
+            disturb(&mut thorough, number, step);
+            for _ in 0..[1, 5, 70, 1_100][(number >> 62) as usize] {
+                thorough.nodes.iter_mut().for_each(|it| it.stirred.extend(it.speakers.keys()));
+                sparing.run(1);
+                thorough.run(1);
+                assert_eq!(take(&mut sparing.sent), take(&mut thorough.sent), "{seed}, {step}");
+                for (node, board) in boards.iter_mut().enumerate() {
+                    board.extend(sparing.nodes[node].take_states());
+                    board.retain(|_, state| state.is_some());
+                    let all = thorough.nodes[node].speakers.iter();
+                    let states = all.map(|(&address, it)| (address, Some(it.state()))).collect();
+                    assert_eq!(*board, states, "{seed}, {step}");
+                }
+            }
+        }
     }
 }
