@@ -25,7 +25,9 @@ impl Situation {
             let Health { fitness, connectivity, rank, lacks_source, .. } = health;
             let need = self.need_for(peer, &health).filter(|&it| !self.puts_off(it))?;
             let connectivity = connectivity.min(Connectivity::Both);
-            Some((need, !lacks_source, fitness, connectivity, Reverse(rank), peer))
+            // Any other would pass the lead on to the node with the addresses, in a second election.
+            let held = self.addresses_held[peer];
+            Some((need, !lacks_source, fitness, connectivity, held, Reverse(rank), peer))
         };
         PEERS.into_iter().filter_map(claim).max().map(|(.., peer)| peer)
     }

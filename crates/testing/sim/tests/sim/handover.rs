@@ -142,3 +142,19 @@ fn a_node_that_stops_spreads_its_moves_over_the_time_that_it_has() {
         assert!(span_ms.contains(&took), "{cells} cells took {took} ms");
     }
 }
+
+#[test]
+fn a_node_that_stops_gives_each_lead_straight_to_the_node_that_took_the_addresses() {
+    const CELLS: usize = 12;
+    let usual = Settings { floating_addresses: true, ..Settings::default() };
+    let mut world = plant(Settings { cells: CELLS, ..usual }, 0);
+    let term = |world: &World, cell| world.status(B, cell).unwrap().term;
+    let its_cells = Vec::from_iter((A..CELLS).step_by(3).map(|it| (it, term(&world, it))));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    world.run_for(ms(4_000));
+    for &(cell, former) in &its_cells {
+        assert_eq!(world.leader(cell), world.floating_holder(2 * cell));
+        assert_eq!(term(&world, cell), former + 1, "cell {cell}");
+    }
+    assert!(its_cells.iter().any(|it| world.leader(it.0) == Some(C)), "all went by succession");
+}
