@@ -39,6 +39,8 @@ pub(super) struct Connection<N: Network> {
     pub(super) admission: Admission,
     pub(super) session: Session,
     pub(super) flow: Flow,
+    /// Its new polls are refused, since its queue keeps the address on a node that is stopping.
+    pub(super) sheds_polls: bool,
     pub(super) socket: N::Socket,
 }
 
@@ -90,6 +92,7 @@ impl<N: Network> Connection<N> {
             admission: Admission::default(),
             session: Session::new(now, id, settings, &state, greeted_at.unwrap_or(empty_at)),
             flow: Flow::Open,
+            sheds_polls: false,
             socket,
         })
     }

@@ -28,6 +28,11 @@ const STARTS_TIME_MAX: Duration = PATIENCE.saturating_mul(2);
 const LULL_WAIT: Duration = RETRY_GAP;
 /// How much of that it also waits for stations to acknowledge their answers.
 const VERDICT_WAIT: Duration = PATIENCE;
+/// After so much of it, a node that is stopping lets each connection's queue run empty. It would
+/// otherwise have to close them, which costs as many polls, and writes too.
+const QUEUE_WAIT: Duration = PATIENCE;
+/// More open requests than this are a queue: their station doesn't wait for its answers.
+const OPEN_REQUESTS_MAX: usize = 4;
 /// How long after a move a station may still send here. It has been told seven times by then.
 pub(super) const LINGER: Duration = PATIENCE;
 /// How often a port that is on the move is looked at.
@@ -162,7 +167,10 @@ impl<N: Network> Stations<N> {
     /// Ends a port's move, and has its connections hand on what they hold.
     fn reopen(&mut self, port: usize) {
         self.handovers.steps.remove(&port);
-        self.slots_on(port).into_iter().for_each(|slot| self.release(slot));
+        for slot in self.slots_on(port) {
+            self.connections[slot].sheds_polls = false;
+            self.release(slot);
+        }
     }
 
     fn release(&mut self, slot: usize) {
@@ -188,6 +196,9 @@ impl<N: Network> Stations<N> {
         let mut is_any_overdue = false;
         for &slot in slots {
             let it = &mut self.connections[slot];
+            it.sheds_polls |= self.is_leaving
+                && waited >= QUEUE_WAIT
+                && it.session.outstanding() > OPEN_REQUESTS_MAX;
             // One that has been released must first have its turn.
             let is_released = it.wants_read() && it.session.held_since().is_some();
             if !is_released {

@@ -28,6 +28,7 @@ pub(super) struct Reception<'a, J, L> {
     pub(super) doubt_at: Instant,
     /// Its requests have waited for a handover.
     pub(super) was_held: bool,
+    pub(super) sheds_polls: bool,
     pub(super) haul: Haul,
 }
 
@@ -97,6 +98,7 @@ impl<J: Journal, L> Reception<'_, J, L> {
     fn take_poll(&mut self, now: Now, arrived: &Arrived<'_>, poll: Request<'_>) -> Taken {
         let (at, host) = (arrived.at.instant, self.station.ip());
         if arrived.barred.is_some()
+            || self.sheds_polls
             || !(self.admission.admit_poll(self.reading, &self.timing, at)
                 || self.engine.spares_poll(poll.controller, at))
         {

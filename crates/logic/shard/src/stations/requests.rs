@@ -168,6 +168,7 @@ impl<N: Network> Stations<N> {
             identity: connection.identity.as_ref().expect("it was just worked out"),
             reading: admission.begin_read(now.instant, &timing, reading),
             is_suspect: !connection.is_local && self.reach.is_suspect(connection.opened_at),
+            sheds_polls: connection.sheds_polls,
             was_held: session.held_since().is_some(),
             doubt_at,
             timing,

@@ -103,6 +103,52 @@ fn polls_that_leave_no_lull_do_not_keep_the_address_on_a_node_that_stops() {
     passes(world);
 }
 
+/// The controller has no time to spare, so a queue that it has once stays.
+#[test]
+fn a_standing_queue_of_polls_costs_a_stop_no_write_and_no_connection() {
+    for seed in 0..8 {
+        let usual = Settings { floating_addresses: true, ..Settings::default() };
+        let mut world = plant(Settings { service_time: us(2_550), ..usual }, seed);
+        let mut polls = Vec::from_iter((0..30).map(|_| world.poll_floating(0).unwrap()));
+        let mut writes = Vec::new();
+        for step in 0..650 {
+            if step == 50 {
+                world.inject(Fault::Shutdown(A), FOR_GOOD);
+            }
+            match step % 5 {
+                0 if step >= 50 => writes.push(world.write_floating(0).unwrap()),
+                _ => polls.push(world.poll_floating(0).unwrap()),
+            }
+            world.run_for(ms(2));
+        }
+        assert_ne!(world.floating_holder(0), Some(A));
+        world.run_for(ms(900));
+        let requests = passes(world).requests;
+        let first = requests[polls[0]].connection();
+        let lost = writes.iter().filter(|&&it| !requests[it].heard).count();
+        assert_eq!(lost, 0, "{seed}");
+        assert!(writes.iter().all(|&it| requests[it].connection() == first), "{seed}");
+        assert!(requests[*polls.last().unwrap()].heard, "the next holder takes its polls again");
+    }
+}
+
+#[test]
+fn a_station_with_a_few_slow_polls_has_none_refused_by_a_node_that_stops() {
+    let mut world = cell(0);
+    world.inject(Fault::StallController(0), ms(380));
+    let mut polls = vec![world.poll_floating(0).unwrap()];
+    world.run_for(ms(5));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    for _ in 0..3 {
+        world.run_for(ms(80));
+        polls.push(world.poll_floating(0).unwrap());
+    }
+    world.run_for(ms(300));
+    assert_ne!(world.floating_holder(0), Some(A));
+    let requests = passes(world).requests;
+    assert!(polls.iter().all(|&it| requests[it].answer().is_some()));
+}
+
 #[test]
 fn a_connection_whose_last_bytes_stay_in_the_old_node_is_closed() {
     let mut gaps = 0;
