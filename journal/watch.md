@@ -9,7 +9,7 @@ The hard part is the false alarm. The record accuses somebody, and `state` takes
 
 ## The rule
 
-A poll's value is logged if it isn't the one that the chain gives, and nothing in the log can have put it there. `gate/egress/watch.rs` has all of it.
+A poll's value is logged if it isn't the one that the chain gives. It counts as a change if nothing in the log can have put it there. `gate/egress/watch.rs` has the leader's part, and `state/polls.rs` the readers'.
 
 | what is in the log | what it explains |
 | --- | --- |
@@ -29,7 +29,7 @@ These were weighed on paper, and only the chosen ones were built.
 | choice | taken | rejected, and why |
 | --- | --- | --- |
 | Who keeps the values | All three nodes | The leader alone, from its own writes' results, would cost a third as much. It would forget everything at each change of leader, and leads move for load too. |
-| After a restart | The first poll gives the value | Values in the chain's summary would survive, but change the stored format and burden every checkpoint. Bug 1160 has what this costs. |
+| After a restart | The first poll is logged, and readers judge it | Values in the chain's summary would survive, but change the stored format and burden every checkpoint. |
 | A write in doubt | It explains only its own value | Going blind until the next confirmed write is simpler, but setpoints stay unwritten for weeks. It is also wrong, since a stalled write can overtake that next one. |
 | A write of the same value | It needs no wait | With a wait after every write, a SCADA server that rewrites its setpoints each second would switch the watch off unnoticed. |
 | Another unit | It explains only its own value | Separate units raise false alarms on a device that ignores the id. Forgetting at each write blinds a gateway with many equal drives. |
@@ -71,6 +71,36 @@ So the largest list costs about 2.8 s, or 9% of the nodes' CPU, and 120 bytes fo
 With 32 units at each of 1,024 addresses, a controller would take about 0.8 MiB. That is computed, not measured.
 
 A cell without `watch` tests for an empty list once for each poll and once for each batch of applied records. We didn't measure that against the program from before.
+
+## One rule for three faults
+
+Bugs 1142, 1122 and 1160 had one root: the leader knew values that the chain didn't. Now it knows none but from the chain, and logs all else, with `expected` equal to `seen` where it accuses nobody. The record's layout is unchanged.
+
+| option | verdict |
+| --- | --- |
+| Add the unlogged neighbours to the next change's record. | It leaves bug 1160, and a wrong value until some neighbour changes. |
+| A starting node reads the values from its outlines. | The record itself would have the old value. But a node with an empty disk has no outlines, so readers would need a rule for that anyway. |
+| Keep the values in the chain's summary. | Every checkpoint would carry up to 1,024 values for each unit of each controller. |
+| Log every value that the chain lacks, and let readers judge a first poll. | Chosen, and the only one that was built. |
+| Readers trust the leader to log whole values. | It knows no tags, and can't help a value that is half watched. So readers join only what one poll showed. The leader's guess that a number spans four registers is gone. |
+
+`watch_against_a_model` runs two units, a panel, outages and takeovers on real processes, and asks `state` at each change and at random times.
+
+| program | values | certain | wrong |
+| --- | --- | --- | --- |
+| Before | 645 | 509 | about 220 |
+| The new rule | 715 | 389 | 24 |
+| And the fix of bug 1200 | 713 | 466 | 0 |
+
+The first two runs also counted about 8 numbers that the check had misread from the report. The simulator's first 1,000 seeds now log 2,842 changes, and no false alarm.
+
+Two guesses were wrong. The rest of an address first began when its record was folded in, so a restart that folded old records again made them rest again. And a value whose record was still on its way first couldn't be judged, which cut runs for no reason.
+
+What it costs:
+
+- After a change in an outage, the old value is uncertain back to its last record, which may be months old. A record every hour would bound that, and wasn't built.
+- A reader doesn't know the wiring, so a connection that was passed to any controller of the cell explains a first poll. The value is then right, but there is no alarm.
+- Each mask write and vendor's function is followed by a record. Those have a pace of their own, so they can't crowd out alarms.
 
 ## What we got wrong
 

@@ -10,14 +10,11 @@ A model that tested the fix of [1142](1142-watch-joins-halves-of-two-values.md) 
 - A gateway's unit 2 was written 50.0 again and again, and unit 1's panel went from 182.5 to 183.0. That showed as 183.5.
 
 ## Cause
-A record has only the registers that differ from what the leader remembers, and readers take the rest from the chain. But the leader takes some values from a poll without a record: the first that it sees, and one that a write to another unit or a doubtful write explains.
+A record had only the registers that differed from what the leader remembered, and readers took the rest from the chain. But the leader took some values from a poll without a record: the first that it saw, and one that a write to another unit or a doubtful write explained.
+A value that was only half watched went wrong in the same way.
 
 ## Fix
-None. It is open. The registers in the `observed` event itself are right.
+Two rules replace three special cases. A leader knows no value but from the chain, so it logs whatever else a poll shows, with all the watched neighbours in that answer. And a reader joins a register that a poll changed only to those that the same poll or a later record gave. [The journal](../watch.md#one-rule-for-three-faults) has the options.
 
 ## Test
-`watch_joins_a_word_to_an_old_one` in `tools/faults/cases` shows the first way.
-
-## Attempts
-None was built. A record should also hold the neighbours whose values the chain lacks, with `expected` equal to `seen`. As the readers are now, they would call each such neighbour a change behind the gate's back, so the ledger, the report, the search and the feed must first learn to tell the two apart.
-Logging only the words that another unit explains would cure the second way alone, as one more special case.
+`watch_joins_a_word_to_an_old_one`, `watch_takes_a_word_from_another_unit` and `watch_against_a_model` in `tools/faults/cases`, and `crates/qgate/tests/audit/polls.rs`. The three cases fail on the program from before.

@@ -29,4 +29,4 @@ Two more models found that a device which limits a value just after a write stil
 Now the registers of one write are judged from one time on. And a change waits while a register within three of it differs but can't be judged. Holding the whole answer back would have let one busy register hide every change.
 The tests are `watch_logs_half_after_a_write` and `no_register_is_logged_while_the_rest_of_its_value_cannot_be_judged`.
 
-What remains of the kind is [bug 1122](1122-watch-joins-a-word-to-an-old-one.md).
+The fix of [bug 1122](1122-watch-joins-a-word-to-an-old-one.md) has since replaced the wait and its unit test, and the rule of all or none.

@@ -1,7 +1,7 @@
 # 1160: `watch` misses a change that is made while its node restarts
 
 ## Found by
-A model, while it designed `watch`. `after_a_gap_in_its_records_it_waits_for_the_writes_that_it_has_missed` shows it: the first poll after the gap raises no alarm, though it contradicts the last write.
+A model, while it designed `watch`.
 
 ## How it shows
 Somebody changes a setpoint at the panel while all three nodes are down, or before a restarted node has led and passed a poll of that address. No `observed` record follows, and `state` goes on giving the written value, as it does without `watch`.
@@ -11,4 +11,7 @@ A change during a takeover by a node that has kept running is found.
 The expected values are in memory. A starting node folds only the records that aren't sealed yet, and takes the other values from its first polls.
 
 ## Fix
-None. A starting node could read the values from its segments' outlines, which hold them for `state`. The engine has no way to ask for those yet.
+The leader logs its first polls, and marks them as unjudged. `log`, `feed`, `state` and `report` hold such a record against the ledger before it. [The journal](../watch.md#one-rule-for-three-faults) has the options, and what is still missed.
+
+## Test
+`watch_misses_a_change_in_an_outage` in `tools/faults/cases`, and `crates/qgate/tests/audit/polls.rs`.

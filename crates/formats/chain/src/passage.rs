@@ -11,6 +11,10 @@ use crate::bytes::{DecodeError, Reader, put_address, put_counted};
 use crate::fields::{Origin, WallTime, origin, put_head, time};
 use crate::kind::{CLOSED, OPENED, RENEWED};
 use crate::session::Transport;
+use crate::unread::digest;
+
+/// This is added to the cause of a [`Closed`] connection that could set no values.
+const HARMLESS: u8 = 128;
 
 /// A connection is to be passed. Its first byte waits for this record's commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +62,8 @@ pub struct Closed {
     pub of: u64,
     /// What ended it.
     pub cause: CloseCause,
+    /// What [`may_set_values`] says of its [`Opened`] record, which may lie weeks back.
+    pub may_set_values: bool,
     /// How many bytes the controller was sent.
     pub bytes_to_controller: u64,
     /// How many it sent.
@@ -98,11 +104,14 @@ pub struct Passage {
     pub lease_ms: u32,
     /// When all its leases have run out, by its node's clock.
     pub until: WallTime,
+    /// A digest of its controller's name, if it [`may_set_values`].
+    reach: Option<u64>,
 }
 
 impl Passage {
     /// That of the record at `index`.
-    pub fn new(&Opened { origin, time, lease_ms, transport, .. }: &Opened<'_>, index: u64) -> Self {
+    pub fn new(opened: &Opened<'_>, index: u64) -> Self {
+        let Opened { origin, time, lease_ms, transport, controller, .. } = *opened;
         Self {
             index,
             origin,
@@ -110,7 +119,13 @@ impl Passage {
             leased_at: index,
             lease_ms,
             until: lease_end(time, lease_ms),
+            reach: may_set_values(opened).then(|| digest(controller)),
         }
+    }
+
+    /// Whether it may set the values of a controller that had none of these names.
+    pub fn reaches_beyond(&self, controllers: &[String]) -> bool {
+        self.reach.is_some_and(|own| controllers.iter().all(|it| digest(it) != own))
     }
 
     /// Whether a process of this node carries it.
@@ -129,7 +144,15 @@ impl Passage {
     /// The record with which a leader ends it once its lease has run out.
     pub fn lost(&self, origin: Origin) -> Closed {
         let (time, of, cause) = (self.until, self.index, CloseCause::NodeLost);
-        Closed { origin, time, of, cause, bytes_to_controller: 0, bytes_from_controller: 0 }
+        Closed {
+            origin,
+            time,
+            of,
+            cause,
+            may_set_values: self.reach.is_some(),
+            bytes_to_controller: 0,
+            bytes_from_controller: 0,
+        }
     }
 }
 
@@ -212,11 +235,15 @@ impl Renewed {
 
 impl Closed {
     pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (origin, time, of, code) =
+            (origin(reader)?, time(reader)?, reader.u64()?, reader.u8()?);
+        let cause = CloseCause::ALL.get(usize::from(code & !HARMLESS));
         Ok(Self {
-            origin: origin(reader)?,
-            time: time(reader)?,
-            of: reader.u64()?,
-            cause: reader.one_of(&CloseCause::ALL, "cause")?,
+            origin,
+            time,
+            of,
+            cause: *cause.ok_or(DecodeError::Invalid("cause"))?,
+            may_set_values: code & HARMLESS == 0,
             bytes_to_controller: reader.u64()?,
             bytes_from_controller: reader.u64()?,
         })
@@ -225,7 +252,7 @@ impl Closed {
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         put_head(out, CLOSED, self.origin, self.time);
         out.extend(self.of.to_be_bytes());
-        out.push(self.cause as u8);
+        out.push(self.cause as u8 | if self.may_set_values { 0 } else { HARMLESS });
         out.extend(self.bytes_to_controller.to_be_bytes());
         out.extend(self.bytes_from_controller.to_be_bytes());
     }

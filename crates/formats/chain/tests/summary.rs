@@ -142,8 +142,15 @@ fn the_revision_and_the_open_connections_are_remembered_across_storage() {
     });
     let [of, open] = [(); 2].map(|()| apply(summary, &opened).index);
     let cause = CloseCause::Idle;
-    let closed =
-        Closed { origin, time, of, cause, bytes_to_controller: 0, bytes_from_controller: 0 };
+    let closed = Closed {
+        origin,
+        time,
+        of,
+        cause,
+        may_set_values: true,
+        bytes_to_controller: 0,
+        bytes_from_controller: 0,
+    };
     apply(summary, &Record::Closed(closed));
     // Neither a clock that has stepped back nor another process changes when the lease ends.
     for (incarnation, later_us) in [(9, 1000), (9, 500), (8, 9000)] {
@@ -158,6 +165,8 @@ fn the_revision_and_the_open_connections_are_remembered_across_storage() {
     assert_eq!(stored.revision().map(|it| (it.number, it.hash, it.since)), Some((3, hash, 1)));
     let passages = stored.passages().iter().map(|it| (it.index, it.origin, it.leased_at, it.until));
     assert!(passages.eq([(open, origin, open + 3, WallTime(time.0 + 4000))]));
+    let reaches_beyond = |name: &str| stored.passages()[0].reaches_beyond(&[name.into()]);
+    assert!(reaches_beyond("belt") && !reaches_beyond("oven"));
 }
 
 #[test]

@@ -261,6 +261,7 @@ pub(crate) fn closed(of: u64, after_us: i64) -> Record<'static> {
         time,
         of,
         cause,
+        may_set_values: true,
         bytes_to_controller: 9,
         bytes_from_controller: 9,
     })

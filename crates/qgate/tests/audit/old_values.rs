@@ -3,11 +3,12 @@
 use std::process::Command;
 use std::{env, fs};
 
-use qgate_chain::{Answer, Outcome, Write};
+use qgate_chain::{Answer, Opened, Outcome, Passage, Record, Transport, Write};
 use qgate_history::{Folder, SEGMENT_RECORDS};
 use serde_json::{Value, json};
 
-use crate::records::{CONFIRMED, DROPPED, SECOND, command, outcome, pad, settle};
+use crate::modelled::opened;
+use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, command, outcome, pad, settle};
 use crate::site::{Bodies, Site, traffic};
 
 const RECENT: &str = "--cell paint --from 2027-01-01T00:00:09Z";
@@ -54,6 +55,34 @@ fn an_old_value_is_found_however_old_it_is() {
     Folder(site.path("a/history/paint")).release(SEGMENT_RECORDS).unwrap();
     assert_eq!(changes(&site, &format!("a {RECENT} --archive archive")), expected);
     site.qgate(&format!("log a {RECENT} --changes")).expect(0, "some old values are unknown");
+}
+
+#[test]
+fn a_passed_connection_ends_the_old_values_unless_it_only_asks_the_time() {
+    let Record::Opened(tool) = opened(SECOND) else { unreachable!() };
+    let remote = "10.0.0.9:123".parse().unwrap();
+    let clock = Opened { transport: Transport::Udp, is_outbound: true, remote, ..tool };
+    for (opened, shown) in [(tool, 2), (clock, 0)] {
+        let set = |bodies: &mut Bodies, second: i64| {
+            settle(bodies, command("oven", second * SECOND, &[6, 0, 40, 0, 180]), CONFIRMED)
+        };
+        let mut bodies = traffic(0);
+        set(&mut bodies, 0);
+        let passage = Passage::new(&opened, bodies.len() as u64);
+        bodies.push(Record::Opened(opened).to_body());
+        let during = set(&mut bodies, 2);
+        bodies.push(Record::Closed(passage.lost(ORIGIN)).to_body());
+        pad(&mut bodies, 70_000);
+        let later = set(&mut bodies, 90);
+        let (site, lines) =
+            (Site::honest(&["a"], &bodies), [during, later].map(|it| json!([it, [null]])));
+        for _ in 0..2 {
+            let from = |time| changes(&site, &format!("a --from 2027-01-01T00:{time}Z"));
+            assert_eq!(from("00:02"), json!(lines[..shown]));
+            assert_eq!(from("01:20"), json!(lines[shown / 2..shown]));
+            site.outline("a");
+        }
+    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Errand {
         let may_lease =
             !self.entries.is_empty() && has_revision && engine.cell_status(cell)?.writable;
         let offer = |entry: &Entry| {
-            let make = |origin| entry.record(origin, now.wall, self.lease_ms);
+            let make = |origin| entry.record((origin, now.wall), self.lease_ms, &passages);
             let is_due = may_lease || matches!(entry, Entry::Closed { .. });
             is_due.then(|| engine.handle_record(now, cell, make))?
         };
@@ -101,7 +101,13 @@ impl Report {
 }
 
 impl Entry {
-    pub(crate) fn record(&self, origin: Origin, time: WallTime, lease_ms: u32) -> Record<'_> {
+    /// `open` are the connections that the chain leaves open.
+    pub(crate) fn record(
+        &self,
+        (origin, time): (Origin, WallTime),
+        lease_ms: u32,
+        open: &[Passage],
+    ) -> Record<'_> {
         match *self {
             Self::Opened(Opening {
                 transport,
@@ -129,6 +135,7 @@ impl Entry {
                     time,
                     of,
                     cause,
+                    may_set_values: open.iter().all(|it| it.index != of || it.reaches_beyond(&[])),
                     bytes_to_controller,
                     bytes_from_controller,
                 })

@@ -54,7 +54,8 @@ impl World {
         for entry in self.ledger.start_errand(now, LEASE) {
             self.sequence += 1;
             let id = Origin { incarnation: 1, sequence: self.sequence };
-            let record = entry.record(id, WallTime(self.elapsed.as_micros() as i64), LEASE_MS);
+            let time = WallTime(self.elapsed.as_micros() as i64);
+            let record = entry.record((id, time), LEASE_MS, &report.passages);
             if let Record::Opened(opened) = record {
                 self.ids.insert(opened.port, id);
             }

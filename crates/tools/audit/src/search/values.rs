@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use qgate_chain::{Names, Record, Write};
+use qgate_chain::{Names, Record, Write, may_set_values};
 use qgate_modbus::{Span, Table, is_usual_answer, is_wildcard_unit, may_be_one_unit};
 
 use super::holes::hole_in;
@@ -233,13 +233,14 @@ fn mask_of(part: Span) -> u64 {
 
 /// Whether the writes before a record say nothing of what any address holds after it.
 pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
-    hole_in(record).is_some()
-        || matches!(record, Record::Observed(it) if it.may_have_changes())
-        || matches!(
-            record,
-            Record::Late { overtaken: true, .. }
-                | Record::Layout { names: Names::Changed | Names::Unknown, .. }
-        )
+    match record {
+        Record::Late { overtaken, .. } => *overtaken,
+        Record::Layout { names, .. } => *names != Names::Kept,
+        Record::Observed(it) => it.may_have_changes(),
+        Record::Opened(it) => may_set_values(it),
+        Record::Closed(it) => it.may_set_values,
+        _ => hole_in(record).is_some(),
+    }
 }
 
 /// The addresses that a write names, if its function says.

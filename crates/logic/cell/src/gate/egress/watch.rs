@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_chain::{Names, Observed, Opened, Outcome, Record, Topic, WallTime, may_set_values};
+use qgate_chain::{
+    Names, Observed, Opened, Outcome, Record, Summary, Topic, WallTime, may_set_values,
+};
 use qgate_consensus::{Consensus, Instant, Log, Now};
 use qgate_controller::Poll;
 use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
@@ -53,8 +55,8 @@ pub(crate) struct Watches {
 struct Watch {
     slot: usize,
     config: ControllerConfig,
-    /// The names of the cell's controllers on its host, which a passed connection can reach.
-    neighbours: Vec<String>,
+    /// The names of the cell's controllers on other hosts. A connection to any other can reach it.
+    elsewhere: Vec<String>,
     /// In the order of their tables and numbers.
     addresses: Vec<Address>,
     /// The first record that it has seen, and when.
@@ -121,7 +123,7 @@ impl Gate {
             || consensus.must_note_loss()
             // A write that is earlier in the chain could still undo what the record says.
             || controller.is_held()
-            || watch.is_blind(now.instant, log, has_unanswered_write)
+            || watch.is_blind(now.instant, log.applied(), has_unanswered_write)
         {
             return false;
         }
@@ -155,14 +157,14 @@ impl Watches {
         for slot in listed().filter(|&slot| !controllers[slot].config.watch.is_empty()) {
             let config = controllers[slot].config.clone();
             let others = listed().map(|slot| &controllers[slot].config);
-            let on_host = others.filter(|it| host_of(it) == host_of(&config));
-            let neighbours = on_host.map(|it| it.name.to_string()).collect();
+            let off_host = others.filter(|it| host_of(it) != host_of(&config));
+            let elsewhere = off_host.map(|it| it.name.to_string()).collect();
             let is_same = |Watch { config: it, .. }: &mut Watch| {
                 (&it.name, it.id, &it.watch) == (&config.name, config.id, &config.watch)
             };
             let kept = old.extract_if(.., is_same).next();
             let watch = kept.unwrap_or_else(|| Watch::new(config.clone()));
-            self.all.push(Watch { slot, config, neighbours, ..watch });
+            self.all.push(Watch { slot, config, elsewhere, ..watch });
         }
     }
 
@@ -192,8 +194,8 @@ impl Watch {
         let all = config.watch.iter().flat_map(|it| (it.start..=it.last).map(|at| (it.table, at)));
         let address = |at| Address { at, calm_from: Instant::default(), units: Vec::new() };
         let addresses = BTreeSet::from_iter(all).into_iter().map(address).collect();
-        let (slot, neighbours, known_from, open, confirmed, doubts, passages) = Default::default();
-        Self { slot, config, neighbours, addresses, known_from, open, confirmed, doubts, passages }
+        let (slot, elsewhere, known_from, open, confirmed, doubts, passages) = Default::default();
+        Self { slot, config, elsewhere, addresses, known_from, open, confirmed, doubts, passages }
     }
 
     /// Goes on at the record `from`, without those before it.
@@ -213,7 +215,7 @@ impl Watch {
     }
 
     fn is_reached_by(&self, opened: &Opened<'_>) -> bool {
-        may_set_values(opened) && self.neighbours.iter().any(|it| it == opened.controller)
+        may_set_values(opened) && self.elsewhere.iter().all(|it| it != opened.controller)
     }
 
     fn apply(&mut self, now: Instant, index: u64, record: &Record<'_>) {
@@ -239,7 +241,9 @@ impl Watch {
                 self.passages.insert(index);
             }
             Record::Closed(it) if self.passages.remove(&it.of) => self.forget(now),
-            Record::Closed(it) if self.has_missed(it.of) => self.lose_track(now),
+            Record::Closed(it) if it.may_set_values && self.has_missed(it.of) => {
+                self.lose_track(now)
+            }
             Record::Note { topic: Topic::LossAccepted, .. } => self.doubt(now, Command::default()),
             Record::Layout { names: Names::Changed, .. } => self.begin(now, index),
             _ => {}
@@ -328,11 +332,13 @@ impl Watch {
     }
 
     /// Whether a passed connection, or a write that it has missed, may change anything just now.
-    fn is_blind(&self, now: Instant, log: &Log, has_unanswered_write: bool) -> bool {
+    fn is_blind(&self, now: Instant, chain: &Summary, has_unanswered_write: bool) -> bool {
         let Some((from, began_at)) = self.known_from else { return true };
-        let chain = log.applied();
         !self.passages.is_empty()
-            || chain.passages().first().is_some_and(|it| it.index < from)
+            || chain
+                .passages()
+                .iter()
+                .any(|it| it.index < from && it.reaches_beyond(&self.elsewhere))
             || chain.open().next().is_some_and(|it| it.index < from)
             || from > 0 && has_unanswered_write && now < began_at + self.config.transit_max + DOUBT
     }

@@ -1,7 +1,8 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use qgate_chain::{
-    Answer, BODY_BYTES_MAX, CloseCause, Closed, DropReason, Origin, Transport, Write, WriteVersion,
+    Answer, BODY_BYTES_MAX, CloseCause, Closed, DropReason, Hash, Origin, Transport, Write,
+    WriteVersion,
 };
 
 use super::*;
@@ -38,7 +39,7 @@ impl Oven {
             repeats: Default::default(),
             watch: vec![Span::new(Table::HoldingRegisters, 40, 1), Span::new(Table::Coils, 9, 1)],
         });
-        watch.neighbours = vec!["oven".into()];
+        watch.elsewhere = vec!["belt".into()];
         watch.begin(Instant(1), 0);
         let mut oven = Self { watch, now: Instant(1), len: 1 };
         oven.write(1, 7, CONFIRMED);
@@ -261,7 +262,7 @@ fn a_passed_connection_explains_any_change_of_its_own_controller_unless_it_only_
         [("oven", 69, true), ("belt", 69, false), ("oven", 123, false)]
     {
         let (mut oven, time) = (Oven::new(), WallTime(0));
-        let of = oven.apply(&Record::Opened(Opened {
+        let opened = Record::Opened(Opened {
             origin: ORIGIN,
             time,
             lease_ms: 1,
@@ -271,32 +272,41 @@ fn a_passed_connection_explains_any_change_of_its_own_controller_unless_it_only_
             port: 80,
             remote_name: "laptop",
             controller,
-        }));
-        assert_eq!(oven.watch.is_blind(oven.now, &Log::of([]), false), explains);
+        });
+        // A watch that begins later knows of it only by the chain's summary.
+        let (mut later, mut chain) = (Oven::new(), Summary::default());
+        let term = Record::Term { term: 1, time, leader: "a", seed: Some(Default::default()) };
+        [term, opened].iter().for_each(|it| chain.apply(it, Hash::ZERO));
+        later.watch.begin(later.now, 2);
+        assert_eq!(later.watch.is_blind(later.now, &chain, false), explains);
+
+        let of = oven.apply(&opened);
+        assert_eq!(oven.watch.is_blind(oven.now, &Summary::default(), false), explains);
         oven.apply(&Record::Closed(Closed {
             origin: ORIGIN,
             time,
             of,
             cause: CloseCause::Remote,
+            may_set_values: port != 123,
             bytes_to_controller: 1,
             bytes_from_controller: 1,
         }));
         oven.now = oven.now + 2 * SECOND;
-        assert!(!oven.watch.is_blind(oven.now, &Log::of([]), false));
+        assert!(!oven.watch.is_blind(oven.now, &Summary::default(), false));
         assert_eq!([8, 9].map(|value| oven.alarms(value)), [!explains, true]);
     }
 }
 
 #[test]
 fn after_a_gap_in_its_records_it_waits_for_the_writes_that_it_has_missed() {
-    let (mut oven, log) = (Oven::new(), Log::of([]));
+    let (mut oven, chain) = (Oven::new(), Summary::default());
     oven.watch.begin(oven.now, 100);
-    assert_eq!([true, false].map(|it| oven.watch.is_blind(oven.now, &log, it)), [true, false]);
+    assert_eq!([true, false].map(|it| oven.watch.is_blind(oven.now, &chain, it)), [true, false]);
     oven.now = oven.now + 2 * SECOND;
     assert!(!oven.alarms(8));
     oven.end(99, CONFIRMED);
     assert!(!oven.alarms(9) && oven.alarms(8));
-    assert!(!oven.watch.is_blind(oven.now + 2 * DOUBT, &log, true));
+    assert!(!oven.watch.is_blind(oven.now + 2 * DOUBT, &chain, true));
 }
 
 #[test]
