@@ -92,7 +92,8 @@ Bugs 1142, 1122 and 1160 had one root: the leader knew values that the chain did
 | The new rule | 715 | 389 | 24 |
 | And the fix of bug 1200 | 713 | 466 | 0 |
 
-The first two runs also counted about 8 numbers that the check had misread from the report. The simulator's first 1,000 seeds now log 2,842 changes, and no false alarm.
+The first two runs also counted about 8 numbers that the check had misread from the report. Six more seeds had 2,829 certain values of 4,575, and no wrong one. The simulator's first 10,000 seeds log 28,408 changes, and no false alarm.
+The model's units are separate. With a device that ignored the unit id, an early run had up to 36 outdated values among 615, and we took that device out of the case. Some can't be helped: a write to one unit that the other's overwrites before any poll leaves no trace, as without `watch`. The costs above are from before this change.
 
 Two guesses were wrong. The rest of an address first began when its record was folded in, so a restart that folded old records again made them rest again. And a value whose record was still on its way first couldn't be judged, which cut runs for no reason.
 
