@@ -20,6 +20,9 @@ long pipeline failed under load. Three other tests had each failed once.
 - Tests of revisions kept one node from a port that the kernel had chosen. By the code, another node's outgoing connection could have that port too. They now take one below the kernel's range.
 - `datagrams_carry_every_write…` failed twice, and its output was not kept. It then passed 1,100 runs at loads of 50 to 160, of which 200 were crowded on two cores and 150 had random waits between their steps.
   A node that stalls for 225 ms drops a write, which would fail it, so it now runs at a higher priority. That is a guess.
+- `after_kills_and_a_silent_controller_each_value_is_right_or_uncertain` failed once. It mutes its device, and only then counts the writes so as to await one more. The chain showed one unanswered write, which must have come before that count.
+- Three more failed once each at loads of 60 to 145, and aren't traced. `each_host_checks_its_own_cells_and_the_reports_merge` had no write forwarded in its one second.
+  `settling_device_loses_polls` and `a_new_leader_finds_a_change_of_the_takeover…` each had a poll go unanswered.
 
 ## Fix
 The slow controller's test runs at a higher priority, and is otherwise unchanged: no request may fail. It passed 16 of 16 runs beside 36 busy loops on four cores.
