@@ -44,6 +44,7 @@ Other work shared the host, and changed what two cores could carry from minute t
 At first all leads left at once and the addresses 2 ms apart, so a write that had waited for its address then met an election. We made the last row's two changes together, and don't know each one's gain.
 No write in the runs that we examined found its station without a connection. We didn't trace the stop that lost 19%, beyond seeing that the survivors refused writes as overloaded, nor the one that lost 0.96%.
 [Bug 1180](bugs/1180-a-stop-overloads-the-survivors.md) has later stops, which lost more. In a hall, the addresses were only 6 ms apart until its fix.
+In [bug 1240](bugs/1240-a-queue-of-polls-leaves-a-stop-no-lull.md), a controller's standing queue left no lull at all.
 
 ## What we got wrong
 - **The timestamp's lead of 2 s was not harmless.** It had served idle connections. With a reply in flight, the station's acknowledgement echoed the old clock, and the new kernel measured a round trip of 2.04 s.

@@ -1,6 +1,6 @@
 # 1180: a planned stop in a flood overloads nodes of two cores
 
-Two causes are fixed. The limit of 0.01% is still missed in some stops.
+Four causes are fixed, and [bug 1240](1240-a-queue-of-polls-leaves-a-stop-no-lull.md) was a fifth. The limit of 0.01% is still missed in some stops.
 
 ## Found by
 A model that ran a hall's faults on 093ef182, three times, on an idle 32-core machine. Each node had two cores, and each run had two faults of each kind.
@@ -59,6 +59,24 @@ Nodes of one core lost 0.6% of the polls after a reboot and 0.015% without one, 
 - **The kernel throttles a real-time loop for 50 ms.** The machine had that limit switched off.
 - **The simulator would show it.** Its floating stations lost nothing in six stops, since it has no ARP thread.
 
+## Two more causes
+- **The thread still visited every address for each packet.** It now visits those that a packet, an order or a timer concerns, and posts only their states.
+  One test counts the visits of a move. Another disturbs two networks alike, 1,200 times, and demands the same packets and states as when every turn visits every address.
+- **A stopping leader picked its successor by rank**, which then passed the lead on to the node that had taken the cell's addresses. Among equally sound followers, it now picks the one with more of them.
+  `a_node_that_stops_gives_each_lead_straight_to_the_node_that_took_the_addresses` fails without that.
+
+Three builds took turns, for three runs of four stops each, with 0.1% of the packets lost. The machine's load average fell from 130 to 20 meanwhile, and that decided more than the build did.
+
+| build | writes lost in each run, until the node started again | CPU of both survivors' ARP threads, in stops whose moves came within 0.7 s |
+| --- | --- | --- |
+| Neither change | 1,364, 2,140, 175 | 107 to 152 ms |
+| The thread's alone | 1,409, 47, 0 | 73 to 93 ms |
+| The successor's alone | 440, 56, 346 | 112 to 167 ms |
+
+So the first saves 40% of the thread's time, which is 2% of the survivors' cores. We counted elections in three more runs of two stops each, at two thirds of a flood.
+For 14 cells, the old build had 16 in two stops and 14 in the others, and the new one always 14. Neither lost a write in those stops.
+We can't show that either change saves writes. Most of the losses above were bug 1240's.
+
 ## Left
-- The thread still visits every address for each packet. Visiting only those that a packet or a timer concerns would end that.
-- A stopping leader picks its successor by rank, and not by who took the cell's addresses. We saw a second election follow 2 to 10 ms later.
+With all three changes, most losses on the busy machine were bursts of 30 to 100 ms, before a stop as well as during and after it.
+They are no stalls of the whole machine: a real-time thread on each core was never 12 ms late in 18 stops. We didn't trace them further.
