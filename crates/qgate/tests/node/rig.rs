@@ -209,12 +209,13 @@ impl Device {
         socket.set_nodelay(true)?;
         loop {
             let (transaction, pdu) = read_frame(&mut socket)?;
+            let is_mute = self.is_mute.load(Ordering::SeqCst);
             self.received.lock().unwrap().push(pdu.clone());
             if let [6, 0, register, high, low] = pdu[..] {
                 let mut registers = self.registers.lock().unwrap();
                 registers.entry(register).and_modify(|it| *it = u16::from_be_bytes([high, low]));
             }
-            if self.is_mute.load(Ordering::SeqCst) {
+            if is_mute {
                 continue;
             }
             let answer = match pdu[..] {

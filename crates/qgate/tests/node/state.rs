@@ -56,8 +56,10 @@ fn after_kills_and_a_silent_controller_each_value_is_right_or_uncertain() {
         let station = scope.spawn(write_and_sample);
         for loses_memo in [false, true] {
             await_writes(100);
+            // A mute device gets only one more write, which may come at once.
+            let before = device.values().len();
             device.set_mute(true);
-            await_writes(1);
+            eventually(|| (device.values().len() > before).then_some(()).ok_or("no write".into()));
             let leader = office.rig.leader();
             let leader = &mut office.rig.cluster.nodes[leader];
             leader.kill();
