@@ -48,6 +48,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | [A cheaper store](what-the-store-costs.md) | Each idea was first built without its safeguards, to find the most that it could gain. None was kept. |
 | [The plant on 105 nodes](plant-on-105-nodes.md) | The target was missed, and a rehearsal on six nodes had been too hopeful. |
 | [The flood on a slice](flood-on-a-slice.md) | Three good runs were the luck of the host. Switching each suspect at random within one run cleared them all. |
+| [Writes lost by 27 nodes](writes-lost-on-27-nodes.md) | The disk was quick enough. Its interrupts filled one core, unseen by the scheduler. |
 
 ## Designs that were replaced
 
