@@ -36,9 +36,42 @@ A proof's time depends on its place in its segment. Each change had its own ques
 - An outline had one mask of blocks for each writer, so one rare write cost eight blocks. It now has one for each range of addresses.
 - A report resolved the write of every other lot's id. It now only skims those.
 
-`--events` reads several blocks for each amendment, and this chain has one for every 50,000 writes. We left that, since real doubts come in a few bursts.
-
 A real flood showed another fault. The outliner rested three times as long as each step had taken, waiting for a core included, so one cell had no outline at all after 43 s. A search of 3.45 million records took 0.87 to 1.2 s. With the rest counted from its CPU time, that took 0.32 and 0.33 s.
+
+## Long chains again, and through the console
+
+Three more changes, each timed once on the chain above:
+
+- `--events` read several blocks for each amendment, of which that chain has one in 50,000 writes. An outline now names the block that settles each doubt. At 240 million records, 30 to 35 s became 4.3 s. That is 1.7 ms a line, which goes into decoding and hashing its block on one core.
+- A new zstd context for each entry of an outline was 25% of a narrow search's samples, and 10% of a report's. It is now reused.
+- `memcmp` was 6 to 9% of a report's samples, and left the top of the profile once empty names were kept from it.
+
+We then made new chains with `synthesize --seed 77043` and `--seed 90211`, of 12.8 and 128 million writes. Three release nodes without LTO had their files in memory, and shared 24 cores with other work. Times, lots and indexes were drawn at random. The console's time runs from opening a link in Chromium to its first rows or its report, and it shows at most 100 matches. These are seconds over five runs, or two in the last three rows.
+
+| question | 24 million, at a load of 90 | its console | 240 million, at a load of 35 | its console |
+| --- | --- | --- | --- | --- |
+| State | 0.11 to 0.31 | 0.16 to 0.37 | 0.12 to 0.38 | 0.26 to 0.37 |
+| Proof | 0.25 to 0.49 | No page | 0.15 to 0.50 | No page |
+| A register with one match | 0.10 to 0.18 | 0.14 to 0.30 | 0.21 to 0.34 | 0.24 to 0.42 |
+| A station with none | 0.10 to 0.15 | 0.17 to 0.23 | 0.18 to 0.56 | 0.23 to 0.29 |
+| `--outcome in_doubt`, with one | 0.12 to 0.20 | 0.18 to 0.26 | 0.24 to 0.44 | 0.29 to 0.36 |
+| Report of a lot with 749,000 writes | 1.5 to 2.9 | 2.1 to 4.5 | 1.7 to 2.6 | 2.3 to 3.1 |
+| The lot's register, with 18 or 171 matches | 0.24 to 0.45 | 0.42 to 0.76 | 1.3 to 1.5 | 1.8 to 1.9 |
+| The same with `--changes` | 0.73 to 1.1 | 1.2 to 1.6 | 4.2 to 5.1 | 6.0 |
+| `--events`, with 282 or 2,546 lines | 0.65 to 1.2 | 0.57 to 0.92 | 5.8 to 6.1 | 0.77 to 1.0 |
+
+Each search gave the same lines as a copy without outlines. Each state had the values of a replay of the log, though most were marked as under way, since these chains give no deadline. All proofs verified, and one report of each chain had the log's counts.
+
+The report misses its goal of 2 s. Its time depends mostly on its lot, whose every record it checks on one core. Decoding is 22% of that, so a second thread for it would gain little. `--changes` looks back for all addresses near its own, and we didn't get to narrowing that.
+
+A script that floods a hall for 40 s, and scales the time of one search for doubts to a day, allows about 0.43 s. It failed in all five runs, with 0.79 to 3.8 s at loads of 33 to 115. The build from before these changes failed beside three of them, with 0.43 to 6.6 s. We had no quiet machine for it.
+
+| `hall-flood` for 150 s, by `perf` | The outliner's share of the nodes' samples | The outlines' share of the segments' bytes | Writes that the busy machine lost |
+| --- | --- | --- | --- |
+| Polls and writes | 0.8% | 1.5% | 6% |
+| Only writes | 1.2% | 1.5% | 1% |
+
+Two floods of 180 s on a starved machine, which lost 49% and 85% of their writes, gave 1.3% and 1.9%. We didn't trace why the flood of only writes once gave 4.6%, so the gain can't be put down to these changes.
 
 ## Outlines in the archive
 
