@@ -72,7 +72,7 @@ pub struct StationCertificate {
     /// The same for its authority.
     pub vouched_until_us: i64,
     /// The marks of its authority and of each certificate that could be revoked. Another node can
-    /// [judge](StationTrust::honours) it by those, without checking a signature.
+    /// [judge](Pedigrees) it by those, without checking a signature.
     pub pedigree: Box<[u8]>,
 }
 
