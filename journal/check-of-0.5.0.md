@@ -71,13 +71,23 @@ An operator meanwhile changes rules, revokes tokens and a certificate, replaces 
 Each round plants 70 faults in its own record, and all must be caught. Two more runs on real nodes must fail: one with `fence = "off"`, and one with `repeat_window_ms = 0`.
 
 ### Findings
-The first two rounds had 764 faults and 3.0 million writes. P1 to P5 held.
+**The promise on resends is broken,** by bugs 1262 and 1263. No round found an unlogged or late write, a lost record, a record that ran twice, or a write without a quorum.
+
+| round | build | faults | writes sent | commands that ran again | planted faults caught |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 8ee38411 | 399 | 1,483,977 | 1, by bug 1262 | 70 |
+| 2 | f4642c34 | 365 | 1,511,100 | 1, not examined | 70 |
+| 3 | 67319c8f | 350 | 1,302,394 | 11: four by 1262, one by 1263, and six not examined | 69 |
+| 4 | 8d664524 | 360 | 1,674,933 | 1, not examined | 70 |
+
+Round 3 lost its run of moves, and so missed the planted "move not in the chain". A node wasn't started again there, probably because the harness asked for bundles of unapplied files, as it did in two later trials.
 
 | bug | what happened |
 | --- | --- |
 | [1260](bugs/1260-revoked-certificate-writes.md) | A revoked certificate wrote through a node that had missed the revocation. |
 | [1261](bugs/1261-new-key-and-old-disk-stop-a-node.md) | The steps for a new key left a node unable to start on an old disk. |
 | [1262](bugs/1262-held-write-and-retry-both-run.md) | A write that came after its station's timeout ran, and so did its resend. |
+| [1263](bugs/1263-former-holder-frees-a-resend.md) | A former holder of an address reset a connection, and the resend ran again. |
 
 ### Where this checker was wrong
 | mistake | change |
@@ -87,7 +97,8 @@ The first two rounds had 764 faults and 3.0 million writes. P1 to P5 held.
 | It wanted an end for passed UDP that hadn't been idle for 10 s. | That traffic stops earlier. |
 | It wanted answers from a node that the cell had left. | Looser: only the cell's nodes count. |
 | It wanted a new token to work on a node whose disk was set back during that `apply`. | Looser: the node gets 10 s, as after any old disk. |
-| It failed on bug 1262, which is now an assumption. | Looser: it counts those apart. |
+| It started a write's deadline at a packet that had strayed to the wrong node. | Looser: TCP's repeat counts, if no other node ever owned the connection. |
+| After round 1, it excused double runs that had a late try. A second model showed that this could hide others. | The excuse is gone. The eight cases that it had passed weren't examined. |
 
 It holds abandoned commands to 300 ms only after a lone cut with five calm seconds before it, and otherwise to 3 s. In the second round, 400 ran within those 3 s, 81 of them after lost packets.
 Two bursts followed a one-way cut without loss or handover, shortly after other faults. Their hosts had many connections, which the manual excepts. We didn't trace which rule let them pass, and a lone cut never repeated them.

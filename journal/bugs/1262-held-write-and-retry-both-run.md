@@ -10,6 +10,12 @@ A cut of 1.5 s does the same every time if it begins in the handshake, or hits o
 ## Cause
 No probe dates a write in those cases, which is the limit of bug 90. So it looks fresh, and the FIN behind it looks like a prompt close, which earns a receipt. The resend is then a new command.
 
+## Three runs on one connection
+A station that counted its ids tried a write three times on one connection, 0.8 s apart. A cut of 1 s and TCP's back-off held all three. The first came after 1.7 s, the other two together 12 ms later, and all ran.
+
+The first had been answered by then, so the node logged the others as frames of a station that reuses its ids. The first one's receipt freed the second. The third ran since equal frames under a fixed id all do within 100 ms, which is bug 91.
+Without a cut, the same order of frames ran three times in both of two trials, and three frames in one segment ran once. In another case the resend came first, and the held try ran behind it.
+
 ## Fix
 None. The manual had said that the abandoned command can run, and now says that its retry can too, and that lost packets and handshakes count.
 
