@@ -53,6 +53,14 @@ impl Hall {
 
     /// Runs `moves` under four stations on each address, none of which may fail a step or connect again.
     fn unnoticed(&mut self, moves: impl FnOnce(&mut Rig, &[usize])) {
+        assert_eq!(self.failed_steps(moves), []);
+    }
+
+    /// The cell, register and value of each. If there is none, no station may connect again.
+    fn failed_steps(
+        &mut self,
+        moves: impl FnOnce(&mut Rig, &[usize]),
+    ) -> Vec<(&'static str, u16, u16)> {
         let rig = &mut self.rig;
         let libmodbus = libmodbus_station(rig);
         let stations_of = |(number, _)| {
@@ -74,12 +82,16 @@ impl Hall {
         };
         let before = connections(rig);
         moves(rig, &self.homes);
-        assert_eq!((before.lines().count(), &before), (stations.len(), &connections(rig)));
-        for station in stations {
-            let failed = station.steps().into_iter().find(|it| it.verdict == Verdict::Failed);
-            assert!(failed.is_none(), "register {}: {failed:?}", station.register);
+        let (after, count, mut failed) = (connections(rig), stations.len(), Vec::new());
+        for (place, station) in stations.into_iter().enumerate() {
+            let steps = station.steps().into_iter().filter(|it| it.verdict == Verdict::Failed);
+            failed.extend(steps.map(|it| (CELLS[place / 4], station.register, it.value)));
             station.finish();
         }
+        if failed.is_empty() {
+            assert_eq!((before.lines().count(), &before), (count, &after));
+        }
+        failed
     }
 }
 
@@ -111,24 +123,43 @@ fn a_node_that_was_killed_gets_its_cell_back_and_no_station_notices() {
     hall.rig.verify();
 }
 
+/// Loses some of what the first node sends, and of each of the `kinds` that it gets.
+fn spoil_cable_until_cell_leaves(rig: &Rig, kinds: &[&str]) {
+    let (Lan { nodes: [a, b, c], floor }, some) = (rig.lan(), "numgen inc mod 101 == 0");
+    // At Linux's usual wait, a write that is lost twice is 400 ms old, and must not run.
+    floor.sh("ip route replace 10.0.0.0/24 dev switch rto_min 30ms");
+    kinds.iter().for_each(|kind| a.lose(&format!("iifname {} {kind} {some}", Lan::INTERFACE)));
+    [b, c, floor]
+        .iter()
+        .for_each(|host| host.lose(&format!("iifname != lo ip saddr 10.0.0.1 {some}")));
+    eventually("its cell has left", || places(rig).filter(|it| !it.contains(&0)));
+}
+
 #[test]
 #[ignore = "needs root, nft, pymodbus, libmodbus and a C compiler"]
 fn a_node_with_a_bad_cable_gives_its_cell_away_and_no_station_notices() {
-    Hall::start().unnoticed(|rig, _| {
-        let (Lan { nodes: [a, b, c], floor }, some) = (rig.lan(), "numgen inc mod 101 == 0");
-        // At Linux's usual wait, a write that is lost twice is 400 ms old, and must not run.
-        floor.sh("ip route replace 10.0.0.0/24 dev switch rto_min 30ms");
-        // This spares only the controllers' answers, which a node may give up (bug 1231).
-        for kind in
-            ["meta l4proto != tcp", "tcp sport != 5020-5022", "tcp sport 5020-5022 tcp flags ! psh"]
-        {
-            a.lose(&format!("iifname {} {kind} {some}", Lan::INTERFACE));
-        }
-        [b, c, floor]
-            .iter()
-            .for_each(|host| host.lose(&format!("iifname != lo ip saddr 10.0.0.1 {some}")));
-        eventually("its cell has left", || places(rig).filter(|it| !it.contains(&0)));
-    });
+    let all_but_answers =
+        ["meta l4proto != tcp", "tcp sport != 5020-5022", "tcp sport 5020-5022 tcp flags ! psh"];
+    Hall::start().unnoticed(|rig, _| spoil_cable_until_cell_leaves(rig, &all_but_answers));
+}
+
+/// A node may give up an answer that its cable has lost (bug 1231).
+#[test]
+#[ignore = "needs root, nft, pymodbus, libmodbus and a C compiler"]
+fn a_bad_cable_that_loses_answers_too_costs_only_their_confirmations() {
+    let mut hall = Hall::start();
+    for (cell, register, value) in
+        hall.failed_steps(|rig, _| spoil_cable_until_cell_leaves(rig, &[""]))
+    {
+        eventually(&format!("{cell} has forwarded {value} to {register}, with no answer"), || {
+            let search =
+                format!("log {} --cell {cell} --register {register} --format jsonl", NODES[1]);
+            let lines = hall.rig.succeed(&Vec::from_iter(search.split(' ')));
+            let mut writes = lines.lines().map(|it| it.parse::<serde_json::Value>().unwrap());
+            let write = writes.find(|it| it["values"][0] == value)?;
+            (write["outcome"] == "forwarded" && write["answer"].is_null()).then_some(())
+        });
+    }
 }
 
 #[test]

@@ -125,6 +125,7 @@ fn polls_around_an_outage(fault: fn(usize) -> Fault, seed: u64) -> (usize, usize
         let is_passed = own.any(|it| (poll.sent..ended_at).contains(&it.sent));
         assert!(is_passed && ended_at < poll.sent + ms(500), "{run}: no write passed {poll:?}");
     }
+    assert!(lost.len() * 100 < polls.len(), "{run}: {} polls were lost", lost.len());
     (polls.len(), lost.len())
 }
 
