@@ -74,7 +74,7 @@ impl<J: Journal> Engine<J> {
     ) {
         if deliveries.len() > 0 {
             self.traffic(now, controller.cell.number, |it, host| {
-                it.gate.handle_deliveries(host, deliveries)
+                it.gate.handle_deliveries(host, &it.consensus, deliveries)
             });
         }
     }

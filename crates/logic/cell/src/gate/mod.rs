@@ -268,10 +268,18 @@ impl Gate {
     pub(crate) fn handle_deliveries(
         &mut self,
         host: &Host,
+        consensus: &Consensus,
         deliveries: impl Iterator<Item = (Ticket, Delivery)>,
     ) {
         let times = self.ingress.relay.times(host);
-        for (ticket, delivery) in deliveries {
+        let is_astray = |peer| {
+            host.link(consensus.peer_id(peer)).liveness.may_be_astray(host.instant(), &host.timing)
+        };
+        for (ticket, mut delivery) in deliveries {
+            // Such a peer may have drawn the station's packets and reset it, so that it resets us.
+            if delivery == Delivery::Reset && PEERS.into_iter().any(is_astray) {
+                delivery = Delivery::Undelivered;
+            }
             self.ingress.relay.receipts.handle_delivery(times, ticket, delivery);
         }
     }

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use qgate_types::{FLAPPING_PROBATION, Instant, MEMORY, PATIENCE, RETRY_GAP, Timing};
 
+/// A peer that has been silent for this long is taken to be switched off.
+const ASTRAY_MAX: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub struct Liveness {
     heard_at: Instant,
@@ -49,6 +52,17 @@ impl Liveness {
     /// end, so that absence has always lasted.
     pub fn absent_since(&self) -> Option<Instant> {
         (!self.is_alive()).then(|| if self.was_reset { Instant::default() } else { self.lost_at })
+    }
+
+    /// Whether the peer may be running unaware that its addresses have moved: it has been out of
+    /// touch for long enough to lose them, or has only just come back from that.
+    pub fn may_be_astray(&self, now: Instant, timing: &Timing) -> bool {
+        let absence = self.alive_since.unwrap_or(now).since(self.lost_at);
+        absence >= timing.cutoff()
+            && match self.alive_since {
+                Some(since) => now < since + RETRY_GAP,
+                None => !self.has_ended && absence < ASTRAY_MAX,
+            }
     }
 
     /// Whether the link is likely to stay up, so that the lead may be trusted to it.
@@ -141,6 +155,28 @@ mod tests {
             liveness.judge(now + timing.deadline, &timing);
             assert_eq!(liveness.absent_since(), Some(now + gap));
         }
+    }
+
+    #[test]
+    fn a_peer_is_astray_around_a_cut_but_not_after_a_short_stall_or_its_end() {
+        let (ms, mut liveness) = (Duration::from_millis, Liveness::default());
+        let (timing, start) = (Timing::new(ms(50)), Instant(0) + MEMORY);
+        let is_astray = |liveness: &mut Liveness, at: u64, is_heard: bool| {
+            if is_heard {
+                liveness.heard(start + ms(at), &timing, true);
+            }
+            liveness.judge(start + ms(at), &timing);
+            liveness.may_be_astray(start + ms(at), &timing)
+        };
+        let stall =
+            [(0, true, true), (2_000, true, false), (2_025, false, false), (2_030, true, false)];
+        let cut = [(2_200, false, true), (11_000, false, true), (13_000, false, false)];
+        let back = [(20_000, true, true), (20_900, true, true), (21_000, true, false)];
+        for (at, is_heard, expected) in stall.into_iter().chain(cut).chain(back) {
+            assert_eq!(is_astray(&mut liveness, at, is_heard), expected, "at {at} ms");
+        }
+        liveness.lose();
+        assert!(!is_astray(&mut liveness, 22_000, false));
     }
 
     #[test]
