@@ -20,6 +20,8 @@ pub struct Liveness {
     /// It was being heard until then.
     has_ended: bool,
     lost_at: Instant,
+    /// Until then it's catching up on a long absence, even if its stale packets make the link flap.
+    astray_until: Instant,
     /// The link last broke soon after coming up.
     is_flapping: bool,
     /// What false alarms have added to the silence that it's allowed, and until when.
@@ -57,12 +59,9 @@ impl Liveness {
     /// Whether the peer may be running unaware that its addresses have moved: it has been out of
     /// touch for long enough to lose them, or has only just come back from that.
     pub fn may_be_astray(&self, now: Instant, timing: &Timing) -> bool {
-        let absence = self.alive_since.unwrap_or(now).since(self.lost_at);
-        absence >= timing.cutoff()
-            && match self.alive_since {
-                Some(since) => now < since + RETRY_GAP,
-                None => !self.has_ended && absence < ASTRAY_MAX,
-            }
+        let is_silent = !self.is_alive() && !self.has_ended;
+        now < self.astray_until
+            || is_silent && (timing.cutoff()..ASTRAY_MAX).contains(&now.since(self.lost_at))
     }
 
     /// Whether the link is likely to stay up, so that the lead may be trusted to it.
@@ -131,6 +130,8 @@ impl Liveness {
             if !alive {
                 self.lost_at = self.heard_at + self.spacing;
                 self.is_flapping = self.alive_for(now) < RETRY_GAP;
+            } else if now.since(self.lost_at) >= timing.cutoff() {
+                self.astray_until = now + RETRY_GAP;
             }
             self.alive_since = alive.then_some(now);
         }
@@ -171,8 +172,9 @@ mod tests {
         let stall =
             [(0, true, true), (2_000, true, false), (2_025, false, false), (2_030, true, false)];
         let cut = [(2_200, false, true), (11_000, false, true), (13_000, false, false)];
-        let back = [(20_000, true, true), (20_900, true, true), (21_000, true, false)];
-        for (at, is_heard, expected) in stall.into_iter().chain(cut).chain(back) {
+        let flap = [(20_000, true, true), (20_042, false, true), (20_043, true, true)];
+        let back = [(20_900, true, true), (21_000, true, false)];
+        for (at, is_heard, expected) in stall.into_iter().chain(cut).chain(flap).chain(back) {
             assert_eq!(is_astray(&mut liveness, at, is_heard), expected, "at {at} ms");
         }
         liveness.lose();
