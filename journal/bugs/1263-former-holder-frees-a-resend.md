@@ -17,13 +17,15 @@ In part. A reset at a floating address earns no receipt during the first 10 s of
 Later in a cut the resend still runs twice, as the case below showed with a cut of 12 s.
 
 ## Test
-The case `former_holder_frees_resend` times both nodes' announcements itself. The write ran twice in 4 of 4 runs without the fix, and once in 12 of 12 with it.
+The case `former_holder_frees_resend` times both nodes' announcements itself. The write ran twice in 4 of 4 runs without the fix, and once in 4 of 4 with it.
 `a_peer_is_astray_around_a_cut_but_not_after_a_short_stall_or_its_end` checks the bounds.
 
 ## Cost
 It widens [bug 474](474-reset-close-swallows-repeat.md). Two seconds into a cut, a station with a fixed id gave one command twice at a floating address, and closed with a reset each time. Both ran before the fix, and only the first does now.
+A program that counted 300 ids, closed so and was run again lost its last write too. It got silence, and no false confirmation.
 
 ## Attempts
+Our first form measured the absence from the link's latest loss, so a link that flapped as it healed ended the doubt. That may be why 2 commands still ran twice in 381 cuts with it.
 The others were weighed by reasoning.
 
 | option | why not |
