@@ -15,7 +15,7 @@ A recording of ARP showed why both nodes can draw the station: the former holder
 ## Fix
 In part. A reset at a floating address earns no receipt during the first 10 s of a peer's silence, or for 1 s after its return. A stall too short to move an address doesn't count, nor does the absence of a process that was seen to end.
 Later in a cut the resend still runs twice, as the case below showed with a cut of 12 s.
-Short cuts under load still show it too: 2 commands ran twice in the first 191 cuts with the fix. That is not traced. One guess is that a call on the socket takes its error before epoll reports it, so that the reset passes for a FIN, which no rule doubts.
+Short cuts under load still show it too: 2 commands ran twice in the first 191 cuts with the fix. Neither first try had a receipt. Both had the id 0 and were resent within 100 ms, so they seem to have passed by the rule that runs such frames if their node was calm. That rule doesn't ask whether a peer is astray.
 
 ## Test
 The case `former_holder_frees_resend` times both nodes' announcements itself. The write ran twice in 4 of 4 runs without the fix, and once in 4 of 4 with it.
@@ -26,7 +26,7 @@ It widens [bug 474](474-reset-close-swallows-repeat.md). Two seconds into a cut,
 A program that counted 300 ids, closed so and was run again lost its last write too. It got silence, and no false confirmation.
 
 ## Attempts
-Our first form measured the absence from the link's latest loss, so a link that flapped as it healed ended the doubt. With it, 2 commands ran twice in 381 cuts. We blamed the flaps, but mending that didn't end them.
+Our first form measured the absence from the link's latest loss, so a link that flapped as it healed ended the doubt. With it, 2 commands ran twice in 381 cuts. Both had the receipt `closed`. We blame the flaps, but didn't record one.
 The others were weighed by reasoning.
 
 | option | why not |
