@@ -18,7 +18,7 @@ None. The write runs once, and is logged as `forwarded` with no answer.
 The wait could grow with the deadline. But a device under Nagle's rule looks the same, and never repeats early, so each of its losses would stop its line for that much longer.
 That trades lost answers for lost writes, and we didn't build or measure it.
 
-The test demanded more than a node gives. Its cable now spares the controllers' answers, and loses all else as before. `losses.rs` tests lost answers. Two of about 100 runs then still failed, as a node with a sound cable dropped a write that a cut may have held up. At a higher priority, 100 of 100 passed.
+The test demanded more than a node gives. Its cable now spares the controllers' answers, and loses all else as before. A second reader rejected that as weaker, so a twin keeps the old cable, and excuses only writes that the log shows as forwarded with no answer. It passed 40 of 40. Two of about 100 runs then still failed, as a node with a sound cable dropped a write that a cut may have held up. At a higher priority, 100 of 100 passed.
 
 ## Test
 `a_write_s_answer_is_coaxed_out_by_a_slow_one_if_the_next_write_has_time`, in the line's model, is marked as expected to fail.

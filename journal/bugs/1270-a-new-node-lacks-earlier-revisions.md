@@ -21,6 +21,8 @@ Both are in `tests/node/earlier_revisions.rs`.
 ## Cost
 A node that lacks a revision which no peer has, such as one that was tried in another hall, goes on asking. The pauses double up to ten minutes.
 
+Nodes now keep both of two rivals. A second reader saw that a node which catches up takes the first of each number, so it could go on refusing a later revision whose signer only the other rival admits. That wasn't tried.
+
 ## Attempts
 - Asking every node of the plant would find those too, but 1,140 nodes would then make 1.3 million connections for one revision that nobody ran. Not built.
 - Sending revisions over the chain's own links would make the copy a part of catching up, and so of a move. It takes a new message between peers, for files of up to 32 MiB. Not built, so `qgate move` doesn't wait for the copy.
