@@ -56,7 +56,7 @@ impl Hall {
         assert_eq!(self.failed_steps(moves), []);
     }
 
-    /// The cell, register and value of each. If there is none, no station may connect again.
+    /// The cell, register and value of each. Only a station that has one may connect again.
     fn failed_steps(
         &mut self,
         moves: impl FnOnce(&mut Rig, &[usize]),
@@ -88,9 +88,9 @@ impl Hall {
             failed.extend(steps.map(|it| (CELLS[place / 4], station.register, it.value)));
             station.finish();
         }
-        if failed.is_empty() {
-            assert_eq!((before.lines().count(), &before), (count, &after));
-        }
+        let kept = before.lines().filter(|old| after.lines().any(|it| it == *old)).count();
+        assert!(before.lines().count() == count && kept + failed.len() >= count, "{before}{after}");
+        assert!(after.lines().count() <= count, "{after}");
         failed
     }
 }

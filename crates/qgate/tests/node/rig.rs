@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -163,6 +163,7 @@ pub(crate) struct Device {
     received: Arc<Mutex<Vec<Vec<u8>>>>,
     registers: Arc<Mutex<BTreeMap<u8, u16>>>,
     is_mute: Arc<AtomicBool>,
+    unanswered_writes: Arc<AtomicUsize>,
     write_time: Arc<Mutex<Duration>>,
 }
 
@@ -205,6 +206,10 @@ impl Device {
         self.received.lock().unwrap().clone()
     }
 
+    pub(crate) fn unanswered_writes(&self) -> usize {
+        self.unanswered_writes.load(Ordering::SeqCst)
+    }
+
     fn serve(&self, mut socket: TcpStream) -> std::io::Result<()> {
         socket.set_nodelay(true)?;
         loop {
@@ -216,6 +221,7 @@ impl Device {
                 registers.entry(register).and_modify(|it| *it = u16::from_be_bytes([high, low]));
             }
             if is_mute {
+                self.unanswered_writes.fetch_add(usize::from(pdu[0] == 6), Ordering::SeqCst);
                 continue;
             }
             let answer = match pdu[..] {

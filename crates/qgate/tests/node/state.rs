@@ -57,9 +57,11 @@ fn after_kills_and_a_silent_controller_each_value_is_right_or_uncertain() {
         for loses_memo in [false, true] {
             await_writes(100);
             // A mute device gets only one more write, which may come at once.
-            let before = device.values().len();
+            let before = device.unanswered_writes();
             device.set_mute(true);
-            eventually(|| (device.values().len() > before).then_some(()).ok_or("no write".into()));
+            eventually(|| {
+                (device.unanswered_writes() > before).then_some(()).ok_or("no write".into())
+            });
             let leader = office.rig.leader();
             let leader = &mut office.rig.cluster.nodes[leader];
             leader.kill();
