@@ -182,6 +182,16 @@ impl Holds {
         ends.max().unwrap_or_default()
     }
 
+    /// Whether a peer may still need its connection for a write. A write with no known appender is
+    /// this node's own, or that of a leader which this process never followed.
+    pub fn awaits_peer(&self, now: Instant, config: &ControllerConfig) -> bool {
+        let margin = config.timing().wire_margin();
+        self.holds.values().rev().any(|hold| {
+            now < hold.expires + margin
+                && !matches!(hold.cause, Cause::Inherited { appender: None, .. })
+        })
+    }
+
     /// Adds a hold, or tightens the one that its write has.
     pub fn add(&mut self, hold: Hold) {
         if hold.cause == Cause::StalledAtPeer && self.is_proved(hold.write) {

@@ -145,3 +145,25 @@ fn node_that_has_yet_to_catch_up_refuses_no_resend() {
         assert_eq!(world.history().requests[again].replies[0].1, Reply::Silence);
     });
 }
+
+/// Bug 1280.
+#[test]
+fn a_restarted_leader_answers_polls_though_its_old_write_is_still_open() {
+    for seed in 0..8 {
+        let mut world = plant(patient(Settings::default()), seed);
+        world.inject(Fault::MuteController(0), ms(30));
+        let write = world.write(B, 0).unwrap();
+        world.run_for(ms(20));
+        assert_eq!(deliveries(world.history(), write), 1);
+        world.inject(Fault::Kill(A, Moment::Now), ms(200));
+        assert!(world.run_until(ms(200), |it| it.leader(0).is_some_and(|node| node != A)));
+        assert!(world.run_until(ms(3_000), |it| it.leader(0) == Some(A)));
+        let poll = world.poll(C, 0).unwrap();
+        world.run_for(ms(100));
+        assert!(world.history().requests[poll].heard, "seed {seed}");
+        assert_eq!(deliveries(world.history(), poll), 1);
+        // Writes are held until a deadline after the restart.
+        world.run_for(ms(7_000));
+        passes(world);
+    }
+}

@@ -30,7 +30,7 @@ impl Controllers {
             let is_on_trial = it.reach.advance_trial(now, is_lacked);
             // A device may evict the old leader's connection for a new one, so one that is still
             // there gets to finish its writes first.
-            let may_connect = it.is_wanted || !it.holds.is_contested(now, &it.config);
+            let may_connect = it.is_wanted || !it.holds.awaits_peer(now, &it.config);
             let is_needed = if consensus.is_leader() {
                 if has_quorum {
                     it.reach.lead(now);
