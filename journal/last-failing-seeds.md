@@ -55,6 +55,9 @@ Three tenths each had no option and `--repeats`, a fifth `--lossy`, and a tenth 
 | With the fix of bug 1083, 5bfba22e. We stopped it early. | 904000000 | 250,000 and part of 150,000 | 3 |
 | With the fix of bug 1084, b20d365a. We stopped it after `--repeats`. | 905000000 | 300,000 | 4 |
 | With the fix of bug 1085, 17ab15cd | 907000000 | 1,000,000 | 9 |
+| With the fix of bug 1280, 3b59c1ec, in five modes without `--healthy` | 1301000000 | 50,000 | 0 |
+
+Apart from those, `--healthy 1246000168` fails: a write is dropped as `held` in a change of leader with no fault, in a cell without a source address. It isn't traced.
 
 ## What still fails
 These are the nine of the million. None confirmed a write falsely, ran a retry twice or logged a false outcome.
