@@ -77,6 +77,29 @@ So the first saves 40% of the thread's time, which is 2% of the survivors' cores
 For 14 cells, the old build had 16 in two stops and 14 in the others, and the new one always 14. Neither lost a write in those stops.
 We can't show that either change saves writes. Most of the losses above were bug 1240's.
 
+## A hall's faults with all three changes
+The machine was never idle, and no run of `faults_at_peak.py` met all its limits. There was time for one full run of each kind on 08e31002, and not for three.
+The script was unchanged, but a wrapper ordered its cores so that the nodes got six that other work was asked to avoid. A full run has three faults of each kind.
+
+| build | packets lost | busy cores of 32, the run's own included | worst outage in ms: pause, kill, cable, power, stop | writes that each stop lost, in % | most polls lost |
+| --- | --- | --- | --- | --- | --- |
+| 8d664524 | none | 28 | 89, 79, 92, 99, 0 | 0 | 4.6% |
+| 8d664524 | none | 25, from a load average of 269 | 388, 242, 156, 108, 304 | 14.8, 0.518, 0.17 | 85% |
+| 8d664524 | 0.1% | 29 | 101, 107, 127, 138, 343 | 1.951, 0.56 | 17% |
+| 8d664524 | 0.1% | 19 | 134, 99, 333, 105, 10 | 0.001, 0.001, 0.035 | 22% |
+| 08e31002 | none | 23 | 94, 80, 122, 95, 53 | 0.252, 0.001, 0 | 3.6% |
+| 08e31002 | 0.1% | 19 | 105, 79, 99, 96, 21 | 0.005, 0, 0.058 | 19% |
+| 08e31002 | 0.1% | 19 | 102, 62, 102, 103, 31 | 0, 0.086 | 5.7% |
+
+`addresses_never_return.py` found the addresses spread evenly in every run, but only one run met its limit of 5% of the polls. Its limit for writes is 1%.
+
+| build | busy cores | writes lost, in % | polls lost, in % |
+| --- | --- | --- | --- |
+| 8d664524 | 28, 28 | 0.214, 1.327 | 8.8, 30.0 |
+| 08e31002 | 12, 15, 16 | 0.077, 0.194, 0.453 | 2.9, 16.8, 11.3 |
+
 ## Left
-With all three changes, most losses on the busy machine were bursts of 30 to 100 ms, before a stop as well as during and after it.
-They are no stalls of the whole machine: a real-time thread on each core was never 12 ms late in 18 stops. We didn't trace them further.
+- Five of the last build's eight stops met the limit. Nobody has measured it on an idle machine.
+- In our runs of stops alone, most remaining losses were bursts of 30 to 100 ms, before a stop as well as during and after it. They were no stalls of the whole machine: a real-time thread on each core was never 12 ms late in 18 stops.
+  A profile of nine stops had 21 such bursts, and other programs ran on the nodes' cores in nearly all. We didn't compare that with the times between bursts, and didn't profile the runs in the tables.
+- A pause, a pulled cable or a power cut usually shuts a controller for 80 to 100 ms, so little is needed to pass the limit.
