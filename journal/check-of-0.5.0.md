@@ -50,13 +50,7 @@ Two gaps showed only when the fence was turned off and nothing failed. The check
 50 ms of a lost write. Both are closed. A planted record had passed for proof that this check could fail.
 
 ## The scripts of old bugs
-Of 214 scripts, 188 passed unchanged on 093ef182 on the busy machine. The others were outdated or starved, and none showed a fault of the product but bug 31.
-
-- Three expected the first answer for a station that hadn't counted 256 ids. They now count, and two have a twin that must get silence and run once.
-- Six cuts stopped only TCP between the nodes, which UDP now bridges. Some of their scripts passed without their fault. All pass with whole cuts.
-- Four sent equal frames in their set-up, which are now repeats. Four more needed small changes for format 5, bundles or their own races.
-
-The 216 adapted scripts gave 199 passes on db85ff24 at a load of 70. Fourteen couldn't stage their case and two failed there, and those passed on free cores or after a change to their set-up.
+They have [a page of their own](old-bugs-scripts.md).
 
 ## The second check
 The first harness was lost. Another model that wrote none of qgate built one from the manual alone, and read the source only to explain findings. It isn't in the repository.
@@ -79,6 +73,8 @@ Each round plants 70 faults in its own record, and all must be caught. Two more 
 | 2 | f4642c34 | 365 | 1,511,100 | 1, not examined | 70 |
 | 3 | 67319c8f | 350 | 1,302,394 | 11: four by 1262, one by 1263, and six not examined | 69 |
 | 4 | 8d664524 | 360 | 1,674,933 | 1, not examined | 70 |
+| 5 | 08e31002 | 366 | 1,632,228 | None | 70 |
+| 6 | 3b59c1ec | 377 | 1,597,100 | 4, by bug 1262 | 70 |
 
 Round 3 lost its run of moves, and so missed the planted "move not in the chain". A node wasn't started again there, probably because the harness asked for bundles of unapplied files, as it did in two later trials.
 
@@ -88,12 +84,41 @@ Round 3 lost its run of moves, and so missed the planted "move not in the chain"
 | [1261](bugs/1261-new-key-and-old-disk-stop-a-node.md) | The steps for a new key left a node unable to start on an old disk. |
 | [1262](bugs/1262-held-write-and-retry-both-run.md) | A write that came after its station's timeout ran, and so did its resend. |
 | [1263](bugs/1263-former-holder-frees-a-resend.md) | A former holder of an address reset a connection, and the resend ran again. |
+| [1264](bugs/1264-writes-dated-early-in-a-stop.md) | Two records of round 5 were dated under 2 ms before their writes were sent. |
+
+### The last round
+It ran once, with fresh seeds, after the last fix.
+
+| promise | evidence | verdict |
+| --- | --- | --- |
+| P1: logged first, and unchanged | 1,341,337 writes ran: 182,722 by TLS, 152,788 by UDP and 60,656 by RTU. 74,367 were logged reads. | held |
+| P2: on time or never, with true outcomes | 1,344,008 departures, 895 in doubt, 34 delayed by the network | held |
+| An abandoned command doesn't run | None of 1,619 after lone cuts, and 283 of 11,017 after other faults | held only to 3 s after those |
+| P3: one signed chain | 504 terms, 8 empty and 20 old disks, 720 witnessed heads | held |
+| P4: in order, and no record twice | 1,341,329 arrivals | held |
+| A resend doesn't run again | 333 were resent after they had run. Four ran twice, one at a `run_once` address, all with 10% of packets lost. | **broken** |
+| Replies are true, and polls fresh | 1,339,906 confirmations, 90,087 refusals, 751,856 polls' answers | held |
+| P5: no write without a quorum, and polls go on | 43,195 writes, 394 polls | held |
+| Rules, tokens and revocations | 24,332 forbidden writes, 3,375 uses of revoked tokens, 6,315 connections with a revoked certificate | held, but a node with a lost disk answered one poll of that certificate |
+| Passed connections lie within their records | 1,012 | held |
+| Releases, moves, the archive and restores | 6, 11, 136 runs and 6 cells | held |
+| `log`, the feed, exports and proofs agree with the chain | 3.0 million lines, 147 exports, 145 proofs | held |
+| One fault costs the others little | In 16 faults, the longest gap was 137 ms with a source address, and 695 ms without. | within this check's 0.5 and 1.5 s |
+
+It doesn't cover retrofits, buckets, `watch`, reports, `declare-lost`, upgrades or clock steps.
+
+### Further runs, on 08e31002
+- **Cuts from both peers.** Two commands ran twice in 322 cuts, against six in 244 before the fix of bug 1263. Both stations lacked ids, and resent within 9 ms.
+- **Offloading and pruning.** A search found all 4,599,520 writes in order, after 15 faults of nodes and 11 killed runs of `archive`. The archive verified, also after five killed runs of `prune`. Removing a segment failed both checks.
+- **`tools/blackbox lab` failed with both schedules,** at a load of 29 to 38. With `namespaces`, 6 writes were lost where none should be. With `stalls`, five outages took 112 to 212 ms against limits of 100 and 150, and in ten cases a harmless fault cost a cell 1 to 22 writes. We didn't trace those.
+  Its one finding on safety, a late write without a mark, was its own mistake. The capture has that write arriving after 30.6 ms, and it had timed a later copy on the old connection.
 
 ### Where this checker was wrong
 | mistake | change |
 | --- | --- |
 | Logged reads of different controllers had equal bytes, so they looked like repeats. | Each has its own size. |
 | It took a starved controller's time of reading for a write's arrival. | It uses the packet's time, and no longer allows 50 ms more. |
+| Its recorder stopped at a packet whose cable a power cut had removed. | It names the cable by the packet. |
 | It wanted an end for passed UDP that hadn't been idle for 10 s. | That traffic stops earlier. |
 | It wanted answers from a node that the cell had left. | Looser: only the cell's nodes count. |
 | It wanted a new token to work on a node whose disk was set back during that `apply`. | Looser: the node gets 10 s, as after any old disk. |

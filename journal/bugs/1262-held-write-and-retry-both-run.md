@@ -7,6 +7,8 @@
 A write reached its node after 0.85 s, when its station had timed out and closed. It ran, and so did the same frame on a new connection. The second record had no `retry_of`.
 A cut of 1.5 s does the same every time if it begins in the handshake, or hits one of a host's 12 connections. On a host's only, older connection the first write is dropped as `late`.
 
+Under lost packets it also happened at a `run_once` address. And once the write came just before the timeout and its answer just after, so that a retry on the same connection crossed that answer and ran.
+
 ## Cause
 No probe dates a write in those cases, which is the limit of bug 90. So it looks fresh, and the FIN behind it looks like a prompt close, which earns a receipt. The resend is then a new command.
 
