@@ -1,7 +1,78 @@
 # 0.5.0 against the model gate and 0.4.0
 
 These are three alternating runs of each gate, on an otherwise idle machine with 32 AMD EPYC cores. qgate was built by `cargo build --release`, without the package's profile.
-The loads are those of [the manual](../docs/reference/performance.md). No target for capacity is met, and [the roofline](capacity.md) says what is left.
+The loads are those of [the manual](../docs/reference/performance.md). Most targets are missed, and [the roofline](capacity.md) says what is left.
+
+## Commit 08e31002
+
+Version 0.4.0 is commit ba558648. Answers were checked, with no finding against either version, and logs were not.
+The host took 0.13, 0.61 and 0.19 cores away, on average, in the three rounds. In the second flood on 27 nodes even the model missed the deadline.
+
+| load | figure | 08e31002 | the model | 0.4.0 |
+| --- | --- | --- | --- | --- |
+| A hall's flood | Median, ms | 1.67; 1.73; 1.66 | 1.25; 1.17; 1.29 | 1.68; 1.64; 1.61 |
+| | 99.9th percentile, ms | 10.4; 9.0; 10.9 | 8.5; 5.6; 6.7 | 11.2; 15.0; 10.2 |
+| | Cores | 5.58; 5.63; 5.55 | 4.03; 3.73; 4.01 | 5.65; 5.62; 5.55 |
+| | Lost | none | none | 0.028% of one run's polls |
+| A hall's normal load | Median, ms | 1.88; 1.91; 1.90 | 0.84; 0.84; 0.91 | 1.92; 1.93; 2.04 |
+| | 99.9th percentile, ms | 4.5; 4.4; 4.5 | 4.9; 4.6; 5.5 | 5.2; 4.9; 5.3 |
+| | Cores | 2.58; 2.67; 2.65 | 1.49; 1.55; 1.64 | 2.71; 2.76; 2.92 |
+| | Lost | none | none | none |
+| 150,000 writes on 27 nodes | Median, ms | 12.6; 14.3; 18.4 | 3.2; 6.7; 3.2 | 9.9; 34; 9.3 |
+| | Cores | 12.2; 14.5; 14.7 | 8.89; 9.85; 9.59 | 14.9; 14.3; 15.6 |
+| | Writes lost, % | 0.013; 0.018; 0.155 | 0; 0.62; 0.011 | 0.90; 34; 1.5 |
+| The plant's normal load | Median, ms | 11.1; 12.5; 11.5 | 2.6; 2.8; 2.7 | 6.9; 7.6; 7.5 |
+| | Cores | 8.40; 9.48; 9.15 | 7.33; 7.45; 7.64 | 10.0; 11.7; 11.7 |
+| | Writes lost, % | 0.018; 0; 0.0016 | 0; 0; 0.091 | 0.42; 0.043; 0.14 |
+| | Polls lost, % | none | none | 0.98; 0.40; 0.38 |
+| Three nodes of two cores | Halls carried | 2; 1; 1 | 2.5; 2.5; 2.5 | 1.5; 1; under 1 |
+
+### The targets
+
+Each is judged on the median run. A ratio is to the model.
+
+| figure | result | target | |
+| --- | --- | --- | --- |
+| A hall's flood: median | 1.34 | 1.25 | missed |
+| Its 99.9th percentile | 1.55 | 1.5 | missed |
+| Its cores | 1.39 | 1.25 | missed |
+| A normal hall: cores | 1.71 | 1.25 | missed |
+| A hall's losses, at both loads | none | none | **met** |
+| 150,000 writes: cores | 1.51 | 1.25 | missed |
+| Those lost | 0.018% | 0.01% | missed, but see below |
+| The plant's normal load: cores | 1.23 | 1.25 | **met,** though one round had 1.27 |
+| Its writes lost | 0.0016% | 0.01% | **met,** though one run lost 0.018% |
+| Halls carried | 0.40 | at least 0.7 | missed |
+
+The comparison allows the model's own loss on top of the 0.01%, which makes 0.021% and passes the flood. We don't count that, since the model usually loses nothing.
+[Five runs on a calmer host](writes-lost-on-27-nodes.md#a-second-measurement) had a median of 0.007%.
+
+### Halls on nodes of two cores
+
+A load counts as carried if at most 0.01% of its writes and of its polls are lost. A climb ends after two misses in a row.
+
+| halls | median, ms | writes lost, % | polls lost, % | polls lost by 0.4.0, % |
+| --- | --- | --- | --- | --- |
+| 1 | 2.0; 3.5; 2.4 | none | none | 0; 0; 0.015 |
+| 1.5 | 2.7; 5.2; 7.4 | none | 0; 0.059; 0.10 | 0; 0.036; 0.14 |
+| 2 | 5.0; 6.6; 7.3 | 0; 0.098; 0.004 | 0; 1.8; 2.2 | 0.33; 0.54; not run |
+| 2.5, in one run | 6.8 | none | 0.94 | 23 |
+| 3, in one run | 10.9 | 0.13 | 9.5 | not run |
+
+The share of 0.40 is below the 0.60 of 8c172728, and the [0.57 to 0.67](capacity.md#against-the-target) of 05fe47be. Version 0.4.0 also carried less than it did beside 05fe47be, so we suspect the machine.
+That is unproved: the host took under 0.1 cores in these climbs, and we didn't run those commits in turn with this one.
+
+### An upgrade under load
+
+One cell went from ba558648 to 8d664524 by the changelog's steps, once in each way. Its nodes ran on loopback, built without LTO, and shared one plant file. It had no feed, witness or addresses of its own.
+A station on each node wrote numbered values throughout, also during the reload and a first `qgate apply`.
+
+| the nodes restart | confirmed writes | missing from any node's chain | longest time without a confirmed write |
+| --- | --- | --- | --- |
+| Together | 5,734 | none | 0.27 s |
+| One at a time, 3 s apart | 8,776 | none | 1.28 s |
+
+The controller got exactly the chain's forwarded writes, in its order, and `qgate verify` found all three copies intact. One at a time, eight more writes were logged as dropped.
 
 ## Commit 8c172728
 

@@ -5,6 +5,7 @@
 The whole plant on one machine [lost 0.5 to 2.4%](capacity.md#against-the-target) of 150,000 writes a second, with nine or ten cores idle. The model gate lost 0.005% at most, and the target is 0.01%.
 
 **The cause was one core, which takes all of the disk's interrupts.** Commit 79311a5b cuts the loss to 0.002 to 0.038%, with a median of 0.014%. So the target is met in three runs of six, and **missed** at their median.
+[Eight later runs](#a-second-measurement) lost 0.0001 to 0.16%, and three of them met it.
 
 All runs are of 5 s, with thin LTO, on virtual machines with 32 AMD EPYC cores, a virtio disk with one queue, and ext4. Answers were checked, with no finding against qgate, and logs were not.
 *The flood* is `qgate plant run --preset plant-flood --polls 0`, and *the normal load* is `--preset plant-normal`, both with one loop a node and the fence on.
@@ -98,9 +99,26 @@ These are alternating runs of the change and the commit before it, without the t
 
 The normal load had lost 0.02 to 0.2% of its polls, and now loses none. A hall's flood, in which no flusher moves, had a p99.9 of 7.5 to 10.4 ms before.
 
+### A second measurement
+
+That p99.9 looked like a cost, so commits f2ee8083 and dbabda7a ran five times each, in turn, with `--seed 73019`, which nobody had tuned on. Other changes lie between them too.
+
+| | f2ee8083 | dbabda7a |
+| --- | --- | --- |
+| A hall's flood: p99.9, ms | 11.8; 8.8; 11.5; 11.4; 10.2 | 12.7; 12.9; 9.6; 11.4; 9.2 |
+| Its p50, ms | 1.66-1.70 | 1.63-1.72 |
+| Its cores | 5.59-5.75 | 5.55-5.72 |
+| The flood on 27 nodes: writes lost, % | 2.8; 3.0; 2.2; 2.9; 0.37 | 0.029; 0.0016; 0.0001; 0.12; 0.007 |
+| Its p50, ms | 8.6-10.0 | 12.9-13.7 |
+| Its cores | 15.1-15.6 | 12.3-13.6 |
+
+The hall lost nothing, and its p99.9 has a median of 11.4 ms with both. Five runs can't rule out a cost of a millisecond. On 27 nodes the model lost nothing in eight runs of ten, and 0.002 and 0.08% in the others.
+
+[Three runs of 08e31002](figures-of-0.5.0.md#commit-08e31002), with full LTO on a busier host, lost 0.013, 0.018 and 0.155%. The last had a p50 of 18.4 ms, where 0.4.0 had 9.3.
+
 ## What is left
 
-- **The median is 2 to 4 ms longer,** and the queue of flushers will grow with the nodes on one disk. We didn't run more than 27.
+- **The median is 2 to 5 ms longer, and once 9,** and the queue of flushers will grow with the nodes on one disk. We didn't run more than 27.
 - **A host that takes the cores away still costs writes.** A trial of the same rule lost 0.36, 1.0 and 14% of the flood while the host took 1.7, 5.0 and 7.8 cores, and 0.03 to 1.5% of the normal load.
   The old build didn't run on that machine, so we don't know whether it would have lost less. Elsewhere it lost 0.8% with 1.9 cores taken.
 - **The last 0.01% isn't traced.** A node takes 125 ms to see the crowd, and a flush on the full core sometimes took 24 to 54 ms.
