@@ -58,7 +58,9 @@ impl Rig {
             ..Plant::default()
         };
         let program = vec![env!("CARGO_BIN_EXE_qgate").to_owned()];
-        Self { nodes: Default::default(), plant, program, lan, folder: TempDir::new().unwrap() }
+        // Tests of the network must not depend on a disk that other tests can stall (bug 1281).
+        let folder = if lan.is_some() { TempDir::new_in("/dev/shm") } else { TempDir::new() };
+        Self { nodes: Default::default(), plant, program, lan, folder: folder.unwrap() }
     }
 
     pub(crate) fn folder(&self) -> &Path {
