@@ -36,6 +36,6 @@ In the last three, the build without the fix also lacked bug 1180's choice of su
 Only the closes are clear of the noise. The 0.8 s before a stop lost up to 580 writes as well.
 
 ## Wrong guesses
-- **A released connection falls behind, because each read hands on just one held piece.** Handing them all on at once left the median wait for a lull at over a second in two of three stops. The branch `stops-held-pieces` has it.
+- **A released connection falls behind, because each read hands on just one held piece.** Handing them all on at once left the median wait for a lull at over a second in two of three stops. Commit 3c8b077c has it as a patch.
 - **The gathering of polls keeps connections busy.** With no gap for polls and short turns on the stopping node, the medians were 759 to 1,025 ms.
 - **A move of a cell may refuse polls like a stop.** The simulator's `RightReplies` objected in one of 40,000 seeds, since a move is no fault. We narrowed the rule, and 50,000 fresh seeds passed.
