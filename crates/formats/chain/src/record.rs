@@ -15,7 +15,7 @@ use crate::topic::Topic;
 use crate::write::{Write, WriteVersion};
 
 /// The newest record format. Each format has all the records of those before it.
-pub const FORMAT_VERSION: u16 = 5;
+pub const FORMAT_VERSION: u16 = 6;
 /// No body is longer.
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.

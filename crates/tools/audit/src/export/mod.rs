@@ -24,8 +24,14 @@ use crate::search::{self, Gap, Timeline};
 use crate::signers::{HeadLine, Signers};
 
 /// Every format that can be read. The last is written.
-const FORMATS: [&str; 5] =
-    ["qgate export 1", "qgate export 2", "qgate export 3", "qgate export 4", "qgate export 5"];
+const FORMATS: [&str; 6] = [
+    "qgate export 1",
+    "qgate export 2",
+    "qgate export 3",
+    "qgate export 4",
+    "qgate export 5",
+    "qgate export 6",
+];
 /// What the first line's `released` and `lost` stand for.
 const HOLES: [Gap; 2] = [Gap::Released, Gap::Lost];
 /// The first line of formats 3 and 4 has all of a cell's tags.
