@@ -13,7 +13,8 @@ The manual only said not to back up data folders, but a plant's backup tool take
 | The files' change times | A file can't state its own, since writing it changes it. `chown -R` would also look like a restore. |
 | The checkpoint's identity, kept in another file | A power cut between the two writes would look like a restore. |
 | A *stamp* that states its own inode and time of birth, made at each start | A node runs for months, so last night's backup has the same stamp, and `rsync` would leave that file alone. |
-| The same, made anew after each checkpoint | Chosen. One rename makes it true at once. It costs the sealer two flushes in each round, and no write waits for those. |
+| The same, made anew after each checkpoint | One rename makes it true at once. But a restore in place passed if its backup was newer than the last checkpoint. |
+| The same, made anew each second while the log grows, with the log's position | Chosen. It costs the sealer two flushes a second, and no write waits for those. |
 
 The device's number is left out, since it can change at a boot. The inode alone is too little, since ext4 gives a copy the number that its deleted original had.
 Only a later birth counts, and none that lies after the file's last change, so that a file system which loses that time in a crash doesn't stop a cell.
@@ -23,14 +24,14 @@ We cut the power under a fresh stamp four times each on ext4, XFS and btrfs, by 
 | option | verdict |
 | --- | --- |
 | A damaged disk | Two machines that are replaced together, each with its folder copied over, would wait and then note a loss that didn't happen. So would the manual's cure for two lost disks. |
-| A third state, between whole and damaged | Chosen. The cell waits if two disks are damaged, as before, or if none is a whole original. |
+| A third state, between whole and damaged | The cell waited if two disks were damaged, or if none was a whole original. That was 0.5.0's rule, and it lost writes that the one original had missed (bug 1325). |
+| The same state, and any two disks that aren't whole originals wait | Chosen. A false note of a loss costs less than a true loss without one. |
 
-Our first wording was "all three are copies". Two copies beside an empty disk lose the same records, so the rule asks for one original instead.
+Our first wording was "all three are copies". Two copies beside an empty disk lose the same records, so the second asked for one original. That was the same mistake again, which a test of every mix would have shown.
 The mark is a bit of each cell's ballot, set before the stamp is renewed and cleared by a finished recovery. A restart therefore doesn't launder a copy, and folders can move one after another.
 A copy that the boot memo vouches for is exactly what the node last flushed, and gets no mark. Recovery is unchanged, so the copy with the best log wins.
 
 ## What is left
 - A snapshot of a whole disk or virtual machine keeps every inode, and passes for a power cut. Only a witness shows that loss.
 - A backup that 0.4.0 left has no stamp. Taking that for a copy would stop any cell that is upgraded across a reboot.
-- Two restored folders beside an original that had missed the last writes go on without them. That is the price of letting two folders move at once.
-- A restore in place, of a backup that is newer than the last checkpoint, leaves the stamp as it was. A busy node makes one every 20 s.
+- A restore in place, of a backup from the last second before a crash, leaves the stamp as it was.

@@ -200,17 +200,17 @@ fn two_restored_folders_beside_an_empty_one_wait_too() {
 }
 
 #[test]
-fn folders_that_move_to_new_machines_beside_an_original_need_no_operator() {
+fn folders_that_move_to_new_machines_one_at_a_time_need_no_operator() {
     let mut rig = Rig::start();
-    for (value, moved) in [(1, 0..2), (2, 2..3)] {
+    for (value, moved) in [(1, 0), (2, 1), (3, 2)] {
         set_everywhere(&rig, value);
         rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
-        rig.cluster.nodes[moved.clone()].iter().for_each(back_up);
-        rig.cluster.nodes[moved].iter().for_each(put_back);
+        back_up(&rig.cluster.nodes[moved]);
+        put_back(&rig.cluster.nodes[moved]);
         rig.cluster.nodes.iter_mut().for_each(boot);
         rig.cluster.wait_until_ready().unwrap();
     }
-    set_everywhere(&rig, 3);
+    set_everywhere(&rig, 4);
     let report = run(qgate("verify", &rig.plant_file()).arg(&rig.cluster.nodes[0].data)).unwrap();
     assert!(!report.contains("LOSS"), "{report}");
 }
@@ -359,7 +359,7 @@ fn await_archived(rig: &Rig, node: usize, archive: &Path, count: usize) -> Vec<S
     writes(archive, cell).unwrap()
 }
 
-fn writes(place: &Path, cell: &str) -> Result<Vec<String>, String> {
+pub(crate) fn writes(place: &Path, cell: &str) -> Result<Vec<String>, String> {
     run(qgate("log", place).args(["--cell", cell, "--format", "jsonl"]))
         .map(|log| Vec::from_iter(log.lines().map(str::to_owned)))
 }

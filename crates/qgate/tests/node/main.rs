@@ -5,6 +5,7 @@ mod backlogs;
 mod backup;
 mod births;
 mod dialects;
+mod disks;
 mod earlier_revisions;
 mod editions;
 mod lifecycle;

@@ -91,7 +91,7 @@ impl DataFolder {
         let sign = |digest| keys.map(|keys| vouching::sign_digest(&**keys, digest));
         replace(&self.checkpoint(), &state.encode_signed(sign))?;
         // Only now does the checkpoint hold what the old stamp showed.
-        stamp::renew(self)
+        stamp::renew(self, state.position)
     }
 
     /// Where the checkpoint says that the log goes on.

@@ -19,6 +19,7 @@ use crate::file_pool::FilePool;
 use crate::format::{CellLog, Checkpoint, LogDamage, LogPosition};
 use crate::parallel::{self, THREADS_MAX};
 use crate::shared::Shared;
+use crate::stamp;
 use crate::stats::DiskUsage;
 use crate::stored_cell::StoredCell;
 use crate::turns::{self, CYCLE, SealStep};
@@ -58,6 +59,8 @@ pub(crate) struct Sealer {
     spares: FilePool,
     order: Arc<AtomicU8>,
     checkpointed: LogPosition,
+    /// When the stamp was last made anew between checkpoints, and how many batches it counted.
+    stamped: (Instant, u64),
     /// What the last round could not seal. It doesn't count towards the next.
     bytes_left: usize,
     /// How many bytes of records there were when the engine was last told to free its own.
@@ -83,7 +86,16 @@ impl Sealer {
         start: LogPosition,
         order: Arc<AtomicU8>,
     ) -> Self {
-        Self { shared, spares, order, checkpointed: start, bytes_left: 0, bytes_announced: 0 }
+        let stamped = (Instant::now(), start.batches);
+        Self {
+            shared,
+            spares,
+            order,
+            checkpointed: start,
+            stamped,
+            bytes_left: 0,
+            bytes_announced: 0,
+        }
     }
 
     pub(crate) fn run(mut self) -> Result<(), Error> {
@@ -101,6 +113,10 @@ impl Sealer {
             DiskUsage::sample(&self.shared)?;
             let (end, bytes) = self.look();
             self.spares.top_up(end.file)?;
+            if end.batches > self.stamped.1 && self.stamped.0.elapsed() >= stamp::RENEWAL_GAP {
+                stamp::renew(&self.shared.folder, end)?;
+                self.stamped = (Instant::now(), end.batches);
+            }
             if round.is_none() && Instant::now() >= thorough_at {
                 thorough_at = Instant::now() + ROUND_INTERVAL;
                 self.check_checkpoint()?;

@@ -1,25 +1,26 @@
-//! Tells a data folder from a copy of it.
+//! Tells a data folder from a copy of it, and from one that was set back.
 //!
 //! The *stamp* is a file that states its own inode number and time of birth. No tool that copies
-//! files can keep those. It's made anew with each checkpoint, since a restore such as rsync's
-//! leaves alone a file that hasn't changed.
-//!
-//! It also states when it was made. No tool can set a file's change time, so that shows a restore in
-//! place. It shows a change of owner too, and so counts only where two nodes would go on by themselves.
+//! files can keep those. It's made anew while the log grows, since a restore such as rsync's
+//! leaves alone a file that hasn't changed. It also states how far the log had come, in case a
+//! restore leaves the stamp out.
 
 use std::fs::{self, Metadata};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use qgate_durable as durable;
 
 use crate::error::{Context, Error};
 use crate::folder::{self, DataFolder};
+use crate::format::LogPosition;
+use crate::lineage::Lineage;
 
-/// A stamp is flushed and renamed within this time of its making, and so are the log files that its
-/// checkpoint frees.
+/// A growing log gets a new stamp this often, so only a backup that is as fresh can have the same.
+pub(crate) const RENEWAL_GAP: Duration = Duration::from_secs(1);
+/// A rename reads the clock for the folder and for the file, and not always in that order.
 const RENAMING_NS: i128 = 1_000_000_000;
 
 struct Identity {
@@ -28,41 +29,48 @@ struct Identity {
     born_ns: u128,
 }
 
-pub(crate) fn renew(folder: &DataFolder) -> Result<(), Error> {
+/// The log must be durable up to `end`.
+pub(crate) fn renew(folder: &DataFolder, end: LogPosition) -> Result<(), Error> {
     let path = folder.stamp();
     let written = durable::replace(&path, durable::ORDINARY, |file| {
-        let found = file.metadata()?;
-        let (Identity { inode, born_ns }, made_ns) = (Identity::of(&found), changed_ns(&found));
-        file.write_all(format!("{inode} {born_ns} {made_ns}\n").as_bytes())
+        let Identity { inode, born_ns } = Identity::of(&file.metadata()?);
+        file.write_all(format!("{inode} {born_ns} {} {}\n", end.run, end.batches).as_bytes())
     });
     written.map(drop).context("write", &path)
 }
 
-/// A folder without a stamp shows nothing, since releases before 0.5.0 made none.
-pub(crate) fn shows_copy(folder: &DataFolder) -> Result<bool, Error> {
+/// Whether the folder whose log ends at `end` isn't the one that the stamp was made in. A folder
+/// without a stamp shows nothing, since releases before 0.5.0 made none.
+pub(crate) fn shows_copy(
+    folder: &DataFolder,
+    end: LogPosition,
+    lineage: &Lineage,
+) -> Result<bool, Error> {
     let path = folder.stamp();
     let Some(text) = folder::read_if_present(&path)? else { return Ok(false) };
+    let Some((stated, reached)) = parse(&text) else { return Ok(true) };
     let found = Identity::of(&metadata(&path)?);
+    let is_set_back = reached.is_some_and(|(run, batches)| {
+        if run == end.run { end.batches < batches } else { !lineage.contains(run) }
+    });
     // A copy may get the number of its deleted original, but is younger.
-    Ok(parse(&text).is_none_or(|(it, _)| found.inode != it.inode || found.born_ns > it.born_ns))
+    Ok(found.inode != stated.inode || found.born_ns > stated.born_ns || is_set_back)
 }
 
-/// Whether the stamp or a file of the log was changed later than the node would have done it.
-pub(crate) fn shows_other_hand(folder: &DataFolder) -> Result<bool, Error> {
-    let text = folder::read_if_present(&folder.stamp())?;
-    let Some((_, made_ns)) = text.as_deref().and_then(parse) else { return Ok(true) };
-    let log = folder::names_in(&folder.log())?.into_iter().map(|name| folder.log().join(name));
-    for path in log.chain([folder.stamp()]) {
-        let found = metadata(&path)?;
-        // A write sets both times alike. A tool that puts back the old one doesn't.
-        let was_written = (found.mtime(), found.mtime_nsec())
-            == (found.ctime(), found.ctime_nsec())
-            && ![folder.checkpoint(), folder.stamp()].contains(&path);
-        if changed_ns(&found) > made_ns + RENAMING_NS && !was_written {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Whether the checkpoint, or the file in which the log ends at `end`, has a change time that none
+/// of the node's own writes and renames explains. No tool can set that time, so this shows even the
+/// freshest restore in place. It shows a change of owner too, and so counts only where two nodes
+/// would go on by themselves.
+pub(crate) fn shows_other_hand(folder: &DataFolder, end: LogPosition) -> Result<bool, Error> {
+    let find = |path: &Path| durable::if_present(fs::metadata(path)).context("read", path);
+    let (Some(_), Some(checkpoint)) = (find(&folder.stamp())?, find(&folder.checkpoint())?) else {
+        return Ok(true);
+    };
+    // After a power cut btrfs makes the latest renames again, which dates the folder anew too.
+    let renamed_ns = modified_ns(&metadata(&folder.log())?) + RENAMING_NS;
+    // A write sets both times alike. A tool that puts back the old one doesn't.
+    let last = find(&folder.file(end.file))?.filter(|it| modified_ns(it) != changed_ns(it));
+    Ok(last.iter().chain([&checkpoint]).any(|file| changed_ns(file) > renamed_ns))
 }
 
 fn metadata(path: &Path) -> Result<Metadata, Error> {
@@ -73,11 +81,20 @@ fn changed_ns(file: &Metadata) -> i128 {
     i128::from(file.ctime()) * 1_000_000_000 + i128::from(file.ctime_nsec())
 }
 
-/// What a stamp says that it is, and when it was made.
-fn parse(text: &[u8]) -> Option<(Identity, i128)> {
-    let mut words = str::from_utf8(text).ok()?.split_whitespace();
-    let (inode, born_ns) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-    Some((Identity { inode, born_ns }, words.next()?.parse::<i64>().ok()?.into()))
+fn modified_ns(file: &Metadata) -> i128 {
+    i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec())
+}
+
+/// What a stamp says that it is, and the run and count of batches that the log had reached. A stamp
+/// of 0.5.0 has a time in place of those two.
+fn parse(text: &[u8]) -> Option<(Identity, Option<(u64, u64)>)> {
+    let words = Vec::from_iter(str::from_utf8(text).ok()?.split_whitespace());
+    let reached = match words[..] {
+        [_, _, _] => None,
+        [_, _, run, batches] => Some((run.parse().ok()?, batches.parse().ok()?)),
+        _ => return None,
+    };
+    Some((Identity { inode: words[0].parse().ok()?, born_ns: words[1].parse().ok()? }, reached))
 }
 
 impl Identity {

@@ -60,13 +60,13 @@ pub(crate) fn start(
         }
     };
 
-    let is_touched = stamp::shows_other_hand(folder)?;
+    let is_touched = stamp::shows_other_hand(folder, state.position)?;
     folder.claim(&owner)?;
     let report = damage.map(|damage| folder.keep_log(damage)).transpose()?;
     if damage.is_some() {
         damaged.into_iter().for_each(|cell| state.cells.entry(cell).or_default().damaged = true);
     }
-    if vouched.is_none() && stamp::shows_copy(folder)? {
+    if vouched.is_none() && stamp::shows_copy(folder, state.position, &lineage)? {
         tracing::warn!("the data folder is a copy, so it may lack the newest records");
         state.cells.values_mut().for_each(|log| log.ballot.mark_copy());
     } else if vouched.is_none() && is_touched {

@@ -49,12 +49,13 @@ impl Consensus {
 
     /// The nodes whose disks keep the cell waiting for an operator, in order of name.
     pub fn incomplete_disks<'a>(&self, host: &'a Host) -> Vec<&'a str> {
-        let disks = self.doubted_disks(host);
+        let disks = self.flawed_disks(host);
         // A consent covers the disks that the operator was shown, and no other.
         let is_given_up = |&(name, state): &(&str, DiskState)| {
             self.given_up.iter().flatten().any(|shown| shown.0 == name && shown.1 >= state)
         };
-        if self.is_new() || disks.iter().all(is_given_up) {
+        // A record needs only two disks, so any two that may have lost it leave no proof of it.
+        if disks.len() < 2 || self.is_new() || disks.iter().all(is_given_up) {
             return Vec::new();
         }
         disks.into_iter().map(|(name, _)| name).collect()
@@ -63,23 +64,10 @@ impl Consensus {
     /// Whether some of those disks are only copies, which may have lost nothing.
     pub fn waits_on_copies(&self, host: &Host) -> bool {
         !self.incomplete_disks(host).is_empty()
-            && self.doubted_disks(host).iter().any(|it| it.1 == DiskState::Copy)
+            && self.flawed_disks(host).iter().any(|it| it.1 == DiskState::Copy)
     }
 
-    /// The disks for whose sake the best log may lack committed records: two that are partial, or
-    /// else all, if none is whole.
-    fn doubted_disks<'a>(&self, host: &'a Host) -> Vec<(&'a str, DiskState)> {
-        let mut disks = self.flawed_disks(host);
-        let is_partial = |disk: &(&str, DiskState)| disk.1 == DiskState::Partial;
-        if disks.iter().copied().filter(is_partial).count() >= 2 {
-            disks.retain(is_partial);
-        } else if disks.len() <= self.witnesses().count() {
-            disks.clear();
-        }
-        disks
-    }
-
-    /// The disks that are known not to be whole, in order of name.
+    /// The disks that are known not to be whole originals, in order of name.
     fn flawed_disks<'a>(&self, host: &'a Host) -> Vec<(&'a str, DiskState)> {
         let answers = self.witnesses().filter_map(|peer| Some((peer, self.known(peer)?)));
         let peers = answers.map(|(peer, it)| (self.peer_name(host, peer), it.disk));
@@ -132,7 +120,9 @@ impl Consensus {
             return Err(DeclareError::NothingLost);
         }
         let text = match self.waits_on_copies(host) {
-            true => "accepted the loss of whatever the copied data folders lack".into(),
+            true => format!(
+                "accepted the loss of whatever the lost or copied data folders of {names} lack"
+            ),
             false => format!("accepted the loss of what the disks of {names} held"),
         };
         self.consent_to_loss(host, text);

@@ -10,7 +10,7 @@
 //! Joining the first two rounds loses records: between the answer of one peer and that of the
 //! other, the first could still commit with an acknowledgement from the earlier recovery id.
 //!
-//! If two of the three disks have lost something, or none is a whole original, the best log may lack
+//! If two of the three disks are empty, damaged or copied, in any mix, the best log may lack
 //! committed records. The node then waits until an operator [accepts that](super::loss).
 //!
 //! If both peers are full members, one of them has every committed record. The node's own log then

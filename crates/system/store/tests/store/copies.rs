@@ -83,15 +83,17 @@ fn a_restore_into_the_same_files_shows_by_their_change_times() {
             fs::File::open(path).and_then(|it| it.set_modified(modified)).unwrap();
         }
     }
-    let restored =
-        [None, Some(("stamp", false)), Some(("log/checkpoint", false)), Some((FIRST_FILE, true))];
+    let restored = [None, Some(("log/checkpoint", false)), Some((FIRST_FILE, true))];
     let machines = restored.map(|_| Machine::new("a"));
-    let nodes = machines.each_ref().map(Machine::start);
-    thread::sleep(Duration::from_millis(1_100));
-    for ((machine, mut node), file) in machines.iter().zip(nodes).zip(restored) {
+    for machine in &machines {
+        let mut node = machine.start();
         node.restore("oven");
         node.commit("oven", &chain("oven", 20, 1), 0);
-        drop(node);
+    }
+    thread::sleep(Duration::from_millis(1_100));
+    for (machine, file) in machines.iter().zip(restored) {
+        // So the node's own last write would leave it.
+        rewrite(&machine.data().join(FIRST_FILE), false);
         file.inspect(|&(name, keeps_time)| rewrite(&machine.data().join(name), keeps_time));
         for _ in 0..2 {
             machine.reboot();
@@ -110,4 +112,52 @@ fn a_copy_that_the_boot_memo_vouches_for_is_as_good_as_its_original() {
     let machine = backed_up();
     machine.swap_with_backup();
     assert!(!is_copy(&machine));
+}
+
+/// Kills a node a moment after its 20 records, and puts these of its files back in place as they
+/// were after 10. No checkpoint lies between.
+fn set_back_in_place(names: &[&str]) -> Machine {
+    let (machine, records) = (Machine::new("a"), chain("oven", 20, 1));
+    let read = |name| fs::read(machine.data().join(name)).unwrap();
+    let mut node = machine.start();
+    node.restore("oven");
+    let mut commit = |range: std::ops::Range<usize>| {
+        let stamp = read("stamp");
+        node.commit("oven", &records[..range.end], range.start);
+        let mut looks = (0..600).inspect(|_| thread::sleep(Duration::from_millis(25)));
+        assert!(looks.any(|_| read("stamp") != stamp), "the stamp stays as it was");
+    };
+    commit(0..10);
+    let backup = Vec::from_iter(names.iter().map(|&name| (name, read(name))));
+    commit(10..20);
+    drop(node);
+    backup.iter().for_each(|(name, bytes)| fs::write(machine.data().join(name), bytes).unwrap());
+    machine.reboot();
+    machine
+}
+
+#[test]
+fn a_backup_from_after_the_last_checkpoint_shows_too_even_without_its_stamp() {
+    assert!(!is_copy(&set_back_in_place(&[])));
+    assert!(is_copy(&set_back_in_place(&[FIRST_FILE, "stamp"])));
+    assert!(is_copy(&set_back_in_place(&[FIRST_FILE])));
+}
+
+/// A slow flush delays the node's own renames, and btrfs makes them again after a power cut.
+#[test]
+fn a_late_rename_is_no_restore() {
+    let machine = Machine::new("a");
+    let mut node = machine.start();
+    node.restore("oven");
+    node.commit("oven", &chain("oven", 20, 1), 0);
+    drop(node);
+    thread::sleep(Duration::from_millis(1_100));
+    for name in [FIRST_FILE, "log/0000000000000002.wal", "log/checkpoint", "stamp"] {
+        let path = machine.data().join(name);
+        fs::rename(&path, path.with_extension("old")).unwrap();
+        fs::rename(path.with_extension("old"), &path).unwrap();
+    }
+    machine.reboot();
+    let ballot = machine.start().restore("oven").ballot;
+    assert!(!ballot.is_touched() && !ballot.is_copy());
 }

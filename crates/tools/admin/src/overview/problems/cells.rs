@@ -22,8 +22,8 @@ impl Found {
             let (title, advice) = match views.iter().any(|view| view.status.waits_on_copies) {
                 true => (
                     "Writes are refused: the data folders were restored or copied",
-                    "No node has its original folder, so nothing shows that the copies have the \
-                     newest records. If the originals exist, stop the nodes and start them on \
+                    "Two nodes or more lack their original folders, so the newest records may be \
+                     missing. If the originals exist, stop the nodes and start them on \
                      those. Otherwise run `qgate accept-loss PLANT --cell NAME`, and the cell goes \
                      on from the newest copy.",
                 ),
