@@ -71,6 +71,35 @@ fn commit_ba558648_opens_whole_and_takes_more_writes() {
     });
 }
 
+#[test]
+fn commit_53f97479_opens_whole_and_takes_more_writes() {
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "53f97479",
+        writes: 4166,
+        fingerprint: "5e6da87233fd",
+        last_record: (4213, "545ec6c96431be0dc19f583996c05a0c0c87d36d8da5c528de7d0f708d7f5225"),
+        while_running: |dir| {
+            take_up_readers_files(dir);
+            take_up_revisions(dir);
+        },
+    });
+}
+
+fn take_up_revisions(dir: &Path) {
+    output(dir, "verify plant.toml released-proof.json");
+    output(dir, "init bundles/a/plant.toml --check");
+    let tags = fs::read_to_string(dir.join("tags.csv")).unwrap();
+    fs::write(dir.join("tags.csv"), tags.replace("9000", "8000")).unwrap();
+    for (person, may_apply) in [("bob", false), ("ann", true)] {
+        let token = fs::read_to_string(dir.join(format!("{person}.token"))).unwrap();
+        let mut apply = qgate(dir, "apply plant.toml --reason Upgraded");
+        let done = apply.env("QGATE_TOKEN", token.trim()).output().unwrap();
+        assert_eq!(done.status.success(), may_apply, "{done:?}");
+    }
+    let listed = output(dir, "revisions plant.toml");
+    assert!(["Commissioning", "Revocation", "Upgraded"].iter().all(|it| listed.contains(it)));
+}
+
 fn take_up_readers_files(dir: &Path) {
     output(dir, "witness plant.toml witness.jsonl --once");
     output(dir, "verify plant.toml a b c archive --witness witness.jsonl");
@@ -115,7 +144,7 @@ fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn the_independent_verifier_accepts_the_exports_of_each_release() {
-    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648"] {
+    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479"] {
         let (copy, mut python) = (copy_of(commit), Command::new("python3"));
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
         python.args(["export.jsonl", "--keys", "keys"]).current_dir(copy.path());
@@ -125,7 +154,7 @@ fn the_independent_verifier_accepts_the_exports_of_each_release() {
 
 #[test]
 fn the_state_of_each_releases_folders_is_that_of_their_last_writes() {
-    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648"] {
+    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479"] {
         let copy = copy_of(commit);
         let writes = lines(copy.path(), "a", "jsonl");
         for cut in [writes.len() / 2, writes.len() - 1] {
@@ -184,7 +213,7 @@ fn copy_of(commit: &str) -> TempDir {
     // From format 3 on, a log file that lacks its zeros counts as cut.
     let logs = NODES
         .iter()
-        .filter(|_| matches!(commit, "49e09ef" | "ba558648"))
+        .filter(|_| matches!(commit, "49e09ef" | "ba558648" | "53f97479"))
         .map(|it| copy.path().join(it));
     for entry in logs.flat_map(|node| fs::read_dir(node.join("log")).unwrap()) {
         let path = entry.unwrap().path();
@@ -225,7 +254,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let reads = device.received().iter().take_while(|pdu| pdu[0] == 3).count();
     // Format 4 lists the writes that may lie unread.
     assert!(
-        reads >= 3 || release.commit == "ba558648",
+        reads >= 3 || matches!(release.commit, "ba558648" | "53f97479"),
         "an unread write from before the upgrade could pass after {reads} reads"
     );
     for node in NODES {
@@ -236,7 +265,8 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     }
     // The older records don't say which device a name meant, and the upgrade may have swapped two.
     let change = parse(&output(dir, "log a --cell paint --changes --last 1 --format jsonl"));
-    assert_eq!(change[0]["old_values"].to_string(), "[null]");
+    let old_values = if release.commit == "53f97479" { "[2]" } else { "[null]" };
+    assert_eq!(change[0]["old_values"].to_string(), old_values);
     let term = lines(dir, "a", "raw").into_iter().rfind(|line| line["kind"] == "term");
     let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
     assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));
