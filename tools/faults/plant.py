@@ -142,12 +142,14 @@ class Plant:
     def station(self, node: str = "a", port: int = PORT) -> Station:
         return Station((self.address(node), port), self.floor)
 
-    def takes(self, pdu: bytes, node: str = "a", seconds: float = PATIENCE) -> bool:
+    def takes(
+        self, pdu: bytes, node: str = "a", seconds: float = PATIENCE, port: int = PORT
+    ) -> bool:
         """Whether the node confirms this write in time, on one new connection after another."""
 
         def attempt() -> bool:
             try:
-                return self.station(node).ask(pdu, 2) == pdu
+                return self.station(node, port).ask(pdu, 2) == pdu
             except OSError:
                 return False
 

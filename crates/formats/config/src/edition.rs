@@ -216,6 +216,8 @@ impl Honoured {
         let trust = StationTrust::load(plant).ok().flatten();
         if self.station_ca.as_deref() != trust.as_ref().map(StationTrust::text) {
             changes.push("station_ca has other authorities or revocations".into());
+            let theirs = self.station_ca.clone().and_then(|it| StationTrust::parse(it).ok());
+            changes.extend(trust.zip(theirs).into_iter().flat_map(|it| it.0.changes_from(&it.1)));
         }
         let own = tags_text(plant);
         let [old, new] = [&self.tags, &own].map(|text| BTreeSet::from_iter(text.lines()));

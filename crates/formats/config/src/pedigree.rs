@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use sha2::{Digest, Sha256};
 
-/// Stands for an authority's name and key, or for a certificate's issuer and serial number.
+/// Stands for an authority's name and key, or for a certificate's serial number and its issuer's key.
 pub(crate) type Mark = [u8; 8];
 
 /// The marks in one `station_ca`. The default admits nobody.
@@ -31,7 +31,7 @@ pub(crate) fn pedigree(authority: Mark, certificates: BTreeSet<Mark>) -> Box<[u8
     [authority].into_iter().chain(certificates).flatten().collect()
 }
 
-/// A `name` in DER shows its own end.
+/// A name or a key in DER shows its own end.
 pub(crate) fn mark([name, rest]: &[impl AsRef<[u8]>; 2]) -> Mark {
     let hash = Sha256::new_with_prefix(name).chain_update(rest).finalize();
     *hash.first_chunk().expect("a hash is longer")

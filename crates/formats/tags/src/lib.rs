@@ -6,6 +6,8 @@ mod blank;
 mod bounds;
 mod columns;
 mod controller;
+mod doubts;
+mod hints;
 mod limit;
 mod numbers;
 mod own_form;
@@ -24,12 +26,12 @@ use std::path::Path;
 
 pub use bounds::Bounds;
 pub use controller::ControllerTags;
+pub use hints::Hints;
 pub use limit::{Breach, Cause, Limit};
 pub use place::on_wire;
 use qgate_modbus::Span;
 use qgate_text::printable;
 pub use reading::Reading;
-pub use sheet::Hints;
 use smallvec::SmallVec;
 pub use units::Units;
 
@@ -39,7 +41,7 @@ use self::unusable::summarize;
 use self::value::{Encoding, Type};
 
 /// Why a list can't be used. It has a line for each problem, with its place and its cure.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{problems}")]
 pub struct TagError {
     problems: String,
@@ -57,6 +59,7 @@ pub struct Tags {
     blanks: BTreeMap<(String, String), Vec<Blank>>,
     /// The rows that gave no tag, and why.
     skipped: Vec<String>,
+    doubts: Option<TagError>,
     /// No tag ends further than this from its start.
     reach: u16,
 }
@@ -97,15 +100,20 @@ impl Tags {
 
     /// Reads one that doesn't say everything for itself.
     pub fn load_export(path: &Path, hints: &Hints) -> Result<Self, TagError> {
-        Self::parse(&Self::read_file(path)?, path, hints)
+        let mut tags = Self::parse(&Self::read_file(path)?, path, hints)?;
+        tags.doubts.take().map_or(Ok(tags), Err)
     }
 
-    /// The same for the `bytes` of a file, which messages call `path`.
+    /// The same for the `bytes` of a file, which messages call `path`. This lets [doubts](Self::doubts)
+    /// pass, since a signed revision must keep the meaning that it had on its day.
     pub fn parse(bytes: &[u8], path: &Path, hints: &Hints) -> Result<Self, TagError> {
-        let Contents { tags, blanks: all_blanks, skipped } =
-            sheet::read(bytes, hints).map_err(|Refusal { mistakes, may_have_limits }| {
-                TagError { problems: summarize(path, mistakes).join("\n"), may_have_limits }
-            })?;
+        let error = |Refusal { mistakes, may_have_limits }| TagError {
+            problems: summarize(path, mistakes).join("\n"),
+            may_have_limits,
+        };
+        let Contents { tags, blanks: all_blanks, skipped, doubts } =
+            sheet::read(bytes, hints).map_err(error)?;
+        let doubts = (!doubts.mistakes.is_empty()).then(|| error(doubts));
         let reach = tags.iter().map(|tag| tag.span.last - tag.span.start).max().unwrap_or(0);
         let mut by_controller = BTreeMap::<_, Vec<_>>::new();
         for tag in tags {
@@ -118,7 +126,12 @@ impl Tags {
             let key = key(blank.cell.as_deref().unwrap_or_default(), &blank.controller);
             blanks.entry(key).or_default().push(blank);
         }
-        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped), reach })
+        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped), doubts, reach })
+    }
+
+    /// Why the list may not mean what it has been read as.
+    pub fn doubts(&self) -> Option<&TagError> {
+        self.doubts.as_ref()
     }
 
     /// The bytes for [`Self::parse`].

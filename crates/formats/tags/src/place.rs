@@ -9,6 +9,9 @@ use crate::shape::Shape;
 use crate::unusable::Unusable;
 use crate::value::Type;
 
+pub(crate) const NUMBERING_CURE: &str = "title the column \"reference\" if 40001 is the first holding register, \
+    \"wire address\" if 0 is, or \"address from 1\" if 1 is";
+
 /// What a list calls the first holding register.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Numbering {
@@ -26,8 +29,6 @@ pub fn on_wire(register: u16) -> Option<u16> {
 impl Numbering {
     /// What the column's title or its numbers prove, or else why they leave it open.
     pub(crate) fn of(columns: &Columns<'_>, rows: &[Row]) -> Result<Self, String> {
-        const CURE: &str = "title the column \"reference\" if 40001 is the first holding register, \
-                            \"wire address\" if 0 is, or \"address from 1\" if 1 is";
         let title = columns.title("address").unwrap_or_default();
         let mut numbers = rows
             .iter()
@@ -39,10 +40,10 @@ impl Numbering {
             "reference" | "modicon_address" | "modbus_reference" => Ok(Self::Modicon),
             _ if numbers.clone().any(has_six_digits) => Ok(Self::Modicon),
             _ if let Some(text) = rows.iter().find_map(|row| like_a_reference(columns, row)) => {
-                Err(format!("an address such as {text} can mean two things; {CURE}"))
+                Err(format!("an address such as {text} can mean two things; {NUMBERING_CURE}"))
             }
             "register" | "register_number" if !numbers.any(|number| number == 0) => {
-                Err(format!("makers count a column {title:?} from 0 or from 1; {CURE}"))
+                Err(format!("makers count a column {title:?} from 0 or from 1; {NUMBERING_CURE}"))
             }
             _ => Ok(Self::FromZero),
         }

@@ -8,6 +8,8 @@ use qgate_text::sheet::{Row, Sheet, SheetError, title_words};
 
 use crate::blank::Blank;
 use crate::columns::{self, Columns};
+use crate::doubts::Doubts;
+use crate::hints::{Hints, Limits, WordOrder};
 use crate::numbers::{decimal, whole};
 use crate::own_form::LAST_TITLES;
 use crate::place::Numbering;
@@ -29,50 +31,13 @@ const NO_BYTE_ORDER: &str = "makers differ on the order of a string's characters
 const NO_LOWEST_BIT: &str = "makers count a register's bits from 0 or from 1; write the address as \
     \"40 bit 0\" for the lowest, or convert the list with `qgate tags --lowest-bit 0 --csv`, or with 1";
 
-/// What another program's export doesn't say for itself.
-#[derive(Debug, Default, clap::Args)]
-pub struct Hints {
-    /// The controller of the rows that name none
-    #[arg(long, value_name = "NAME")]
-    controller: Option<String>,
-    /// The cell of the rows that name none; by default, every cell
-    #[arg(long, value_name = "NAME")]
-    cell: Option<String>,
-    /// Read a column under another title, as in Gain=divisor. The title # ignores it
-    #[arg(long = "column", value_name = "OLD=NEW", value_parser = retitling)]
-    titles: Vec<(String, String)>,
-    /// Which register of a longer number comes first, in the rows that don't say
-    #[arg(long, value_name = "ORDER")]
-    word_order: Option<WordOrder>,
-    /// What the list calls a register's lowest bit: 0 or 1
-    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(..=1))]
-    lowest_bit: Option<u8>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum WordOrder {
-    /// ABCD
-    HighFirst,
-    /// CDAB, which is the default of a Kepware device
-    LowFirst,
-}
-
-impl Hints {
-    fn new_title(&self, words: &str) -> Option<&String> {
-        self.titles.iter().find(|(old, _)| old == words).map(|(_, new)| new)
-    }
-}
-
-fn retitling(text: &str) -> Result<(String, String), &'static str> {
-    let (old, new) = text.rsplit_once('=').ok_or("write it as Gain=divisor")?;
-    Ok((title_words(old), new.trim().to_owned()))
-}
-
 /// What a list without mistakes holds.
 pub(crate) struct Contents {
     pub(crate) tags: Vec<Tag>,
     pub(crate) blanks: Vec<Blank>,
     pub(crate) skipped: Vec<SheetError>,
+    /// Where it has been read in one of two ways.
+    pub(crate) doubts: Refusal,
 }
 
 /// Every mistake in a list.
@@ -83,7 +48,7 @@ pub(crate) struct Refusal {
 
 pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
     let unreadable = |error| Refusal { mistakes: vec![error], may_have_limits: true };
-    let Sheet { header, rows } = table(bytes, hints).map_err(unreadable)?;
+    let Sheet { header, rows, preamble, strays } = table(bytes, hints).map_err(unreadable)?;
     let (mut tags, mut skipped, mut mistakes) = (Vec::new(), Vec::new(), Vec::new());
     let columns = Columns::of(&header, &rows, &mut mistakes);
     let mut complain = |problem: &str| mistakes.push(header.error(problem.into()));
@@ -97,6 +62,11 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
     if rows.is_empty() {
         complain("there are no tags under the header");
     }
+
+    skipped.extend(preamble.iter().map(|row| row.error("it stands above the header".into())));
+    let may_have_limits = columns.may_have_limits || !strays.is_empty();
+    let (judge, mut doubts) = (Doubts::new(&columns, &rows, hints), strays);
+    doubts.extend(judge.of_addresses(numbering, &rows).map(|why| header.error(why)));
 
     let (mut places, mut blanks) = (HashMap::new(), Vec::new());
     let (later, first): (Vec<_>, Vec<_>) = rows.iter().partition(|row| is_optional(&columns, row));
@@ -121,7 +91,10 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
                 blanks.extend(blank(&columns, numbering, hints, row));
             }
             Err(Unusable::Wrong(why)) => mistakes.push(row.error(why)),
-            Ok(tag) => tags.push(tag),
+            Ok(tag) => {
+                doubts.extend(judge.of_row(row, &tag).map(|why| row.error(why)));
+                tags.push(tag);
+            }
         }
     }
     if columns.is_titled("offset", "offset") && offsets_are_addresses(&tags) {
@@ -130,8 +103,13 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
         mistakes.push(header.error(problem.into()));
     }
     match mistakes.is_empty() {
-        true => Ok(Contents { tags, blanks, skipped }),
-        false => Err(Refusal { mistakes, may_have_limits: columns.may_have_limits }),
+        true => Ok(Contents {
+            tags,
+            blanks,
+            skipped,
+            doubts: Refusal { mistakes: doubts, may_have_limits },
+        }),
+        false => Err(Refusal { mistakes, may_have_limits }),
     }
 }
 
@@ -159,10 +137,11 @@ fn claim(tag: Tag, places: &mut Places) -> Result<Tag, Unusable> {
 
 /// The rows of a list, under the titles that `hints` give its columns.
 fn table(bytes: &[u8], hints: &Hints) -> Result<Sheet, SheetError> {
-    let Sheet { mut header, mut rows } = Sheet::read(bytes, &["name", "address"], |words| {
-        let words = hints.new_title(words).map_or(words.into(), |new| title_words(new));
-        columns::named(&words).unwrap_or_default()
-    })?;
+    let Sheet { mut header, mut rows, preamble, mut strays } =
+        Sheet::read(bytes, &["name", "address"], |words| {
+            let words = hints.new_title(words).map_or(words.into(), |new| title_words(new));
+            columns::named(&words).unwrap_or_default()
+        })?;
     // Of lists that were joined end to end, only those that use the last columns have them.
     let extends = |long: &[String], short: &[String]| {
         long.strip_prefix(short)
@@ -172,12 +151,26 @@ fn table(bytes: &[u8], hints: &Hints) -> Result<Sheet, SheetError> {
         if extends(&row.fields, &header.fields) {
             header.fields.clone_from(&row.fields);
         }
-        !extends(&header.fields, &row.fields)
+        let is_header = extends(&header.fields, &row.fields);
+        if is_header {
+            strays.retain(|stray| stray.line != row.line);
+        }
+        !is_header
     });
     for title in &mut header.fields {
         *title = hints.new_title(&title_words(title)).unwrap_or(title).clone();
     }
-    Ok(Sheet { header, rows })
+    let is_type = |title: &String| {
+        !title.starts_with('#') && columns::named(&title_words(title)) == Some("type")
+    };
+    if let Some(place) = header.fields.iter().position(is_type) {
+        for kind in rows.iter_mut().filter_map(|row| row.fields.get_mut(place)) {
+            if let Some((_, new)) = hints.types.iter().find(|(old, _)| *old == title_words(kind)) {
+                kind.clone_from(new);
+            }
+        }
+    }
+    Ok(Sheet { header, rows, preamble, strays })
 }
 
 fn is_input(span: Span) -> bool {
@@ -264,7 +257,9 @@ fn tag(
             "{name:?} is here no number of one or two registers"
         )));
     }
-    let limit = bounds(columns, row)?.map(|bounds| Limit::on_tag(&tag, bounds)).transpose()?;
+    let limit = bounds(columns, hints, row, encoding)?
+        .map(|bounds| Limit::on_tag(&tag, bounds))
+        .transpose()?;
     Ok(Tag { limit, ..tag })
 }
 
@@ -315,12 +310,22 @@ fn is_yes(text: &str) -> Result<bool, String> {
     }
 }
 
-fn bounds(columns: &Columns<'_>, row: &Row) -> Result<Option<Bounds>, String> {
+fn bounds(
+    columns: &Columns<'_>,
+    hints: &Hints,
+    row: &Row,
+    encoding: Encoding,
+) -> Result<Option<Bounds>, String> {
     if !columns.has_limit(row) {
         return Ok(None);
     }
     let end = |column, open| columns.field(row, column).map_or(Ok(open), decimal);
-    let bounds = Bounds::between(end("min", f64::NEG_INFINITY)?, end("max", f64::INFINITY)?);
+    let mut ends = [end("min", f64::NEG_INFINITY)?, end("max", f64::INFINITY)?];
+    if hints.limits == Some(Limits::Stored) {
+        ends = ends.map(|it| encoding.reading(it).number().unwrap_or(encoding.value(it)));
+        ends.rotate_left(usize::from(encoding.scale < 0.0));
+    }
+    let bounds = Bounds::between(ends[0], ends[1]);
     bounds.map(Some).ok_or("its Min is above its Max; swap them".into())
 }
 

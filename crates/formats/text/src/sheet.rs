@@ -1,5 +1,7 @@
 //! Finds the table in a spreadsheet's CSV export.
 
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
 /// The rows under the header, with empty rows and repeated headers left out.
 #[derive(Debug)]
 pub struct Sheet {
@@ -7,6 +9,10 @@ pub struct Sheet {
     pub header: Row,
     /// What follows them.
     pub rows: Vec<Row>,
+    /// What precedes them.
+    pub preamble: Vec<Row>,
+    /// The lines that look like a part of a table, and can't be read as a part of this one.
+    pub strays: Vec<SheetError>,
 }
 
 /// One row that is not empty.
@@ -48,8 +54,8 @@ impl Sheet {
     ) -> Result<Self, SheetError> {
         let text = crate::decode(bytes).replace("\r\n", "\n").replace('\r', "\n");
         let mut missing = required.to_vec();
-        for delimiter in *b",;\t|" {
-            let mut rows = rows(&text, delimiter).into_iter();
+        for delimiter in DELIMITERS {
+            let mut preamble = rows(&text, delimiter);
             let names_all = |row: &Row| {
                 let names =
                     |name| row.fields.iter().any(|title| alias(&title_words(title)) == name);
@@ -59,16 +65,18 @@ impl Sheet {
                 }
                 missing.is_empty()
             };
-            let unclosed =
-                rows.as_slice().iter().find(|row| row.swallows_lines).map(|row| row.line);
-            if let Some(header) = rows.find(names_all) {
+            let unclosed = preamble.iter().find(|row| row.swallows_lines).map(|row| row.line);
+            if let Some(position) = preamble.iter().position(names_all) {
                 if let Some(line) = unclosed {
                     let message =
                         "a quotation mark in this row is never closed; close it, or remove it";
                     return Err(SheetError { line, message: message.into() });
                 }
-                let rows = rows.filter(|row| row.fields != header.fields).collect();
-                return Ok(Self { header, rows });
+                let mut rows = preamble.split_off(position);
+                let header = rows.remove(0);
+                rows.retain(|row| row.fields != header.fields);
+                let sheet = Self { header, rows, preamble, strays: Vec::new() };
+                return Ok(Self { strays: sheet.find_strays(required, alias), ..sheet });
             }
         }
         let message = format!(
@@ -76,6 +84,51 @@ impl Sheet {
             missing.join(", ")
         );
         Err(SheetError { line: 1, message })
+    }
+
+    /// Fails if it has [strays](Self::strays).
+    pub fn whole(mut self) -> Result<Self, SheetError> {
+        if self.strays.is_empty() { Ok(self) } else { Err(self.strays.swap_remove(0)) }
+    }
+
+    /// Sorting a sheet with its header leaves strays, and so does joining two that differ.
+    fn find_strays(&self, required: &[&str], alias: impl Fn(&str) -> &str) -> Vec<SheetError> {
+        let places = |row: &Row| {
+            let place = |&name| row.fields.iter().position(|it| alias(&title_words(it)) == name);
+            required.iter().map(place).collect::<Option<Vec<_>>>()
+        };
+        let own_places = places(&self.header).unwrap_or_default();
+        let has_digit = |field: &String| field.contains(|c: char| c.is_ascii_digit());
+        let is_header = |row: &Row| {
+            row.fields.iter().all(|it| it.parse::<f64>().is_err()) && places(row).is_some()
+        };
+        let is_data = |row: &Row| {
+            let mut fields = own_places.iter().map(|&place| row.fields.get(place));
+            row.fields.iter().filter(|it| !it.is_empty()).count() > 1
+                && fields.clone().flatten().any(has_digit)
+                && fields.all(|field| field.is_some_and(|it| !it.is_empty()))
+        };
+        let problem = |row: &Row| {
+            let first = &row.fields[0];
+            let others = DELIMITERS.into_iter().filter(|it| first.as_bytes().contains(it));
+            let mut readings = others.flat_map(|delimiter| rows(first, delimiter));
+            if readings.any(|it| is_header(&it) || is_data(&it) && !is_data(row)) {
+                Some(
+                    "its fields are separated otherwise than those of the header; save the whole list in one way",
+                )
+            } else if is_header(row) {
+                Some("it is a second header, with other titles; put all rows under one header")
+            } else if row.line < self.header.line && is_data(row) {
+                Some(
+                    "it stands above the header; move the header to the top, or put # before a remark",
+                )
+            } else {
+                None
+            }
+        };
+        let all = self.preamble.iter().chain(&self.rows);
+        let meant = all.filter(|row| !row.fields[0].starts_with('#'));
+        meant.filter_map(|row| Some(row.error(problem(row)?.into()))).collect()
     }
 }
 

@@ -127,7 +127,11 @@ fn another_programs_32_bit_values_need_their_word_order() {
         let sheet = format!("{titles}\nheat,400041,Float\nbatch,400043,Long\n");
         let refusal = read(&site, &sheet, " --controller oven --csv");
         assert_eq!(refusal.expect(2, "lines 2, 3: the list gives no word order").out, "");
-        let own = read(&site, &sheet, " --controller oven --word-order low-first --csv");
+        let own = read(
+            &site,
+            &sheet,
+            " --controller oven --word-order low-first --type Long=int32 --csv",
+        );
         fs::write(site.path("own.csv"), own.expect(0, "").out).unwrap();
         site.qgate("log a --tags own.csv").expect(0, "heat 182.5, batch 500\n");
     }
@@ -196,4 +200,78 @@ fn a_tag_stays_in_the_units_in_which_no_skipped_row_hides_it() {
     read(&site, sheet, "").expect(0, "");
     let lines = site.qgate("log a --tags tags.csv --format jsonl").json();
     assert!(lines.iter().map(|line| line["tags"][0]["name"].as_str()).eq([Some("heat"), None]));
+}
+
+#[test]
+fn no_row_is_lost_to_sorting_or_joining() {
+    const HEADER: &str = "Name,Controller,Address,Type,Max\n";
+    const BAKE: &str = "Bake,oven,40,int16,220\n";
+    const FAN: &str = "fan,fan,3,uint16,50\n";
+    let (site, european) = (Site::new(), |text: &str| text.replace(',', ";"));
+    for (parts, complaint) in [
+        ([BAKE, HEADER, FAN, ""], "line 1: it stands above the header; move"),
+        ([&european(HEADER), &european(BAKE), HEADER, FAN], "lines 1, 2: its fields are separated"),
+        ([HEADER, FAN, &european(BAKE), ""], "line 3: its fields are separated"),
+        ([&HEADER.replace("Max", "Scale"), FAN, HEADER, BAKE], "line 3: it is a second header"),
+    ] {
+        read(&site, &parts.concat(), "").expect(2, complaint);
+    }
+    let titled = ["Hall 1\n# Saved,by Excel,2027\n", HEADER, BAKE, HEADER, FAN].concat();
+    read(&site, &titled, "").expect(0, "skipped tags.csv, lines 1, 2").expect(0, "limit ..220");
+}
+
+#[test]
+fn what_makers_mean_differently_is_refused_until_an_option_settles_it() {
+    let site = Site::new();
+    for (sheet, complaint, option, tag) in [
+        (
+            "Tag,Address\nt,4001",
+            "in several ways",
+            "--column Address=address_from_1",
+            "holding 4000",
+        ),
+        (
+            "Tag,Reference,Divisor,Min value,Max value\nt,40001,10,200,800",
+            "--limits",
+            "--limits stored",
+            "limit 20..80",
+        ),
+        (
+            "Tag,Reference,Type,Scale,Max\nt,40001,s16,-0.1,800",
+            "--limits",
+            "--limits stored",
+            "limit -80..",
+        ),
+        ("Tag,Reference,Min,Max\nt,40001,0,0", "0 to 0", "--column Max=#", "t, uint16"),
+        ("Tag,Reference,Type\nt,40001,UINT", "\"UINT\"", "--type UINT=uint32", "holding 0-1"),
+        ("Tag,Reference,Type\nt,40001,Long", "\"Long\"", "--type long=int64", "holding 0-3"),
+        (
+            "Tag,Reference,Offset\nt,41203,3",
+            "count registers",
+            "--column Offset=value_offset",
+            "+3",
+        ),
+        (
+            "Tag,Reference,Enum\nt,40001,0: Off 1: Heat",
+            "several states",
+            "--column Enum=#",
+            "t, uint16",
+        ),
+        (
+            "Tag,Reference,Type,Word order\nt,40001,string[8],AB",
+            "string[8]",
+            "--type string[8]=string(16)",
+            "holding 0-7",
+        ),
+        (
+            "Tag,Reference,Type,Byte order\nt,40001,FLOAT32,AB",
+            "one register",
+            "--type FLOAT32=uint16",
+            "holding 0:",
+        ),
+    ] {
+        let options = " --controller oven --word-order high-first";
+        read(&site, sheet, options).expect(2, complaint);
+        read(&site, sheet, &format!("{options} {option}")).expect(0, tag);
+    }
 }

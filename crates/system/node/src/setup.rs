@@ -13,7 +13,7 @@ use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
 use qgate_config::revision::{Revision, RevisionId, Shelf};
 use qgate_config::{
     Cell, Edition, Fingerprint, Honoured, Node, NodeSecret, Part, Plant, PublicKeys, Rules,
-    StationTls, Tls,
+    StationTls, StationTrust, Tls,
 };
 
 use crate::history::Signer;
@@ -104,7 +104,20 @@ impl Setup {
         let self_made = || {
             qgate_admin::web_certificate(node, &secret).map(|it| it.0).map_err(|it| it.to_string())
         };
-        let station_tls = StationTls::load(&plant, &name, self_made)?.map(Arc::new);
+        let trust = match revision {
+            Some(_) => StationTrust::load_signed(&plant)?,
+            None => StationTrust::load(&plant)?,
+        };
+        // From one revision to the next, `qgate apply` has checked this.
+        let unsigned = running.filter(|it| it.revision.is_none());
+        if let Some((new, old)) =
+            trust.as_ref().zip(unsigned.and_then(|it| it.station_tls.as_ref()))
+        {
+            new.check_follows(&old.trust)?;
+        }
+        let station_tls = trust
+            .map(|it| StationTls::load(&plant, &name, it, self_made).map(Arc::new))
+            .transpose()?;
         let known_keys = KnownKeys::admit(&options.data, &keys, &access)?;
         let mut edition = Edition::new(&plant, &keys, Some(&access));
         let included = plant.include.iter().map(|name| options.plant.with_file_name(name));
@@ -118,6 +131,9 @@ impl Setup {
         let rules = Rules::load(written);
         let rules =
             rules.map_err(|it| if revision.is_some() { it } else { it.in_file(&options.plant) })?;
+        if revision.is_none() {
+            rules.check_understood()?;
+        }
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         roster.admit(&mut plant, Some(&name))?;
         roster::check_signers(&plant, &name, &options.data)?;
@@ -246,7 +262,7 @@ impl Setup {
     }
 
     pub(crate) fn honoured(&self) -> Honoured {
-        let trust = self.station_tls.as_ref().map(|it| &it.trust);
+        let trust = self.station_tls.as_ref().map(|it| &*it.trust);
         Honoured::new(&self.rules, &self.keys, &self.known_keys, self.access.named(), trust)
     }
 

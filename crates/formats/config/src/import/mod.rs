@@ -39,7 +39,7 @@ pub struct Options {
 
 /// Adds the controllers in `csv` to `base`, or updates those that it has. Nothing is removed.
 pub fn import(csv: &[u8], base: Plant, options: &Options) -> Result<Imported, SheetError> {
-    let sheet = Sheet::read(csv, &["cell", "controller", "address"], columns::alias)?;
+    let sheet = Sheet::read(csv, &["cell", "controller", "address"], columns::alias)?.whole()?;
     if sheet.rows.is_empty() {
         return Err(sheet.header.error("there is no controller under this header".into()));
     }

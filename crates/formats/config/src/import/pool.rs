@@ -25,7 +25,7 @@ impl Machine {
                 other => other,
             }
         }
-        let Sheet { header, rows } = Sheet::read(csv, &["host"], alias)?;
+        let Sheet { header, rows, .. } = Sheet::read(csv, &["host"], alias)?.whole()?;
         let column = |title: &String| Some(alias(&title_words(title)).to_owned());
         let columns: Vec<_> = header.fields.iter().map(column).collect();
         let machine = |entry: Entry<'_>| {

@@ -167,6 +167,7 @@ impl Bundle {
         }
         let for_stations = StationTls::file_of(node);
         if plant.keys.join(&for_stations).exists() {
+            StationTls::check_file(plant, node)?;
             files.insert(&for_stations, read(&plant.keys.join(&for_stations))?);
         }
         Ok(files)

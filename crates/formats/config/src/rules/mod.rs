@@ -18,6 +18,7 @@ mod rule;
 mod seen;
 mod span_index;
 mod trial;
+mod twins;
 mod value_limits;
 
 use std::collections::{HashMap, HashSet};
@@ -85,7 +86,8 @@ impl Rules {
 
     /// Reads the plant file at `path` too, and so can give the line of a wrong rule.
     pub fn load_file(path: &Path) -> Result<Self, RulesError> {
-        Self::load(Plant::load(path)?).map_err(|error| error.in_file(path))
+        let rules = Self::load(Plant::load(path)?).map_err(|error| error.in_file(path))?;
+        rules.check_understood().map(|()| rules)
     }
 
     /// Takes the file of the list of tags, if the plant has one. A list with mistakes counts as
@@ -129,6 +131,15 @@ impl Rules {
         let cells = names.zip(layouts.places.into_iter().enumerate()).collect();
         let (tags, unlimited) = (Arc::new(tags), Rights::unlimited());
         Ok(Self { plant, tags, tags_text, stations, cells, limits, unlimited })
+    }
+
+    /// Checks that each limit is sure to hold as it was meant. Files must pass this before they are
+    /// signed or run unsigned.
+    pub fn check_understood(&self) -> Result<(), RulesError> {
+        match self.tags.doubts() {
+            Some(it) if it.may_have_limits || names_tags(&self.plant) => Err(it.clone().into()),
+            _ => self.check_twins().map_err(|message| RulesError { message, mistake: None }),
+        }
     }
 
     /// The plant that they are of.

@@ -91,7 +91,9 @@ pub(super) fn update_roster(plant: &Plant, file: &Path) -> anyhow::Result<()> {
 fn check_rules(plant: &Plant, file: &Path) -> anyhow::Result<()> {
     let tags = Labels::of(plant)?.tags;
     let rules = qgate_config::Rules::load(plant.clone()).map_err(|error| error.in_file(file))?;
+    rules.check_understood()?;
     qgate_config::StationTrust::load(plant)?;
+    plant.nodes.iter().try_for_each(|it| qgate_config::StationTls::check_file(plant, &it.name))?;
     rules.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
     let known = plant
         .cells

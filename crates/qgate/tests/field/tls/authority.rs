@@ -33,11 +33,20 @@ impl Authority {
         self.0.pem()
     }
 
-    /// The certificate of an authority beneath this one.
-    pub(super) fn issuer_pem(&self) -> String {
+    /// An authority beneath this one.
+    pub(super) fn issuer(&self) -> Self {
         let mut params = certificate("issuer", None);
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.signed_by(&KeyPair::generate().unwrap(), &self.0).unwrap().pem()
+        Self(CertifiedIssuer::signed_by(params, KeyPair::generate().unwrap(), &self.0).unwrap())
+    }
+
+    /// The same authority in a tool that encodes its `name` anew.
+    pub(super) fn recoded(&self, name: &str) -> Self {
+        let mut params = CertificateParams::default();
+        let name = rcgen::DnValue::PrintableString(name.try_into().unwrap());
+        params.distinguished_name.push(DnType::CommonName, name);
+        let key = KeyPair::from_pem(&self.0.key().serialize_pem()).unwrap();
+        Self(CertifiedIssuer::self_signed(params, key).unwrap())
     }
 
     /// The key and the certificate of a node.
@@ -82,7 +91,7 @@ impl Authority {
         let builder =
             builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
         let Some((signer, params)) = own else { return builder.with_no_client_auth().into() };
-        let chain = vec![params.signed_by(&key, &signer.0).unwrap().into()];
+        let chain = vec![params.signed_by(&key, &signer.0).unwrap().into(), signer.0.der().clone()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der());
         builder.with_client_auth_cert(chain, key.into()).unwrap().into()
     }

@@ -1,6 +1,8 @@
 //! Modbus/TCP Security.
 
 mod authority;
+mod handshakes;
+mod revocations;
 
 use std::fs;
 use std::io::{Read, Write};
@@ -340,8 +342,7 @@ fn a_station_ca_that_would_admit_too_much_is_refused() {
     let Site { rig, authority, .. } = Site::new();
     fs::write(rig.folder().join(PLANT_FILE), rig.plant.to_toml()).unwrap();
     for (addition, words) in [
-        (authority.issuer_pem(), "could neither expire nor be revoked"),
-        (authority.revocation_pem("hmi-7").repeat(2), "two lists of revocations"),
+        (authority.issuer().pem(), "could neither expire nor be revoked"),
         (authority.node_pem("a"), "has a private key"),
     ] {
         fs::write(rig.folder().join(CA_FILE), authority.pem() + &addition).unwrap();

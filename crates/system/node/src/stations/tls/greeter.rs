@@ -15,7 +15,6 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use qgate_cell::{Instant, Now};
 use qgate_config::StationTls;
 use qgate_priority::background::Mutex;
-use rustls::ServerConnection;
 use slab::Slab;
 
 use super::handshake::{Handshake, Stage};
@@ -92,8 +91,8 @@ impl Greeter {
         let (former, peers) =
             (std::mem::replace(&mut shared.tls, tls.cloned()), shared.peers.clone());
         drop(shared);
-        let trust = tls.map(|it| &it.trust);
-        if trust != former.as_ref().map(|it| &it.trust) {
+        let trust = tls.map(|it| &*it.trust);
+        if trust != former.as_ref().map(|it| &*it.trust) {
             peers.iter().filter_map(Weak::upgrade).for_each(|peer| peer.review(trust));
         }
     }
@@ -187,11 +186,10 @@ impl Worker {
         }
         let (mut tcp, token) = (stations::wrap(stream)?, Token(self.handshakes.vacant_key()));
         self.poll.registry().register(&mut tcp.stream, token, Interest::READABLE)?;
-        let connection = ServerConnection::new(tls.server.clone()).map_err(io::Error::other)?;
         // No request can come before the node's own flight.
         let now = clock::now();
         self.handshakes.insert(Handshake {
-            records: Records::new(tcp, connection),
+            records: Records::new(tcp, tls)?,
             station,
             port: Arc::downgrade(port),
             stops,
@@ -237,7 +235,7 @@ impl Worker {
         self.poll.registry().deregister(&mut records.tcp.stream)?;
         let Shared { tls: present, peers, .. } = &mut *self.shared.lock();
         if !present.as_ref().is_some_and(|it| Arc::ptr_eq(it, &tls)) {
-            peer.review(present.as_ref().map(|it| &it.trust));
+            peer.review(present.as_ref().map(|it| &*it.trust));
         }
         if peers.len() == peers.capacity() {
             peers.retain(|it| it.strong_count() > 0);

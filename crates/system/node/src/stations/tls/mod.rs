@@ -5,6 +5,7 @@
 
 mod greeter;
 mod handshake;
+mod hello;
 mod peer;
 mod port;
 mod records;

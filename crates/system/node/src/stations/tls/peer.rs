@@ -39,6 +39,11 @@ pub(super) enum Refusal {
     Revoked,
     #[error("no authority of station_ca has signed its certificate")]
     UnknownAuthority,
+    #[error(
+        "a signature of it or of its authority doesn't hold; that authority must be in station_ca, \
+         an RSA key needs 2,048 bits or more, and SHA-1 is refused"
+    )]
+    BadSignature,
     #[error("station_ca no longer vouches for its certificate")]
     Distrusted,
     #[error(
@@ -56,6 +61,8 @@ pub(super) enum Refusal {
     TooSlow,
     #[error("too many handshakes are under way, and its host has the most")]
     Crowded,
+    #[error("its handshake failed: {0}")]
+    Failed(String),
     #[error("{0}")]
     Other(io::Error),
 }
@@ -116,13 +123,20 @@ impl From<io::Error> for Refusal {
                 Why::Expired | Why::ExpiredContext { .. } => Self::Expired,
                 Why::NotValidYet | Why::NotValidYetContext { .. } => Self::NotValidYet,
                 Why::Revoked => Self::Revoked,
-                Why::UnknownIssuer | Why::BadSignature => Self::UnknownAuthority,
+                Why::UnknownIssuer => Self::UnknownAuthority,
+                Why::BadSignature
+                | Why::UnsupportedSignatureAlgorithmContext { .. }
+                | Why::UnsupportedSignatureAlgorithmForPublicKeyContext { .. } => {
+                    Self::BadSignature
+                }
                 Why::Other(why) => Self::Unusable(why.to_string()),
                 why => Self::Unusable(why.to_string()),
             },
             Some(&Tls::AlertReceived(alert)) => Self::Refuses(alert),
             Some(Tls::InvalidMessage(_)) => Self::NoTls,
             Some(Tls::PeerIncompatible(why)) => Self::Incompatible(why.clone()),
+            Some(Tls::General(why)) => Self::Failed(why.clone()),
+            Some(why @ Tls::PeerMisbehaved(_)) => Self::Failed(why.to_string()),
             _ => Self::Other(error),
         }
     }

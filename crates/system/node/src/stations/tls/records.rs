@@ -1,11 +1,14 @@
 //! Takes TLS records to and from a socket, and remembers when the last of them came.
 
 use std::io::{self, ErrorKind, Read};
+use std::sync::Arc;
 
 use qgate_chain::WallTime;
+use qgate_config::StationTls;
 use qgate_session::Socket;
-use rustls::ServerConnection;
+use rustls::{ServerConfig, ServerConnection};
 
+use super::hello;
 use crate::stations::stamped::{self, Stamped};
 use crate::stations::tcp::TcpSocket;
 
@@ -16,6 +19,8 @@ const READ_LEN: usize = 4096;
 pub(super) struct Records {
     pub(super) tcp: TcpSocket,
     pub(super) tls: ServerConnection,
+    /// It is kept until the first record shows whether the station asks for it.
+    with_short_records: Option<Arc<ServerConfig>>,
     /// What has been decrypted, and not handed on.
     pub(super) plain: Vec<u8>,
     /// The start of a record.
@@ -35,10 +40,11 @@ pub(super) struct Records {
 }
 
 impl Records {
-    pub(super) fn new(tcp: TcpSocket, tls: ServerConnection) -> Self {
-        Self {
+    pub(super) fn new(tcp: TcpSocket, tls: &StationTls) -> io::Result<Self> {
+        Ok(Self {
             tcp,
-            tls,
+            tls: ServerConnection::new(tls.server.clone()).map_err(io::Error::other)?,
+            with_short_records: Some(tls.server_with_short_records.clone()),
             plain: Vec::new(),
             partial: Vec::new(),
             ahead: 0,
@@ -47,7 +53,7 @@ impl Records {
             ends_in_text: false,
             has_ended: false,
             written: 0,
-        }
+        })
     }
 
     /// Reads once, and says whether the socket may have more.
@@ -107,6 +113,11 @@ impl Records {
             // What is no TLS at all must be refused without a wait for more.
             let len = if (20..=23).contains(&kind) { len } else { HEADER_LEN };
             let Some(mut record) = rest.split_off(..len) else { break };
+            if let Some(config) = self.with_short_records.take()
+                && hello::asks_for_short_records(record)
+            {
+                self.tls = ServerConnection::new(config).map_err(io::Error::other)?;
+            }
             self.ends_in_text = false;
             while !record.is_empty() && !self.has_ended {
                 self.tls.read_tls(&mut record)?;

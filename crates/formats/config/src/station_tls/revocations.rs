@@ -1,0 +1,116 @@
+//! Lists of revoked certificates. A list belongs to the key that has signed it, since one name can be
+//! encoded in several ways, and two authorities can have the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustls::pki_types::{CertificateRevocationListDer, SubjectPublicKeyInfoDer};
+use webpki::{ALL_VERIFICATION_ALGS, OwnedCertRevocationList, RawPublicKeyEntity};
+use x509_parser::certificate::X509Certificate;
+
+use super::pem::damaged;
+use crate::pedigree::{Mark, mark};
+
+/// What each key has revoked.
+#[derive(Debug, Default)]
+pub(super) struct Revocations(BTreeMap<Vec<u8>, Revoker>);
+
+/// An authority that has signed some list.
+#[derive(Debug)]
+pub(super) struct Revoker {
+    pub(super) name: String,
+    pub(super) key: Vec<u8>,
+    /// The names of the authorities between it and its root, and that of the root.
+    pub(super) above: Vec<String>,
+    serials: BTreeSet<Vec<u8>>,
+}
+
+impl Revocations {
+    /// Joins `lists`, each of which one of `authorities` must have signed.
+    pub(super) fn verify(
+        lists: &[CertificateRevocationListDer<'_>],
+        authorities: &[X509Certificate<'_>],
+    ) -> Result<Self, String> {
+        let mut all = Self::default();
+        for der in lists {
+            OwnedCertRevocationList::from_der(der).map_err(|why| {
+                format!(
+                    "a list of revocations can't be used ({why}); it must be of version 2, with a \
+                     number, and neither a delta nor an indirect list"
+                )
+            })?;
+            let list = x509_parser::parse_x509_crl(der).map_err(damaged)?.1;
+            let has_signed = |it: &&X509Certificate<'_>| {
+                verdicts(it, list.tbs_cert_list.as_ref(), &list.signature_value.data)
+                    .contains(&Ok(()))
+            };
+            let signer = authorities.iter().find(has_signed).ok_or_else(|| {
+                format!(
+                    "the signature of the list of revocations by {} fits no certificate in the file; \
+                     add that of its authority, or have the list signed with SHA-256 and without \
+                     RSA-PSS",
+                    qgate_text::printable(&list.issuer().to_string())
+                )
+            })?;
+            let revoker = all.0.entry(signer.public_key().raw.into()).or_insert_with_key(|key| {
+                let (name, above) = (signer.subject().to_string(), above(signer, authorities));
+                Revoker { name, key: key.clone(), above, serials: BTreeSet::new() }
+            });
+            let serials = list.iter_revoked_certificates().map(|it| it.serial().to_bytes_be());
+            revoker.serials.extend(serials);
+        }
+        Ok(all)
+    }
+
+    pub(super) fn has_list_by(&self, authority: &X509Certificate<'_>) -> bool {
+        self.0.contains_key(authority.public_key().raw)
+    }
+
+    pub(super) fn marks(&self) -> impl Iterator<Item = Mark> {
+        self.0
+            .iter()
+            .flat_map(|(key, it)| it.serials.iter().map(move |serial| mark(&[key, serial])))
+    }
+
+    /// Each authority with the serial numbers that it has revoked here, and not in `other`.
+    pub(super) fn beyond(&self, other: &Self) -> Vec<(&Revoker, Vec<String>)> {
+        let each = self.0.values().map(|revoker| {
+            let theirs = other.0.get(&revoker.key);
+            let is_new = |serial: &&Vec<u8>| theirs.is_none_or(|it| !it.serials.contains(*serial));
+            (revoker, Vec::from_iter(revoker.serials.iter().filter(is_new).map(hex::encode_upper)))
+        });
+        each.filter(|(_, serials)| !serials.is_empty()).collect()
+    }
+}
+
+/// The mark under which the authority with this `key` would revoke `certificate`.
+pub(super) fn mark_under(key: &[u8], certificate: &X509Certificate<'_>) -> Mark {
+    mark(&[key, &certificate.serial.to_bytes_be()])
+}
+
+pub(super) fn is_root(certificate: &X509Certificate<'_>) -> bool {
+    certificate.subject() == certificate.issuer()
+}
+
+fn above(authority: &X509Certificate<'_>, all: &[X509Certificate<'_>]) -> Vec<String> {
+    let line = std::iter::successors(Some(authority), |child| {
+        all.iter().find(|it| it.subject().as_raw() == child.issuer().as_raw())
+    });
+    let below_root = line.take(all.len()).take_while(|it| !is_root(it));
+    below_root.map(|it| it.issuer().to_string()).collect()
+}
+
+/// Whether a node could check any signature of this authority.
+pub(super) fn has_known_kind_of_key(authority: &X509Certificate<'_>) -> bool {
+    verdicts(authority, &[], &[]).contains(&Err(webpki::Error::InvalidSignatureForPublicKey))
+}
+
+/// What each algorithm that handshakes use makes of a signature.
+fn verdicts(
+    signer: &X509Certificate<'_>,
+    message: &[u8],
+    signature: &[u8],
+) -> Vec<Result<(), webpki::Error>> {
+    let key = SubjectPublicKeyInfoDer::from(signer.public_key().raw);
+    let verify = |&it| RawPublicKeyEntity::try_from(&key)?.verify_signature(it, message, signature);
+    ALL_VERIFICATION_ALGS.iter().map(verify).collect()
+}

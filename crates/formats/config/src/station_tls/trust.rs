@@ -1,0 +1,226 @@
+//! Whom a plant's `station_ca` trusts.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::RootCertStore;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use x509_parser::asn1_rs::FromDer;
+use x509_parser::certificate::X509Certificate;
+
+use super::pem::{self, damaged};
+use super::revocations::{Revocations, Revoker, has_known_kind_of_key, is_root};
+use super::{CertificateFileError, at, expires_us, read};
+use crate::Plant;
+use crate::pedigree::{Pedigrees, mark};
+use crate::revision::Revision;
+
+/// How many serial numbers a message names.
+const SERIALS_SHOWN_MAX: usize = 5;
+
+/// The authorities and the lists of revoked certificates in a plant's `station_ca`.
+#[derive(Debug)]
+pub struct StationTrust {
+    text: String,
+    pub(super) verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Vec<Authority>,
+    revocations: Revocations,
+    pedigrees: Arc<Pedigrees>,
+    /// Why a part of the file can't be read. That part may revoke anyone, so nobody is admitted.
+    pub(super) unread: Option<String>,
+}
+
+/// rustls ignores a listed authority's dates, and doesn't say which one it has gone by.
+#[derive(Debug)]
+pub(super) struct Authority {
+    name: String,
+    /// Its encoded name and its key, which a renewal keeps.
+    pub(super) identity: [Vec<u8>; 2],
+    pub(super) expires_us: i64,
+    is_usable: bool,
+    /// It trusts no other.
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+impl StationTrust {
+    /// Reads the plant's `station_ca`, if it has one. All of it must be of use.
+    pub fn load(plant: &Plant) -> Result<Option<Self>, CertificateFileError> {
+        let load = |path| Self::parse(read(path)?).and_then(Self::checked).map_err(at(path));
+        plant.station_ca.as_deref().map(load).transpose()
+    }
+
+    /// The same for the files of a revision, which a node must run even if an earlier release has
+    /// signed them with less care.
+    pub fn load_signed(plant: &Plant) -> Result<Option<Self>, CertificateFileError> {
+        let load = |path| Self::parse(read(path)?).map_err(at(path));
+        plant.station_ca.as_deref().map(load).transpose()
+    }
+
+    /// The `station_ca` that the `plant` of a `revision` names.
+    pub fn of_revision(
+        revision: &Revision,
+        plant: &Plant,
+    ) -> Result<Option<Self>, CertificateFileError> {
+        let parse = |path: &Path| {
+            let text = pem::tidy(&revision.files().text(path).unwrap_or_default());
+            Self::parse(text).map_err(at(path))
+        };
+        plant.station_ca.as_deref().map(parse).transpose()
+    }
+
+    /// What a leader needs of the same.
+    pub fn pedigrees_in(
+        revision: &Revision,
+        plant: &Plant,
+    ) -> Result<Arc<Pedigrees>, CertificateFileError> {
+        Ok(Self::of_revision(revision, plant)?.map(|it| it.pedigrees).unwrap_or_default())
+    }
+
+    /// What a leader needs of it.
+    pub fn pedigrees(&self) -> &Arc<Pedigrees> {
+        &self.pedigrees
+    }
+
+    /// Checks that it gives no certificate back that `earlier` has revoked.
+    pub fn check_follows(&self, earlier: &Self) -> Result<(), CertificateFileError> {
+        // Its stations may come by way of any authority that has the name of one above it.
+        let has_stations = |by: &Revoker| {
+            self.trusts(&by.key) || self.authorities.iter().any(|it| by.above.contains(&it.name))
+        };
+        let mut lost = earlier.revocations.beyond(&self.revocations).into_iter();
+        let Some((by, serials)) = lost.find(|(by, _)| has_stations(by)) else { return Ok(()) };
+        Err(at(Path::new("station_ca"))(format!(
+            "it no longer revokes {}; keep the list that the nodes have beside any newer one, and \
+             give a station that may return a new certificate",
+            qgate_text::printable(&certificates_of(&by.name, &serials))
+        )))
+    }
+
+    /// One sentence for each authority whose stations gain or lose access, compared with `earlier`.
+    pub(crate) fn changes_from(&self, earlier: &Self) -> Vec<String> {
+        let mut changes = Vec::new();
+        for (one, other, how) in [(self, earlier, "now"), (earlier, self, "no longer")] {
+            let added = one.authorities.iter().filter(|it| !other.has(it));
+            changes.extend(added.map(|it| format!("station_ca {how} trusts {}", it.name)));
+            for (by, serials) in one.revocations.beyond(&other.revocations) {
+                let which = certificates_of(&by.name, &serials);
+                changes.push(format!("station_ca {how} revokes {which}"));
+            }
+        }
+        changes
+    }
+
+    /// The microsecond of Unix time in which the last authority that has signed these certificates
+    /// expires, if any has. The station's own is first.
+    pub fn vouches_until_us(&self, chain: &[CertificateDer<'_>]) -> Option<i64> {
+        self.authority_of(chain).map(|it| it.expires_us)
+    }
+
+    pub(super) fn authority_of(&self, chain: &[CertificateDer<'_>]) -> Option<&Authority> {
+        let (own, rest) = chain.split_first()?;
+        let accepts =
+            |it: &&Authority| it.verifier.verify_client_cert(own, rest, UnixTime::now()).is_ok();
+        self.authorities.iter().filter(accepts).max_by_key(|it| it.expires_us)
+    }
+
+    /// Whether `other` admits a certificate that this doesn't.
+    pub(crate) fn is_narrower_than(&self, other: &Self) -> bool {
+        let is_new = |key: &[u8]| self.trusts(key) && !other.trusts(key);
+        !other.authorities.iter().all(|it| self.has(it))
+            || self.revocations.beyond(&other.revocations).iter().any(|(by, _)| !is_new(&by.key))
+    }
+
+    fn has(&self, authority: &Authority) -> bool {
+        self.authorities.iter().any(|it| it.identity == authority.identity)
+    }
+
+    fn trusts(&self, key: &[u8]) -> bool {
+        self.authorities.iter().any(|it| it.identity[1] == key)
+    }
+
+    pub(crate) fn text(&self) -> &str {
+        &self.text
+    }
+
+    pub(crate) fn parse(text: String) -> Result<Self, String> {
+        if text.contains("PRIVATE KEY-----") {
+            return Err("it has a private key, and every node and revision gets this file; keep \
+                        only certificates in it"
+                .into());
+        }
+        let (listed, lists) = (pem::certificates(&text)?, pem::sections(&text)?);
+        let all = listed.iter().map(|it| Ok(X509Certificate::from_der(it).map_err(damaged)?.1));
+        let all = all.collect::<Result<Vec<_>, String>>()?;
+        let revocations = Revocations::verify(&lists, &all);
+        let unread = pem::check_all_read(&text).err().or(revocations.as_ref().err().cloned());
+        let (mut roots, mut authorities) = (Vec::new(), Vec::new());
+        for (authority, parsed) in listed.iter().zip(&all) {
+            let (subject, root) = (parsed.subject(), parsed.issuer());
+            // Its owner could sign certificates with any role.
+            if !parsed.is_ca() {
+                return Err(format!(
+                    "{subject} is no authority; list the one that signed it, which must be of \
+                     version 3 with CA:TRUE"
+                ));
+            }
+            // To trust it as it stands would hide its revocation by its root.
+            if !is_root(parsed) && all.iter().any(|it| it.subject() == root) {
+                if revocations.as_ref()?.has_list_by(parsed) {
+                    continue;
+                }
+                return Err(format!(
+                    "{subject} is listed beside {root}, which signed it, so it could neither expire \
+                     nor be revoked; remove it here, and have its stations send it with their own"
+                ));
+            }
+            roots.push(authority.clone());
+            authorities.push(Authority {
+                name: subject.to_string(),
+                identity: [subject.as_raw().into(), parsed.public_key().raw.into()],
+                expires_us: expires_us(parsed),
+                is_usable: has_known_kind_of_key(parsed),
+                verifier: verifier(std::slice::from_ref(authority))?,
+            });
+        }
+        let revocations = revocations.unwrap_or_default();
+        let admitting = authorities.iter().filter(|_| unread.is_none());
+        let pedigrees = Arc::new(Pedigrees {
+            authorities: admitting.map(|it| mark(&it.identity)).collect(),
+            revoked: revocations.marks().collect(),
+        });
+        Ok(Self { verifier: verifier(&roots)?, authorities, revocations, pedigrees, unread, text })
+    }
+
+    fn checked(mut self) -> Result<Self, String> {
+        let unusable = self.authorities.iter().find(|it| !it.is_usable).map(|it| {
+            let name = &it.name;
+            format!("{name} has a key that no node can check; use RSA, a NIST curve or Ed25519")
+        });
+        self.unread.take().or(unusable).map_or(Ok(self), Err)
+    }
+}
+
+impl PartialEq for StationTrust {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
+}
+
+fn certificates_of(authority: &str, serials: &[String]) -> String {
+    let shown = serials[..serials.len().min(SERIALS_SHOWN_MAX)].join(", ");
+    match serials.len() {
+        1 => format!("the certificate {shown} of {authority}"),
+        count => format!("{count} certificates of {authority}, with {shown}"),
+    }
+}
+
+fn verifier(roots: &[CertificateDer<'static>]) -> Result<Arc<dyn ClientCertVerifier>, String> {
+    let mut store = RootCertStore::empty();
+    roots.iter().try_for_each(|it| store.add(it.clone())).map_err(damaged)?;
+    WebPkiClientVerifier::builder_with_provider(store.into(), default_provider().into())
+        .build()
+        .map_err(damaged)
+}
