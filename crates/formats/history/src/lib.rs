@@ -44,7 +44,7 @@ pub use outline::{Outline, OutlineEntry};
 pub use part::{Part, Parts};
 pub use records::{Linked, Records};
 pub use segment::Segment;
-pub use snapshot::Snapshot;
+pub use snapshot::{Snapshot, start_among};
 pub use storage::{Blob, FileName, Folder, Storage};
 pub use writer::History;
 

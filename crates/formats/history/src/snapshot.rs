@@ -303,7 +303,7 @@ pub(crate) fn segments_on(storage: &dyn Storage) -> Result<BTreeSet<u64>, Error>
 
 /// Where an archive's records begin, and its newest starting point. That only explains why segments
 /// are missing, so a false one hides nothing.
-fn start_among(names: &[FileName]) -> (u64, Option<u64>) {
+pub fn start_among(names: &[FileName]) -> (u64, Option<u64>) {
     let segments = segments_in(names);
     let starts = names.iter().filter_map(|name| match *name {
         FileName::Start(first) if Some(&first) <= segments.last() => Some(first),

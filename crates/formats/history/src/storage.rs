@@ -156,25 +156,33 @@ impl Folder {
 
     /// The index below which records have been moved to an archive.
     pub fn released(&self) -> Result<u64, Error> {
-        Ok(self.read(FileName::Released)?.and_then(|file| parse_released(&file)).unwrap_or(0))
+        // This one is read first, since it is removed only once the other says as much.
+        let count = if_present(fs::metadata(self.0.join(RELEASED_COUNT))).map_err(at(self))?;
+        let counted = count.map_or(0, |file| file.len().saturating_mul(SEGMENT_RECORDS));
+        let marked = self.read(FileName::Released)?.and_then(|file| parse_released(&file));
+        Ok(marked.unwrap_or(0).max(segment_of(counted)))
     }
 
     /// Deletes the segment that ends at `end`, which an archive must hold, and has the history
     /// start no sooner. Any older segments stay. Safe beside a running node.
     pub fn release(&self, end: u64) -> Result<(), Error> {
         let first = end - SEGMENT_RECORDS;
-        match self.mark_released(end) {
-            // A crash before the mark then looks like damage, which a peer's copy repairs.
-            Err(Error::Io { cause, .. })
-                if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
-                self.remove_segment(first)?;
-                // Freed blocks can't be used again until the file system has recorded that.
-                self.sync()?;
-                self.mark_released(end)
-            }
-            marked => marked.and_then(|()| self.remove_segment(first)),
+        let lacks_room = |marked: &Result<(), Error>| {
+            matches!(marked, Err(Error::Io { cause, .. })
+                if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        };
+        let mut marked = self.mark_released(end);
+        if lacks_room(&marked) {
+            marked = self.count_released(end);
         }
+        if lacks_room(&marked) {
+            // A crash before the mark then looks like damage, which the archive's copy repairs.
+            self.remove_segment(first)?;
+            // Freed room can't be used again until the file system has recorded that.
+            self.sync()?;
+            marked = self.count_released(end);
+        }
+        marked.and_then(|()| self.remove_segment(first))
     }
 
     pub(crate) fn remove_segment(&self, first: u64) -> Result<(), Error> {
@@ -201,7 +209,16 @@ impl Folder {
     pub(crate) fn put_released(&self, end: u64) -> Result<(), Error> {
         let mut file = Vec::new();
         frame::put(&mut file, Kind::Released, |out| out.extend(end.to_be_bytes()));
-        self.put(FileName::Released, &file)
+        self.put(FileName::Released, &file)?;
+        if_present(fs::remove_file(self.0.join(RELEASED_COUNT))).map(drop).map_err(at(self))
+    }
+
+    /// The same as [`mark_released`](Self::mark_released), on a disk that has no block left.
+    fn count_released(&self, end: u64) -> Result<(), Error> {
+        let (path, count) =
+            (self.0.join(RELEASED_COUNT), end.max(self.released()?) / SEGMENT_RECORDS);
+        let fill = |file: &mut File| self.fill(file, &[]).and_then(|()| file.set_len(count));
+        durable::replace(&path, durable::ORDINARY, fill).map(drop).map_err(at(path.display()))
     }
 
     pub(crate) fn sync(&self) -> Result<(), Error> {
@@ -276,6 +293,8 @@ pub(crate) fn parse_released(file: &[u8]) -> Option<u64> {
 
 /// The subfolder for damaged files.
 const EVIDENCE: &str = "damaged";
+/// A file that is all hole, with a byte of length for each segment that has been released.
+const RELEASED_COUNT: &str = "released-count";
 /// An empty file. It lies among the records that it is about, so it goes wherever those are moved.
 const HALTED: &str = "halted";
 

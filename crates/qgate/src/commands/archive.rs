@@ -25,7 +25,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "PLACE")]
     to: Location,
     /// Then delete the node's own copy of segments whose records are all older than this. A folder
-    /// must be a mount point for that, or hold a file named qgate-archive
+    /// must have a whole share or disk mounted on it for that, or hold a file named qgate-archive
     #[arg(long, value_name = "DAYS")]
     keep_days: Option<u16>,
 }

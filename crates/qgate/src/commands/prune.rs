@@ -4,14 +4,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use qgate_admin::Client;
+use qgate_admin::{Client, ClientError};
 use qgate_audit::log::Utc;
-use qgate_audit::prune::{NewStart, Pruner};
+use qgate_audit::prune::{CellNodes, NewStart, Plan, Pruner};
+use qgate_audit::search::Remote;
 use qgate_audit::{Error, Location, Source};
+use qgate_chain::WallTime;
 use qgate_config::{Plant, revision};
 
 use super::log::remote;
-use super::note::on_any;
 
 /// Delete an archive's oldest records for good, so that the rest still verifies
 ///
@@ -60,30 +61,72 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn prune(args: &Args, plant: &Plant, cell: &str) -> anyhow::Result<String> {
-    let mut pruner = Pruner::open(plant, &args.archive, cell)?;
-    let planned = pruner.plan(args.keep_days, args.reason.as_deref().unwrap_or_default())?;
-    let Some(start @ NewStart { first, until, .. }) = &planned else {
-        // An earlier run may have been cut short.
-        let deleted = if args.delete { pruner.delete()? } else { 0 };
-        return Ok(match deleted {
-            0 => "nothing to prune".into(),
-            _ => format!("finished an earlier run; segments deleted: {deleted}"),
-        });
+    let pruner = Pruner::open(plant, &args.archive, cell, args.keep_days)?;
+    let plan = pruner.plan(args.reason.as_deref().unwrap_or_default())?;
+    let what = match plan {
+        Plan::Nothing => return Ok("nothing to prune".into()),
+        Plan::Spare { first } => {
+            return Ok(format!(
+                "kept the records before {first}, which an earlier run was to delete, since some \
+                 are too recent for this one; to call that run off, move {first:016}.start away"
+            ));
+        }
+        Plan::Begin(NewStart { first, until, .. }) | Plan::Finish { first, until: Some(until) } => {
+            format!("the records before {first}, up to {}", Utc(until))
+        }
+        Plan::Finish { first, until: None } => {
+            format!("what an earlier run has left of the records before {first}")
+        }
     };
-    let records = format!("the records before {first}, up to {}", Utc(*until));
-    let Some(listed) = plant.cell(cell) else {
-        return Ok(format!(
-            "kept {records}, since a cell that has left the plant can note nothing"
-        ));
-    };
-    if !args.delete {
-        return Ok(format!("--delete would delete {records}"));
+    let listed = plant.cell(cell);
+    if listed.is_none() && matches!(plan, Plan::Begin(_)) {
+        return Ok(format!("kept {what}, since a cell that has left the plant can note nothing"));
+    } else if !args.delete {
+        return Ok(format!("--delete would delete {what}"));
     }
-    let client = Client::admin(plant)?;
-    let note = || {
-        let noted = on_any(&listed.nodes, |node| client.note_pruning(node, start));
-        noted.map_err(|error| Error::Refused(error.to_string()))
-    };
-    pruner.begin_at(start, &mut remote(plant, None)?, note)?;
-    Ok(format!("pruned {records}; segments deleted: {}", pruner.delete()?))
+    let nodes = Running { plant, names: listed.map_or(&[], |cell| &cell.nodes) };
+    Ok(format!("pruned {what}; segments deleted: {}", pruner.follow(&plan, &nodes)?))
+}
+
+/// A cell's nodes, behind their admin ports.
+struct Running<'a> {
+    plant: &'a Plant,
+    names: &'a [String],
+}
+
+impl CellNodes for Running<'_> {
+    fn clocks(&self) -> Result<Vec<(String, WallTime)>, Error> {
+        let client = Client::admin(self.plant).map_err(refused)?;
+        let mut clocks = Vec::new();
+        for node in self.names {
+            match client.report(node) {
+                Ok(report) => clocks
+                    .extend(report.time_ms.map(|ms| (node.clone(), WallTime(1_000 * ms as i64)))),
+                Err(error) => eprintln!("warning: {node}: {error}"),
+            }
+        }
+        Ok(clocks)
+    }
+
+    fn note(&self, start: &NewStart) -> Result<(), Error> {
+        let client = Client::admin(self.plant).map_err(refused)?;
+        let mut failures = String::from("no node has confirmed the note");
+        for node in self.names {
+            let Err(error) = client.note_pruning(node, start) else { return Ok(()) };
+            failures += &format!("\n  {node}: {error}");
+            // A refusal is an answer. To ask on would let the laxest node decide.
+            if matches!(error, ClientError::Refused(_) | ClientError::TokenRefused(_)) {
+                break;
+            }
+        }
+        Err(Error::Refused(failures))
+    }
+
+    fn remote(&self) -> Result<Remote, Error> {
+        remote(self.plant, None).map_err(refused)
+    }
+}
+
+fn refused(error: impl std::fmt::Display) -> Error {
+    Error::Refused(format!("{error:#}"))
 }

@@ -388,6 +388,54 @@ fn root_frees_a_full_disk_and_leaves_files_that_their_users_can_read() {
     assert!(output.status.success(), "{:?}", fs::read_to_string(site.path("said")));
 }
 
+#[test]
+#[ignore = "needs root, to mount a small disk"]
+fn a_disk_that_stays_full_after_each_segment_still_gives_up_all() {
+    let site = Site::honest(&["a"], &traffic(1_200_000));
+    // A second name keeps each file's room taken, as a snapshot or root's reserve would.
+    let output = with_own_mounts(
+        &site,
+        "mkdir disk shelf && touch shelf/qgate-archive && mount -t tmpfs -o size=100M disk disk && \
+         cp -r a disk/ && cp -al disk/a disk/snapshot && ! cat /dev/zero > disk/other && \
+         $0 archive plant disk/a --to shelf --keep-days 0 && $0 verify plant disk/a --archive shelf",
+    );
+    assert!(output.contains("released: 2") && output.contains("Intact"), "{output}");
+}
+
+#[test]
+#[ignore = "needs root, to mount"]
+fn only_a_whole_share_that_is_mounted_on_a_folder_shows_that_it_is_the_archive() {
+    let output = with_own_mounts(
+        &sealed(),
+        "mkdir bare shelf && mount --bind bare shelf && \
+         ! $0 archive plant a --to shelf --keep-days 0 && rm a/archived-to-* && \
+         mount -t tmpfs share shelf && $0 archive plant a --to shelf --keep-days 0",
+    );
+    assert!(output.contains("bare mount point") && output.ends_with("released: 1\n"), "{output}");
+}
+
+/// Runs a script in which `$0` is the program, and returns what it printed.
+fn with_own_mounts(site: &Site, script: &str) -> String {
+    let mut shell = Command::new("unshare");
+    shell.args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_qgate")]);
+    let output = shell.current_dir(site.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn nothing_is_released_once_the_share_has_gone_in_mid_run() {
+    let site = sealed();
+    make_archive(&site, "shelf");
+    let (plant, data) = (Plant::load(site.path("plant")).unwrap(), site.path("a"));
+    let shelf = site.path("shelf").as_path().into();
+    let archiver = Archiver::open(&plant, &data, &shelf).unwrap();
+    fs::rename(site.path("shelf"), site.path("unmounted")).unwrap();
+    fs::create_dir(site.path("shelf")).unwrap();
+    let refusal = archiver.archive("paint", Some(jiff::Timestamp::MAX)).unwrap_err();
+    assert!(refusal.to_string().contains("was unmounted") && site.path(LOCAL).exists());
+}
+
 /// A node that was down for long is told by a peer that the records it lacks are archived.
 #[test]
 fn segments_that_a_peer_calls_archived_stay_until_the_archive_is_seen_to_hold_them() {

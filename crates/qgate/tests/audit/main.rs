@@ -3,6 +3,7 @@
 mod abandoned;
 mod answers;
 mod archive;
+mod bucket;
 mod changes;
 mod cold_storage;
 mod export;

@@ -11,6 +11,7 @@ use qgate_history::{FileName, SEGMENT_RECORDS};
 use serde_json::json;
 
 use crate::archive::Seaweed;
+use crate::bucket::Bucket;
 use crate::proofs::prove;
 use crate::records::{ORIGIN, SECOND, after, pad};
 use crate::site::{Bodies, Output, Site, traffic};
@@ -19,7 +20,7 @@ use crate::state::set;
 const SEGMENT: usize = SEGMENT_RECORDS as usize;
 const START: &str = "archive/paint/0000000001048576.start";
 const OLDEST: &str = "archive/paint/0000000000000000.seg";
-const PRUNE: &str = "prune plant archive --keep-days 60000 --delete --reason old";
+const PRUNE: &str = "prune plant archive --keep-days 0 --delete --reason old";
 
 fn order(first: u64, prev: Hash) -> NewStart {
     let order = json!({"cell": "paint", "first": first, "prev": prev.to_string(), "until": after(0),
@@ -71,7 +72,7 @@ fn has_first_segments_files(site: &Site, folder: &str) -> bool {
 fn the_rest_verifies_and_answers_and_says_what_is_gone() {
     let (mut site, _) = cut_short();
     site.qgate("verify plant archive").expect(0, "intact, records 0 to");
-    site.qgate("prune plant archive --keep-days 60000").expect(0, "nothing to prune");
+    site.qgate("prune plant archive --keep-days 0").expect(0, "would delete the records before");
     assert!(site.path(OLDEST).exists());
     site.qgate(PRUNE).expect(0, "segments deleted: 1");
     assert!(!has_first_segments_files(&site, "archive/paint"));
@@ -121,6 +122,78 @@ fn a_node_that_still_has_pruned_records_does_not_archive_them_again() {
         assert!(!has_first_segments_files(&site, folder), "{folder}");
     }
     site.qgate("verify plant b --archive archive").expect(0, "PRUNED");
+}
+
+#[test]
+fn a_run_that_was_cut_short_is_finished_only_as_far_as_the_next_one_may_delete() {
+    let (site, _) = cut_short();
+    for options in ["", " --delete --reason old"] {
+        site.qgate(&format!("prune plant archive --keep-days 60000{options}"))
+            .expect(0, "kept the records before 1048576");
+        assert!(site.path(OLDEST).exists());
+    }
+    // The records weren't a day old at the note, and no node is there to say that they are now.
+    site.qgate("prune plant archive --keep-days 1 --delete --reason old");
+    assert!(site.path(OLDEST).exists());
+
+    // They are still looked after, since the prune may be called off.
+    site.flip(OLDEST, 5_000);
+    site.qgate("archive plant b --to archive --keep-days 0").expect(1, "is not intact");
+    assert!(site.path("b/history/paint/0000000000000000.seg").exists());
+    site.flip(OLDEST, 5_000);
+    fs::remove_file(site.path(START)).unwrap();
+    site.qgate("verify plant archive").expect(0, "intact, records 0 to");
+}
+
+#[test]
+fn records_that_were_logged_under_a_slow_clock_are_as_young_as_its_step_makes_them() {
+    let (mut bodies, step) = (chain(), 200 * 365 * 86_400);
+    let (time, text) =
+        (after((6000 + step) * SECOND), &format!("the wall clock stepped by +{step}.000 s"));
+    bodies.push(
+        Record::Note { origin: ORIGIN, time, topic: Topic::ClockStep, node: "a", text }.to_body(),
+    );
+    let site = Site::honest(&["a"], &bodies);
+    site.offload("a");
+    site.qgate("prune plant archive --keep-days 0").expect(0, "nothing to prune");
+}
+
+#[test]
+fn a_store_that_fails_after_each_step_of_either_command_loses_nothing() {
+    let bodies = chain();
+    let mut site = Site::honest(&["a", "b"], &bodies);
+    let bucket = Bucket::start(&mut site);
+    site.outline("a");
+    let step_by_step = |words: &str, check: &dyn Fn()| {
+        let succeeds = |_: &usize| {
+            bucket.fail_after(Some(1));
+            let code = site.qgate(words).code;
+            bucket.fail_after(None);
+            check();
+            code == 0
+        };
+        (0..20).find(succeeds).expect("it never finishes")
+    };
+    let verify = || site.qgate("verify plant a --archive s3://audit");
+    let is_whole = || _ = verify().expect(0, "intact, records 0 to");
+    assert!(step_by_step("archive plant a --to s3://audit --keep-days 0", &is_whole) > 8);
+
+    bucket.put("paint/0000000001048576.start", prove(&site, ["a", "b"], bodies.len() as u64 - 1));
+    let mut kept = bucket.keys();
+    kept.retain(|key| !key.contains("0000000000000000"));
+    let is_sound = || {
+        verify().expect(0, "Intact");
+        site.qgate("state plant s3://audit --cell paint").expect(0, "1800");
+    };
+    assert!(step_by_step(&PRUNE.replace("archive", "s3://audit"), &is_sound) > 2);
+    assert_eq!(bucket.keys(), kept);
+
+    // A starting point in cold storage stops only the deletion that would rest on it.
+    bucket.freeze(|key| key.ends_with(".start"));
+    site.qgate("archive plant a --to s3://audit --keep-days 0").expect(0, "copied: 0");
+    site.qgate("archive plant b --to s3://audit").expect(0, "segments copied: 0");
+    site.qgate("archive plant b --to s3://audit --keep-days 0").expect(2, "cold storage");
+    assert!(has_first_segments_files(&site, "b/history/paint"));
 }
 
 /// Has `verify` judge each way to pass a loss off as pruning.

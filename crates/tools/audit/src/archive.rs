@@ -18,14 +18,14 @@ use qgate_config::keys::Roster;
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
     Block, Damage, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead,
-    Snapshot, Storage, block_of, segment_of,
+    Snapshot, Storage, block_of, segment_of, start_among,
 };
 
 use crate::chain::Chain;
 use crate::error::{Error, at};
 use crate::location::Location;
 use crate::log::Utc;
-use crate::mounts;
+use crate::mounts::{self, ARCHIVE_MARK, Share};
 use crate::prune::Start;
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
@@ -41,9 +41,6 @@ const RECHECKED_SEGMENTS: usize = 4;
 /// What a node's write-ahead log may grow to while the node catches up under load.
 pub const WORKING_ROOM_MIB: u64 = 100;
 
-/// An operator makes this file in a folder to say that it is the archive. A bare mount point lacks it.
-const ARCHIVE_MARK: &str = "qgate-archive";
-
 /// Archives the cells of one node's folder.
 pub struct Archiver<'a> {
     plant: &'a Plant,
@@ -56,8 +53,8 @@ pub struct Archiver<'a> {
     archive: &'a Location,
     /// An empty file in the node's folder, whose name says that the archive's folder has been used.
     used_mark: Option<PathBuf>,
-    /// Whether the archive is known not to be a bare mount point.
-    is_proven: bool,
+    /// The archive's folder, unless it is in a bucket.
+    share: Option<Share>,
     /// The node's own account of where its cells are.
     roster: Roster,
 }
@@ -149,7 +146,8 @@ impl<'a> Archiver<'a> {
         if !source::is_node_folder(data) {
             return Err(qgate_store::Error::NotAFolder(data.to_owned()).into());
         }
-        let (folders, mut used_mark, mut is_proven) = (archive.folders()?, None, true);
+        let share = archive.path().map(Share::open).transpose().map_err(at(archive))?;
+        let (folders, mut used_mark) = (archive.folders()?, None);
         if let Some(path) = archive.path() {
             let path = path.canonicalize().map_err(at(archive))?;
             if path.ancestors().any(source::is_node_folder) {
@@ -159,8 +157,6 @@ impl<'a> Archiver<'a> {
                 let point = point.display();
                 return Err(Error::Refused(format!("{point} is in /etc/fstab but isn't mounted")));
             }
-            is_proven = path.join(ARCHIVE_MARK).is_file()
-                || mounts::is_mount_point(&path).map_err(at(archive))?;
             let place = Hash::ZERO.link(path.as_os_str().as_encoded_bytes()).tag();
             used_mark = Some(data.join(format!("archived-to-{place:016x}")));
         }
@@ -183,15 +179,42 @@ impl<'a> Archiver<'a> {
             }
         }
         let (source, roster) = (source.reopen()?, Roster::load(data)?.unwrap_or_default());
-        Ok(Self { plant, keys, data, source, heads, archive, used_mark, is_proven, roster })
+        Ok(Self { plant, keys, data, source, heads, archive, used_mark, share, roster })
+    }
+
+    fn is_proven(&self) -> bool {
+        self.share.as_ref().is_none_or(|share| share.is_proven)
+    }
+
+    /// Refuses to go on if the archive's folder is no longer the one that the run began with, or
+    /// lacks one of these files of `cell`.
+    fn check_share(&self, cell: &str, files: &[FileName]) -> Result<(), Error> {
+        let is_there = |share: &Share| {
+            let has = |name: &FileName| share.has(&Path::new(cell).join(name.to_string()));
+            share.is_in_place() && files.iter().all(has)
+        };
+        self.share.as_ref().is_none_or(is_there).then_some(()).ok_or_else(|| {
+            let archive = self.archive;
+            Error::Refused(format!(
+                "{archive} was unmounted or replaced during this run, so the node keeps its records; \
+                 mount it, and run this again"
+            ))
+        })
+    }
+
+    /// Deletes the node's copy of a segment that has just been read back from the archive.
+    fn release(&self, chain: &Chain, folder: &Folder, first: u64) -> Result<(), Error> {
+        self.check_share(chain.cell(), &[FileName::Segment(first), FileName::Heads(first)])?;
+        chain.close_segments();
+        Ok(folder.release(first + SEGMENT_RECORDS)?)
     }
 
     /// Refuses an archive to which nothing is released, since a share may be missing from it.
     pub fn check_proven(&self) -> Result<(), Error> {
         let archive = self.archive;
-        self.is_proven.then_some(()).ok_or_else(|| {
+        self.is_proven().then_some(()).ok_or_else(|| {
             Error::Refused(format!(
-                "nothing is mounted on {archive}, so nothing is released to it; mount the share, or \
+                "no share or disk is mounted on {archive}, so nothing is released to it; mount it, or \
                  if that folder is the archive, make an empty file {archive}/{ARCHIVE_MARK}"
             ))
         })
@@ -226,7 +249,20 @@ impl<'a> Archiver<'a> {
         cell: &str,
         release_before: Option<Timestamp>,
     ) -> Result<Archived, Failure> {
-        let archived = self.copy_and_release(cell, release_before).map_err(|failure| {
+        self.check_share(cell, &[])?;
+        let storage = self.archive.storage(cell);
+        let mut names = storage.list()?;
+        let archived = loop {
+            let archived = self.copy_and_release(cell, &names, release_before);
+            let Err(Failure::Other(_)) = archived else { break archived };
+            self.check_share(cell, &[])?;
+            // A prune may have deleted what this run was reading.
+            match storage.list() {
+                Ok(newer) if start_among(&newer) > start_among(&names) => names = newer,
+                _ => break archived,
+            }
+        };
+        let archived = archived.map_err(|failure| {
             let Failure::Other(Error::Damaged { damage, .. }) = &failure else { return failure };
             self.mend(cell, damage.segment()).ok().flatten().unwrap_or(failure)
         });
@@ -272,26 +308,37 @@ impl<'a> Archiver<'a> {
     fn copy_and_release(
         &self,
         cell: &str,
+        names: &[FileName],
         release_before: Option<Timestamp>,
     ) -> Result<Archived, Failure> {
         let (chain, storage) = (self.chain(cell)?, self.archive.storage(cell));
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
-        let mut present: BTreeSet<FileName> = storage.list()?.into_iter().collect();
-        let start = start_of(cell, &storage, &present, &signers)?;
-        let pruned_len = start.as_ref().map_or(0, |it| it.first);
+        let mut present = BTreeSet::from_iter(names.iter().copied());
+        // What a prune has yet to delete still counts, since that prune may be called off.
+        let (pruned_len, _) = start_among(names);
+        let (start, mut cold) = match start_of(cell, &storage, &present, &signers) {
+            // Only a deletion rests on its word.
+            Err(error) if error.is_cold() => {
+                let is_needed = release_before.is_some() && chain.range().start < pruned_len;
+                (None, is_needed.then_some(error))
+            }
+            start => (start?, None),
+        };
         present.retain(|name| name.first() >= Some(pruned_len));
         let has_left = self.has_left(cell);
         check_may_archive((&chain, &folder), has_left, &storage, &present)?;
         let last_archived = segments_in(&present).last().copied();
         let (mut copied, mut released) = (0, 0);
-        if release_before.is_some() && self.is_proven {
-            released = release_leftovers(&chain, &folder, &storage, &present)?;
+        if release_before.is_some() && self.is_proven() {
+            let release = |first| self.release(&chain, &folder, first);
+            released = release_leftovers(&chain, &folder, &storage, &present, release)?;
         }
-        let (mut kept, mut cold, mut archived_len) = (None, None, chain.range().start);
+        let (mut kept, mut archived_len) = (None, chain.range().start);
         if let Some(start) = &start {
-            (archived_len, kept) = self.release_pruned((&chain, &folder), start, release_before)?;
+            (archived_len, kept) =
+                self.release_pruned((&chain, &folder), (start, pruned_len), release_before)?;
             released += (archived_len - chain.range().start) / SEGMENT_RECORDS;
         }
         for first in chain.segments(pruned_len..archivable_len(&chain)?) {
@@ -309,6 +356,7 @@ impl<'a> Archiver<'a> {
             if signers.prove(&chain, end)?.first().is_none_or(|shorter| shorter.len < end) {
                 break;
             }
+            self.check_share(cell, &[])?;
             if !has_heads {
                 copy_heads(&chain, &*storage, first)?;
             }
@@ -339,8 +387,7 @@ impl<'a> Archiver<'a> {
             }
             if !stays {
                 check_same_heads(&chain, &storage, first)?;
-                chain.close_segments();
-                folder.release(end)?;
+                self.release(&chain, &folder, first)?;
                 (released, archived_len) = (released + 1, end);
             }
         }
@@ -350,6 +397,7 @@ impl<'a> Archiver<'a> {
         let recent =
             if adds_nothing { 0 } else { copy_part(rest, &signers, &storage, is_removed)? };
         recheck(&chain, &storage, &present)?;
+        self.check_share(cell, &[])?;
         cold.map_or(Ok(()), Err)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
             _ if has_left => Kept::Moved,
@@ -364,12 +412,12 @@ impl<'a> Archiver<'a> {
     fn release_pruned(
         &self,
         (chain, folder): (&Chain, &Folder),
-        start: &Start,
+        (start, pruned_len): (&Start, u64),
         release_before: Option<Timestamp>,
     ) -> Result<(u64, Option<Kept>), Error> {
         let (mut len, mut kept) = (chain.range().start, None);
-        let is_of_chain = len >= start.first || chain.hash_at(start.first)? == Some(start.prev);
-        while len < start.first && kept.is_none() {
+        let is_of_chain = len >= pruned_len || chain.hash_at(start.first)? == Some(start.prev);
+        while len < pruned_len && kept.is_none() {
             kept = self
                 .why_kept(chain, len, release_before)?
                 .or((!is_of_chain).then_some(Kept::Behind));
@@ -379,8 +427,8 @@ impl<'a> Archiver<'a> {
                 folder.release(len)?;
             }
         }
-        if release_before.is_some() && self.is_proven {
-            for first in (0..len.min(start.first)).step_by(SEGMENT_RECORDS as usize) {
+        if release_before.is_some() && self.is_proven() {
+            for first in (0..len.min(pruned_len)).step_by(SEGMENT_RECORDS as usize) {
                 folder.remove(FileName::Contents(first))?;
                 folder.remove(FileName::Values(first))?;
             }
@@ -398,7 +446,7 @@ impl<'a> Archiver<'a> {
         let latest = latest_time(chain, first)?;
         Ok(match release_before {
             None => Some(Kept::NotAsked),
-            Some(_) if !self.is_proven => Some(Kept::Unproven),
+            Some(_) if !self.is_proven() => Some(Kept::Unproven),
             Some(before) => latest.filter(|t| t.0 >= before.as_microsecond()).map(Kept::Recent),
         })
     }
@@ -689,6 +737,7 @@ fn release_leftovers(
     folder: &Folder,
     storage: &Arc<dyn Storage>,
     archived: &BTreeSet<FileName>,
+    release: impl Fn(u64) -> Result<(), Error>,
 ) -> Result<u64, Failure> {
     let mut end = chain.range().start;
     let mut leftovers: BTreeSet<FileName> = folder.list()?.into_iter().collect();
@@ -713,7 +762,7 @@ fn release_leftovers(
                 }
                 Err(error) => return Err(error.into()),
             }
-            folder.release(end)?;
+            release(first)?;
             if differs {
                 return Err(Failure::SetAside { place: folder.to_string(), first });
             }

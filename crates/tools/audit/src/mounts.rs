@@ -1,15 +1,62 @@
 //! Tells a share from the bare folder that it should be mounted on.
 
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use qgate_durable::if_present;
+use rustix::fs::{AtFlags, statat};
+
+/// An operator makes this file in a folder to say that it is the archive. A bare mount point lacks it.
+pub(crate) const ARCHIVE_MARK: &str = "qgate-archive";
 
 const MOUNTED: &str = "/proc/self/mounts";
 
-/// Whether something is mounted right on `path`, which has no symbolic links.
-pub(crate) fn is_mount_point(path: &Path) -> io::Result<bool> {
-    Ok(points_in(MOUNTED)?.iter().any(|point| point == path))
+/// An archive's folder, held open so that a plain `umount` fails and any other shows.
+pub(crate) struct Share {
+    path: PathBuf,
+    folder: File,
+    /// Whether it is known not to be a bare mount point.
+    pub(crate) is_proven: bool,
+}
+
+impl Share {
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        let share = Self { path: path.to_owned(), folder: File::open(path)?, is_proven: false };
+        let is_proven = share.has(Path::new(ARCHIVE_MARK))
+            || is_mount_point(&path.canonicalize()?)? && share.is_in_place();
+        Ok(Self { is_proven, ..share })
+    }
+
+    /// Whether its path still leads to it.
+    pub(crate) fn is_in_place(&self) -> bool {
+        let identity = |it: io::Result<fs::Metadata>| it.ok().map(|it| (it.dev(), it.ino()));
+        let held = identity(self.folder.metadata());
+        held.is_some() && held == identity(fs::metadata(&self.path))
+    }
+
+    /// Whether this very folder has a file, wherever its path may lead by now.
+    pub(crate) fn has(&self, file: &Path) -> bool {
+        statat(&self.folder, file, AtFlags::empty()).is_ok()
+    }
+}
+
+/// Whether a whole share or disk is mounted right on `path`, which has no symbolic links. A folder
+/// that is bound there, as a container's volume is, may itself be a bare mount point.
+fn is_mount_point(path: &Path) -> io::Result<bool> {
+    let table = fs::read("/proc/self/mountinfo")?;
+    // By proc_pid_mountinfo(5), the fourth field is the mount's root, and the fifth its point.
+    let is_whole = |line: &str| {
+        let mut fields = line.split(' ').skip(3);
+        let (root, point) = (fields.next()?, unescaped(fields.next()?));
+        (point == path).then_some(root == "/")
+    };
+    Ok(String::from_utf8_lossy(&table).lines().rev().find_map(is_whole) == Some(true))
+}
+
+fn unescaped(field: &str) -> PathBuf {
+    field.replace(r"\040", " ").into()
 }
 
 /// A folder at or above `path` that the machine means to mount something on, and hasn't.
@@ -28,7 +75,7 @@ fn points_in(table: &str) -> io::Result<Vec<PathBuf>> {
     let point = |line: &str| {
         let mut fields = line.split_ascii_whitespace();
         fields.next().filter(|source| !source.starts_with('#'))?;
-        Some(fields.next()?.replace(r"\040", " ").into())
+        fields.next().map(unescaped)
     };
     Ok(String::from_utf8_lossy(&bytes).lines().filter_map(point).collect())
 }

@@ -91,7 +91,8 @@ impl Prefix {
             let page = self.request("", || {
                 let response = success(self.client.get(url.clone()).send()?)?;
                 let xml = io::read_to_string(response.take(LISTING_BYTES_MAX))?;
-                ListObjectsV2::parse_response(&xml).map_err(|error| Failure::permanent(&error))
+                ListObjectsV2::parse_response(&in_amazons_namespace(&xml))
+                    .map_err(|error| Failure::permanent(&error))
             })?;
             keys.extend(page.contents.into_iter().map(|object| object.key));
             keys.extend(page.common_prefixes.into_iter().map(|folder| folder.prefix));
@@ -125,6 +126,18 @@ impl Prefix {
             }
         }
     }
+}
+
+/// Other stores give a listing another namespace, or none, and the parser takes only Amazon's.
+fn in_amazons_namespace(listing: &str) -> String {
+    const ROOT: &str = "<ListBucketResult";
+    let rewritten = listing.split_once(ROOT).and_then(|(prolog, rest)| {
+        let (attributes, contents) = rest.split_once('>')?;
+        let end = if attributes.ends_with('/') { "/>" } else { ">" };
+        let space = "http://s3.amazonaws.com/doc/2006-03-01/";
+        Some(format!(r#"{prolog}{ROOT} xmlns="{space}"{end}{contents}"#))
+    });
+    rewritten.unwrap_or_else(|| listing.to_owned())
 }
 
 impl fmt::Display for Prefix {
@@ -179,7 +192,11 @@ impl Storage for Prefix {
     fn remove(&self, name: FileName) -> Result<()> {
         let key = self.key(name);
         let url = self.bucket.delete_object(Some(&self.credentials), &key).sign(REQUEST_TIMEOUT);
-        self.request(name, || success(self.client.delete(url.clone()).send()?).map(drop))
+        self.request(name, || match self.client.delete(url.clone()).send()? {
+            // Amazon answers 204 for an object that is gone already, and some others 404.
+            response if response.status() == StatusCode::NOT_FOUND => Ok(()),
+            response => success(response).map(drop),
+        })
     }
 }
 

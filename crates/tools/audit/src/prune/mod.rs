@@ -3,18 +3,20 @@
 //! Each step can be repeated, and none deletes anything before the starting point and the values at
 //! that point are durable. `journal/pruning.md` has the reasons.
 
+mod age;
 mod start;
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::sync::Arc;
 
-use jiff::{SignedDuration, Timestamp};
-use qgate_chain::WallTime;
+use jiff::Timestamp;
+use qgate_chain::{Record, WallTime};
 use qgate_config::Plant;
 use qgate_history::{FileName, Flaw, Folder, Outline, SEGMENT_RECORDS, Snapshot, Storage};
 use serde::{Deserialize, Serialize};
 
+use self::age::{Steps, check_clocks, is_older};
 pub use self::start::{NewStart, Start};
 use crate::archive::latest_time;
 use crate::chain::Chain;
@@ -36,8 +38,41 @@ pub struct Pruner<'a> {
     signers: Signers,
     storage: Arc<dyn Storage>,
     chain: Chain,
-    /// Where an earlier run had it begin, or 0.
-    first: u64,
+    /// Where an earlier run had it begin.
+    start: Option<Start>,
+    keep_days: u16,
+}
+
+/// What a run would do. The dry run prints this, and the real one deletes no more.
+pub enum Plan {
+    /// No segment is old enough.
+    Nothing,
+    /// The archive is to begin later.
+    Begin(NewStart),
+    /// An earlier run was cut short, and has left files from before record `first`.
+    Finish {
+        /// Where that run had the archive begin.
+        first: u64,
+        /// The latest time in those files, unless they have no segment.
+        until: Option<WallTime>,
+    },
+    /// The same, but some of those records are too recent for this run.
+    Spare {
+        /// Where that run had the archive begin.
+        first: u64,
+    },
+}
+
+/// What the running nodes are asked, with an administrator's token.
+pub trait CellNodes {
+    /// The time on each of the cell's nodes that answers.
+    fn clocks(&self) -> Result<Vec<(String, WallTime)>, Error>;
+
+    /// Returns once the chain has committed the note on `start`.
+    fn note(&self, start: &NewStart) -> Result<(), Error>;
+
+    /// Their chains.
+    fn remote(&self) -> Result<Remote, Error>;
 }
 
 /// Asks a node for the outline with the values at a segment's start.
@@ -49,70 +84,126 @@ struct ValuesQuestion {
 
 impl<'a> Pruner<'a> {
     /// Refuses a folder whose present starting point is false.
-    pub fn open(plant: &'a Plant, archive: &Location, cell: &str) -> Result<Self, Error> {
+    pub fn open(
+        plant: &'a Plant,
+        archive: &Location,
+        cell: &str,
+        keep_days: u16,
+    ) -> Result<Self, Error> {
         let (keys, _) = StoredRevisions::of([archive]).keys_since(plant)?;
         let (signers, storage) = (Signers::of(plant, &keys, cell), archive.storage(cell));
         let chain = Chain::new(cell, archive.to_string(), Snapshot::of_archive(storage.clone())?);
         let chain = chain.trusting(Some(signers.clone()));
         let first = chain.snapshot().pruned().map_or(0, |it| it.0);
-        if let Some(Err(_)) = chain.start(&signers)? {
-            return Err(chain.damaged(Flaw::Corrupt("starting point").at(first)));
-        }
-        Ok(Self { plant, signers, storage, chain, first })
+        let start = chain.start(&signers)?.transpose();
+        let start = start.map_err(|_| chain.damaged(Flaw::Corrupt("starting point").at(first)))?;
+        Ok(Self { plant, signers, storage, chain, start, keep_days })
     }
 
-    /// Where it would begin, if it has segments that are all older than `keep_days`. The last full
-    /// one always stays, since a restore and the archiver go on from it.
-    pub fn plan(&self, keep_days: u16, reason: &str) -> Result<Option<NewStart>, Error> {
-        let before = Timestamp::now() - SignedDuration::from_hours(24 * i64::from(keep_days));
-        let (chain, before) = (&self.chain, WallTime(before.as_microsecond()));
-        let (mut first, mut until) = (self.first, None);
-        while first + 2 * SEGMENT_RECORDS <= chain.snapshot().blocks_end()
-            && let Some(latest) = latest_time(chain, first)?.filter(|it| *it < before)
-        {
-            (first, until) = (first + SEGMENT_RECORDS, until.max(Some(latest)));
+    /// What there is to delete by this machine's clock.
+    pub fn plan(&self, reason: &str) -> Result<Plan, Error> {
+        let (chain, noted) = (&self.chain, self.start.as_ref().map_or(0, |it| it.first));
+        let mut old = self.old_segments(&Steps::default())?;
+        if old.is_some() {
+            old = self.old_segments(&Steps::of(chain)?)?;
         }
-        let Some(until) = until else { return Ok(None) };
-        // Those times came from the segments' indexes, which nobody has signed.
-        for segment in [first - SEGMENT_RECORDS, first] {
-            chain.snapshot().check(segment, || ()).map_err(|error| chain.locate(error))?;
-        }
+        let (first, until) = match old {
+            Some((first, until)) if first > noted => (first, until),
+            Some((first, until)) if first == noted => {
+                return Ok(Plan::Finish { first, until: Some(until) });
+            }
+            _ => {
+                let left = self.files_before(noted)?;
+                return Ok(match left.iter().any(|name| matches!(name, FileName::Segment(_))) {
+                    true => Plan::Spare { first: noted },
+                    false if left.is_empty() => Plan::Nothing,
+                    false => Plan::Finish { first: noted, until: None },
+                });
+            }
+        };
         if self.signers.prove(chain, first + 1)?.first().is_none_or(|head| head.len <= first) {
             return Err(Error::Unsigned { cell: chain.cell().into(), place: chain.place().into() });
         }
         let (cell, prev) = (chain.cell().to_owned(), Hex(chain.run(first)?.prev().0));
-        Ok(Some(NewStart { cell, first, prev, until, keep_days, reason: reason.to_owned() }))
+        let (keep_days, reason) = (self.keep_days, reason.to_owned());
+        Ok(Plan::Begin(NewStart { cell, first, prev, until, keep_days, reason }))
     }
 
-    /// Gives the archive a new starting point. `note` returns once the chain has committed its note.
-    pub fn begin_at(
-        &mut self,
-        start: &NewStart,
-        remote: &mut Remote,
-        note: impl FnOnce() -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let cell = &*start.cell;
-        let standing = remote.standings(&[cell]).remove(cell).unwrap_or_default();
-        let nodes = standing.candidates.iter().map(|it| &*it.node);
-        self.keep_values(start.first, nodes.filter_map(|it| values_on(remote, it, start)))?;
-        note()?;
-        let index = find_note(remote, start, standing.owed)?;
-        let proof = proof::fetch(remote, self.plant, cell, index)?;
-        self.storage.add(FileName::Start(start.first), (proof.to_json() + "\n").as_bytes())?;
-        let stored = Start::read(&*self.storage, start.first, &self.signers)?;
-        if !stored.is_ok_and(|it| it.prev.0 == start.prev.0) {
-            return Err(self.chain.damaged(Flaw::Corrupt("starting point").at(start.first)));
+    /// Carries out a plan, and counts the segments that it has deleted.
+    pub fn follow(&self, plan: &Plan, nodes: &dyn CellNodes) -> Result<usize, Error> {
+        let first = match *plan {
+            Plan::Nothing | Plan::Spare { .. } => return Ok(0),
+            Plan::Begin(NewStart { first, .. }) | Plan::Finish { first, .. } => first,
+        };
+        // The plan's times came from the segments' indexes, which nobody has signed.
+        for segment in self.chain.segments(first - SEGMENT_RECORDS..first + 1) {
+            self.chain.snapshot().check(segment, || ()).map_err(|it| self.chain.locate(it))?;
         }
-        self.first = start.first;
-        Ok(())
-    }
-
-    /// Deletes all that lies before its starting point, oldest first, and counts the segments.
-    pub fn delete(&self) -> Result<usize, Error> {
-        let mut names = self.storage.list()?;
-        names.retain(|name| name.first().is_some_and(|first| first < self.first));
+        match (plan, &self.start) {
+            (Plan::Begin(start), _) => self.begin_at(start, nodes)?,
+            // The nodes have signed for that age already if the records had it at the note.
+            (&Plan::Finish { until: Some(until), .. }, Some(noted)) => {
+                if !is_older(until, self.keep_days, noted.time) {
+                    check_clocks(&nodes.clocks()?, until, self.keep_days)?;
+                }
+                self.keep_values(first, std::iter::empty())?;
+            }
+            _ => {}
+        }
+        let stored = Start::read(&*self.storage, first, &self.signers)?;
+        if stored.ok().map(|it| it.prev) != Some(self.chain.run(first)?.prev()) {
+            return Err(self.chain.damaged(Flaw::Corrupt("starting point").at(first)));
+        }
+        let names = self.files_before(first)?;
         in_order_of_deletion(&names).try_for_each(|name| self.storage.remove(name))?;
         Ok(names.iter().filter(|name| matches!(name, FileName::Segment(_))).count())
+    }
+
+    /// Where the segments end that are old enough, if any is, and their latest time. The last full
+    /// one always stays, since a restore and the archiver go on from it.
+    fn old_segments(&self, steps: &Steps) -> Result<Option<(u64, WallTime)>, Error> {
+        let (chain, now) = (&self.chain, WallTime(Timestamp::now().as_microsecond()));
+        let is_old = |time: &WallTime| is_older(*time, self.keep_days, now);
+        let (mut end, mut until, mut old) = (chain.range().start, WallTime(i64::MIN), None);
+        while end + 2 * SEGMENT_RECORDS <= chain.snapshot().blocks_end()
+            && let Some(latest) = latest_time(chain, end)?.filter(is_old)
+        {
+            (end, until) = (end + SEGMENT_RECORDS, until.max(latest));
+            // A segment that is surely old shows that all before it are.
+            if is_old(&steps.latest(latest, end)) {
+                old = Some((end, until));
+            }
+        }
+        Ok(old)
+    }
+
+    /// Gives the archive a new starting point.
+    fn begin_at(&self, start: &NewStart, nodes: &dyn CellNodes) -> Result<(), Error> {
+        check_clocks(&nodes.clocks()?, start.until, start.keep_days)?;
+        let (cell, remote) = (&*start.cell, &mut nodes.remote()?);
+        // The archive lags, and a clock may have been put right since.
+        let mut steps = Steps::of(&self.chain)?;
+        visit_events(remote, cell, self.chain.range().end, |index, it| steps.add(index, it))?;
+        if self.old_segments(&steps)?.is_none_or(|(end, _)| end < start.first) {
+            return Err(Error::Refused(format!(
+                "a node's clock has lately been set forward, so the records may be younger than {} \
+                 days; run this again once `qgate archive` has copied the note of that",
+                start.keep_days
+            )));
+        }
+        let standing = remote.standings(&[cell]).remove(cell).unwrap_or_default();
+        let holders = standing.candidates.iter().map(|it| &*it.node);
+        self.keep_values(start.first, holders.filter_map(|it| values_on(remote, it, start)))?;
+        nodes.note(start)?;
+        let index = find_note(remote, start, standing.owed)?;
+        let proof = proof::fetch(remote, self.plant, cell, index)?;
+        Ok(self.storage.add(FileName::Start(start.first), (proof.to_json() + "\n").as_bytes())?)
+    }
+
+    fn files_before(&self, first: u64) -> Result<Vec<FileName>, Error> {
+        let mut names = self.storage.list()?;
+        names.retain(|name| name.first().is_some_and(|its| its < first));
+        Ok(names)
     }
 
     /// Sees to it that the archive has the values at `first`, which nothing could work out later.
@@ -189,16 +280,28 @@ pub(crate) fn answer_values(
 
 /// The index of the note on `start`, which lies at `from` or later.
 fn find_note(remote: &mut Remote, start: &NewStart, from: u64) -> Result<u64, Error> {
-    let cells = [(start.cell.clone(), (from..u64::MAX).into())].into();
+    let mut found = None;
+    visit_events(remote, &start.cell, from, |index, record| {
+        let is_wanted = |it: &Start| (it.first, it.prev.0) == (start.first, start.prev.0);
+        found = found.or(Start::noted_in(index, record).filter(is_wanted).map(|_| index));
+    })?;
+    found.ok_or_else(|| Error::Refused("no node shows the note yet; run this again".into()))
+}
+
+/// Shows `visit` each of a cell's events from index `from` on.
+fn visit_events(
+    remote: &mut Remote,
+    cell: &str,
+    from: u64,
+    mut visit: impl FnMut(u64, &Record<'_>),
+) -> Result<(), Error> {
+    let cells = [(cell.to_owned(), (from..u64::MAX).into())].into();
     for item in remote.search(&Request { cells, kinds: Kinds::Events, ..Request::default() })? {
-        if let Item::Entry(entry) = item?
-            && let Some(noted) = Start::noted_in(entry.index, &entry.record())
-            && (noted.first, noted.prev.0) == (start.first, start.prev.0)
-        {
-            return Ok(entry.index);
+        if let Item::Entry(entry) = item? {
+            visit(entry.index, &entry.record());
         }
     }
-    Err(Error::Refused("no node shows the note yet; run this again".into()))
+    Ok(())
 }
 
 #[cfg(test)]

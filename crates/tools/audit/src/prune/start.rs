@@ -8,12 +8,11 @@ use qgate_config::revision::check_reason;
 use qgate_history::{FileName, Storage, segment_of};
 use serde::{Deserialize, Serialize};
 
+use super::age::is_older;
 use crate::error::Error;
 use crate::log::Utc;
 use crate::proof::{self, Failure};
 use crate::signers::{Hex, Signers};
-
-const DAY_US: i64 = 86_400_000_000;
 
 /// An order to note that a cell's archive will begin later.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,8 +54,7 @@ impl NewStart {
         if first == 0 || first != segment_of(first) {
             return Err(Error::Refused(format!("an archive can't be pruned to record {first}")));
         }
-        let is_old = until.0 < now.0 - i64::from(keep_days) * DAY_US;
-        is_old.then_some(()).ok_or_else(|| {
+        is_older(until, keep_days, now).then_some(()).ok_or_else(|| {
             Error::Refused(format!(
                 "by this node's clock, {} is less than {keep_days} days ago; check the clocks",
                 Utc(until)
