@@ -1,14 +1,18 @@
 //! The byte or two that some adapters add behind each RTU request.
 //!
 //! A serial line ends a frame by silence, which TCP doesn't carry. So they may also be the start of
-//! the next request, and only its checksum tells.
+//! the next request. A checksum can pass by chance at a false start, so the start is chosen by what
+//! the connection has shown, and given up only once no request can begin there.
 
+use qgate_modbus::function::EXCEPTION_BIT;
 use qgate_modbus::{Dialect, rtu};
 use qgate_types::{Instant, TIMEOUT_MIN};
 
 use super::PARTIAL_FRAME_TIME_MAX;
 
 pub(super) const PADDING_MAX: usize = 2;
+/// What adapters are known to add. It stands in for a habit that has yet to show.
+const USUAL: [&[u8]; 3] = [&[0], &[0, 0], b"\r\n"];
 
 /// The bytes that came right behind the last request, until they are known to be one or the other.
 #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -20,13 +24,20 @@ pub(super) struct Padding {
     expected_until: Instant,
     /// After this they are as likely to be the start of a request that comes in pieces.
     replied_at: Option<Instant>,
-    /// They all came after it.
-    are_late: bool,
+    /// How many came before it.
+    early: usize,
+    /// How many have been kept. Some may since have been handed back as a request's likely start.
+    doubtful: usize,
+    /// Whether `bytes` has all that has followed the last request.
+    follows_request: bool,
+    /// What stood between the last two requests.
+    habit: Option<Vec<u8>>,
 }
 
 impl Padding {
     pub(super) fn handle_request(&mut self, came_at: Instant) {
-        self.clear();
+        self.settle();
+        self.follows_request = true;
         // The station awaits its reply for that long, and so has no reason to begin another request.
         (self.expected_until, self.replied_at) = (came_at + TIMEOUT_MIN, None);
     }
@@ -42,10 +53,11 @@ impl Padding {
     }
 
     pub(super) fn keep(&mut self, now: Instant, came_at: Instant, bytes: &[u8]) {
-        if self.bytes.is_empty() {
-            self.are_late = self.replied_at.is_some_and(|it| came_at > it);
-        }
         self.bytes.extend_from_slice(bytes);
+        self.doubtful = self.doubtful.max(self.bytes.len());
+        if self.replied_at.is_none_or(|it| came_at <= it) {
+            self.early = self.bytes.len();
+        }
         self.until = now + PARTIAL_FRAME_TIME_MAX;
     }
 
@@ -57,46 +69,74 @@ impl Padding {
             until: moved(self.until),
             expected_until: moved(self.expected_until),
             replied_at: self.replied_at.map(moved),
-            are_late: self.are_late,
+            habit: self.habit.clone(),
+            ..*self
         }
     }
 
     pub(super) fn is_sound(&self) -> bool {
-        self.bytes.len() <= PADDING_MAX
+        self.bytes.len().max(self.early) <= self.doubtful && self.doubtful <= PADDING_MAX
     }
 
     pub(super) fn clear(&mut self) {
         self.bytes.clear();
+        (self.early, self.doubtful, self.follows_request) = (0, 0, false);
+    }
+
+    /// Notes that the kept bytes were padding.
+    fn settle(&mut self) {
+        if self.follows_request {
+            self.bytes.clone_into(self.habit.get_or_insert_default());
+        }
+        self.clear();
     }
 
     /// What to put before the bytes that are read now.
     pub(super) fn bytes(&mut self, now: Instant) -> &[u8] {
-        if self.until < now {
-            self.clear();
+        if self.until < now && !self.bytes.is_empty() {
+            self.settle();
         }
         &self.bytes
     }
 
     /// Takes a `stream` that begins with them, and leaves off those that aren't part of its request.
     pub(super) fn strip<'a>(&mut self, dialect: Dialect, stream: &'a [u8]) -> &'a [u8] {
-        if self.bytes.is_empty() {
+        if self.doubtful == 0 {
             return stream;
         }
-        let parse = |start| rtu::Frame::parse_first_request(dialect, &stream[start..]);
-        if self.are_late {
-            // At a false offset, a request could pass its checksum by chance. So they are left off
-            // only if they make none, and what has now come is just one.
-            let fresh = std::mem::take(&mut self.bytes).len();
-            let is_just_one =
-                matches!(parse(fresh), Ok(Some(it)) if fresh + it.wire_len() == stream.len());
-            let is_padding = is_just_one && !matches!(parse(0), Ok(Some(_)));
-            return if is_padding { &stream[fresh..] } else { stream };
+        // The station has gone on without a reply.
+        if self.replied_at.is_none() {
+            self.early = 0;
         }
-        let starts = (0..=self.bytes.len()).rev();
-        let whole = starts.clone().find(|&it| matches!(parse(it), Ok(Some(_))));
-        let start = whole.or_else(|| starts.clone().find(|&it| parse(it).is_ok())).unwrap_or(0);
-        self.bytes.truncate(if whole.is_some() { 0 } else { start });
-        &stream[start..]
+        let last = self.doubtful.min(stream.len());
+        let likely = self.likely_len(&stream[..last]);
+        let parse = |start| rtu::Frame::parse_first_request(dialect, &stream[start..]);
+        // With no more than its checksum to speak for it, a request must also be all that has come.
+        let is_whole = |&start: &usize| {
+            let Ok(Some(frame)) = parse(start) else { return false };
+            start == likely || self.is_all(&stream[..start], &stream[start + frame.wire_len()..])
+        };
+        let may_begin = |&start: &usize| {
+            let function = stream.get(start + 1);
+            parse(start).is_ok() && function.is_none_or(|it| (1..EXCEPTION_BIT).contains(it))
+        };
+        let mut starts = (likely..=last).chain((0..likely).rev());
+        let start = (likely..=last).find(is_whole).or_else(|| starts.find(may_begin));
+        let (padding, request) = stream.split_at(start.unwrap_or(likely));
+        padding.clone_into(&mut self.bytes);
+        request
+    }
+
+    /// How many of the `kept` bytes there is reason to take for padding.
+    fn likely_len(&self, kept: &[u8]) -> usize {
+        let len_if_kept = |habit: &[u8]| if kept.starts_with(habit) { habit.len() } else { 0 };
+        let usual = || USUAL.into_iter().map(len_if_kept).fold(0, usize::max);
+        self.habit.as_deref().map_or_else(usual, len_if_kept).max(self.early.min(kept.len()))
+    }
+
+    /// Whether what is `behind` a request is at most the same `padding` again, come as early as that did.
+    fn is_all(&self, padding: &[u8], behind: &[u8]) -> bool {
+        behind.is_empty() || self.replied_at.is_none() && padding.starts_with(behind)
     }
 }
 
@@ -134,12 +174,56 @@ mod tests {
         }
     }
 
-    /// This is a known issue, and what is left of bug 415.
     #[test]
-    #[should_panic(expected = "the stray byte began the request")]
     fn nor_do_they_if_that_comes_in_pieces() {
-        let half = &request(1, &[6, 0, 117, 0, 1])[..4];
-        assert_eq!(after_a_reply(&[0], half), half, "the stray byte began the request");
+        let next = request(1, &[6, 0, 117, 0, 1]);
+        for strays in [&[0][..], &[0xff], b"\r\n"] {
+            assert_eq!(first_taken(&mut Padding::default(), Some(5), strays, &next, 4), next);
+        }
+    }
+
+    /// The next request, if `kept` comes 10 ms after the last, and `rest` in pieces of `size`.
+    fn first_taken(
+        padding: &mut Padding,
+        reply_ms: Option<u64>,
+        kept: &[u8],
+        rest: &[u8],
+        size: usize,
+    ) -> Vec<u8> {
+        let at = |ms| Instant::default() + Duration::from_millis(ms);
+        padding.handle_request(at(0));
+        reply_ms.inspect(|&ms| padding.handle_reply(at(ms)));
+        padding.keep(at(30), at(10), kept);
+        let mut partial = Vec::new();
+        for piece in rest.chunks(size) {
+            let stream = [padding.bytes(at(50)), &partial, piece].concat();
+            partial = padding.strip(Dialect::Standard, &stream).to_vec();
+            if let Some(frame) = rtu::Frame::parse_request(&partial).unwrap() {
+                return partial[..frame.wire_len()].to_vec();
+            }
+        }
+        Vec::new()
+    }
+
+    #[test]
+    fn a_stray_zero_makes_no_broadcast_of_the_start_of_the_next_request() {
+        let next = request(6, &[&[16, 6, 0x80, 0, 13, 26][..], &[7; 26]].concat());
+        assert!(matches!(rtu::Frame::parse_request(&[&[0], &next[..7]].concat()), Ok(Some(_))));
+        for reply_ms in [Some(20), Some(5), None] {
+            for size in 1..=next.len() {
+                let taken = first_taken(&mut Padding::default(), reply_ms, &[0], &next, size);
+                assert_eq!(taken, next, "{reply_ms:?}, {size}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_station_that_adds_nothing_may_send_any_broadcast_byte_by_byte() {
+        for (high, reply_ms) in (0..=255).flat_map(|it| [(it, Some(5)), (it, None)]) {
+            let (mut padding, next) = (Padding::default(), request(0, &[6, high, 3, 0, 1]));
+            padding.handle_request(Instant::default());
+            assert_eq!(first_taken(&mut padding, reply_ms, &next[..2], &next[2..], 1), next);
+        }
     }
 
     #[test]
@@ -163,8 +247,8 @@ mod tests {
 
     #[test]
     fn a_request_that_begins_just_then_keeps_its_start_even_if_its_rest_looks_like_another() {
-        let inner = request(1, &[6, 0, 2, 4, 9]);
-        let outer = request(65, &inner);
+        let inner = request(65, &[6, 0, 2, 4, 9]);
+        let outer = request(1, &inner);
         for split in 1..=PADDING_MAX {
             for end in (split + 1..=outer.len()).filter(|&it| (split, it) != (1, 1 + inner.len())) {
                 assert_eq!(after_a_reply(&outer[..split], &outer[split..end]), outer[..end]);
