@@ -1,11 +1,14 @@
 //! Requests that a controller has acknowledged with exception 5, and may yet answer in full.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use qgate_modbus::Exception;
 
 /// Far more than a cell has slow commands under way. Many get no sequel, so the oldest make room.
-const REQUESTS_MAX: usize = 64;
+pub(crate) const REQUESTS_MAX: usize = 64;
+/// How long anything waits for the answer that follows exception 5, which many devices never give.
+pub(crate) const SEQUEL_WAIT: Duration = Duration::from_secs(30);
 
 /// What one stage of the way back keeps of each such request.
 pub struct Acknowledged<T>(VecDeque<T>);

@@ -142,6 +142,11 @@ pub(crate) fn starts_frame(input: &[u8]) -> bool {
     input.iter().skip(2).take(3).all(|&byte| byte == 0) && input.get(5) != Some(&0)
 }
 
+/// Whether `input` begins with this transaction id, or with its first byte and no more.
+pub(crate) fn may_bear_id(input: &[u8], transaction: u16) -> bool {
+    transaction.to_be_bytes().iter().zip(input).all(|(own, other)| own == other)
+}
+
 /// Whether `input` begins like a reply to `request`, whatever length it states.
 pub(crate) fn starts_reply_to(request: &[u8], input: &[u8]) -> bool {
     input.iter().skip(2).take(2).all(|&byte| byte == 0)

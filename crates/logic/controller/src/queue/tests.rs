@@ -1,7 +1,8 @@
 use qgate_chain::Origin;
 
-use super::writers::{GRACE, SEQUEL_WAIT};
+use super::writers::GRACE;
 use super::*;
+use crate::acknowledged::SEQUEL_WAIT;
 use crate::dispatch::{Asker, Demand, Poll, RequestId};
 
 const MS: Duration = Duration::from_millis(1);

@@ -10,15 +10,13 @@ use qgate_consensus::Instant;
 use smallvec::SmallVec;
 
 use super::Queue;
-use crate::acknowledged::Acknowledged;
+use crate::acknowledged::{Acknowledged, SEQUEL_WAIT};
 use crate::dispatch::{Demand, RequestId};
 use crate::station_key::StationKey;
 
 /// How much later than on a direct connection a device may learn of that. Stations that write more
 /// often cost no second connection and no handshake.
 pub(super) const GRACE: Duration = Duration::from_millis(250);
-/// How long a hang-up waits for the answer that follows exception 5, which many devices never give.
-pub(super) const SEQUEL_WAIT: Duration = Duration::from_secs(30);
 const WRITERS_MAX: usize = 8;
 
 #[derive(Default)]

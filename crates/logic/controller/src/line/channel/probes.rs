@@ -152,7 +152,7 @@ pub(super) fn can_probe_debts(step: &Step<'_>) -> bool {
 }
 
 /// The probe that would bring a unit without ids back into step, if one is due.
-fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
+pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     if !can_probe_debts(step) {
         return None;
     }

@@ -4,7 +4,7 @@ use qgate_chain::DropReason;
 use qgate_types::Instant;
 
 use super::Channel;
-use super::probes::{Way, can_probe_debts, may_probe, obey, probe};
+use super::probes::{Way, can_probe_debts, may_probe, obey, probe, probe_for_debts};
 use crate::line::codec::Codec;
 use crate::line::connection::DeviceConnection;
 use crate::line::device::Device;
@@ -27,7 +27,8 @@ impl Channel {
             let is_broadcast = step.device.is_broadcast(job.unit());
             let (units, now) = (&step.device.units, step.now);
             let backs_off = units.backs_off(job.unit(), job.is_write(), now)
-                || units.ignores(job.unit(), job.pdu(), now);
+                || units.ignores(job.unit(), job.pdu(), now)
+                || step.device.deferred.shadows(now, &job, step.device.codec() == Codec::Rtu);
             if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
                 continue;
@@ -59,8 +60,8 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) -> Option<Job> {
-        if let Some(read) = connection.take_repeat() {
-            return Some(read);
+        if connection.has_repeat() {
+            return probe_for_debts(step).or_else(|| connection.take_repeat());
         }
         loop {
             let (accepts, wants_read) = match self.is_clear(step.device) {

@@ -70,13 +70,18 @@ impl DeviceConnection {
         self.inquiry.as_ref()?.gap.filter(|gap| gap.start == self.stream.received())
     }
 
-    /// A read whose answer was given up. It goes before any other request.
+    pub(crate) fn has_repeat(&self) -> bool {
+        !self.repeats.is_empty()
+    }
+
+    /// A read whose answer was given up. It goes before any other station's request.
     pub(crate) fn take_repeat(&mut self) -> Option<Job> {
         self.repeats.fresh = 0;
         self.repeats.reads.pop_front()
     }
 
     pub(super) fn drop_repeats(&mut self, step: &mut Step<'_>) {
+        self.repeats.fresh = 0;
         self.repeats.reads.drain(..).for_each(|read| read.finish(step, WriteResult::Unknown));
     }
 
@@ -126,10 +131,11 @@ impl DeviceConnection {
         let Some((_, sent)) = self.inquiry.as_ref().map(|it| it.furthest) else { return };
         let first = self.flights.iter().take_while(|it| !it.trail.is_open()).count();
         let is_plain = self.flights.iter().all(|it| device.link.answers_plainly(it.job.is_write()));
-        // The missing bytes may be an earlier request's answer. Without ids, this one's would then
-        // go to the next.
-        let may_owe = self.silences > 0 || self.sequels.awaits_any();
-        if may_owe || self.codec != Codec::Ids && (!is_plain || device.debts.awaits_any()) {
+        // The missing bytes may be an earlier request's answer.
+        let may_owe = self.silences > 0
+            || self.sequels.awaits_any()
+            || device.deferred.owed(now).next().is_some();
+        if may_owe || self.codec != Codec::Ids && !is_plain {
             return;
         }
         let counted = self.flights.iter().filter_map(|it| it.trail.answered_by).max();
@@ -206,6 +212,20 @@ impl DeviceConnection {
     fn give_up(&mut self, step: &mut Step<'_>, end: u64) -> Result<(), Trouble> {
         let repeated = self.repeats.fresh;
         while let Some(flight) = self.flights.pop_front_if(|it| it.trail.answered_by == Some(end)) {
+            // The missing bytes may have been noise of just that length.
+            if self.codec != Codec::Ids {
+                let (job, can_repeat) = (&flight.job, self.can_repeat(step.device));
+                step.device.debts.enter(job.unit(), job.pdu());
+                if can_repeat {
+                    step.device.debts.probe_next(job.unit());
+                } else {
+                    self.drop_repeats(step);
+                }
+                if can_repeat && job.is_probe() {
+                    self.repeats.rounds += 1;
+                    continue;
+                }
+            }
             if !flight.job.is_write() && self.can_repeat(step.device) {
                 self.repeats.push(flight.job);
                 self.flights.iter_mut().for_each(|later| later.trail.goes_again = true);

@@ -258,12 +258,14 @@ impl DeviceConnection {
     }
 
     fn stage(&mut self, job: Job, (chosen_at, sent_at): (Instant, Instant), device: &mut Device) {
-        let transaction = self.codec.next_transaction(device.last_transaction);
+        let mut transaction = self.codec.next_transaction(device.last_transaction);
+        while self.sequels.may_begin(&transaction.to_be_bytes()) {
+            transaction = self.codec.next_transaction(transaction);
+        }
         device.last_transaction = transaction;
         let start = self.stream.written + self.output.len() as u64;
         let frame = Frame { transaction, unit: job.unit(), pdu: job.pdu() };
         self.codec.encode(frame, &mut self.output);
-        self.sequels.note_request(self.codec, frame);
         let bytes = start..self.stream.written + self.output.len() as u64;
 
         let circumstance = if self.flights.iter().any(|it| it.trail.is_open()) {
@@ -317,6 +319,7 @@ impl DeviceConnection {
         }
         if self.codec != Codec::Ids {
             device.adapter.note_request(sent_at);
+            device.deferred.note_request(sent_at, &flight.job, self.codec == Codec::Rtu);
             if !flight.is_broadcast && !awaits_only_echo {
                 device.debts.meet(flight.job.unit());
             }

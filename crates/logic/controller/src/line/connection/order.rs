@@ -3,6 +3,8 @@
 use qgate_modbus::{Exception, Frame};
 
 use super::DeviceConnection;
+use super::sequels::{Claim, Sequels};
+use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::Codec;
 use crate::line::device::{Fit, Lead, PROMPT_PART, Withheld};
 use crate::line::flight::{Flight, Job};
@@ -32,6 +34,18 @@ impl DeviceConnection {
             || fit == Fit::Odd && may_be_copy
         {
             return false;
+        }
+        let claim = Sequels::claim(step, &flight.job, fit, reply);
+        let device = &mut *step.device;
+        match claim {
+            Claim::InFlight => {}
+            Claim::Sequel => return false,
+            Claim::Either => {
+                let flight = self.flights.take(place);
+                device.debts.enter(asked, flight.job.pdu());
+                self.withhold(step, flight, asked, reply);
+                return true;
+            }
         }
         device.debts.meet(reply.unit);
         let fits = |unit, pdu: &[u8]| device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
@@ -106,6 +120,9 @@ impl DeviceConnection {
             rtu_unit: (self.codec == Codec::Rtu).then_some(reply.unit),
         };
         device.debts.await_silence(withheld, now, timeout);
+        if is_acknowledgement(reply.pdu) {
+            device.deferred.enter(now, &flight, None);
+        }
         if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
         }

@@ -86,7 +86,8 @@ impl DeviceConnection {
             // With nothing owed, padding or noise can't be the start of anything.
             let is_owed = !self.flights.is_empty()
                 || !self.abandoned.is_empty()
-                || self.sequels.may_begin(rest);
+                || self.sequels.may_begin(rest)
+                || step.device.deferred.may_begin(rest);
             let length = match self.parse(rest, &step.device.adapter) {
                 Ok(Parsed::Reply { frame, length, padding }) => {
                     // A frame that was cut short ends with the start of the next, and garbage follows.
@@ -226,7 +227,7 @@ impl DeviceConnection {
     pub(super) fn note_answer(&mut self, step: &mut Step<'_>, flight: &Flight, pdu: &[u8]) {
         let (now, job, had_noise) = (step.now, &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
-        self.sequels.note_answer(flight, pdu);
+        self.sequels.note_answer(step, flight, pdu);
         if job.is_probe() && Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE) {
             step.device.probe.note_acknowledgement();
         }

@@ -2,28 +2,30 @@
 //!
 //! The exception ends its request and frees the line, since many devices say no more. If the real
 //! answer comes after all, it goes to the same station.
+//! Without ids it may come on any connection, so [`deferred`] keeps those requests.
 
-use qgate_modbus::Frame;
-use qgate_types::Pdu;
+use qgate_modbus::{Exception, Frame, rtu};
 
-use crate::line::codec::Codec;
-use crate::line::device::{Fit, Strays};
+use crate::acknowledged::is_acknowledgement;
+use crate::line::codec::{Codec, may_bear_id};
+use crate::line::device::{Device, Fit, Shapes, Strays, deferred};
 use crate::line::flight::{Flight, Job};
 use crate::line::step::Step;
 use crate::{Acknowledged, RequestId};
 
-/// The requests on one connection that may yet get a sequel.
+/// The requests on one connection that may yet get a sequel, each with its transaction id.
 #[derive(Default)]
 pub(super) struct Sequels {
-    requests: Acknowledged<Request>,
+    requests: Acknowledged<(u16, RequestId)>,
     strays: Strays,
 }
 
-struct Request {
-    id: RequestId,
-    transaction: u16,
-    unit: u8,
-    pdu: Pdu,
+/// Whose a reply without an id is, if it may be a sequel.
+#[derive(PartialEq)]
+pub(super) enum Claim {
+    InFlight,
+    Sequel,
+    Either,
 }
 
 impl Sequels {
@@ -31,57 +33,81 @@ impl Sequels {
         self.requests.iter().next().is_some()
     }
 
-    /// Whether a sequel in Modbus TCP may begin with these bytes.
+    /// Whether a sequel with an id may begin with these bytes.
     pub(super) fn may_begin(&self, bytes: &[u8]) -> bool {
-        let has_id = |id: [u8; 2]| id.iter().zip(bytes).all(|(own, other)| own == other);
-        self.requests.iter().any(|it| has_id(it.transaction.to_be_bytes()))
+        self.requests.iter().any(|it| may_bear_id(bytes, it.0))
     }
 
-    /// Forgets the requests whose sequels could be mistaken for the reply to `request`.
-    pub(super) fn note_request(&mut self, codec: Codec, request: Frame<'_>) {
-        self.requests.forget(|it| match codec {
-            Codec::Ids => it.transaction == request.transaction,
-            Codec::Order(_) => it.pdu[0] == request.pdu[0],
-            Codec::Rtu => (it.unit, it.pdu[0]) == (request.unit, request.pdu[0]),
-        });
+    pub(super) fn note_answer(&mut self, step: &mut Step<'_>, flight: &Flight, answer: &[u8]) {
+        if step.device.codec() == Codec::Ids {
+            flight.job.id().inspect(|&id| self.requests.note(answer, || (flight.transaction, id)));
+        } else if is_acknowledgement(answer) {
+            step.device.deferred.enter(step.now, flight, flight.job.id());
+        } else if Exception::of_reply(answer).is_none() {
+            step.device.deferred.note_answer(&flight.job);
+        }
     }
 
-    pub(super) fn note_answer(&mut self, flight: &Flight, answer: &[u8]) {
-        let id = match &flight.job {
-            Job::Write(permit, _) => Some(RequestId::Write(permit.write)),
-            Job::Poll(poll) => Some(RequestId::Poll(poll.turn)),
-            Job::Probe(..) => None,
-        };
-        if let (Some(id), Frame { transaction, unit, pdu }) = (id, flight.request()) {
-            self.requests.note(answer, || Request { id, transaction, unit, pdu: pdu.into() });
+    /// Weighs a reply that has this `fit` to `job`, which is in flight.
+    pub(super) fn claim(step: &mut Step<'_>, job: &Job, fit: Fit, reply: Frame<'_>) -> Claim {
+        let Device { deferred, shapes, settings, .. } = &mut *step.device;
+        let as_sequel = |it: &deferred::Request| fit_of(settings, shapes, it, reply);
+        // No slow command ends in either of these.
+        let is_interim = matches!(
+            Exception::of_reply(reply.pdu),
+            Some(Exception::ACKNOWLEDGE | Exception::BUSY)
+        );
+        match deferred.rivals(step.now, job).map(as_sequel).max() {
+            Some(rival) if is_interim || rival <= Fit::Odd || rival < fit => Claim::InFlight,
+            Some(rival) if rival > fit => Claim::Sequel,
+            Some(_) => {
+                deferred.note_withheld(as_sequel);
+                Claim::Either
+            }
+            None => Claim::InFlight,
         }
     }
 
     /// Passes on a reply that no request in flight has taken if it's a sequel, and says whether it is.
     pub(super) fn take(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
-        let (device, mut is_taken) = (&*step.device, false);
-        let fits = |it: &Request| {
-            device.shapes.fit(device.settings.dialect(), it.unit, &it.pdu, reply.pdu) > Fit::Odd
-        };
-        let is_for = |it: &Request| match device.codec() {
-            Codec::Ids => it.transaction == reply.transaction,
-            Codec::Order(_) => fits(it),
-            Codec::Rtu => it.unit == reply.unit && fits(it),
-        };
-        self.requests.follow(reply.pdu, is_for, |it| {
-            step.queue.handle_sequel(it.id, reply.pdu);
-            is_taken = true;
-        });
-        is_taken
+        let mut owner = None;
+        self.requests.follow(reply.pdu, |it| it.0 == reply.transaction, |it| owner = Some(it.1));
+        let Device { deferred, debts, shapes, settings, .. } = &mut *step.device;
+        if !deferred.is_empty() && Exception::of_reply(reply.pdu) != Some(Exception::BUSY) {
+            let may_be_copy = shapes.is_repeat(reply);
+            let fits =
+                |(unit, pdu)| shapes.fit(settings.dialect(), unit, pdu, reply.pdu) > Fit::Odd;
+            let may_be_late = debts.requests(reply.unit).any(fits);
+            let fit = |it: &deferred::Request| match fit_of(settings, shapes, it, reply) {
+                Fit::Loose if may_be_copy => Fit::None,
+                fit => fit,
+            };
+            owner = deferred.take(step.now, fit, !is_acknowledgement(reply.pdu), may_be_late);
+        }
+        owner.inspect(|&id| step.queue.handle_sequel(id, reply.pdu)).is_some()
     }
 
     /// The same for RTU bytes that are not the reply to the request in flight.
     pub(super) fn take_noise(&mut self, step: &mut Step<'_>, bytes: &[u8]) {
-        if self.awaits_any() && step.device.codec() == Codec::Rtu {
+        if !step.device.deferred.is_empty() && step.device.codec() == Codec::Rtu {
             self.strays.push(bytes);
             while let Some((unit, pdu)) = self.strays.pop(true, |_| true) {
                 self.take(step, Frame { transaction: 0, unit, pdu: &pdu });
             }
         }
+    }
+}
+
+/// How well `reply` would do as the sequel of `request`.
+fn fit_of(
+    settings: &qgate_config::Controller,
+    shapes: &Shapes,
+    request: &deferred::Request,
+    reply: Frame<'_>,
+) -> Fit {
+    let is_signed = Codec::of(settings) == Codec::Rtu && request.unit <= *rtu::UNITS.end();
+    match is_signed && request.unit != reply.unit {
+        true => Fit::None,
+        false => shapes.fit(settings.dialect(), request.unit, &request.pdu, reply.pdu),
     }
 }

@@ -337,6 +337,10 @@ impl Debts {
         self.probe_due.take_if(|due| *due == unit);
     }
 
+    pub(crate) fn probe_next(&mut self, unit: u8) {
+        self.probe_due = Some(unit);
+    }
+
     /// Has another probe follow at once, if that is likely to help. Says whether it will.
     pub(crate) fn hurry(&mut self, unit: u8) -> bool {
         let is_worth =

@@ -2,6 +2,7 @@
 
 mod adapter;
 mod debts;
+pub(crate) mod deferred;
 mod link;
 mod probe;
 mod reuse;
@@ -18,6 +19,7 @@ use qgate_types::Instant;
 
 pub(crate) use self::adapter::Adapter;
 pub(crate) use self::debts::{Debts, PROMPT_PART, Withheld};
+use self::deferred::Deferred;
 use self::link::Link;
 pub use self::link::Losses;
 use self::probe::probe_unlike;
@@ -68,8 +70,9 @@ pub(crate) struct Device {
     pub(crate) has_unread_broadcast: bool,
     /// The unit that was told to only listen and has not answered since, and when that was.
     pub(crate) listener: Option<(u8, Instant)>,
-    /// These four matter only without ids.
+    /// These five matter only without ids.
     pub(crate) debts: Debts,
+    pub(crate) deferred: Deferred,
     pub(crate) shapes: Shapes,
     pub(crate) adapter: Adapter,
     pub(crate) strays: Strays,

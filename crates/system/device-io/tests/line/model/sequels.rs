@@ -8,7 +8,7 @@ use super::clock::{now, sleep};
 use super::device::Device;
 use super::{Rig, TIMEOUT};
 use crate::requests::answer_to;
-use crate::rig::{AMPLE, Fate, MS};
+use crate::rig::{AMPLE, Dispatch, Fate, MS, Order};
 
 const ACKNOWLEDGE: [u8; 2] = [0x86, 5];
 const LINES: [(Protocol, MatchReplies); 3] = [
@@ -89,4 +89,97 @@ fn a_command_that_gets_no_sequel_is_not_given_a_copy_of_a_later_one_s_answer() {
         rig.run_for(TIMEOUT);
         assert_eq!(rig.queue.sequels, [], "{line:?}");
     }
+}
+
+/// It acknowledges any request for address 9, answers it a while later, and rejects the value 99.
+/// If it `is_deaf` meanwhile, it misses the next request.
+fn slow_at_address_9(protocol: Protocol, is_deaf: bool) -> Device {
+    Device::speaking(protocol, async move |peer, request| match request.pdu[..] {
+        [function, .., 99] => peer.answer_with(&request, &[function | 0x80, 3]),
+        [function, 0, 9, ..] => {
+            peer.answer_with(&request, &[function | 0x80, 5]);
+            if is_deaf {
+                peer.request().await;
+            }
+            sleep(TIMEOUT / 4).await;
+            peer.answer(&request);
+            sleep(10 * MS).await;
+        }
+        _ => peer.answer(&request),
+    })
+}
+
+#[test]
+fn a_slow_command_s_confirmation_never_confirms_the_next_write() {
+    let writes: [&[u8]; 2] = [&[6, 0, 9, 0], &[16, 0, 9, 0, 1, 2, 0]];
+    for (line, start) in LINES.into_iter().flat_map(|line| writes.map(|it| (line, it))) {
+        for is_deaf in [false, true] {
+            let device = slow_at_address_9(line.0, is_deaf);
+            let mut rig = rig_on(&device, line);
+            let [slow, rejected] = [1, 99].map(|value| [start, &[value]].concat());
+            let [later, refusal] =
+                [5, 3].map(|code| Fate::AnsweredWith(vec![start[0] | 0x80, code]));
+            assert_eq!(rig.write_pdu(&slow), later);
+            let fate = rig.write_pdu(&rejected);
+            assert!(fate == refusal || fate == Fate::Delivered, "{line:?}: {fate:?}");
+            assert_eq!(rig.read(1), Fate::Answered);
+            assert!(rig.queue.sequels.iter().all(|it| it.1 == answer_to(&slow)), "{line:?}");
+        }
+    }
+}
+
+fn poll_of_address_9(rig: &mut Rig) -> Fate {
+    let poll = Order { unit: 1, pdu: vec![3, 0, 9, 0, 1] };
+    rig.queue.forget();
+    rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+    rig.fate(&poll)
+}
+
+#[test]
+fn a_slow_read_s_values_go_to_no_other_read() {
+    for line in LINES {
+        let device = slow_at_address_9(line.0, false);
+        let mut rig = rig_on(&device, line);
+        assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
+        assert!(matches!(rig.read(1), Fate::Answered | Fate::Silence), "{line:?}");
+        rig.run_for(TIMEOUT / 2);
+        assert_eq!((rig.read(1), rig.queue.sequels.len()), (Fate::Answered, 1), "{line:?}");
+    }
+}
+
+#[test]
+fn a_value_that_is_ready_for_the_next_read_does_not_shut_other_reads_out_for_good() {
+    for line in LINES {
+        let is_ready = std::cell::Cell::new(false);
+        let device = Device::speaking(line.0, async move |peer, request| {
+            match request.pdu[1..3] == [0, 9] && !is_ready.replace(!is_ready.get()) {
+                true => peer.answer_with(&request, &[0x83, 5]),
+                false => peer.answer(&request),
+            }
+        });
+        let mut rig = rig_on(&device, line);
+        for second in 0..40 {
+            assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
+            assert!(rig.read(1) == Fate::Answered || second <= 30, "{line:?}");
+            assert_eq!(poll_of_address_9(&mut rig), Fate::Answered);
+            rig.run_for(1000 * MS);
+        }
+    }
+}
+
+#[test]
+fn a_sequel_outlasts_a_whole_round_of_the_line_s_ids() {
+    let device = Device::on_request(async |peer, request| {
+        peer.answer_with(&request, &ACKNOWLEDGE);
+        for _ in 0..=u16::MAX {
+            let poll = peer.request().await.unwrap();
+            peer.answer(&poll);
+        }
+        peer.answer(&request);
+    });
+    let mut rig = rig_on(&device, LINES[0]);
+    let write = rig.queue_write(1, AMPLE);
+    assert!((0..=u16::MAX).all(|_| poll_of_address_9(&mut rig) == Fate::Answered));
+    rig.run_for(TIMEOUT);
+    assert_eq!(rig.queue.sequels, [(write.id(), write.pdu)]);
 }

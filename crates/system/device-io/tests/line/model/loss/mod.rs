@@ -14,7 +14,7 @@ use self::link::{Kind, Link};
 use self::tcp::{LINUX, LWIP, NAGLE, Stack};
 use super::clock::{now, sleep};
 use super::device::{Device, Peer};
-use crate::rig::{FIXED_ID_UNIT, Fate, MS, Order};
+use crate::rig::{Dispatch, FIXED_ID_UNIT, Fate, MS, Order};
 
 type Rig = crate::rig::Rig<Link>;
 
@@ -275,4 +275,21 @@ fn a_lost_answer_that_follows_exception_5_is_not_taken_for_the_next_request_s() 
     rig.lose(&[Kind::Answer]);
     let poll = rig.queue_poll(1, 1);
     assert_eq!((rig.fate(&poll), device.log.receipts(&poll).len()), (Fate::Answered, 1));
+}
+
+#[test]
+fn without_ids_lost_noise_as_long_as_an_answer_shifts_no_answer() {
+    let device = Device::on_request(async |peer, request| {
+        if request.pdu == [3, 0, 9, 0, 1] && std::mem::replace(&mut peer.number, 1) == 0 {
+            peer.send(b"HEARTBEAT");
+        }
+        sleep(20 * MS).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::warm(&device, NAGLE, |it| it.match_replies = MatchReplies::Order);
+    rig.lose(&[Kind::Answer]);
+    let first = Order { unit: 1, pdu: vec![3, 0, 9, 0, 1] };
+    rig.queue.waiting.push_back(Dispatch::Poll(first.clone()));
+    assert_eq!([rig.fate(&first), rig.read(1), rig.read(1)], [(); 3].map(|()| Fate::Answered));
+    assert_eq!(rig.report().losses.answers, 1);
 }
