@@ -1,6 +1,6 @@
 use qgate_chain::Origin;
 
-use super::writers::GRACE;
+use super::writers::{CALLS_MAX, GRACE};
 use super::*;
 use crate::acknowledged::SEQUEL_WAIT;
 use crate::dispatch::{Asker, Demand, Poll, RequestId};
@@ -352,13 +352,25 @@ fn a_hang_up_waits_while_a_station_may_get_the_answer_that_follows_exception_5()
 }
 
 #[test]
-fn a_reminder_of_a_station_s_leaving_counts_unless_it_has_been_heard_since() {
-    let hang_ups = [GRACE / 2, 2 * GRACE].map(|ago| {
-        let mut rig = Rig::new(Duration::ZERO);
-        rig.send_write(1);
-        rig.now = rig.now + GRACE;
-        rig.queue.handle_reminder(rig.now, address_of(1), ago);
-        rig.hangs_up_after(GRACE)
-    });
-    assert_eq!(hang_ups, [true, false]);
+fn a_screen_s_polls_that_get_exception_5_do_not_put_a_hang_up_off_for_ever() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.send_write(1);
+    rig.leave(1);
+    assert!((0..2).any(|turn| {
+        rig.queue.expect_sequel(rig.now, (RequestId::Poll(turn), address_of(2)), &[0x83, 5]);
+        rig.hangs_up_after(SEQUEL_WAIT / 2)
+    }));
+}
+
+#[test]
+fn a_writer_is_there_only_while_its_node_says_so() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.send_write(1);
+    for _ in 0..3 * CALLS_MAX {
+        rig.queue.call_roll(rig.now);
+        rig.queue.handle_station_stays(address_of(1));
+        assert!(!rig.hangs_up_after(100 * GRACE));
+    }
+    (0..CALLS_MAX).for_each(|_| rig.queue.call_roll(rig.now));
+    assert!(rig.hangs_up_after(GRACE));
 }

@@ -3,6 +3,8 @@
 //! A drive stops when the connection that commands it falls silent or ends. All stations share the
 //! gate's, so it does either only when no station depends on it. A station does from its write until
 //! it leaves, or until a later writer shows that it has taken over, by keeping on for [`GRACE`].
+//!
+//! Word of its leaving can be lost, so it also counts as gone once no node vouches for it.
 
 use std::time::Duration;
 
@@ -17,6 +19,9 @@ use crate::station_key::StationKey;
 /// How much later than on a direct connection a device may learn of that. Stations that write more
 /// often cost no second connection and no handshake.
 pub(super) const GRACE: Duration = Duration::from_millis(250);
+/// A writer has gone after so many roll calls without word of it. Unlike a time, they don't add up
+/// while this process is paused.
+pub(super) const CALLS_MAX: u8 = 4;
 const WRITERS_MAX: usize = 8;
 
 #[derive(Default)]
@@ -33,7 +38,7 @@ pub(super) struct Writers {
 struct Writer {
     station: StationKey,
     since: Instant,
-    heard_at: Instant,
+    missed_calls: u8,
 }
 
 struct OwedSequel {
@@ -45,7 +50,8 @@ struct OwedSequel {
 impl Writers {
     /// Notes that a write of `station` goes to the controller.
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
-        let writer = self.remove(station).unwrap_or(Writer { station, since: now, heard_at: now });
+        let writer =
+            self.remove(station).unwrap_or(Writer { station, since: now, missed_calls: 0 });
         if self.present.len() == WRITERS_MAX {
             self.present.remove(1);
         }
@@ -57,7 +63,7 @@ impl Writers {
     /// The same for any request.
     pub(super) fn note_request(&mut self, now: Instant, station: StationKey) {
         let Some(place) = self.place_of(station) else { return };
-        (self.heard_at, self.present[place].heard_at) = (Some(now), now);
+        (self.heard_at, self.present[place].missed_calls) = (Some(now), 0);
         if place > 0 && now >= self.present[place].since + GRACE {
             self.present.drain(..place);
         }
@@ -94,12 +100,22 @@ impl Queue {
         self.has_news |= writers.left.is_some();
     }
 
-    /// The same for a station that left some time `ago`, and may since be back from the same port.
-    pub fn handle_reminder(&mut self, now: Instant, station: StationKey, ago: Duration) {
-        let is_gone = |it: &Writer| it.station == station && now.since(it.heard_at) >= ago;
-        if self.writers.present.iter().any(is_gone) {
-            self.handle_station_left(now, station);
+    /// Notes that its node still has that connection.
+    pub fn handle_station_stays(&mut self, station: StationKey) {
+        self.writers.place_of(station).inspect(|&it| self.writers.present[it].missed_calls = 0);
+    }
+
+    /// Gives up the writers that no node has lately vouched for.
+    pub fn call_roll(&mut self, now: Instant) {
+        self.writers.present.iter_mut().for_each(|it| it.missed_calls += 1);
+        while let Some(gone) = self.writers.present.iter().find(|it| it.missed_calls >= CALLS_MAX) {
+            self.handle_station_left(now, gone.station);
         }
+    }
+
+    /// Whether any station depends on the connection for writes.
+    pub fn has_writers(&self) -> bool {
+        !self.writers.present.is_empty()
     }
 
     /// Keeps the connection for `station`, if more may follow `answer`.
@@ -125,7 +141,7 @@ impl Queue {
         let (left_at, stayed) = self.writers.left?;
         let due_at =
             self.writers.owed.iter().map(|it| it.until).fold(left_at + GRACE, Instant::max);
-        if !self.has_come(now, due_at) {
+        if !self.has_come(now, due_at.min(left_at + SEQUEL_WAIT)) {
             return None;
         }
         self.writers.left = None;

@@ -121,7 +121,7 @@ impl Padding {
             parse(start).is_ok() && function.is_none_or(|it| (1..EXCEPTION_BIT).contains(it))
         };
         let mut starts = (likely..=last).chain((0..likely).rev());
-        let start = (likely..=last).find(is_whole).or_else(|| starts.find(may_begin));
+        let start = [likely, last].into_iter().find(is_whole).or_else(|| starts.find(may_begin));
         let (padding, request) = stream.split_at(start.unwrap_or(likely));
         padding.clone_into(&mut self.bytes);
         request

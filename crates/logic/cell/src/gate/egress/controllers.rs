@@ -159,6 +159,15 @@ impl Controllers {
         host.events.extend(ids.map(Event::Attend));
     }
 
+    /// The cell, if a station depends on the connection to any of them.
+    pub(crate) fn commanded_cell(&self) -> Option<CellKey> {
+        self.slots.iter().any(|it| it.queue.has_writers()).then_some(self.cell)
+    }
+
+    pub(crate) fn call_roll(&mut self, now: Instant) {
+        self.iter_mut().for_each(|controller| controller.queue.call_roll(now));
+    }
+
     pub(super) fn clear_polls(&mut self) {
         self.iter_mut().for_each(|controller| controller.queue.clear_polls());
     }

@@ -75,17 +75,17 @@ impl Egress {
         self.settle_after(host, consensus, permit.write(), sent.requester, outcome, worked);
     }
 
-    pub(in crate::gate) fn handle_station_left(
+    pub(in crate::gate) fn handle_writer(
         &mut self,
         now: Instant,
         slot: usize,
         station: StationKey,
-        ago_us: Option<u32>,
+        has_left: bool,
     ) {
         let queue = &mut self.controllers[slot].queue;
-        match ago_us {
-            None => queue.handle_station_left(now, station),
-            Some(ago) => queue.handle_reminder(now, station, Duration::from_micros(ago.into())),
+        match has_left {
+            true => queue.handle_station_left(now, station),
+            false => queue.handle_station_stays(station),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 
+use super::probes::must_spare;
 use super::{Channel, has_worked, is_on_trial};
 use crate::Supersedes;
 use crate::line::connection::DeviceConnection;
@@ -90,6 +91,9 @@ impl Channel {
             Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,
             Trouble::SingleUse if !step.device.reuse.is_disproved() => return,
             _ if has_worked => {}
+            // The unit that could have shown the connection to work wasn't asked.
+            _ if !peer_closed
+                && step.device.units.last_heard.is_some_and(|it| must_spare(step, it)) => {}
             _ => {
                 self.was_turned_away = true;
                 if !has_handshakes {

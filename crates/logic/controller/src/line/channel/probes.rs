@@ -143,8 +143,18 @@ fn can_reconnect_in_time(step: &Step<'_>) -> bool {
 }
 
 pub(super) fn probe(step: &Step<'_>) -> Option<Job> {
-    let unit = step.device.probe_unit(step.backlog().last_unit)?;
+    let unit =
+        step.device.probe_unit(step.backlog().last_unit).filter(|&it| !must_spare(step, it))?;
     may_probe(step).then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
+}
+
+/// Whether a probe could feed the watchdog of `unit`, for the sake of another unit's requests.
+pub(super) fn must_spare(step: &Step<'_>, unit: u8) -> bool {
+    let Backlog { writes, last_unit, polled_unit, .. } = step.backlog();
+    step.device.units.is_left_alone(unit, step.now)
+        && !step.device.probe.is_draining()
+        && writes == 0
+        && ![last_unit, polled_unit].contains(&Some(unit))
 }
 
 pub(super) fn can_probe_debts(step: &Step<'_>) -> bool {
@@ -160,7 +170,7 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     let [written, polled, last] = [written_unit, polled_unit, last_unit]
         .map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
     let unit = step.device.debts.take_probe([written, polled, last], polled)?;
-    Some(Job::Probe(unit, step.device.probe_pdu(unit)))
+    (!must_spare(step, unit)).then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
 /// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.

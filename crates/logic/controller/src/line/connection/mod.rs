@@ -324,6 +324,9 @@ impl DeviceConnection {
                 device.debts.meet(flight.job.unit());
             }
         }
+        if !flight.job.is_probe() {
+            device.units.note_request(flight.job.unit(), flight.job.is_write(), sent_at);
+        }
         if flight.job.pdu().starts_with(&LISTEN_ONLY) {
             device.listener = Some((flight.job.unit(), sent_at));
         }

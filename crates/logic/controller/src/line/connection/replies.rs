@@ -228,8 +228,8 @@ impl DeviceConnection {
         let (now, job, had_noise) = (step.now, &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
         self.sequels.note_answer(step, flight, pdu);
-        if job.is_probe() && Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE) {
-            step.device.probe.note_acknowledgement();
+        if job.is_probe() {
+            step.device.probe.note_own_answer(pdu);
         }
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
         if self.stream.socket == SocketId::WRITES {

@@ -103,7 +103,10 @@ impl DeviceConnection {
             step.device.has_unread_broadcast |= flight.is_broadcast;
         } else if flight.job.is_probe() {
             step.device.probe.note_failure();
-            step.device.probe.note_silence();
+            // A device that answers nothing may only be starting up.
+            if step.device.health.answered_at > Some(flight.sent_at) {
+                step.device.probe.note_silence();
+            }
         }
         flight.finish_arrived(step, None);
     }

@@ -46,8 +46,10 @@ pub(crate) struct Probe {
     withheld_polls: u8,
     /// No probe is sent before this, since it would be turned away or keep a better read waiting.
     pub(crate) next_at: Instant,
-    /// Whether the device has ever answered a probe, once one has been tried.
-    has_been_answered: Option<bool>,
+    /// Whether the device has ever answered a probe.
+    has_been_answered: bool,
+    /// How many in a row it has passed over while at work. One may have met its start.
+    passed_over: u8,
     /// Since when the device has answered nothing, and has closed each connection under a probe.
     closing_since: Option<Instant>,
 }
@@ -158,7 +160,7 @@ impl Probe {
     /// Notes any reply.
     pub(crate) fn note_life(&mut self, was_probe: bool) {
         self.closing_since = None;
-        self.has_been_answered = was_probe.then_some(true).or(self.has_been_answered);
+        self.has_been_answered |= was_probe;
     }
 
     /// Notes that the device has closed a connection unasked.
@@ -201,19 +203,20 @@ impl Probe {
         self.failures = 0;
     }
 
-    /// Notes that a probe has timed out.
+    /// Notes that a probe has timed out, while the device answered something else.
     pub(crate) fn note_silence(&mut self) {
-        self.has_been_answered.get_or_insert(false);
+        self.passed_over = self.passed_over.saturating_add((!self.has_been_answered).into());
     }
 
-    /// Notes exception 5 to a probe. The device is still at work on that, so a poll would wait
-    /// behind it on a new connection just as if it had been ignored.
-    pub(crate) fn note_acknowledgement(&mut self) {
-        self.has_been_answered = Some(false);
+    /// Notes a probe's answer. After exception 5 the device is still at work on it, so a poll would
+    /// wait behind it on a new connection just as if it had been ignored.
+    pub(crate) fn note_own_answer(&mut self, answer: &[u8]) {
+        let is_put_off = Exception::of_reply(answer) == Some(Exception::ACKNOWLEDGE);
+        self.passed_over = if is_put_off { self.passed_over.saturating_add(1) } else { 0 };
     }
 
     pub(super) fn is_ignored(&self) -> bool {
-        self.has_been_answered == Some(false)
+        self.passed_over > 1
     }
 }
 

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qgate_types::Instant;
+use smallvec::SmallVec;
 
+/// For how long after a station's request the line's own reads may follow it to a commanded unit.
+const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
 
 /// The units that have failed to answer.
@@ -18,6 +21,8 @@ pub(crate) struct Units {
     /// The polls that have not been answered since they timed out, oldest first.
     ignored: Vec<Ignored>,
     answers: u64,
+    /// The units that have been sent a write, and when each was last sent any station's request.
+    commanded: SmallVec<[(u8, Instant); 1]>,
     /// The unit that answered most recently.
     pub(crate) last_heard: Option<u8>,
 }
@@ -41,6 +46,19 @@ struct Ignored {
 }
 
 impl Units {
+    /// Notes that a station's request is sent.
+    pub(crate) fn note_request(&mut self, unit: u8, is_write: bool, now: Instant) {
+        match self.commanded.iter_mut().find(|it| it.0 == unit) {
+            Some(known) => known.1 = now,
+            None => self.commanded.extend(is_write.then_some((unit, now))),
+        }
+    }
+
+    /// Whether `unit` may have a watchdog that is waiting for silence.
+    pub(crate) fn is_left_alone(&self, unit: u8, now: Instant) -> bool {
+        self.commanded.iter().any(|&(its, asked_at)| its == unit && now >= asked_at + ESCORT)
+    }
+
     /// Whether a request for `unit` should be given back unsent.
     pub(crate) fn backs_off(&self, unit: u8, is_write: bool, now: Instant) -> bool {
         let next_at = |it: &Failing| if is_write { it.next_write_at } else { it.next_poll_at };

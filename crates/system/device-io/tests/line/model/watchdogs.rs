@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use qgate_config::{MatchReplies, Protocol};
 use qgate_controller::Demand;
 
 use super::clock::{now, sleep, until};
@@ -225,4 +226,47 @@ fn a_device_that_fails_a_successor_s_writes_is_told_to_get_a_source_address() {
         rig.report().diagnosis.is_some_and(|it| it.contains("source_address"))
     });
     assert_eq!(advice, [false, true]);
+}
+
+#[test]
+fn polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent() {
+    for (protocol, match_replies) in
+        [(Protocol::RtuOverTcp, MatchReplies::Id), (Protocol::Tcp, MatchReplies::Order)]
+    {
+        let device = Device::speaking(protocol, async |peer, request| {
+            if request.unit == 1 {
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.protocol, it.match_replies) = (protocol, match_replies);
+            (it.max_connections, it.timeout) = (Some(1), 200 * MS);
+        });
+        assert_eq!(rig.write(1), Fate::Answered);
+        let silent_from = now() + 1000 * MS;
+        for _ in 0..60 {
+            assert_eq!(rig.read(2), Fate::Silence);
+            rig.run_for(500 * MS);
+        }
+        assert!(device.log.all().iter().all(|it| it.unit == 2 || it.at < silent_from));
+        assert_eq!(rig.queue.reached, Some(true));
+        let write = rig.queue_write(1, 45 * MS);
+        assert_eq!(rig.fate(&write), Fate::Answered, "{protocol:?}");
+    }
+}
+
+#[test]
+fn a_device_that_was_slow_to_start_gets_its_second_connection() {
+    let ready_at = now() + 10 * TIMEOUT;
+    let device = Device::on_request(async move |peer, request| {
+        if now() >= ready_at {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |it| it.max_connections = Some(2));
+    let polls = [(); 20].map(|()| rig.queue_poll(1, 1));
+    assert_eq!([rig.fate(&polls[19]), rig.write(1)], [Fate::Answered, Fate::Answered]);
+    let orders = [rig.queue_write(1, AMPLE), rig.queue_poll(WATCHED, 1)];
+    assert!(orders.iter().all(|it| rig.fate(it) == Fate::Answered));
+    assert_ne!(connection_of(&device, &orders[0]), connection_of(&device, &orders[1]));
 }
