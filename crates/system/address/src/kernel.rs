@@ -21,6 +21,7 @@ use qgate_netlink::{
 };
 use qgate_types::{CellId, SOURCE_PORTS};
 
+use crate::openings::Path;
 use crate::trial::TRIAL_PORT;
 
 /// The number of our first routing table, the usual priority of its rules, and the owner of our routes.
@@ -52,6 +53,8 @@ pub(crate) enum Traffic {
 pub(crate) enum Setting {
     /// Packets of a kind that arrive by an interface look in their table. Replies and ICMP need no port.
     Rule { interface: String, traffic: Traffic, port: Option<Port> },
+    /// The same for one controller's requests to one neighbour.
+    Neighbour { interface: String, path: Path },
     /// This machine's own packets look in theirs.
     OwnPacketsRule,
     /// Every packet from outside that is not delivered looks in a last table.
@@ -212,6 +215,20 @@ impl Kernel {
         answers.into_iter().filter_map(rule).collect()
     }
 
+    fn delivery_rule(&self, interface: &str, traffic: Traffic, port: Option<Port>) -> RuleMessage {
+        let (protocol, ports) = match port {
+            Some(Port { transport, number }) => (protocol_of(transport), Some((number, number))),
+            None if traffic == Traffic::Icmp => (libc::IPPROTO_ICMP, None),
+            None => (libc::IPPROTO_TCP, Some((TRIAL_PORT, SOURCE_PORTS.end - 1))),
+        };
+        let mut rule = rule(interface, traffic as u8, self.priority);
+        rule.attributes.push(RuleAttribute::IpProtocol((protocol as u8).into()));
+        rule.attributes.extend(ports.map(|(start, end)| {
+            RuleAttribute::DestinationPortRange(RulePortRange::new(start, end))
+        }));
+        rule
+    }
+
     /// The messages that add a setting and delete it.
     fn messages(&self, setting: &Setting) -> [Message; 2] {
         let both = |mut route: RouteMessage, metric| {
@@ -220,18 +237,14 @@ impl Kernel {
         };
         match *setting {
             Setting::Rule { ref interface, traffic, port } => {
-                let (protocol, ports) = match port {
-                    Some(Port { transport, number }) => {
-                        (protocol_of(transport), Some((number, number)))
-                    }
-                    None if traffic == Traffic::Icmp => (libc::IPPROTO_ICMP, None),
-                    None => (libc::IPPROTO_TCP, Some((TRIAL_PORT, SOURCE_PORTS.end - 1))),
-                };
-                let mut rule = rule(interface, traffic as u8, self.priority);
-                rule.attributes.push(RuleAttribute::IpProtocol((protocol as u8).into()));
-                rule.attributes.extend(ports.map(|(start, end)| {
-                    RuleAttribute::DestinationPortRange(RulePortRange::new(start, end))
-                }));
+                let rule = self.delivery_rule(interface, traffic, port);
+                [Message::NewRule(rule.clone()), Message::DelRule(rule)]
+            }
+            Setting::Neighbour { ref interface, path: (from, to, port) } => {
+                let mut rule = self.delivery_rule(interface, Traffic::Requests, Some(port));
+                (rule.header.src_len, rule.header.dst_len) = (32, 32);
+                rule.attributes.push(RuleAttribute::Source(from.into()));
+                rule.attributes.push(RuleAttribute::Destination(to.into()));
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
             Setting::OwnPacketsRule => {
@@ -304,8 +317,11 @@ fn is_ours(rule: &RuleMessage) -> bool {
 /// The setting that `rule` is, if it's ours and depends on the plant file's ports.
 fn port_rule(rule: &RuleMessage) -> Option<Setting> {
     let (mut interface, mut transport, mut number) = (None, None, None);
+    let (mut from, mut to) = (None, None);
     for attribute in &rule.attributes {
         match attribute {
+            &RuleAttribute::Source(IpAddr::V4(it)) => from = Some(it),
+            &RuleAttribute::Destination(IpAddr::V4(it)) => to = Some(it),
             RuleAttribute::IifName(name) => interface = Some(name.clone()),
             RuleAttribute::DestinationPortRange(range) => number = Some(range.start),
             &RuleAttribute::IpProtocol(it) => {
@@ -321,8 +337,11 @@ fn port_rule(rule: &RuleMessage) -> Option<Setting> {
     let traffic = [Traffic::Requests, Traffic::Outbound]
         .into_iter()
         .find(|&it| it as u8 == rule.header.table)?;
-    let port = Some(Port { transport: transport?, number: number? });
-    Some(Setting::Rule { interface: interface?, traffic, port })
+    let (interface, port) = (interface?, Port { transport: transport?, number: number? });
+    Some(match from.zip(to) {
+        Some((from, to)) => Setting::Neighbour { interface, path: (from, to, port) },
+        None => Setting::Rule { interface, traffic, port: Some(port) },
+    })
 }
 
 fn protocol_of(transport: Transport) -> libc::c_int {

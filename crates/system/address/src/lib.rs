@@ -12,6 +12,7 @@ mod agenda;
 mod arp;
 mod blocked;
 mod claims;
+mod forwarding;
 mod hand_back;
 mod hearing;
 mod holding;
@@ -38,6 +39,7 @@ mod trouble;
 mod ways;
 
 pub use blocked::{Attempt, Blocked, BlockedCounts, Obstacle};
+pub use forwarding::{ForwardingError, check_forwarding};
 pub use repair::{Position, bind_beside_listeners, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;

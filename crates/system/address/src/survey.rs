@@ -75,9 +75,9 @@ pub(crate) struct Surveyor {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Interface {
-    index: u32,
-    name: String,
+pub(crate) struct Interface {
+    pub(crate) index: u32,
+    pub(crate) name: String,
     /// None unless it is Ethernet with ARP.
     mac: Option<Mac>,
     is_up: bool,
@@ -166,7 +166,7 @@ impl Surveyor {
         }
         self.let_controllers_out(&sites, &mut wanted);
         // This comes last, or for a moment it could stand ahead of the rules that deliver.
-        self.forbid_forwarding(&mut wanted);
+        self.forbid_forwarding(&sites, &mut wanted);
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
         let is_source = |address: Ipv4Addr| Some(sites.get(&address.into())?.is_source);
         let has_other_route = |setting: &Setting, device| {
@@ -175,12 +175,20 @@ impl Surveyor {
             wanted.iter().filter(is_route).any(|route| route != setting)
         };
         let is_unwanted = |setting: &Setting| match setting {
+            // Stations go on sending to a stopped node's machine.
+            Setting::ForwardingRule | Setting::NoForwarding(_) | Setting::NoForwardingFrom(_)
+                if self.node.is_none() || self.plan.lacks_a_controller =>
+            {
+                false
+            }
             Setting::Rule { port: Some(_), .. } | Setting::Deliver(_, Traffic::Outbound) => {
                 !self.plan.openings.needs(setting)
             }
-            Setting::NoForwardingFrom(_) => self.plan.openings.servers.is_empty(),
+            &Setting::Neighbour { path, .. } => !self.plan.openings.neighbours.contains(&path),
+            Setting::NoForwardingFrom(_) => {
+                self.plan.addresses.iter().all(|it| it.1 != Purpose::Retrofit)
+            }
             Setting::Rule { .. } => sites.is_empty(),
-            Setting::NoForwarding(_) if self.plan.lacks_a_controller => false,
             Setting::OwnPacketsRule | Setting::ForwardingRule | Setting::NoForwarding(_) => {
                 !wanted.contains(setting)
             }
@@ -217,10 +225,12 @@ impl Surveyor {
         self.interfaces.iter().flat_map(|it| &it.addresses).any(|&(own, _)| own == address)
     }
 
-    fn forbid_forwarding(&self, done: &mut BTreeSet<Setting>) {
+    fn forbid_forwarding(&self, sites: &Sites, done: &mut BTreeSet<Setting>) {
         let rule = self.has_controllers().then_some(Setting::ForwardingRule);
-        for setting in self.plan.controllers.iter().map(|&it| Setting::NoForwarding(it)).chain(rule)
-        {
+        let towards = self.plan.controllers.iter().map(|&it| Setting::NoForwarding(it));
+        let isolated = sites.values().filter_map(|site| Some(site.isolated.as_ref()?.name.clone()));
+        let from = BTreeSet::from_iter(isolated.map(Setting::NoForwardingFrom));
+        for setting in towards.chain(from).chain(rule) {
             // This fails only where the fence and the addresses do, and those report it.
             _ = self.kernel.ensure(&setting);
             done.insert(setting);
@@ -436,7 +446,7 @@ impl Interface {
 }
 
 /// Every interface but loopback.
-fn interfaces(netlink: &Netlink) -> io::Result<Vec<Interface>> {
+pub(crate) fn interfaces(netlink: &Netlink) -> io::Result<Vec<Interface>> {
     let mut interfaces = Vec::new();
     for answer in netlink.request(Message::GetLink(LinkMessage::default()), NLM_F_DUMP)? {
         match answer {

@@ -158,7 +158,10 @@ fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_networ
     assert_eq!(device.accept().unwrap().1.ip(), SOURCE);
 
     node.addresses.clear();
-    assert_eq!(node.host.sh("ip rule; ip -4 route show table all; ip -4 addr"), before);
+    // Only the block on forwarding stays.
+    let rest =
+        "(ip rule; ip -4 route show table all; ip -4 addr) | grep -Ev '^184:|^blackhole .* 184 '";
+    assert_eq!(node.host.sh(rest), before);
 }
 
 #[test]
@@ -218,7 +221,12 @@ fn a_machine_that_forwards_packets_forwards_none_to_a_controller() {
     assert_eq!(receive(), 3);
     node.addresses.clear();
     send(&station, 4);
-    assert_eq!(receive(), 4);
+    send(&node.host, 5);
+    assert_eq!(receive(), 5);
+    plant.cells.clear();
+    node.addresses.set_plant(&plant, "a");
+    send(&station, 6);
+    assert_eq!(receive(), 6);
 }
 
 /// A node in a finished retrofit, with its peer, a station, and the controller.

@@ -18,6 +18,8 @@ pub enum Error {
     Certificates(#[from] qgate_config::CertificateFileError),
     #[error(transparent)]
     Fence(#[from] qgate_fence::Error),
+    #[error(transparent)]
+    Forwarding(#[from] qgate_address::ForwardingError),
 
     #[error(transparent)]
     Admin(#[from] qgate_admin::StartError),

@@ -136,6 +136,17 @@ impl Setup {
         }
         let mut roster = Roster::for_node(&plant, &name, &options.data)?;
         roster.admit(&mut plant, Some(&name))?;
+        // A change that adds no device must get through even so, since it may revoke something.
+        let guarded = running.iter().flat_map(|it| it.file.cells_of(&name));
+        let guarded =
+            HashSet::<_>::from_iter(guarded.flat_map(|it| &it.controllers).map(|it| &it.address));
+        let controllers =
+            plant.cells_of(&name).chain(file.cells_of(&name)).flat_map(|it| &it.controllers);
+        qgate_address::check_forwarding(
+            &plant,
+            &name,
+            controllers.filter(|it| !guarded.contains(&it.address)),
+        )?;
         roster::check_signers(&plant, &name, &options.data)?;
         if roster::is_restored(&options.data)? {
             plant.cells_of(&name).for_each(|cell| roster.note_run(&cell.name));

@@ -46,6 +46,7 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
         Err(error) => Finding::new(Verdict::Fail, "keys", error),
     });
     findings.extend(certificate_for_stations(plant, node));
+    findings.extend(forwarding(plant, node));
     findings.extend(disk::examine(data, plant.deadline));
     findings.extend(machine::examine(plant, node));
     let guards = in_parallel(|| Guards::around(plant, node));
@@ -70,6 +71,12 @@ fn certificate_for_stations(plant: &Plant, node: &Node) -> Option<Finding> {
         let detail = format!("without {}, stations see a self-signed certificate", file.display());
         Finding::new(Verdict::Warn, "keys", detail)
     })
+}
+
+fn forwarding(plant: &Plant, node: &Node) -> Option<Finding> {
+    let controllers = plant.cells_of(&node.name).flat_map(|cell| &cell.controllers);
+    let error = qgate_address::check_forwarding(plant, &node.name, controllers).err()?;
+    Some(Finding::new(Verdict::Fail, "forwarding", error))
 }
 
 fn plant_file(plant: &Plant) -> Vec<Finding> {

@@ -12,21 +12,19 @@ use crate::stand_ins::StandIn;
 impl Surveyor {
     pub(super) fn let_controllers_out(&self, sites: &Sites, done: &mut BTreeSet<Setting>) {
         let Openings { servers, neighbours, .. } = &self.plan.openings;
-        let rule = |side: &IsolatedPort, traffic, port| Setting::Rule {
-            interface: side.name.clone(),
-            traffic,
-            port: Some(port),
-        };
         let mut wanted = Vec::new();
         for &(from, server, port) in servers {
             let Some(side) = self.side_of(sites, from) else { continue };
-            wanted.push(Setting::NoForwardingFrom(side.name.clone()));
             wanted.push(Setting::Deliver(server, Traffic::Outbound));
-            wanted.push(rule(side, Traffic::Outbound, port));
+            let (interface, port) = (side.name.clone(), Some(port));
+            wanted.push(Setting::Rule { interface, traffic: Traffic::Outbound, port });
         }
         for &(from, gate, port) in neighbours {
             let Some(side) = self.side_of(sites, gate) else { continue };
-            wanted.push(rule(side, Traffic::Requests, port));
+            wanted.push(Setting::Neighbour {
+                interface: side.name.clone(),
+                path: (from, gate, port),
+            });
             let interface = side.name.clone();
             wanted.push(Setting::Rule { interface, traffic: Traffic::Icmp, port: None });
             // The answers to another node's controller would go to that node's gate.

@@ -1,0 +1,84 @@
+//! Finds a machine that would forward writes to its controllers. A node's own settings stop that, but
+//! they are gone from each boot until it starts.
+
+use std::net::IpAddr;
+use std::time::Duration;
+use std::{fs, io};
+
+use qgate_config::{Controller, Plant};
+
+use crate::kernel::Kernel;
+use crate::survey::{Interface, interfaces};
+
+/// The wait for a name, which only a machine that forwards has.
+const NAME_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Why writes might pass a machine without a record.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum ForwardingError {
+    #[error(
+        "this machine forwards packets from {from} to the controller {controller}, so writes would \
+         pass it unlogged after each boot; set {setting} = 0, now and in /etc/sysctl.d"
+    )]
+    Forwards { from: String, controller: String, setting: String },
+    #[error(
+        "this machine forwards packets, and can't tell whether to the controller {0}, whose name \
+         doesn't resolve; check the name server, or set net.ipv4.ip_forward = 0"
+    )]
+    Unresolved(String),
+    #[error("can't tell whether this machine forwards packets: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Checks that this machine, as `node`, forwards nothing to `controllers` without the node's help.
+pub fn check_forwarding<'a>(
+    plant: &Plant,
+    node: &str,
+    controllers: impl Iterator<Item = &'a Controller>,
+) -> Result<(), ForwardingError> {
+    let kernel = Kernel::open()?;
+    let all = interfaces(&kernel.netlink)?;
+    let (mut of_v4, mut of_v6) = (Vec::new(), Vec::new());
+    for interface in all.iter().filter(|_| all.len() > 1) {
+        of_v4.extend(is_on(&format!("ipv4/conf/{}", interface.name))?.then_some(interface));
+        of_v6.extend(is_on("ipv6/conf/all")?.then_some(interface));
+    }
+    for controller in controllers.filter(|_| !of_v4.is_empty() || !of_v6.is_empty()) {
+        let device = qgate_names::within(&controller.address, NAME_TIME_MAX)
+            .map_err(|_| ForwardingError::Unresolved(controller.name.clone()))?;
+        let (way, inlets) = match device.ip().to_canonical() {
+            device if qgate_netlink::stays_on_loopback(device) => continue,
+            IpAddr::V4(device) => (kernel.routed_by_others(device), &of_v4),
+            device => (kernel.netlink.next_hop(device, 0).map(|it| it.interface), &of_v6),
+        };
+        // A retrofitted controller has left the stations' network, which is that of the peers.
+        let leads_to_peers = |way: u32| {
+            let addresses = plant.peers_of(node).map(|it| it.address(it.peer_port));
+            let hosts = addresses.filter_map(|it| qgate_names::within(&it, NAME_TIME_MAX).ok());
+            hosts.filter_map(|it| kernel.netlink.next_hop(it.ip(), 0)).any(|it| it.interface == way)
+        };
+        let is_retrofit = controller.floating_address == Some(device.ip());
+        let Some(way) = way.filter(|&it| !is_retrofit || !leads_to_peers(it)) else { continue };
+        if let Some(Interface { name: from, .. }) = inlets.iter().find(|it| it.index != way) {
+            let setting = match device.ip().to_canonical() {
+                IpAddr::V4(_) => format!(
+                    "net.ipv4.ip_forward or net.ipv4.conf.{}.forwarding",
+                    from.replace('.', "/")
+                ),
+                IpAddr::V6(_) => "net.ipv6.conf.all.forwarding".into(),
+            };
+            let (from, controller) = (from.clone(), controller.name.clone());
+            return Err(ForwardingError::Forwards { from, controller, setting });
+        }
+    }
+    Ok(())
+}
+
+/// A kernel without IPv6 lacks the file, and so does an interface that has just gone.
+fn is_on(folder: &str) -> io::Result<bool> {
+    match fs::read_to_string(format!("/proc/sys/net/{folder}/forwarding")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        setting => Ok(setting?.trim() != "0"),
+    }
+}
