@@ -12,10 +12,10 @@ The last node of three takes an address that nobody answers for, so that polls g
 The holder can't hear it either, and so doesn't answer its announcements.
 
 ## Fix
-None yet. A cut that lets ARP pass doesn't show it.
+See [bug 1307](1307-a-lone-node-takes-the-addresses.md).
 
 ## Test
-The fault case `lone_follower_takes_address` is expected to show it.
+The fault case `lone_follower_takes_address` shows it on 0.5.0.
 
 ## Cost
 None.

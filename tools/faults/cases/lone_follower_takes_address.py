@@ -12,7 +12,7 @@ from ..network import lose, plug
 from ..plant import FLOOR, NETWORK_DEVICE, NODES, PATIENCE, Plant, cell, controller
 
 BUG = 439
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.SOUND
 FLOATING = ("10.9.0.50", 502)
 
 

@@ -210,6 +210,13 @@ pub enum Cable {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerSet(u64);
 
+impl Status {
+    /// Whether its sender may be one of two nodes that serve the cell.
+    pub fn may_be_in_a_quorum(&self) -> bool {
+        matches!(self.role, Role::Follower { .. } | Role::Leader { .. })
+    }
+}
+
 impl Role {
     pub(crate) fn is_recovering(self) -> bool {
         matches!(self, Self::Joining | Self::Asking { .. } | Self::Copying)

@@ -34,6 +34,11 @@ pub enum Claim {
         /// The node's place in the order of succession. Of two stand-ins, the first stays.
         rank: u8,
     },
+    /// To serve the stations that still come, and to draw no others.
+    Mute {
+        /// That in which it became the holder.
+        epoch: u64,
+    },
     /// To hold it at once.
     Holder {
         /// Grows from each holder to the next.

@@ -382,15 +382,18 @@ fn the_cell_follows_an_address_that_other_software_assigns() {
 
 #[test]
 #[ignore = "needs root"]
-fn the_last_node_takes_the_address_so_that_polls_go_on() {
+fn the_last_node_takes_no_address_and_answers_polls_at_its_own() {
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
     let mut rig = addressed(lan, device.address);
     rig.start_all();
     let first = holder(&rig, FLOATING);
     [(first + 1) % 3, first].into_iter().for_each(|node| rig.kill(node));
-    assert_eq!(holder(&rig, FLOATING), (first + 2) % 3);
-    let mut stream = rig.lan().floor.run(|| connect(GATE));
+    // A stand-in would have spoken after three probes, a second apart.
+    std::thread::sleep(Duration::from_secs(6));
+    let dial = || std::net::TcpStream::connect_timeout(&GATE, Duration::from_secs(2));
+    assert!(rig.lan().floor.run(dial).is_err());
+    let mut stream = rig.lan().floor.run(|| connect(rig.gate((first + 2) % 3, crate::rig::PORT)));
     send(&mut stream, &(7, 1, vec![3, 0, 0, 0, 1])).unwrap();
     assert_eq!(receive(&mut stream).unwrap().0, 7);
 }

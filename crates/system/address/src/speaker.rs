@@ -46,7 +46,7 @@ pub struct State {
 }
 
 impl State {
-    /// Whether this node answers for the address.
+    /// Whether this node serves the address.
     pub fn is_held(&self) -> bool {
         matches!(self.standing.tenure, Tenure::Announced | Tenure::Held)
     }
@@ -297,7 +297,7 @@ impl Speaker {
         if self.is_free() {
             self.probation_until = Some(now + PROBATION);
         }
-        let epoch = self.epoch_to_hold();
+        let epoch = self.epoch_to_hold().filter(|_| !self.is_mute());
         if self.holding.as_ref().map(|holding| holding.epoch) != epoch {
             match (self.holding.take(), epoch) {
                 (_, Some(epoch)) => {
@@ -419,6 +419,7 @@ impl Speaker {
             Some(_) => Tenure::Held,
             None if self.is_outranked() => Tenure::Outranked,
             None if self.site.is_assigned => Tenure::Held,
+            None if self.is_mute() && self.epoch_to_hold().is_some() => Tenure::Held,
             None => Tenure::None,
         };
         let taken = self.stranger.map(|stranger| Trouble::Taken(stranger.id));
@@ -480,8 +481,12 @@ impl Speaker {
         match self.claim {
             Claim::None => None,
             Claim::Fallback { rank } => Some(HOLDER_EPOCH_MIN - 1 - u64::from(rank.min(2))),
-            Claim::Holder { epoch } => Some(HOLDER_EPOCH_MIN + epoch),
+            Claim::Holder { epoch } | Claim::Mute { epoch } => Some(HOLDER_EPOCH_MIN + epoch),
         }
+    }
+
+    fn is_mute(&self) -> bool {
+        matches!(self.claim, Claim::Mute { .. })
     }
 
     fn is_outranked(&self) -> bool {

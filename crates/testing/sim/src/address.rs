@@ -107,7 +107,7 @@ impl Claimant {
         match self.claim {
             Claim::None => (false, 0),
             Claim::Fallback { rank } => (false, 3 - u64::from(rank)),
-            Claim::Holder { epoch } => (true, epoch),
+            Claim::Holder { epoch } | Claim::Mute { epoch } => (true, epoch),
         }
     }
 }
@@ -192,6 +192,7 @@ impl World {
             };
             let is_outranked = self.env.addresses.claims.iter().any(|(&(other, rival), theirs)| {
                 other == address
+                    && !matches!(theirs.claim, Claim::Mute { .. })
                     && theirs.strength() > claimant.strength()
                     && [process, rival].into_iter().all(|it| self.is_heard(it, address))
             });
@@ -203,13 +204,14 @@ impl World {
                 _ if is_outranked => Tenure::Outranked,
                 _ => Tenure::Held,
             };
+            let is_mute = matches!(claimant.claim, Claim::Mute { .. });
             if tenure != claimant.tenure {
                 let node = self.env.history.processes[process].node;
                 let standing = self.env.addresses.standing(node, address, tenure);
                 self.give(process, Input::Standing { address, standing });
             }
             self.env.addresses.claims.entry((address, process)).and_modify(|it| it.tenure = tenure);
-            if tenure == Tenure::Held {
+            if tenure == Tenure::Held && !is_mute {
                 self.announce(process, address);
             }
         }

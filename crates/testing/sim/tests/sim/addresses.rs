@@ -189,14 +189,16 @@ fn an_address_stays_through_a_short_stall_and_without_a_quorum() {
 }
 
 #[test]
-fn the_last_node_stands_in_for_polls() {
+fn a_node_stands_in_for_polls_only_once_a_peer_shows_that_nobody_serves() {
     on_addressed_cell(&Settings::default(), |mut world| {
         assert!(is_served(&mut world));
-        [A, B]
-            .into_iter()
-            .for_each(|node| world.inject(Fault::PowerCut(node, Moment::Now), FOR_GOOD));
-        world.run_for(ms(500));
-        assert_eq!(world.floating_holder(0), Some(C));
+        world.inject(Fault::PowerCut(A, Moment::Now), FOR_GOOD);
+        world.inject(Fault::PowerCut(B, Moment::Now), ms(5_000));
+        world.run_for(ms(4_900));
+        assert_eq!(world.floating_holder(0), Some(A));
+        // After a power cut it waits for both its peers.
+        world.run_for(ms(1_100));
+        assert_ne!(world.floating_holder(0), Some(A));
         let poll = world.poll_floating(0).unwrap();
         world.run_for(ms(20));
         assert!(world.history().requests[poll].heard);
