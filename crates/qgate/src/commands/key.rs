@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use qgate_config::{Plant, Role, keys};
+use anyhow::ensure;
+use qgate_config::keys::{self, Credentials};
+use qgate_config::{Plant, Role};
 
 /// Make or replace a node's key, or replace a token for the admin port
 #[derive(clap::Args)]
@@ -66,7 +68,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             ),
         ),
         Action::Retire(NodeArgs { plant, node }) => {
-            (keys::retire_node_keys(&Plant::load(plant)?, &node)?, share(&format!("{node}.pub")))
+            let plant = Plant::load(plant)?;
+            let (own, all) = (Credentials::load(&plant)?, super::apply::next_credentials(&plant)?);
+            ensure!(
+                own.newest_key(&node) == all.newest_key(&node),
+                "this key folder lacks the newest key of {node}; run `qgate apply` to take it in, or \
+                 `qgate key replace` if that key is to end too"
+            );
+            (keys::retire_node_keys(&plant, &node)?, share(&format!("{node}.pub")))
         }
         Action::ReplaceAdmin(plant) => replace_access_key(plant, Role::Admin)?,
         Action::ReplaceRead(plant) => replace_access_key(plant, Role::Read)?,

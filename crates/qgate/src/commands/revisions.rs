@@ -72,7 +72,7 @@ fn list<'a>(headings: impl Iterator<Item = &'a Heading> + Clone) {
     let Some(width) = headings.clone().map(|heading| heading.by.len()).max() else {
         return println!("The plant has had no revision. `qgate apply` makes the first.");
     };
-    for Heading { id, time, by, reason } in headings {
+    for Heading { id, time, by, reason, .. } in headings {
         println!("{}", printable(&format!("{id:17}  {time}  {by:width$}  {reason}")));
     }
 }

@@ -54,28 +54,28 @@ enum Action {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::New { plant, name, role, hall, expires } => {
-            println!("{}", keys::make_token(&up_to_date(&plant)?, &name, role, hall, expires)?);
+            let (plant, all) = with_all_tokens(&plant)?;
+            println!("{}", keys::make_token((&plant, &all), &name, role, hall, expires)?);
             let variable = TokenSecret::VARIABLE;
             eprintln!(
                 "Give this token to {name}, for {variable}. It works once you have run `qgate apply`."
             );
         }
         Action::Revoke { plant, name } => {
-            keys::revoke_token(&up_to_date(&plant)?, &name)?;
+            let (plant, all) = with_all_tokens(&plant)?;
+            keys::revoke_token((&plant, &all), &name)?;
             println!("The token of {name} goes on working until you run `qgate apply`.");
         }
-        Action::List { plant } => list(&Tokens::load(&up_to_date(&plant)?)?),
+        Action::List { plant } => list(&with_all_tokens(&plant)?.1),
     }
     Ok(ExitCode::SUCCESS)
 }
 
 /// Another administrator may have made or revoked tokens.
-fn up_to_date(file: &Path) -> anyhow::Result<Plant> {
+fn with_all_tokens(file: &Path) -> anyhow::Result<(Plant, Tokens)> {
     let plant = Plant::load(file)?;
-    if let Err(error) = super::apply::catch_up(&plant) {
-        eprintln!("warning: this key folder may lack other administrators' changes: {error:#}");
-    }
-    Ok(plant)
+    let tokens = super::apply::next_credentials(&plant)?.tokens;
+    Ok((plant, tokens))
 }
 
 fn list(tokens: &Tokens) {

@@ -1,5 +1,6 @@
 //! Real nodes, driven as stations, intruders and operators would drive them.
 
+mod administrators;
 mod audit;
 mod backlogs;
 mod backup;

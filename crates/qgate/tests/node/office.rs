@@ -1,7 +1,9 @@
 //! A plant whose nodes each have files of their own, and the computer on which those are made.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::{self, Write};
+use std::net::{TcpListener, TcpStream};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -104,6 +106,28 @@ impl Office {
         for (node, &number) in numbers.iter().enumerate() {
             self.rig.await_snapshot(node, |it| it.revision.map_or(0, |id| id.number) == number);
         }
+    }
+
+    /// Kills all other nodes, and then has these answer.
+    pub(crate) fn run_only(&mut self, nodes: Range<usize>) {
+        let all = self.rig.cluster.nodes.iter_mut().enumerate();
+        all.filter(|(node, _)| !nodes.contains(node)).for_each(|(_, node)| node.kill());
+        nodes.clone().for_each(|node| self.rig.cluster.nodes[node].start().unwrap());
+        nodes.for_each(|node| self.await_health(node));
+    }
+
+    /// Waits until a node answers, whichever keys and tokens it has.
+    pub(crate) fn await_health(&self, node: usize) {
+        let ask = || {
+            let port = self.rig.plant.nodes[node].admin_port;
+            let mut socket = TcpStream::connect(self.rig.address(node, port))?;
+            socket.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
+            io::read_to_string(socket)
+        };
+        eventually(|| match ask() {
+            Ok(answer) if answer.ends_with("ok\n") => Ok(()),
+            other => Err(format!("{} gives {other:?}", self.name(node))),
+        });
     }
 
     /// Gives a node its bundle, and has it reload.

@@ -121,7 +121,7 @@ fn a_bad_revision_is_refused_with_its_cause() {
     ];
     let client = Client::signer(&plant).unwrap();
     for (revision, cause) in cases {
-        let offer = Offer { revision: Arc::new(revision), is_rehearsal: false };
+        let offer = Offer { revision: Arc::new(revision), steps: Vec::new(), is_rehearsal: false };
         let mut answers = String::new();
         client.offer(&[&office.name(0)], &offer, |_, it| answers += &it.unwrap_err().to_string());
         assert!(answers.contains(cause), "{answers}, and not {cause}");
@@ -250,7 +250,7 @@ fn nodes_that_slept_through_a_change_of_administrator_catch_up() {
     office.set_scale("10");
     office.apply("by-the-new-admin").ends(1, "2 of 6 nodes run revision 2.");
     office.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
-    office.await_revisions(&[2, 2, 2, 0, 0, 0]);
+    office.await_revisions(&[2; 6]);
     office.apply("the-rest").ends(0, "6 of 6");
 }
 

@@ -296,7 +296,7 @@ fn a_chain_whose_revision_is_lost_takes_no_request_until_an_administrator_goes_o
     let mut office = Office::start(|plant| set_rules(plant, 1));
     office.apply("first").succeeds();
     office.rig.cluster.nodes.iter_mut().for_each(|node| node.kill());
-    office.shell("rm -r data/*/revisions keys/revision");
+    office.shell("rm -r data/*/revisions keys/revision keys/revisions");
     office.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     office.await_status(1, |status| {
         status["problems"].to_string().contains("lacks the chain's revision")

@@ -28,7 +28,7 @@ use crate::event_loop::Surroundings;
 use crate::fitness;
 use crate::loops::Loops;
 use crate::order::Order;
-use crate::{Engine, revisions};
+use crate::{Engine, revisions, roster};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover, and the end of a release for a commit.
@@ -223,7 +223,9 @@ impl Backend for AdminBackend {
             }
             _ => {}
         }
-        let answer = self.order(ORDER_TIME_MAX, |answer| Order::Move(order.clone(), by, answer))?;
+        let confirmed = roster::confirm(&setup.current(), &order.cell, &order.placement);
+        let checked = Box::new((order.clone(), confirmed));
+        let answer = self.order(ORDER_TIME_MAX, |answer| Order::Move(checked, by, answer))?;
         let old_copy = match order.step {
             MoveStep::Prepare => fitness::end_of_copy(store, &order.cell).map_err(refused)?,
             _ => None,

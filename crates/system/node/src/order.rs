@@ -2,13 +2,14 @@
 
 use qgate_admin::{Author, BackendError, MoveAnswer, Offer, ReleaseOrder, Taken};
 use qgate_chain::Action;
-use qgate_config::keys::{MoveOrder, Roster};
+use qgate_config::keys::{MoveOrder, Placement, Roster};
 use qgate_priority::channel::Sender;
 
 pub(crate) enum Order {
     Reload,
     Consider(Offer, Sender<Result<Taken, BackendError>>),
-    Move(MoveOrder, Author, Sender<Result<MoveAnswer, BackendError>>),
+    /// The order comes with where a node's roster has the cell.
+    Move(Box<(MoveOrder, Option<Placement>)>, Author, Sender<Result<MoveAnswer, BackendError>>),
     Release(ReleaseOrder, Author, Sender<Result<(), BackendError>>),
     /// An order about this cell and that subject has been obeyed, and its chain must say whose it was.
     Attribute([String; 2], Action, Author, Sender<Result<(), BackendError>>),

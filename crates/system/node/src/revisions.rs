@@ -50,7 +50,10 @@ pub(crate) fn in_key_folder(
     let is_news = |it: &Revision| runs.is_none_or(|runs| !runs.covers(&it.id()));
     let Some(brought) = Revision::of_key_folder(given)?.filter(is_news) else { return Ok(None) };
     match runs {
-        Some(runs) => brought.check(runs.plant_id(), Some(runs.id()), &runs.tokens())?,
+        Some(runs) => {
+            let steps = Shelf::of(&given.keys).steps_to(&brought)?;
+            brought.check_line(runs.plant_id(), Some(runs.id()), &runs.tokens(), &steps)?;
+        }
         None if brought.plant_id() != PlantId::load(given)? => Err(RevisionError::Foreign)?,
         // Until it has a revision, a node trusts its key folder in everything.
         None => {}

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
+use std::{fs, io, iter, thread};
 
-use qgate_config::keys::Roster;
+use qgate_config::keys::{Placement, Roster};
 use qgate_config::{Address, Plant, Tls};
 use qgate_durable::if_present;
 use qgate_history::Snapshot;
+use qgate_priority::channel::channel;
 use rustls::ClientConnection;
 
 use crate::Error;
@@ -57,6 +59,27 @@ pub(crate) fn ask(setup: &Setup, node: &str) -> Option<Roster> {
     // TLS fails this unless the sender has said that the text is whole.
     stream.take(ROSTER_BYTES_MAX).read_to_string(&mut text).ok()?;
     Roster::from_text(&text)
+}
+
+/// Where a cell is by the roster of this node or of another, if one bears out the `claimed` place.
+/// An operator's files are no evidence.
+pub(crate) fn confirm(setup: &Arc<Setup>, cell: &str, claimed: &Placement) -> Option<Placement> {
+    let own = setup.roster.placement(cell)?;
+    if own.since >= claimed.since {
+        return Some(own.clone());
+    }
+    let mut nodes = BTreeSet::from_iter(claimed.nodes.iter().chain(&own.nodes));
+    nodes.extend(claimed.former.keys().filter(|node| setup.plant.node(node).is_some()));
+    let (answer, answers) = channel();
+    // A paused node must not hold up the step of a move.
+    for node in nodes.into_iter().filter(|node| **node != setup.name) {
+        let (setup, node, answer) = (setup.clone(), node.clone(), answer.clone());
+        let asker = thread::Builder::new().name("qgate-roster".into());
+        asker.spawn(move || _ = answer.send(ask(&setup, &node))).ok()?;
+    }
+    drop(answer);
+    let mut rosters = iter::from_fn(|| answers.recv_timeout(STEP_TIME_MAX).ok()).flatten();
+    rosters.find_map(|it| it.placement(cell).filter(|it| it.since >= claimed.since).cloned())
 }
 
 /// Answers [`ask`].

@@ -108,6 +108,8 @@ pub struct ReleaseOrder {
 pub struct Offer {
     /// The revision.
     pub revision: Arc<Revision>,
+    /// Earlier ones that lead to its signer, oldest first, if the node may not know that.
+    pub steps: Vec<Revision>,
     /// Only say whether it would be taken.
     pub is_rehearsal: bool,
 }
@@ -126,6 +128,8 @@ pub struct Standing {
     pub revision: Option<RevisionId>,
     /// The keys that may sign the next.
     pub signers: Vec<PublicKey>,
+    /// Equal on two nodes that keep the same revisions.
+    pub kept: Option<String>,
     /// The last one in the chain of each of its cells.
     pub chains: BTreeMap<String, Option<RevisionId>>,
 }

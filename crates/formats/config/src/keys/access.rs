@@ -21,6 +21,16 @@ pub enum Role {
 }
 
 impl Role {
+    pub(super) const BOTH: [Self; 2] = [Self::Admin, Self::Read];
+
+    /// What its holder is called.
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Read => SHARED_READER,
+            Self::Admin => SHARED_ADMIN,
+        }
+    }
+
     /// Reads the key that a client presents for this role.
     pub fn load_token(self, plant: &Plant) -> Result<String, KeyError> {
         read_own(plant, self.token_file(), |text| (!text.is_empty()).then(|| text.to_owned()))
@@ -56,11 +66,11 @@ pub struct AccessKeys {
 impl AccessKeys {
     /// Reads the hashes from the plant's key folder.
     pub fn load(plant: &Plant) -> Result<Self, KeyError> {
-        let entry = |role: Role, name, may| {
-            role.load_hash(plant).map(|hash| (role, Token::shared(name, may, hash)))
+        let entry = |role: Role, may| {
+            role.load_hash(plant).map(|hash| (role, Token::shared(role.name(), may, hash)))
         };
-        let admin = entry(Role::Admin, SHARED_ADMIN, TokenRole::Admin)?;
-        let shared = [admin, entry(Role::Read, SHARED_READER, TokenRole::Auditor)?];
+        let admin = entry(Role::Admin, TokenRole::Admin)?;
+        let shared = [admin, entry(Role::Read, TokenRole::Auditor)?];
         Ok(Self { shared, named: Tokens::load(plant)? })
     }
 
@@ -115,7 +125,7 @@ pub fn replace_access_key(plant: &Plant, role: Role) -> Result<Vec<PathBuf>, Key
 }
 
 pub(super) fn init(plant: &Plant, folder: &mut Folder) -> Result<(), KeyError> {
-    for role in [Role::Admin, Role::Read] {
+    for role in Role::BOTH {
         if folder.has(role.hash_file()) {
             role.load_hash(plant)?;
             continue;

@@ -14,7 +14,7 @@ use super::{
     roster, tokens,
 };
 use crate::revision::files::{KEYS, PLANT_FILE, stays_inside, write_file};
-use crate::revision::{Files, Revision, RevisionError};
+use crate::revision::{Files, Revision, RevisionError, Shelf};
 use crate::{CertificateFileError, Plant, PlantError, StationTls, StationTrust};
 
 const PRIVATE_FOLDER: u32 = 0o700;
@@ -32,6 +32,8 @@ pub struct Bundle {
     key_files: Vec<(&'static str, Vec<u8>)>,
     /// The key folder's revision, and whether it has these very files.
     revision: Option<(Revision, bool)>,
+    /// The revisions that lead to its signer.
+    steps: Vec<Revision>,
 }
 
 /// Why no bundle can be made.
@@ -59,7 +61,12 @@ pub enum BundleError {
 impl Bundle {
     /// Reads the plant file at `path`, and the files beside it that are no secret.
     pub fn gather(path: &Path) -> Result<Self, BundleError> {
-        let (plant, mut written) = (Plant::load(path)?, Plant::load_as_written(path)?);
+        Self::gather_for(Plant::load(path)?, path)
+    }
+
+    /// The same, with the key folder of `plant`.
+    pub(super) fn gather_for(plant: Plant, path: &Path) -> Result<Self, BundleError> {
+        let mut written = Plant::load_as_written(path)?;
         let public = PublicKeys::load(&plant)?;
         check_roster(&plant)?;
         StationTrust::load(&plant)?;
@@ -92,12 +99,20 @@ impl Bundle {
         for name in [PlantId::FILE, roster::FILE, Role::Admin.hash_file(), Role::Read.hash_file()] {
             key_files.push((name, read(&plant.keys.join(name))?));
         }
-        let mut bundle =
-            Self { plant, keys: written.keys, public, documents, key_files, revision: None };
-        bundle.revision = Revision::of_key_folder(&bundle.plant)?.map(|revision| {
+        let mut bundle = Self {
+            plant,
+            keys: written.keys,
+            public,
+            documents,
+            key_files,
+            revision: None,
+            steps: Vec::new(),
+        };
+        if let Some(revision) = Revision::of_key_folder(&bundle.plant)? {
+            bundle.steps = Shelf::of(&bundle.plant.keys).steps_to(&revision)?;
             let is_current = *revision.files() == bundle.files();
-            (revision, is_current)
-        });
+            bundle.revision = Some((revision, is_current));
+        }
         Ok(bundle)
     }
 
@@ -145,6 +160,7 @@ impl Bundle {
         let near = BTreeSet::from_iter(self.plant.peers_of(node).map(|it| &*it.name).chain([node]));
         near.iter().for_each(|it| files.insert(public_file(it), public_text(self.public.of(it))));
         files.insert(LIST_FILE, list_text(self.public.iter().filter(|(it, _)| !near.contains(it))));
+        self.steps.iter().for_each(|it| files.insert(Shelf::path_of(it.id()), it.packed()));
         match &self.revision {
             Some((revision, true)) => files.insert(Revision::FILE, revision.packed()),
             Some((revision, false)) => return Err(BundleError::NotApplied(revision.id().number)),

@@ -100,7 +100,7 @@ impl KnownKeys {
             if !known.contains(&hash) {
                 known.push(hash);
             } else if known.last() != Some(&hash) {
-                return Err(KeyError::ReplacedToken(file.trim_end_matches(".sha256")));
+                return Err(KeyError::ReplacedToken(role.name()));
             }
         }
         Ok(())

@@ -12,12 +12,16 @@
 //! | `tokens` | the named tokens' hashes, and the administrators' public keys | every node |
 //! | `admin.signer` | the secret that signs revisions | the administrator |
 //! | `public-keys` | in a bundle, the keys of the nodes that have no `.pub` file there | everyone |
-//! | `revision` | the newest [revision](crate::revision) that the folder knows | every node |
+//! | `revision` | the newest [revision](crate::revision) that the folder has applied | every node |
+//! | `revisions/` | all that it has seen, or in a bundle those that lead to the signer | every node |
+//! | `edits` | what the next revision must end | the administrator |
 
 mod access;
 mod births;
 mod bundle;
-mod catch_up;
+mod credentials;
+mod draft;
+mod edits;
 mod known;
 mod marks;
 mod node;
@@ -35,7 +39,11 @@ use std::time::Duration;
 
 pub use access::{AccessKeys, Role, own_token, replace_access_key};
 pub use bundle::{Bundle, BundleError};
-pub use catch_up::catch_up;
+pub(crate) use credentials::Credential;
+pub use credentials::Credentials;
+pub use draft::Draft;
+pub use ed25519_dalek::SigningKey;
+pub(crate) use edits::Edits;
 pub use known::KnownKeys;
 pub use marks::Marks;
 pub use node::{
@@ -142,6 +150,11 @@ pub enum KeyError {
         "{0}.key is not the newest key in {0}.pub; copy it from where it was made, or replace it"
     )]
     NotReplaced(String),
+    #[error(
+        "every key of node {0} would be retired; run `qgate key replace PLANT --node {0}`, and give \
+         the node its new secret"
+    )]
+    AllRetired(String),
     #[error("{0} already has a key, whose secret is elsewhere; use `qgate key replace`")]
     Exists(String),
     #[error("nodes {0} and {1} have the same key; give one its own with `qgate key replace`")]

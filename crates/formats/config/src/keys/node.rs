@@ -12,9 +12,10 @@ use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::edits::Owner;
 use super::{
-    Folder, KeyError, PUBLIC, Placement, PlantId, Roster, SECRET, from_hex, if_there, random, read,
-    read_own, roster,
+    Edits, Folder, KeyError, PUBLIC, Placement, PlantId, Roster, SECRET, from_hex, if_there,
+    random, read, read_own, roster,
 };
 use crate::Plant;
 use crate::revision::Revision;
@@ -26,7 +27,7 @@ const ADDED: &str = "This node needs the key folder's roster.\n";
 pub(super) const LIST_FILE: &str = "public-keys";
 
 /// By node.
-type KeyList = BTreeMap<String, Vec<PublicKey>>;
+pub(super) type KeyList = BTreeMap<String, Vec<PublicKey>>;
 
 /// One line of a `NODE.pub` file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,12 +210,14 @@ pub fn retire_node_keys(plant: &Plant, node: &str) -> Result<Vec<PathBuf>, KeyEr
     plant.named_node(node)?;
     let mut folder = Folder::lock(plant)?;
     let mut keys = read_public(plant, node)?;
-    let older = keys.len() - 1;
+    let newest = keys.iter().rposition(|public| !public.retired);
+    let older = newest.ok_or_else(|| KeyError::AllRetired(node.to_owned()))?;
     if folder.has(&secret_file(node))
         && read_secret(plant, node)?.verifying_key() != keys[older].key
     {
         return Err(KeyError::NotReplaced(node.to_owned()));
     }
+    Edits::update(plant, &mut folder, |edits| edits.with(Owner::KeysOf(node.into())))?;
     if keys[..older].iter().any(|public| !public.retired) {
         keys[..older].iter_mut().for_each(|public| public.retired = true);
         write_public(&mut folder, node, &keys)?;

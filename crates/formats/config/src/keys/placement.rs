@@ -22,7 +22,7 @@ pub struct Placement {
 pub struct MoveOrder {
     /// The cell.
     pub cell: String,
-    /// Where the cell is, as far as any node has told the command. The node takes this in.
+    /// Where the cell is, as far as any node has told the command. The node checks this with others.
     pub placement: Placement,
     /// What the node is to do besides.
     pub step: MoveStep,

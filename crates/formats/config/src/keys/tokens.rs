@@ -9,12 +9,13 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Folder, KeyError, PUBLIC, PublicKey, SECRET, if_there, random, read, read_own};
+use super::edits::Owner;
+use super::{Edits, Folder, KeyError, PUBLIC, PublicKey, SECRET, if_there, random, read, read_own};
 use crate::{Plant, is_name};
 
 pub(crate) const FILE: &str = "tokens";
 /// The secrets with which the holder of `admin.token` signs, oldest first.
-const SIGNER_FILE: &str = "admin.signer";
+pub(super) const SIGNER_FILE: &str = "admin.signer";
 /// What the holder of `admin.token` is called.
 pub(super) const SHARED_ADMIN: &str = "admin";
 /// The same for `read.token`.
@@ -97,9 +98,10 @@ pub enum TokenError {
     Key(#[from] KeyError),
 }
 
-/// Adds a token to the key folder, which keeps only its hash.
+/// Adds a token to the key folder, which keeps only its hash. Its name must be free among `all`
+/// the plant's tokens.
 pub fn make_token(
-    plant: &Plant,
+    (plant, all): (&Plant, &Tokens),
     name: &str,
     role: TokenRole,
     hall: Option<String>,
@@ -116,9 +118,9 @@ pub fn make_token(
     }
     let (mut folder, secret) = (Folder::lock(plant)?, TokenSecret::new(role));
     let mut tokens = Tokens::load(plant)?;
-    let is_in_use =
-        |it: &Token| it.name.eq_ignore_ascii_case(name) && it.is_valid_at(Timestamp::now());
-    if tokens.iter().any(is_in_use) {
+    let mut known = tokens.clone();
+    known.merge(all.clone());
+    if known.iter().any(|it| it.is_named(name) && it.is_valid_at(Timestamp::now())) {
         return Err(TokenError::Exists(name.into()));
     }
     tokens.insert(Token { hall, expires, ..secret.token(name, role) });
@@ -126,14 +128,18 @@ pub fn make_token(
     Ok(secret)
 }
 
-/// Revokes in the key folder every token of this name.
-pub fn revoke_token(plant: &Plant, name: &str) -> Result<(), TokenError> {
+/// Has the next revision revoke every token of this name, which `all` the plant's tokens must have.
+pub fn revoke_token((plant, all): (&Plant, &Tokens), name: &str) -> Result<(), TokenError> {
     check_name(name)?;
     let mut folder = Folder::lock(plant)?;
     let mut tokens = Tokens::load(plant)?;
-    if tokens.end(name) == 0 {
+    let named = Vec::from_iter(all.iter().filter(|it| it.is_named(name)).cloned());
+    if named.is_empty() {
         return Err(TokenError::Unknown(name.into()));
     }
+    Edits::update(plant, &mut folder, |edits| edits.with(Owner::TokensOf(name.into())))?;
+    named.into_iter().for_each(|token| tokens.insert(token));
+    tokens.end_if(|it| it.is_named(name));
     Ok(tokens.save(&mut folder)?)
 }
 
@@ -149,6 +155,10 @@ impl Token {
     /// Whether it stands for one person or program, and isn't one that the plant shares.
     pub fn is_personal(&self) -> bool {
         ![SHARED_ADMIN, SHARED_READER].contains(&&*self.name)
+    }
+
+    pub(super) fn is_named(&self, name: &str) -> bool {
+        self.name.eq_ignore_ascii_case(name)
     }
 
     pub(super) fn shared(name: &str, role: TokenRole, sha256: [u8; 32]) -> Self {
@@ -193,6 +203,22 @@ impl Tokens {
         other.list.into_iter().for_each(|token| self.insert(token));
     }
 
+    /// Takes in the tokens that `other` hasn't revoked. One that this list revokes stays so.
+    pub(crate) fn add_valid(&mut self, other: &Self) {
+        other.iter().filter(|it| !it.revoked).for_each(|token| self.insert(token.clone()));
+    }
+
+    /// The list as it would be if nothing had been revoked.
+    pub(crate) fn unrevoked(mut self) -> Self {
+        self.list.iter_mut().for_each(|token| token.revoked = false);
+        self
+    }
+
+    /// Whether they revoke the administrator who signs with `key`.
+    pub(crate) fn revoke(&self, key: &VerifyingKey) -> bool {
+        self.iter().any(|it| it.revoked && it.key() == Some(*key))
+    }
+
     pub(super) fn to_text(&self) -> String {
         format!("{HEADING}{}", toml::to_string(self).expect("tokens are TOML values"))
     }
@@ -207,15 +233,14 @@ impl Tokens {
         let secret = TokenSecret::new(TokenRole::Admin);
         let earlier = if_there(read(plant, SIGNER_FILE, |text| Some(format!("{text}\n"))))?;
         to.write(SIGNER_FILE, &format!("{}{secret}\n", earlier.unwrap_or_default()), SECRET)?;
-        self.end(SHARED_ADMIN);
+        self.end_if(|it| it.name == SHARED_ADMIN);
         self.insert(secret.token(SHARED_ADMIN, TokenRole::Admin));
         Ok(())
     }
 
-    /// Revokes the tokens of this name, and says how many there are.
-    fn end(&mut self, name: &str) -> usize {
-        let named = self.list.iter_mut().filter(|it| it.name.eq_ignore_ascii_case(name));
-        named.map(|token| token.revoked = true).count()
+    /// Revokes those for which `ends` holds.
+    pub(super) fn end_if(&mut self, ends: impl Fn(&Token) -> bool) {
+        self.list.iter_mut().for_each(|token| token.revoked |= ends(token));
     }
 
     fn insert(&mut self, token: Token) {

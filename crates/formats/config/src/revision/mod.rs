@@ -1,22 +1,26 @@
 //! A *revision*: all that a plant's nodes share, signed by an administrator.
 //!
-//! It is one zstd frame of a line with the signature in hex, a header in TOML, an empty line, and
+//! It is one zstd frame of a line with the signatures in hex, a header in TOML, an empty line, and
 //! the files that the header lists, end to end. Its hash is the SHA-256 of all after the first line.
 //!
 //! A node takes a revision if that [follows](Revision::follows) the one that it runs, and an
-//! administrator of the one that it runs has signed it.
+//! administrator of the one that it runs has signed it, or has let its signer in. Whoever holds
+//! several keys signs with all, since each node knows only those of its own day.
 
 pub(crate) mod files;
+mod line;
+mod lineage;
 mod shelf;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
-use ed25519_dalek::{Signature, Signer, SigningKey};
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 pub use files::Files;
 use jiff::Timestamp;
+pub use lineage::{Lineage, Repute};
 use qgate_durable as durable;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -24,13 +28,16 @@ pub use shelf::Shelf;
 
 use self::files::{KEYS, PLANT_FILE, stays_inside};
 use crate::keys::{Tokens, tokens};
-use crate::{Fingerprint, Plant, PlantError, PlantId, PublicKey, Rules, RulesError, is_name};
+use crate::{
+    Fingerprint, KeyError, Plant, PlantError, PlantId, PublicKey, Rules, RulesError, is_name,
+};
 
 /// The size of a revision, packed or not.
 pub const BYTES_MAX: usize = 32 << 20;
 /// The length of a reason, which must fit in a record.
 pub const REASON_BYTES_MAX: usize = 500;
-const FORMAT: u16 = 1;
+/// Format 1 had one signature, and neither `edits` nor `plant_wide`.
+const FORMAT: u16 = 2;
 /// Comes before the hash in what is signed.
 const LABEL: &[u8] = b"qgate revision 1";
 
@@ -56,9 +63,25 @@ pub struct Heading {
     pub by: String,
     /// In the signer's words.
     pub reason: String,
+    /// The key of the signer's token. A node that has yet to be upgraded doesn't say.
+    pub key: Option<PublicKey>,
+    /// The hash of the revision that it was made from, or zeros.
+    #[serde(default, with = "hex")]
+    pub parent: [u8; 32],
 }
 
-/// A revision whose signature matches the key that it names. [`Self::check`] says whose that is.
+/// What a signer may add to a revision.
+#[derive(Debug, Default)]
+pub struct Extras {
+    /// The signer's other keys, for the nodes that know only one of those.
+    pub other_keys: Vec<SigningKey>,
+    /// The ids of the key folder's edits that it carries out.
+    pub edits: BTreeSet<String>,
+    /// Whether it is meant for every node, and is no trial in one hall.
+    pub is_plant_wide: bool,
+}
+
+/// A revision whose signatures match the keys that it names. [`Self::check`] says whose those are.
 #[derive(Clone, Debug)]
 pub struct Revision {
     header: Header,
@@ -80,6 +103,13 @@ struct Header {
     by: String,
     reason: String,
     key: PublicKey,
+    #[serde(default)]
+    other_keys: Vec<PublicKey>,
+    #[serde(default)]
+    plant_wide: bool,
+    /// The ids of all edits that it and those before it have carried out.
+    #[serde(default)]
+    edits: BTreeSet<String>,
     /// The [`mark`] of every revision that this one takes the place of.
     follows: Vec<String>,
     /// Each one's path and length.
@@ -112,6 +142,8 @@ pub enum RevisionError {
     BadReason,
     #[error(transparent)]
     Plant(#[from] PlantError),
+    #[error(transparent)]
+    Key(#[from] KeyError),
     #[error("can't use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }
@@ -130,12 +162,27 @@ impl Revision {
     /// and of the `lost` ones, of which only their ids are left.
     pub fn sign(
         plant: PlantId,
+        earlier: (&[Self], &[RevisionId]),
+        files: Files,
+        signer: (&str, &SigningKey),
+        reason: &str,
+    ) -> Result<Self, RevisionError> {
+        Self::sign_with(plant, earlier, files, signer, reason, Extras::default())
+    }
+
+    /// The same, with `extras`.
+    pub fn sign_with(
+        plant: PlantId,
         (earlier, lost): (&[Self], &[RevisionId]),
         files: Files,
         (by, key): (&str, &SigningKey),
         reason: &str,
+        extras: Extras,
     ) -> Result<Self, RevisionError> {
         check_reason(reason)?;
+        let Extras { other_keys, mut edits, is_plant_wide } = extras;
+        edits.extend(earlier.iter().flat_map(|it| it.header.edits.clone()));
+        let public = |key: &SigningKey| PublicKey { key: key.verifying_key(), retired: false };
         let ids = earlier.iter().map(Self::id).chain(lost.iter().copied());
         let mut follows = Vec::from_iter(ids.clone().map(|id| mark(&id.hash)));
         follows.extend(earlier.iter().flat_map(|it| it.header.follows.clone()));
@@ -149,15 +196,20 @@ impl Revision {
             time: Timestamp::from_second(Timestamp::now().as_second()).expect("it's the present"),
             by: by.to_owned(),
             reason: reason.to_owned(),
-            key: PublicKey { key: key.verifying_key(), retired: false },
+            key: public(key),
+            other_keys: other_keys.iter().map(public).collect(),
+            plant_wide: is_plant_wide,
+            edits,
             follows,
             files: files.iter().map(|(path, contents)| (path.to_owned(), contents.len())).collect(),
         };
         let mut signed = toml::to_string(&header).or(Err(RevisionError::Damaged))?.into_bytes();
         signed.push(b'\n');
         files.iter().for_each(|(_, contents)| signed.extend(contents));
-        let signature = key.sign(&[LABEL, &Sha256::digest(&signed)].concat());
-        let whole = [hex::encode(signature.to_bytes()).as_bytes(), b"\n", &signed].concat();
+        let message = [LABEL, &Sha256::digest(&signed)].concat();
+        let keys = [key].into_iter().chain(&other_keys);
+        let signatures = Vec::from_iter(keys.flat_map(|key| key.sign(&message).to_bytes()));
+        let whole = [hex::encode(signatures).as_bytes(), b"\n", &signed].concat();
         Self::unpack(zstd::bulk::compress(&whole, 9).expect("memory doesn't fail"))
     }
 
@@ -168,9 +220,11 @@ impl Revision {
         if whole.len() > BYTES_MAX {
             return Err(RevisionError::TooLarge);
         }
-        let (signature, revision) = Self::parse(&whole, packed).ok_or(RevisionError::Damaged)?;
+        let (signatures, revision) = Self::parse(&whole, packed).ok_or(RevisionError::Damaged)?;
         let message = [LABEL, &revision.hash].concat();
-        let verified = revision.header.key.key.verify_strict(&message, &signature);
+        let verify =
+            |(signer, signature): (PublicKey, _)| signer.key.verify_strict(&message, signature);
+        let verified = revision.signers().zip(&signatures).try_for_each(verify);
         verified.map(|()| revision).or(Err(RevisionError::Altered))
     }
 
@@ -180,7 +234,7 @@ impl Revision {
     }
 
     /// Makes this the one in the plant's key folder.
-    pub fn save_in_key_folder(&self, plant: &Plant) -> Result<(), RevisionError> {
+    pub(crate) fn save_in_key_folder(&self, plant: &Plant) -> Result<(), RevisionError> {
         self.save(&plant.keys.join(Self::FILE))
     }
 
@@ -202,17 +256,24 @@ impl Revision {
                 false => RevisionError::Rival { offered, running },
             });
         }
-        let Header { by, key, time, .. } = &self.header;
-        match tokens.iter().find(|it| it.key() == Some(key.key) && it.name == *by) {
-            None => return Err(RevisionError::UnknownSigner(by.clone())),
-            Some(it) if !it.is_valid_at(*time) => {
-                return Err(RevisionError::EndedSigner(by.clone()));
-            }
-            Some(_) => {}
-        }
+        self.signer_among(tokens)?;
         let lasts =
             self.tokens().iter().any(|it| it.key().is_some() && it.is_valid_at(Timestamp::MAX));
         lasts.then_some(()).ok_or(RevisionError::LocksOut)
+    }
+
+    /// The first of its signers that is an administrator by these `tokens`.
+    fn signer_among(&self, tokens: &Tokens) -> Result<VerifyingKey, RevisionError> {
+        let Header { by, time, .. } = &self.header;
+        let mut error = RevisionError::UnknownSigner(by.clone());
+        for PublicKey { key, .. } in self.signers() {
+            match tokens.iter().find(|it| it.key() == Some(key) && it.name == *by) {
+                Some(token) if token.is_valid_at(*time) => return Ok(key),
+                Some(_) => error = RevisionError::EndedSigner(by.clone()),
+                None => {}
+            }
+        }
+        Err(error)
     }
 
     /// Whether its signer knew of `earlier`, and meant this to take its place.
@@ -246,9 +307,26 @@ impl Revision {
         self.header.parent
     }
 
-    /// The key that signed it.
-    pub fn signer(&self) -> PublicKey {
-        self.header.key
+    /// The keys that have signed it.
+    pub fn signers(&self) -> impl Iterator<Item = PublicKey> {
+        [self.header.key].into_iter().chain(self.header.other_keys.iter().copied())
+    }
+
+    /// Whether any node may fetch it from any other. Otherwise it spreads only among peers.
+    pub fn is_plant_wide(&self) -> bool {
+        self.header.plant_wide
+    }
+
+    /// Frees the plant file and the tags, of a revision that matters only for its keys and tokens.
+    pub fn without_documents(self) -> Self {
+        let mut files = Files::default();
+        let keys = self.files.iter().filter(|(path, _)| path.starts_with(KEYS));
+        keys.for_each(|(path, contents)| files.insert(path, contents));
+        Self { files, ..self }
+    }
+
+    pub(crate) fn has_edit(&self, id: &str) -> bool {
+        self.header.edits.contains(id)
     }
 
     /// Who made it, when and why.
@@ -311,16 +389,19 @@ impl Revision {
         self.files.text(Path::new(KEYS).join(name)).unwrap_or_default()
     }
 
-    fn parse(whole: &[u8], packed: Vec<u8>) -> Option<(Signature, Self)> {
-        let (signature, signed) = split_at(whole, b"\n")?;
+    fn parse(whole: &[u8], packed: Vec<u8>) -> Option<(Vec<Signature>, Self)> {
+        let (signatures, signed) = split_at(whole, b"\n")?;
         let (header, mut rest) = split_at(signed, b"\n\n")?;
         let (header, mut files) = (Header::parse(header)?, Files::default());
         for (path, len) in &header.files {
             files.insert(Some(path).filter(|it| stays_inside(it))?, rest.split_off(..*len)?);
         }
-        let signature = Signature::from_slice(&hex::decode(signature).ok()?).ok()?;
+        let signatures = hex::decode(signatures).ok()?;
+        let signatures = signatures.chunks(Signature::BYTE_SIZE).map(Signature::from_slice);
+        let signatures = signatures.collect::<Result<Vec<_>, _>>().ok()?;
+        let is_whole = rest.is_empty() && signatures.len() == 1 + header.other_keys.len();
         let hash = Sha256::digest(signed).into();
-        rest.is_empty().then_some((signature, Self { header, hash, files, packed }))
+        is_whole.then_some((signatures, Self { header, hash, files, packed }))
     }
 
     fn load(path: &Path) -> Result<Option<Self>, RevisionError> {
@@ -338,7 +419,7 @@ impl Header {
     fn parse(text: &[u8]) -> Option<Self> {
         let header: Self = toml::from_slice(text).ok()?;
         let is_sound = is_name(&header.by) && check_reason(&header.reason).is_ok();
-        (header.format == FORMAT && is_sound).then_some(header)
+        ((1..=FORMAT).contains(&header.format) && is_sound).then_some(header)
     }
 
     /// Reads no more of a revision than it must, and so checks no signature.
@@ -350,7 +431,8 @@ impl Header {
 
     fn heading(&self, hash: [u8; 32]) -> Heading {
         let id = RevisionId { number: self.number, hash };
-        Heading { id, time: self.time, by: self.by.clone(), reason: self.reason.clone() }
+        let (by, reason) = (self.by.clone(), self.reason.clone());
+        Heading { id, time: self.time, by, reason, key: Some(self.key), parent: self.parent }
     }
 }
 

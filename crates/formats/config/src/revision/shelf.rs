@@ -1,6 +1,6 @@
-//! The revisions in a node's data folder.
+//! The revisions in a node's data folder, or in a key folder.
 //!
-//! Each is a file, named for its number and hash. The newest is the one that the node runs. That
+//! Each is a file, named for its number and hash. A node's newest is the one that it runs. That
 //! is also unpacked into a folder, which is made again from that file at each start.
 
 use std::fs::{self, File};
@@ -21,7 +21,7 @@ impl Shelf {
     /// Its name in a data folder.
     pub const FOLDER: &str = "revisions";
 
-    /// That of the node with this `data` folder.
+    /// That in a `data` folder or a key folder.
     pub fn of(data: &Path) -> Self {
         Self(data.join(Self::FOLDER))
     }
@@ -50,6 +50,22 @@ impl Shelf {
     /// Reads one, if it is there.
     pub fn get(&self, id: RevisionId) -> Result<Option<Revision>, RevisionError> {
         Ok(Revision::load(&self.file(id))?.filter(|revision| revision.id() == id))
+    }
+
+    /// The steps that lead to the signer of `revision`, as far as they can be read.
+    pub fn steps_to(&self, revision: &Revision) -> Result<Vec<Revision>, RevisionError> {
+        let ids = revision.steps_among(&self.headings()?).into_iter();
+        Ok(ids.filter_map(|id| self.get(id).ok()?).map(Revision::without_documents).collect())
+    }
+
+    /// Removes a revision that no node has taken.
+    pub fn discard(&self, id: RevisionId) -> Result<(), RevisionError> {
+        fs::remove_file(self.file(id)).map_err(at(&self.file(id)))
+    }
+
+    /// Where a revision lies in a data folder or a key folder.
+    pub fn path_of(id: RevisionId) -> PathBuf {
+        Self::of(Path::new("")).file(id)
     }
 
     /// Stores `revision` durably.

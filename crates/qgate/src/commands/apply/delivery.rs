@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use qgate_admin::{Client, ClientError, Offer, Taken};
-use qgate_config::Plant;
+use qgate_config::keys::SigningKey;
 use qgate_config::revision::Revision;
+use qgate_config::{Plant, PublicKey};
 
 use super::Standings;
 
@@ -21,9 +22,12 @@ const SWITCH_TIME_MAX: Duration = Duration::from_secs(10);
 const SWITCH_CHECK_GAP: Duration = Duration::from_millis(50);
 
 pub(super) struct Delivery<'a> {
-    plant: &'a Plant,
     client: Client,
     revision: Arc<Revision>,
+    /// The revisions that lead to its signer.
+    steps: Vec<Revision>,
+    /// The keys of the user's tokens.
+    own_keys: Vec<SigningKey>,
     targets: &'a BTreeSet<&'a str>,
     standings: Standings,
     /// What came of the last offer to each node.
@@ -32,26 +36,29 @@ pub(super) struct Delivery<'a> {
 
 impl<'a> Delivery<'a> {
     pub(super) fn new(
-        plant: &'a Plant,
-        revision: Revision,
+        plant: &Plant,
+        (revision, steps): (Revision, Vec<Revision>),
         targets: &'a BTreeSet<&'a str>,
         standings: Standings,
-    ) -> Result<Self, ClientError> {
+    ) -> anyhow::Result<Self> {
         let (client, revision) = (Client::signer(plant)?, Arc::new(revision));
-        Ok(Self { plant, client, revision, targets, standings, answers: BTreeMap::new() })
+        let own_keys = super::signing_keys(plant)?;
+        Ok(Self { client, revision, steps, own_keys, targets, standings, answers: BTreeMap::new() })
     }
 
-    /// Has one node take the revision, if none says that it would refuse. All administrators start
-    /// with the same node, so of two who apply at once, that node turns one away.
+    /// Whether some node that can be given the revision lacks it.
+    pub(super) fn has_work(&self) -> bool {
+        self.awaited().into_iter().any(|node| !self.runs_it(node))
+    }
+
+    /// Has one node take the revision. All administrators start with the same node, so of two who
+    /// apply at once, that node turns one away. If this fails, no node has taken it.
     pub(super) fn begin(&mut self) -> anyhow::Result<()> {
-        let nodes =
-            Vec::from_iter(self.awaited().into_iter().filter(|node| self.knows_signer(node)));
-        self.rehearse(&nodes)?;
-        for node in nodes {
+        for node in self.awaited() {
             self.offer_to(&[node]);
             match &self.answers[node] {
                 Ok(_) => return Ok(()),
-                Err(ClientError::Refused(cause)) => {
+                Err(ClientError::Refused(cause)) if self.answers.len() == 1 => {
                     bail!("{node} refused it, so look again: {cause}")
                 }
                 Err(_) => {}
@@ -63,19 +70,18 @@ impl<'a> Delivery<'a> {
     }
 
     /// Brings the revision to all nodes that answer, and says how that went.
-    pub(super) fn finish(mut self) -> anyhow::Result<ExitCode> {
-        self.revision.save_in_key_folder(self.plant)?;
+    pub(super) fn finish(mut self) -> ExitCode {
         self.offer_to(&self.awaited());
         // This finds a rival that began elsewhere, and gives a busy node a second chance.
         self.standings = self.client.standings();
-        self.bridge_gaps();
         self.offer_to(&self.awaited());
         self.await_chains();
-        Ok(if self.report() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        if self.report() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
 
     /// Fails if some node would refuse the revision, or be shut out by it.
-    fn rehearse(&self, nodes: &[&'a str]) -> anyhow::Result<()> {
+    pub(super) fn rehearse(&self) -> anyhow::Result<()> {
+        let nodes = self.awaited();
         let is_shut_out = |node: &&str| {
             let error = self.standings.get(*node).and_then(|it| it.as_ref().err());
             matches!(error, Some(ClientError::Distrust(_)))
@@ -84,7 +90,7 @@ impl<'a> Delivery<'a> {
         let cause = "it runs with a key that the revision doesn't accept; give it its new secret";
         let mut refusals = Vec::from_iter(shut_out.map(|node| (node, cause.to_owned())));
         let bar = progress("Checking", nodes.len());
-        self.client.offer(nodes, &offer(&self.revision, true), |node, answer| {
+        self.offer(&nodes, true, |node, answer| {
             bar.inc(1);
             if let Err(ClientError::Refused(cause)) = answer {
                 refusals.push((node, cause));
@@ -95,14 +101,21 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    fn knows_signer(&self, node: &str) -> bool {
-        self.standings[node].as_ref().is_ok_and(|it| it.signers.contains(&self.revision.signer()))
+    /// The keys that may sign `node`'s next revision.
+    fn signers_of(&self, node: &str) -> &[PublicKey] {
+        if let Some(Ok(standing)) = self.standings.get(node) { &standing.signers } else { &[] }
     }
 
-    /// The targets that answer, and have yet to say that they run the revision.
+    fn runs_it(&self, node: &str) -> bool {
+        matches!(self.standings.get(node), Some(Ok(it)) if it.revision == Some(self.revision.id()))
+    }
+
+    /// The targets that know the user for an administrator, and have yet to say that they run the revision.
     fn awaited(&self) -> Vec<&'a str> {
         let is_awaited = |node: &&str| {
-            matches!(self.standings.get(*node), Some(Ok(_)))
+            self.own_keys
+                .iter()
+                .any(|own| self.signers_of(node).iter().any(|it| it.key == own.verifying_key()))
                 && !matches!(self.answers.get(node), Some(Ok(_)))
         };
         self.targets.iter().copied().filter(is_awaited).collect()
@@ -111,33 +124,30 @@ impl<'a> Delivery<'a> {
     fn offer_to(&mut self, nodes: &[&'a str]) {
         let bar = progress("Applying", self.targets.len());
         bar.set_position(self.answers.values().flatten().count() as u64);
-        self.client.offer(nodes, &offer(&self.revision, false), |node, answer| {
+        let mut answers = Vec::new();
+        self.offer(nodes, false, |node, answer| {
             bar.inc(answer.is_ok().into());
-            self.answers.insert(node, answer);
+            answers.push((node, answer));
         });
+        self.answers.extend(answers);
         bar.finish_and_clear();
     }
 
-    /// A node that doesn't know the signer first gets the revisions that it has missed.
-    fn bridge_gaps(&self) -> Option<()> {
-        let runs = |node: &'a str| {
-            let standing = self.standings[node].as_ref().ok()?;
-            (!self.knows_signer(node)).then(|| (node, standing.revision.map_or(0, |id| id.number)))
-        };
-        let behind = Vec::from_iter(self.awaited().into_iter().filter_map(runs));
-        let oldest = behind.iter().map(|&(_, number)| number).min()?;
-        let (holder, _) = self.standings.iter().find(|(_, standing)| {
-            standing.as_ref().is_ok_and(|it| it.revision == Some(self.revision.id()))
-        })?;
-        let ids = self.client.revisions(holder).ok()?.into_iter().map(|heading| heading.id);
-        for id in ids.filter(|id| id.number > oldest && self.revision.follows(id)) {
-            let nodes = behind.iter().filter(|&&(_, number)| number < id.number);
-            let nodes = Vec::from_iter(nodes.map(|&(node, _)| node));
-            let missed = Arc::new(self.client.revision(holder, id).ok()?);
-            // What matters is how they then answer the newest.
-            self.client.offer(&nodes, &offer(&missed, false), |_, _| {});
+    /// A node that doesn't know the signer gets the steps too.
+    fn offer(
+        &self,
+        nodes: &[&'a str],
+        is_rehearsal: bool,
+        mut hear: impl FnMut(&'a str, Result<Taken, ClientError>),
+    ) {
+        let knows =
+            |node: &&str| self.revision.signers().any(|it| self.signers_of(node).contains(&it));
+        let (current, behind): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(knows);
+        for (nodes, steps) in [(current, &[][..]), (behind, &self.steps)] {
+            let offer =
+                Offer { revision: self.revision.clone(), steps: steps.to_vec(), is_rehearsal };
+            self.client.offer(&nodes, &offer, &mut hear);
         }
-        Some(())
     }
 
     fn await_chains(&mut self) {
@@ -170,9 +180,9 @@ impl<'a> Delivery<'a> {
     fn lacking(&self) -> Vec<(&'a str, String)> {
         let cause = |node: &str| match (self.answers.get(node), self.standings.get(node)) {
             (Some(Ok(_)), _) => None,
-            (_, Some(Ok(standing))) if standing.revision == Some(self.revision.id()) => None,
+            _ if self.runs_it(node) => None,
             (Some(Err(error)), _) | (None, Some(Err(error))) => Some(error.to_string()),
-            (None, _) => Some("it has yet to be asked".into()),
+            (None, _) => Some("it doesn't know your token as an administrator's".into()),
         };
         self.targets.iter().filter_map(|&node| Some((node, cause(node)?))).collect()
     }
@@ -221,10 +231,6 @@ impl<'a> Delivery<'a> {
         }
         is_done
     }
-}
-
-fn offer(revision: &Arc<Revision>, is_rehearsal: bool) -> Offer {
-    Offer { revision: revision.clone(), is_rehearsal }
 }
 
 /// A colon, and then a line for each cause with its names.

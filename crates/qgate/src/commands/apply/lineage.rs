@@ -1,83 +1,150 @@
 //! Finds the revisions whose place a new one must take, so that it undoes nobody's change unseen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashSet};
 use std::fmt::Write;
 
 use anyhow::{Context, bail};
 use qgate_admin::{Client, ClientError};
-use qgate_config::keys::{self, Tokens};
-use qgate_config::revision::{Revision, RevisionId};
-use qgate_config::{KeyError, Plant, PlantId};
+use qgate_config::Plant;
+use qgate_config::keys::{self, Credentials, Draft};
+use qgate_config::revision::{Lineage, Repute, Revision, RevisionId, Shelf};
 
 use super::Standings;
+use crate::commands::revisions::printable;
 
-/// The key folder's revision, and what has happened on the nodes since.
-pub(super) struct Lineage {
-    base: Option<Revision>,
-    /// The revisions that no other follows, newest first, and whether each [`is_genuine`].
-    news: Vec<(Revision, bool)>,
+/// What the nodes run, and what the key folder would make of that.
+pub(super) struct Outlook {
+    pub(super) standings: Standings,
+    pub(super) lineage: Lineage,
+    pub(super) draft: Draft,
 }
 
-impl Lineage {
-    pub(super) fn fetch(
-        plant: &Plant,
-        client: &Client,
-        standings: &Standings,
-    ) -> anyhow::Result<Self> {
-        let base = Revision::of_key_folder(plant)?;
-        let mut holders = BTreeMap::<RevisionId, &str>::new();
-        for (node, standing) in standings {
-            holders.extend(standing.as_ref().ok().and_then(|it| Some((it.revision?, &**node))));
-        }
-        let mut news = Vec::<(Revision, bool)>::new();
-        for (&id, node) in holders.iter().rev() {
-            if !base.iter().chain(news.iter().map(|(it, _)| it)).any(|known| known.covers(&id)) {
-                let fetch = || {
-                    let revision = client.revision(node, id)?;
-                    let is_genuine = is_genuine(plant, client, node, base.as_ref(), &revision)?;
-                    anyhow::Ok((revision, is_genuine))
-                };
-                news.push(
-                    fetch().with_context(|| format!("can't fetch revision {id} from {node}"))?,
-                );
+impl Outlook {
+    /// Asks the nodes, and puts the revisions that they have on the key folder's shelf.
+    pub(super) fn fetch(plant: &Plant) -> anyhow::Result<Self> {
+        let mut outlook = Self::of(plant, Standings::new())?;
+        // A revision may bring the keys of nodes that couldn't be asked without it.
+        loop {
+            let keyed = keys::with_keyed_nodes(&outlook.draft.plant);
+            let client = Client::signer(&keyed)
+                .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
+            let mut standings = outlook.standings;
+            let is_due = |node: &&str| {
+                matches!(standings.get(*node), None | Some(Err(ClientError::Distrust(_))))
+            };
+            let answers =
+                client.standings_of(keyed.nodes.iter().map(|it| &*it.name).filter(is_due));
+            let has_news = answers.values().any(Result::is_ok);
+            shelve(&Shelf::of(&plant.keys), &client, &answers)?;
+            standings.extend(answers);
+            if !has_news {
+                return Ok(Self { standings, ..outlook });
             }
+            outlook = Self::of(plant, standings)?;
         }
-        Ok(Self { base, news })
     }
 
-    /// Fails if somebody has changed the plant file or one that it names, and that revision isn't among `seen`.
+    pub(super) fn of(plant: &Plant, standings: Standings) -> anyhow::Result<Self> {
+        let running = standings.values().flatten().filter_map(|it| it.revision).collect();
+        let lineage = Lineage::of(plant, &running)?;
+        Ok(Self { standings, draft: Draft::new(plant, &lineage)?, lineage })
+    }
+
+    /// Fails if a revision that isn't among `seen` has a rival, or has changed the plant file or one
+    /// that it names.
     pub(super) fn require_seen(&self, plant: &Plant, seen: &[String]) -> anyhow::Result<()> {
-        let Self { base, news } = self;
+        let Lineage { base, heads, .. } = &self.lineage;
         let named = [&plant.tags, &plant.station_ca]
             .map(|it| qgate_config::read_limited(it.as_deref()?).ok());
         let own = [Some((plant.fingerprint(), named)), base.as_ref().and_then(meaning)];
-        let is_unseen = |(revision, is_genuine): &&(Revision, bool)| {
-            let changes_nothing =
-                *is_genuine && meaning(revision).is_some_and(|it| own.contains(&Some(it)));
-            !changes_nothing && !seen.contains(&revision.id().to_string())
-        };
-        if news.iter().any(|it| is_unseen(&it)) {
-            bail!(look_again(base.as_ref(), news));
+        let is_harmless = matches!(&heads[..], [(only, Repute::Sound)]
+            if meaning(only).is_some_and(|it| own.contains(&Some(it))));
+        let is_seen = |it: &Revision| self.is_base(it) || seen.contains(&it.id().to_string());
+        if !is_harmless && !heads.iter().all(|(head, _)| is_seen(head)) {
+            bail!(self.look_again());
         }
         Ok(())
     }
 
-    /// Has the key folder take in all keys, tokens and revocations.
-    pub(super) fn teach(&self, plant: &Plant) -> Result<(), KeyError> {
-        let genuine =
-            self.news.iter().filter_map(|(revision, is_genuine)| is_genuine.then_some(revision));
-        // The newest goes first, since it knows which shared tokens have been replaced.
-        genuine.chain(&self.base).try_for_each(|revision| keys::catch_up(plant, revision))
+    /// A line for each key and token that the draft begins or ends on some node.
+    pub(super) fn changes_of_access(&self) -> String {
+        let heads = self.lineage.heads.iter().map(|(head, _)| Credentials::of(head));
+        let changes = heads.flat_map(|before| self.draft.credentials.changes_from(&before));
+        BTreeSet::from_iter(changes).iter().map(|it| format!("\n  {}", printable(it))).collect()
     }
 
-    /// The revisions whose place the next one takes, with its parent first.
-    pub(super) fn heads(self) -> Vec<Revision> {
-        let Self { base, news } = self;
-        let base = base.filter(|base| !news.iter().any(|(it, _)| it.follows(&base.id())));
-        let mut heads = Vec::from_iter(news.into_iter().chain(base.map(|base| (base, true))));
-        heads.sort_by_key(|(revision, is_genuine)| (*is_genuine, revision.id().number));
-        heads.into_iter().rev().map(|(revision, _)| revision).collect()
+    fn is_base(&self, revision: &Revision) -> bool {
+        self.lineage.base.as_ref().is_some_and(|base| base.id() == revision.id())
     }
+
+    fn look_again(&self) -> String {
+        let mut text = String::from(match self.lineage.heads.len() {
+            1 => "nothing changed: the plant has changed since these files were last applied",
+            _ => {
+                "nothing changed: these revisions are rivals, each made without regard to the other"
+            }
+        });
+        let mut options = String::new();
+        for (head, repute) in &self.lineage.heads {
+            let doubt = match repute {
+                Repute::Sound => "",
+                Repute::Ousted => " (a rival revokes its signer, so what it has granted will end)",
+                Repute::Unknown => " (no administrator that you know signed it)",
+            };
+            _ = write!(text, "\n  {}{doubt}", head.heading());
+            match self.is_base(head) {
+                true => text += " (yours)",
+                false => _ = write!(options, " --after {}", head.id()),
+            }
+        }
+        let changes = self.changes_of_access();
+        if !changes.is_empty() {
+            _ = write!(text, "\nYour revision would make these changes of access:{changes}");
+        }
+        format!(
+            "{text}\nLook again: `qgate revisions PLANT REVISION --to DIR` fetches a revision's files. \
+             Put what should stay into yours, and run this command again with{options}"
+        )
+    }
+}
+
+/// Fetches the revisions that the nodes run, and those before them. A node lacks the ones from
+/// before its time, so more are asked until the line is whole.
+fn shelve(shelf: &Shelf, client: &Client, standings: &Standings) -> anyhow::Result<()> {
+    let answers = || standings.iter().filter_map(|(node, it)| Some((node, it.as_ref().ok()?)));
+    let mut running = Vec::new();
+    for id in BTreeSet::from_iter(answers().filter_map(|(_, it)| it.revision)) {
+        let mut found = shelf.get(id).ok().flatten().context("no node has it");
+        for (node, _) in answers().filter(|(_, it)| it.revision == Some(id)) {
+            let failure = || format!("can't fetch revision {id} from {node}");
+            found = found.or_else(|_| client.revision(node, id).with_context(failure));
+        }
+        running.push(found?);
+    }
+    running.iter().try_for_each(|revision| shelf.keep(revision))?;
+    let mut asked = HashSet::new();
+    for (node, standing) in answers() {
+        let (kept, theirs) = (shelf.ids()?, standing.kept.as_ref().unwrap_or(node));
+        if running.iter().all(|it| it.follows_only(&kept)) {
+            break;
+        } else if asked.contains(theirs) {
+            continue;
+        }
+        let Ok(headings) = client.revisions(node) else { continue };
+        asked.insert(theirs);
+        let is_wanted = |id: &_| !kept.contains(id) && running.iter().any(|it| it.follows(id));
+        for id in headings.into_iter().map(|it| it.id).filter(is_wanted) {
+            match client.revision(node, id) {
+                Ok(revision) => shelf.keep(&revision)?,
+                Err(ClientError::Failed(_)) => _ = asked.remove(theirs),
+                Err(_) => {
+                    asked.remove(theirs);
+                    break;
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The revisions that some chain goes by, and that nobody has, as after a restore from old backups.
@@ -104,51 +171,4 @@ fn meaning(revision: &Revision) -> Option<(qgate_config::Fingerprint, [Option<Ve
     let named = [&plant.tags, &plant.station_ca]
         .map(|it| Some(revision.files().get(it.as_ref()?)?.to_vec()));
     Some((plant.fingerprint(), named))
-}
-
-/// Whether a line of administrators leads from `base` to `revision`. Otherwise one machine could
-/// slip a key of its own into the next revision.
-fn is_genuine(
-    plant: &Plant,
-    client: &Client,
-    node: &str,
-    base: Option<&Revision>,
-    revision: &Revision,
-) -> Result<bool, ClientError> {
-    let id = PlantId::load(plant)?;
-    let mut tokens = base.map_or_else(|| Tokens::load(plant), |base| Ok(base.tokens()))?;
-    let mut between = client
-        .revisions(node)?
-        .into_iter()
-        .map(|heading| heading.id)
-        .filter(|it| revision.follows(it) && base.is_none_or(|base| !base.covers(it)));
-    while revision.check(id, None, &tokens).is_err() {
-        let Some(next) = between.next() else { return Ok(false) };
-        let next = client.revision(node, next)?;
-        if next.check(id, None, &tokens).is_ok() {
-            tokens = next.tokens();
-        }
-    }
-    Ok(true)
-}
-
-fn look_again(base: Option<&Revision>, news: &[(Revision, bool)]) -> String {
-    let rival = base.filter(|base| !news.iter().any(|(it, _)| it.follows(&base.id())));
-    let mut text = String::from(match news.len() > 1 || rival.is_some() {
-        true => {
-            "nothing changed: these revisions are rivals, each made without regard to the other"
-        }
-        false => "nothing changed: the plant has changed since these files were last applied",
-    });
-    let mut options = String::new();
-    for (revision, is_genuine) in news {
-        let doubt = if *is_genuine { "" } else { " (no administrator that you know signed it)" };
-        _ = write!(text, "\n  {}{doubt}", revision.heading());
-        _ = write!(options, " --after {}", revision.id());
-    }
-    rival.iter().for_each(|own| _ = write!(text, "\n  {} (yours)", own.heading()));
-    format!(
-        "{text}\nLook again: `qgate revisions PLANT REVISION --to DIR` fetches a revision's files. Put \
-         what should stay into yours, and run this command again with{options}"
-    )
 }

@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, bail, ensure};
-use qgate_admin::{Client, ClientError, Standing};
-use qgate_config::keys::{self, Bundle, TokenSecret, Tokens};
-use qgate_config::revision::{self, Files, Revision, RevisionId};
+use anyhow::{Context, ensure};
+use qgate_admin::{ClientError, Standing};
+use qgate_config::keys::{Credentials, Roster, SigningKey, TokenSecret, Tokens};
+use qgate_config::revision::{self, Extras, Lineage, Revision, Shelf};
 use qgate_config::{Plant, PlantId};
 
 use self::delivery::Delivery;
 pub(super) use self::delivery::{abridged, by_cause};
-use self::lineage::Lineage;
+use self::lineage::Outlook;
 
 /// Each node's answer, by its name.
 type Standings = BTreeMap<String, Result<Standing, ClientError>>;
@@ -47,97 +47,145 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     revision::check_reason(&args.reason)?;
     let plant = Plant::load(&args.plant)?;
-    let targets = nodes_of(&plant, args.hall.as_deref())?;
-    let client = Client::signer(&keys::with_keyed_nodes(&plant))
-        .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
-    let can_sign = TokenSecret::signers(&plant)?.iter().any(|it| it.signing_key().is_some());
-    ensure!(can_sign, "the token in QGATE_TOKEN doesn't have the role admin");
-    let standings = client.standings();
-    let lineage = Lineage::fetch(&plant, &client, &standings)?;
-    lineage.require_seen(&plant, &args.after)?;
-    lineage.teach(&plant)?;
-    let earlier = lineage.heads();
+    let keys = signing_keys(&plant)?;
+    let outlook = Outlook::fetch(&plant)?;
+    outlook.require_seen(&plant, &args.after)?;
+    let changes = outlook.changes_of_access();
+    let Outlook { standings, lineage, draft } = outlook;
+    let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));
     let lost = lineage::lost(&standings, &earlier, &args.after)?;
-    // It holds a connection to each node, and lacks the keys that have just been taken in.
-    drop(client);
 
-    super::init::update_roster(&plant, &args.plant)?;
-    let files = Bundle::gather(&args.plant)?.files();
+    super::init::update_roster(&draft.plant, &args.plant)?;
+    let (files, shelf) = (draft.files(&args.plant)?, Shelf::of(&plant.keys));
+    let targets = nodes_of(&draft.plant, args.hall.as_deref(), &shelf, &standings)?;
+    let goes_as_far = |it: &Revision| it.is_plant_wide() || args.hall.is_some();
     let revision = match &earlier[..] {
-        [newest] if *newest.files() == files && lost.is_empty() => {
+        [newest] if *newest.files() == files && lost.is_empty() && goes_as_far(newest) => {
             println!("The files are those of {}", newest.heading());
             newest.clone()
         }
-        _ => sign(&plant, &standings, (&earlier, &lost), files, &args.reason)?,
+        _ => {
+            let (name, key, parent) = signer(&plant, &standings, &lineage, &keys)?;
+            let mut earlier = earlier.clone();
+            earlier.rotate_left(parent);
+            let extras = Extras {
+                other_keys: keys.iter().filter(|it| *it != key).cloned().collect(),
+                edits: draft.edits.clone(),
+                is_plant_wide: args.hall.is_none(),
+            };
+            let id = PlantId::load(&plant)?;
+            Revision::sign_with(id, (&earlier, &lost), files, (&name, key), &args.reason, extras)?
+        }
     };
     let is_new = earlier.iter().all(|it| it.id() != revision.id());
-    let mut delivery = Delivery::new(&plant, revision, &targets, standings)?;
-    if is_new && !args.force {
-        delivery.begin().context("nothing changed")?;
+    let steps = shelf.steps_to(&revision)?;
+    let mut delivery = Delivery::new(&draft.plant, (revision.clone(), steps), &targets, standings)?;
+    let is_careful = !args.force && (is_new || delivery.has_work());
+    if is_careful {
+        delivery.rehearse().context("nothing changed")?;
     }
-    delivery.finish()
+    // Should the command be interrupted from here on, the next one knows what may be in force.
+    shelf.keep(&revision).context("nothing changed")?;
+    if is_careful
+        && is_new
+        && let Err(error) = delivery.begin()
+    {
+        shelf.discard(revision.id())?;
+        return Err(error.context("nothing changed"));
+    }
+    let adopted = draft.adopt(&plant, &revision);
+    if !changes.is_empty() {
+        println!("Revision {} makes these changes of access:{changes}", revision.id().number);
+    }
+    let code = delivery.finish();
+    if let Err(error) = adopted {
+        println!("The key folder lacks the revision: {error}\nPut that right, and run this again.");
+        return Ok(ExitCode::FAILURE);
+    }
+    Ok(code)
 }
 
-/// Has the key folder take in the keys and tokens of other administrators' revisions.
-pub(super) fn catch_up(plant: &Plant) -> anyhow::Result<()> {
-    if Revision::of_key_folder(plant)?.is_some() {
-        let client = Client::signer(&keys::with_keyed_nodes(plant))?;
-        let standings = client.standings();
-        ensure!(standings.values().any(Result::is_ok), "no node answers");
-        Lineage::fetch(plant, &client, &standings)?.teach(plant)?;
-    }
-    Ok(())
+/// The keys and tokens that the next revision would have, with those of other administrators.
+pub(super) fn next_credentials(plant: &Plant) -> anyhow::Result<Credentials> {
+    let ask = || {
+        let outlook = Outlook::fetch(plant)?;
+        let has_answers = outlook.standings.values().any(Result::is_ok);
+        ensure!(has_answers || outlook.lineage.heads.is_empty(), "no node answers");
+        Ok(outlook)
+    };
+    let outlook = ask().or_else(|error| {
+        eprintln!("warning: this key folder may lack other administrators' changes: {error:#}");
+        Outlook::of(plant, Standings::new())
+    });
+    Ok(outlook?.draft.credentials)
 }
 
-/// Every node, or those that hold or are to hold a cell of `hall`.
-fn nodes_of<'a>(plant: &'a Plant, hall: Option<&str>) -> anyhow::Result<BTreeSet<&'a str>> {
+/// Every node, or those that hold, have held or are to hold a cell of `hall`.
+fn nodes_of<'a>(
+    plant: &'a Plant,
+    hall: Option<&str>,
+    shelf: &Shelf,
+    standings: &Standings,
+) -> anyhow::Result<BTreeSet<&'a str>> {
     let all = plant.nodes.iter().map(|node| &*node.name);
     let Some(hall) = hall else { return Ok(all.collect()) };
-    let placed = plant.clone().placed()?;
-    let cells =
-        plant.cells.iter().chain(&placed.cells).filter(|it| it.hall.as_deref() == Some(hall));
-    let members = BTreeSet::from_iter(cells.flat_map(|cell| &cell.nodes).map(String::as_str));
+    // The change may take a cell out of the hall, or out of the plant.
+    let running = BTreeSet::from_iter(standings.values().flatten().filter_map(|it| it.revision));
+    let before = running.into_iter().filter_map(|id| shelf.get(id).ok()??.plant().ok());
+    let cells = before.flat_map(|it| it.cells).chain(plant.cells.iter().cloned());
+    let roster = Roster::load(&plant.keys)?.unwrap_or_default();
+    let mut members = BTreeSet::new();
+    for cell in cells.filter(|it| it.hall.as_deref() == Some(hall)) {
+        members.extend(roster.members(&cell.name).into_iter().flatten().cloned());
+        members.extend(cell.nodes);
+    }
     ensure!(
         !members.is_empty(),
         "no cell of the plant is in a hall named {hall:?}; `qgate status` lists the halls"
     );
-    Ok(all.filter(|node| members.contains(node)).collect())
+    Ok(all.filter(|node| members.contains(*node)).collect())
 }
 
-/// Signs with the newest of the user's secrets that the nodes know. After a replacement, that is
-/// the one which the revision ends.
-fn sign(
+/// The keys with which this user can sign, newest first.
+fn signing_keys(plant: &Plant) -> anyhow::Result<Vec<SigningKey>> {
+    let secrets = TokenSecret::signers(plant)
+        .context("this needs an administrator's token in QGATE_TOKEN, or admin.signer")?;
+    let keys = Vec::from_iter(secrets.iter().filter_map(TokenSecret::signing_key));
+    ensure!(!keys.is_empty(), "the token in QGATE_TOKEN doesn't have the role admin");
+    Ok(keys)
+}
+
+/// The newest of `keys` that the nodes know, with its token's name and the place of a head that has
+/// it. After a replacement, that is the key which the revision ends.
+fn signer<'a>(
     plant: &Plant,
     standings: &Standings,
-    (earlier, lost): (&[Revision], &[RevisionId]),
-    files: Files,
-    reason: &str,
-) -> anyhow::Result<Revision> {
-    let known =
-        earlier.first().map_or_else(|| Tokens::load(plant), |parent| Ok(parent.tokens()))?;
-    let answers = Vec::from_iter(standings.values().flatten());
-    let keys = TokenSecret::signers(plant)?.into_iter().filter_map(|secret| secret.signing_key());
-    for key in keys {
-        let public = key.verifying_key();
-        let Some(token) = known.iter().find(|token| token.key() == Some(public)) else { continue };
-        let is_trusted = match earlier.is_empty() && !answers.is_empty() {
-            true => answers.iter().flat_map(|node| &node.signers).any(|it| it.key == public),
-            false => token.is_valid_at(jiff::Timestamp::now()),
-        };
-        if is_trusted {
-            let id = PlantId::load(plant)?;
-            return Ok(Revision::sign(id, (earlier, lost), files, (&token.name, &key), reason)?);
-        }
-    }
-    match earlier.first() {
-        Some(parent) => bail!(
+    lineage: &Lineage,
+    keys: &'a [SigningKey],
+) -> anyhow::Result<(String, &'a SigningKey, usize)> {
+    let Some((newest, _)) = lineage.heads.first() else {
+        let (tokens, answers) =
+            (Tokens::load(plant)?, Vec::from_iter(standings.values().flatten()));
+        let known = keys.iter().find_map(|key| {
+            let public = key.verifying_key();
+            let token = tokens.iter().find(|token| token.key() == Some(public))?;
+            let is_known = answers.iter().flat_map(|node| &node.signers).any(|it| it.key == public);
+            (is_known || answers.is_empty()).then(|| (token.name.clone(), key, 0))
+        });
+        return known.context(
+            "no node knows your token as an administrator's; before the first revision, run `qgate \
+             init`, hand out the bundles and reload the nodes",
+        );
+    };
+    let known = keys.iter().find_map(|key| {
+        let (name, parent) = lineage.administrator(&key.verifying_key())?;
+        Some((name, key, parent))
+    });
+    known.with_context(|| {
+        format!(
             "your token is no administrator's in revision {}; it has a lesser role, has ended, or \
              has yet to be applied by another",
-            parent.id()
-        ),
-        None => bail!(
-            "no node knows your token as an administrator's; before the first revision, run `qgate \
-             init`, hand out the bundles and reload the nodes"
-        ),
-    }
+            newest.id()
+        )
+    })
 }

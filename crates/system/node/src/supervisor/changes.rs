@@ -45,9 +45,9 @@ pub(super) fn reload(node: &mut Supervisor) -> Result<(), Error> {
 
 /// Carries out an offer from `qgate apply`, or of a revision that was fetched from a peer.
 pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, BackendError> {
-    let Offer { revision, is_rehearsal } = offer;
+    let Offer { revision, steps, is_rehearsal } = offer;
     let (before, heading) = (node.setup().revision_id(), revision.heading());
-    let taken = take(node, revision, is_rehearsal);
+    let taken = take(node, revision, &steps, is_rehearsal);
     match &taken {
         _ if is_rehearsal || before == Some(heading.id) => {}
         Ok(_) => node.backend.set_reload_error(None),
@@ -79,13 +79,14 @@ pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, Bac
 fn take(
     node: &mut Supervisor,
     new: Arc<Revision>,
+    steps: &[Revision],
     is_rehearsal: bool,
 ) -> Result<Arc<Setup>, Error> {
     let old = node.setup();
     if old.revision_id() == Some(new.id()) {
         return Ok(old);
     }
-    new.check(old.keys.plant_id(), old.revision_id(), old.access.named())?;
+    new.check_line(old.keys.plant_id(), old.revision_id(), old.access.named(), steps)?;
     let fits =
         |it: &Rehearsed| Arc::ptr_eq(&it.from, &old) && it.to.revision_id() == Some(new.id());
     let new = match node.rehearsed.take().filter(|it| !is_rehearsal && fits(it)) {

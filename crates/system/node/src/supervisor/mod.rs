@@ -212,7 +212,7 @@ impl Supervisor {
                     self.backend.set_reload_error(error);
                 }
                 Ok(Order::Move(order, by, answer)) => {
-                    drop(answer.send(moves::obey(&mut self, order, by)))
+                    drop(answer.send(moves::obey(&mut self, *order, by)))
                 }
                 Ok(Order::Release(order, by, answer)) => {
                     drop(answer.send(releases::obey(&mut self, &order, by)))

@@ -22,25 +22,38 @@ const QUEUE_TIME: Duration = Duration::from_secs(3);
 /// A node that has left and hears no more takes its place again, since the cell may need it.
 const ABSENCE_MAX: Duration = Duration::from_secs(5);
 
-/// Carries out one order of `qgate move`, and says where the cell is.
+/// Carries out one order of `qgate move`, and says where the cell is. The order's placement counts
+/// only as far as a node has `confirmed` it.
 pub(crate) fn obey(
     node: &mut Supervisor,
-    order: MoveOrder,
+    (order, confirmed): (MoveOrder, Option<Placement>),
     by: Author,
 ) -> Result<MoveAnswer, BackendError> {
     let MoveOrder { cell, placement, step } = order;
     let (id, failed) = (CellId::of(&cell), |error: Error| BackendError::Failed(error.to_string()));
     follow_engine(node);
     let mut setup = (*node.setup()).clone();
-    if setup.file.cell(&cell).is_none() {
+    let Some(planned) = setup.file.cell(&cell).map(|it| it.nodes.clone()) else {
         return Err(BackendError::Refused(format!("its plant file has no cell {cell}")));
-    }
+    };
     let stays = matches!(step, MoveStep::Stay | MoveStep::Prove { .. } | MoveStep::Compare { .. });
     // A new node would serve the cell's stations until it had heard of the release.
     if node.releases.contains(&cell) && !stays {
         return Err(BackendError::Refused(format!("{cell} is released; undo that first")));
     }
-    setup.roster.note_placement(&cell, placement);
+    confirmed.into_iter().for_each(|it| setup.roster.note_placement(&cell, it));
+    let known = setup.roster.placement(&cell).expect("the roster has each cell of the file");
+    // The record that replaces this node may be unable to commit until it has retired.
+    let is_news = placement.since > known.since;
+    let heir = heir(&setup.name, [known, &placement], &planned)
+        .filter(|_| is_news && matches!(step, MoveStep::Retire { .. }));
+    if heir.is_some() {
+        setup.roster.note_placement(&cell, Placement::new(placement.nodes, placement.since));
+    } else if is_news {
+        let why =
+            format!("it finds no node that knows of a move to {}", placement.nodes.join(", "));
+        return Err(BackendError::Refused(why));
+    }
     let event_loop = node.loops().of(&cell).clone();
     let is_leaving = matches!(step, MoveStep::Leave);
     let must_finish = stays || matches!(step, MoveStep::Prepare | MoveStep::Retire { .. });
@@ -57,7 +70,10 @@ pub(crate) fn obey(
         }
         MoveStep::Leave => _ = setup.left.insert(cell.clone(), Instant::now()),
         MoveStep::Replace { old, new } => {
-            setup.file.named_node(&new).map_err(|it| BackendError::Refused(it.to_string()))?;
+            if planned.contains(&old) || !planned.contains(&new) {
+                let why = format!("its plant file doesn't move {cell} from {old} to {new}");
+                return Err(BackendError::Refused(why));
+            }
             let subject = format!("{old},{new}");
             let asked = event_loop
                 .with_engine(move |engine, now| engine.replace_member(now, id, &old, &new));
@@ -72,6 +88,8 @@ pub(crate) fn obey(
             }
             if parting.is_none() {
                 return Err(BackendError::Refused("it has no last word to give".into()));
+            } else if let Some(heir) = heir {
+                node.attribute([&cell, &format!("{},{heir}", setup.name)], Action::Move, by);
             }
         }
         MoveStep::Inherit { term, recovery_id } => inherited = Some(Parting { term, recovery_id }),
@@ -98,8 +116,15 @@ pub(crate) fn obey(
     });
     let logged = asked.recv().or(Err(BackendError::Unavailable))?;
     let logged = logged.map(|(it, term)| (Placement::new(it.nodes, it.since), term));
-    let placement = node.setup().roster.placement(&cell).expect("it was just noted").clone();
+    let placement = node.setup().roster.placement(&cell).expect("it was there just now").clone();
     Ok(MoveAnswer { placement, logged, parting, old_copy: None })
+}
+
+/// The one of the `planned` nodes that takes the place of `node`, if nothing else changes.
+fn heir(node: &str, [before, after]: [&Placement; 2], planned: &[String; 3]) -> Option<String> {
+    let leaves_alone = before.nodes.iter().all(|it| after.has(it) == (it != node));
+    let new = planned.iter().find(|it| after.has(it) && !before.has(it));
+    new.filter(|_| leaves_alone && planned.iter().all(|it| it != node)).cloned()
 }
 
 /// Catches up with the moves that the engine knows of, even if `qgate move` has been interrupted,

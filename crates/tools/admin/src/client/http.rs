@@ -44,13 +44,21 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub(crate) fn new(plant: Arc<Plant>, credential: Credential) -> Self {
-        let kept = usize::from(plant.nodes.len() <= CONNECTIONS_MAX);
-        let connector = Connector { plant, credential: Arc::new(credential) };
+        Self::with(Connector { plant, credential: Arc::new(credential) })
+    }
+
+    fn with(connector: Connector) -> Self {
+        let kept = usize::from(connector.plant.nodes.len() <= CONNECTIONS_MAX);
         let client = |kept| {
             let mut builder = Client::builder(TokioExecutor::new());
             builder.pool_max_idle_per_host(kept).build(connector.clone())
         };
         Self { pooled: client(kept), fresh: client(0), connector, accepted: Mutex::default() }
+    }
+
+    /// One with the same credential, whose connections close when it is dropped.
+    pub(crate) fn for_a_visit(&self) -> Self {
+        Self::with(self.connector.clone())
     }
 
     pub(crate) async fn get_all<'a, T: DeserializeOwned>(
@@ -108,7 +116,7 @@ impl Dialer {
 
     pub(super) async fn offer(&self, node: &str, offer: &Offer) -> Result<Taken, ClientError> {
         let path = format!("/api/apply?rehearsal={}", offer.is_rehearsal);
-        let packed = Bytes::copy_from_slice(offer.revision.packed());
+        let packed = offer.revision.pack_line(&offer.steps).into();
         within(REVISION_TIME_MAX, self.exchange(node, Method::POST, &path, packed)).await
     }
 

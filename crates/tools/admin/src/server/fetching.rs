@@ -1,10 +1,11 @@
-//! Fetches from its peers the revisions that a node has missed.
+//! Fetches from other nodes the revisions that a node has missed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_config::revision::RevisionId;
+use qgate_config::revision::{Revision, RevisionError, RevisionId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -12,6 +13,7 @@ use super::earlier_revisions;
 use super::monitor::call;
 use super::revisions::id_of;
 use super::shared::Shared;
+use crate::client::Dialer;
 use crate::{BackendError, ClientError, Offer, Snapshot, Standing};
 
 /// How often the node looks whether a peer has named other files.
@@ -19,23 +21,32 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 /// The pause between two rounds doubles up to this. They never end, since even a node without peers
 /// may need the rules of a revision that it has left behind.
 const ROUND_GAP_MAX: Duration = Duration::from_secs(5);
+/// The pause between two visits to nodes that are no peers doubles up to this.
+const VISIT_GAP_MAX: Duration = Duration::from_secs(10);
 /// What made the node refuse a revision may pass, as when a port was in use.
 const REFUSAL_LIFE: Duration = Duration::from_secs(30);
 
 struct Fetcher<'a> {
     shared: &'a Shared,
-    refused: HashMap<RevisionId, Instant>,
+    /// By the node that had it, since another may have the steps that this one lacks.
+    refused: HashMap<(RevisionId, String), Instant>,
+    /// The revisions that are on trial elsewhere.
+    trials: HashSet<RevisionId>,
 }
 
-/// Keeps the node as new as its peers, for as long as it is polled.
+/// Keeps the node as new as the plant, for as long as it is polled.
 pub(super) async fn keep_up(shared: &Shared) {
     // A long history must not hold up a new revision, which may revoke something.
     let (rounds, after_each) = watch::channel(None);
-    tokio::join!(make_rounds(shared, rounds), earlier_revisions::keep_copying(shared, after_each));
+    tokio::join!(
+        make_rounds(shared, rounds),
+        make_visits(shared),
+        earlier_revisions::keep_copying(shared, after_each)
+    );
 }
 
 async fn make_rounds(shared: &Shared, rounds: watch::Sender<Option<Arc<Snapshot>>>) {
-    let mut fetcher = Fetcher { shared, refused: HashMap::new() };
+    let mut fetcher = Fetcher::new(shared);
     let (mut next_round, mut gap) = (Instant::now(), LOOK_GAP);
     loop {
         sleep(LOOK_GAP).await;
@@ -53,18 +64,49 @@ async fn make_rounds(shared: &Shared, rounds: watch::Sender<Option<Arc<Snapshot>
     }
 }
 
-impl Fetcher<'_> {
+/// Asks the plant's other nodes in turn, since a spare has no peers, and a whole hall may be behind.
+async fn make_visits(shared: &Shared) {
+    let (mut fetcher, mut gap, mut waiting) = (Fetcher::new(shared), LOOK_GAP, Vec::new());
+    loop {
+        sleep(gap).await;
+        let Ok(own) = shared.monitor.snapshot().await else { continue };
+        let identity = shared.identity();
+        if waiting.is_empty() {
+            let is_near = |it: &String| {
+                *it == own.name || own.peers.iter().any(|p| p.name == *it && p.connected)
+            };
+            waiting.extend(identity.plant.nodes.iter().map(|node| node.name.clone()));
+            waiting.retain(|node| !is_near(node));
+            // Otherwise all would visit the same node after a power cut.
+            let order = RandomState::new();
+            waiting.sort_by_cached_key(|node| order.hash_one(node));
+        }
+        gap = VISIT_GAP_MAX.min(2 * gap);
+        let Some(node) = waiting.pop() else { continue };
+        let (dialer, mut runs) = (identity.dialer.for_a_visit(), own.revision);
+        if let Err(error) = fetcher.catch_up_with(&dialer, (&node, false), &mut runs).await {
+            tracing::debug!(%node, "can't fetch its revision: {error}");
+        }
+    }
+}
+
+impl<'a> Fetcher<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        Self { shared, refused: HashMap::new(), trials: HashSet::new() }
+    }
+
     async fn ask_peers(&mut self, own: &Snapshot) {
-        self.refused.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFE);
-        let mut runs = own.revision.map_or(0, |id| id.number);
+        let (identity, mut runs) = (self.shared.identity(), own.revision);
         for peer in own.peers.iter().filter(|peer| peer.plant_differs) {
-            if let Err(error) = self.catch_up_with(&peer.name, &mut runs).await {
+            if let Err(error) =
+                self.catch_up_with(&identity.dialer, (&peer.name, true), &mut runs).await
+            {
                 tracing::debug!(peer = %peer.name, "can't fetch its revision: {error}");
             }
         }
         let wanted = own.cells.iter().filter_map(|cell| cell.status.wanted_revision);
         let wanted = BTreeSet::from_iter(wanted.map(id_of));
-        if own.revision.map_or(0, |id| id.number) == runs {
+        if own.revision == runs {
             for &id in &wanted {
                 self.consult(own, id).await;
             }
@@ -88,35 +130,40 @@ impl Fetcher<'_> {
         }
     }
 
-    /// Raises the number of the revision that the node `runs`.
-    async fn catch_up_with(&mut self, peer: &str, runs: &mut u64) -> Result<(), ClientError> {
-        let identity = self.shared.identity();
-        let theirs: Standing = identity.dialer.get(peer, "/api/node/standing").await?;
-        let Some(newest) = theirs.revision.filter(|id| id.number > *runs) else { return Ok(()) };
-        self.fetch(peer, newest, runs).await?;
-        // Its signer may have been made an administrator by one in between.
-        if *runs < newest.number {
-            for heading in identity.dialer.revisions(peer).await? {
-                self.fetch(peer, heading.id, runs).await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn fetch(
+    /// Changes to the revision that `node` runs, if that is later than the one that this node `runs`.
+    async fn catch_up_with(
         &mut self,
-        peer: &str,
-        id: RevisionId,
-        runs: &mut u64,
+        dialer: &Dialer,
+        (node, is_peer): (&str, bool),
+        runs: &mut Option<RevisionId>,
     ) -> Result<(), ClientError> {
-        if id.number <= *runs || self.refused.contains_key(&id) {
+        self.refused.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFE);
+        let theirs: Standing = dialer.get(node, "/api/node/standing").await?;
+        let is_wanted = |id: &RevisionId| {
+            runs.is_none_or(|runs| id.number > runs.number)
+                && !self.refused.contains_key(&(*id, node.to_owned()))
+                && !self.trials.contains(id)
+        };
+        let Some(id) = theirs.revision.filter(is_wanted) else { return Ok(()) };
+        let revision = Arc::new(dialer.revision(node, id).await?);
+        if !is_peer && !revision.is_plant_wide() {
+            self.trials.insert(id);
             return Ok(());
         }
-        let revision = Arc::new(self.shared.identity().dialer.revision(peer, id).await?);
-        let offer = Offer { revision, is_rehearsal: false };
+        let mut steps = Vec::new();
+        let checked =
+            revision.check(revision.plant_id(), *runs, self.shared.identity().access.named());
+        if matches!(checked, Err(RevisionError::UnknownSigner(_) | RevisionError::EndedSigner(_))) {
+            for step in revision.steps_among(&dialer.revisions(node).await?) {
+                steps.extend(dialer.revision(node, step).await.map(Revision::without_documents));
+            }
+        }
+        let offer = Offer { revision, steps, is_rehearsal: false };
         match call(&self.shared.backend, |backend| backend.consider(offer)).await {
-            Ok(_) => (*runs, self.refused) = (id.number, HashMap::new()),
-            Err(BackendError::Refused(_)) => _ = self.refused.insert(id, Instant::now()),
+            Ok(_) => (*runs, self.refused) = (Some(id), HashMap::new()),
+            Err(BackendError::Refused(_)) => {
+                _ = self.refused.insert((id, node.to_owned()), Instant::now())
+            }
             Err(error) => return Err(ClientError::Failed(error.to_string())),
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The routes that show a node's revisions, and give it a new one.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use axum::Json;
@@ -27,9 +28,12 @@ pub(super) async fn standing(State(shared): Node) -> Result<Json<Standing>, Refu
     let (own, identity) = (shared.monitor.snapshot().await?, shared.identity());
     let valid = identity.access.named().iter().filter(|it| it.is_valid_at(Timestamp::now()));
     let signers = valid.filter_map(|token| Some(PublicKey { key: token.key()?, retired: false }));
+    let signers = signers.collect();
     let chains =
         own.cells.iter().map(|it| (it.name.clone(), it.status.revision.map(id_of))).collect();
-    Ok(Json(Standing { revision: own.revision, signers: signers.collect(), chains }))
+    let kept = call(&shared.backend, |it| it.shelf()?.ids().map_err(failed)).await.ok();
+    let kept = kept.map(|ids| BuildHasherDefault::<DefaultHasher>::new().hash_one(ids).to_string());
+    Ok(Json(Standing { revision: own.revision, signers, kept, chains }))
 }
 
 pub(super) async fn list(State(shared): Node) -> Result<Json<Vec<Heading>>, Refusal> {
@@ -53,8 +57,8 @@ pub(super) async fn offer(
 ) -> Result<Json<Taken>, Refusal> {
     let taken = call(&shared.backend, move |backend| {
         let refused = |error: RevisionError| BackendError::Refused(error.to_string());
-        let revision = Arc::new(Revision::unpack(packed.into()).map_err(refused)?);
-        backend.consider(Offer { revision, is_rehearsal: rehearsal })
+        let (revision, steps) = Revision::unpack_line(&packed).map_err(refused)?;
+        backend.consider(Offer { revision: Arc::new(revision), steps, is_rehearsal: rehearsal })
     });
     Ok(Json(taken.await?))
 }
