@@ -100,7 +100,7 @@ impl StationTrust {
     }
 
     /// One sentence for each authority whose stations gain or lose access, compared with `earlier`.
-    pub(crate) fn changes_from(&self, earlier: &Self) -> Vec<String> {
+    pub fn changes_from(&self, earlier: &Self) -> Vec<String> {
         let mut changes = Vec::new();
         for (one, other, how) in [(self, earlier, "now"), (earlier, self, "no longer")] {
             let added = one.authorities.iter().filter(|it| !other.has(it));

@@ -5,9 +5,9 @@ use std::fmt::Write;
 
 use anyhow::{Context, bail};
 use qgate_admin::{Client, ClientError};
-use qgate_config::Plant;
 use qgate_config::keys::{self, Credentials, Draft};
 use qgate_config::revision::{Lineage, Repute, Revision, RevisionId, Shelf};
+use qgate_config::{Plant, StationTrust};
 
 use super::Standings;
 use crate::commands::revisions::printable;
@@ -66,11 +66,29 @@ impl Outlook {
         Ok(())
     }
 
-    /// A line for each key and token that the draft begins or ends on some node.
+    /// Fails if the draft gives back a station's certificate that a head has revoked.
+    pub(super) fn check_certificates(&self) -> anyhow::Result<()> {
+        if let Some(own) = StationTrust::load(&self.draft.plant)? {
+            self.trusts().try_for_each(|earlier| own.check_follows(&earlier))?;
+        }
+        Ok(())
+    }
+
+    /// A `station_ca` that can't be read admits nobody, and must not bar its own repair.
+    fn trusts(&self) -> impl Iterator<Item = StationTrust> {
+        let heads = self.lineage.heads.iter();
+        heads.filter_map(|(head, _)| StationTrust::of_revision(head, &head.plant().ok()?).ok()?)
+    }
+
+    /// A line for each key, token and certificate that the draft begins or ends on some node.
     pub(super) fn changes_of_access(&self) -> String {
         let heads = self.lineage.heads.iter().map(|(head, _)| Credentials::of(head));
         let changes = heads.flat_map(|before| self.draft.credentials.changes_from(&before));
-        BTreeSet::from_iter(changes).iter().map(|it| format!("\n  {}", printable(it))).collect()
+        let mut changes = BTreeSet::from_iter(changes);
+        if let Ok(Some(own)) = StationTrust::load(&self.draft.plant) {
+            changes.extend(self.trusts().flat_map(|earlier| own.changes_from(&earlier)));
+        }
+        changes.iter().map(|it| format!("\n  {}", printable(it))).collect()
     }
 
     fn is_base(&self, revision: &Revision) -> bool {

@@ -50,6 +50,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let keys = signing_keys(&plant)?;
     let outlook = Outlook::fetch(&plant)?;
     outlook.require_seen(&plant, &args.after)?;
+    outlook.check_certificates()?;
     let changes = outlook.changes_of_access();
     let Outlook { standings, lineage, draft } = outlook;
     let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));

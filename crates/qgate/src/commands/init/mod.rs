@@ -1,6 +1,7 @@
 //! `qgate init`
 
 mod survey;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -49,6 +50,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };
     PublicKeys::load(&keyed)?;
     AccessKeys::load(&plant)?;
+    if args.check {
+        upgrade::check_files_in_force(&plant)?;
+    }
 
     let controllers: usize = plant.cells.iter().map(|cell| cell.controllers.len()).sum();
     println!(

@@ -63,8 +63,6 @@ fn a_list_revokes_for_the_key_that_signed_it_whatever_its_name() {
 }
 
 #[test]
-// Open bug 1343.
-#[should_panic(expected = "apply said")]
 fn an_older_file_gives_no_certificate_back() {
     let mut site = Site::new();
     site.start();

@@ -1,0 +1,65 @@
+//! Before an upgrade, checks that the files which were found sound are those that the nodes have.
+
+use std::collections::BTreeSet;
+
+use anyhow::ensure;
+use qgate_admin::{Client, Snapshot};
+use qgate_config::{Edition, Plant};
+
+use crate::commands::apply::{abridged, by_cause};
+
+/// Fails if a node of another version would restart on other files than `plant`'s.
+pub(super) fn check_files_in_force(plant: &Plant) -> anyhow::Result<()> {
+    // A node's own copy of the files grows old, and says nothing of the other nodes.
+    let Ok(client) = Client::admin(plant) else { return Ok(()) };
+    let reports = client.reports();
+    let snapshots = Vec::from_iter(reports.into_values().flatten().map(|report| report.snapshot));
+    let mute = compare(&Edition::load(plant)?, &snapshots)?;
+    if !mute.is_empty() {
+        println!(
+            "The version on {} doesn't say which files it has. Before the restart, copy a new \
+             bundle to each of those nodes without a reload, and run this command there.",
+            abridged(&mute)
+        );
+    }
+    Ok(())
+}
+
+/// Returns the nodes that are too old to be compared.
+fn compare<'a>(own: &Edition, nodes: &'a [Snapshot]) -> anyhow::Result<BTreeSet<&'a str>> {
+    let older = Vec::from_iter(nodes.iter().filter(|it| it.version != env!("CARGO_PKG_VERSION")));
+    let differing = Vec::from_iter(older.iter().filter_map(|node| {
+        let mut parts = own.differences(&node.edition);
+        parts.retain(|part| !["keys", "tokens"].contains(part));
+        (!parts.is_empty()).then(|| (&*node.name, format!("it differs in {}", parts.join(", "))))
+    }));
+    ensure!(
+        differing.is_empty(),
+        "these nodes have yet to be upgraded, and would restart on other files than these{}\n\
+         First apply these files with the version that the nodes run, or hand out its bundles",
+        by_cause(differing)
+    );
+    Ok(older.iter().filter(|it| it.edition.tags.digest.is_empty()).map(|it| &*it.name).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(version: &str, tags: &str) -> [Snapshot; 1] {
+        let mut node =
+            Snapshot { name: "a".into(), version: version.into(), ..Snapshot::default() };
+        node.edition.tags.digest = tags.into();
+        [node]
+    }
+
+    #[test]
+    fn a_mended_file_must_reach_the_nodes_before_their_upgrade() {
+        let [Snapshot { edition: own, .. }] = node("", "mended");
+        let error = compare(&own, &node("0.5.0", "faulty")).unwrap_err();
+        assert!(error.to_string().contains("a: it differs in tags"));
+        assert_eq!(compare(&own, &node("0.4.0", "")).unwrap(), ["a"].into());
+        assert!(compare(&own, &node("0.5.0", "mended")).unwrap().is_empty());
+        assert!(compare(&own, &node(env!("CARGO_PKG_VERSION"), "other")).unwrap().is_empty());
+    }
+}
