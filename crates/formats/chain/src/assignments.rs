@@ -44,6 +44,17 @@ pub struct Exemption {
     pub since: u64,
 }
 
+/// What the newest [`Record::Destination`] says of a device.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Destination {
+    /// The device.
+    pub device: String,
+    /// Where its writes go.
+    pub address: IpAddr,
+    /// The index of that record.
+    pub since: u64,
+}
+
 /// What a [`Record::Layout`] says of the controllers' names before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Names {

@@ -9,6 +9,7 @@
 
 mod assignments;
 mod bytes;
+mod facts;
 mod fields;
 mod gap;
 mod kind;
@@ -30,7 +31,7 @@ mod unread;
 mod unsettled;
 mod write;
 
-pub use assignments::{Exemption, Holder, Layout, Members, Names};
+pub use assignments::{Destination, Exemption, Holder, Layout, Members, Names};
 pub use bytes::DecodeError;
 pub use fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime};
 pub use leaf::{Leaf, SaltPool};

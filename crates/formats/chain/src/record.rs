@@ -136,6 +136,17 @@ pub enum Record<'a> {
         /// The device's address, as the plant file gives it.
         device: &'a str,
     },
+    /// A device that is listed by a host name is sent its writes at this address from here on.
+    Destination {
+        /// The node's id for this record.
+        origin: Origin,
+        /// When the leader took up the address.
+        time: WallTime,
+        /// What the name stands for.
+        address: IpAddr,
+        /// The device's address, as the plant file gives it.
+        device: &'a str,
+    },
     /// The writes that follow were appended under another list of controllers.
     Layout {
         /// When the leader took the first of them.
@@ -288,6 +299,12 @@ impl<'a> Record<'a> {
                 is_exempt: reader.bool()?,
                 device: reader.text()?,
             },
+            DESTINATION => Self::Destination {
+                origin: origin(reader)?,
+                time: time(reader)?,
+                address: reader.host()?,
+                device: reader.text()?,
+            },
             LAYOUT => Self::Layout {
                 time: time(reader)?,
                 digest: reader.u64()?,
@@ -372,6 +389,11 @@ impl<'a> Record<'a> {
                 out.push(is_exempt.into());
                 out.extend(device.as_bytes());
             }
+            Self::Destination { origin, time, address, device } => {
+                put_head(out, DESTINATION, origin, time);
+                put_host(out, address);
+                out.extend(device.as_bytes());
+            }
             Self::Layout { time, digest, deadline_us, names } => {
                 out.push(LAYOUT);
                 out.extend(time.0.to_be_bytes());
@@ -411,6 +433,7 @@ impl<'a> Record<'a> {
             Self::Write(write) if write.kind() == WRITE_V3 => 3,
             Self::Write(_) | Self::Late { .. } | Self::Address { .. } | Self::Members { .. } => 2,
             Self::Exemption { .. } => 3,
+            Self::Destination { .. } => 6,
             Self::Layout { .. } | Self::MaybeLate { .. } => 4,
             Self::Note { topic, .. } => topic.version(),
             Self::Outcomes(outcomes) => {
@@ -441,6 +464,7 @@ impl<'a> Record<'a> {
             Self::Address { .. } => "address",
             Self::Members { .. } => "members",
             Self::Exemption { .. } => "exemption",
+            Self::Destination { .. } => "destination",
             Self::Layout { .. } => "layout",
             Self::Revision(_) => "revision",
             Self::Act(_) => "act",
@@ -463,6 +487,7 @@ impl<'a> Record<'a> {
             | Self::MaybeLate { origin, .. }
             | Self::Address { origin, .. }
             | Self::Exemption { origin, .. }
+            | Self::Destination { origin, .. }
             | Self::Members { origin, .. }
             | Self::Act(Act { origin, .. })
             | Self::Remark(Remark { origin, .. })
@@ -490,6 +515,7 @@ impl<'a> Record<'a> {
             | Self::MaybeLate { time, .. }
             | Self::Address { time, .. }
             | Self::Exemption { time, .. }
+            | Self::Destination { time, .. }
             | Self::Layout { time, .. }
             | Self::Members { time, .. }
             | Self::Revision(Revision { time, .. })

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::assignments::{ADDRESSES_MAX, Assignments, Exemption, Holder, Layout, Members};
+use crate::assignments::{
+    ADDRESSES_MAX, Assignments, Destination, Exemption, Holder, Layout, Members,
+};
+use crate::facts::Facts;
 use crate::fields::Origin;
 use crate::gap::Gap;
 use crate::leaf::SaltPool;
@@ -70,6 +73,9 @@ pub struct Summary {
     /// Present from the chain's first record of format 5 on.
     #[serde(skip)]
     standing: Option<Box<Standing>>,
+    /// Present from the chain's first record of format 6 on.
+    #[serde(skip)]
+    facts: Option<Box<Facts>>,
 }
 
 impl Summary {
@@ -119,6 +125,9 @@ impl Summary {
         if let Some(standing) = &mut self.standing {
             standing.apply(record, self.len);
         }
+        if self.facts.is_some() || record.version() > 5 {
+            self.facts.get_or_insert_default().apply(record, self.len);
+        }
         self.advance(record.origin(), hash);
     }
 
@@ -161,6 +170,7 @@ impl Summary {
     pub fn version(&self) -> u16 {
         match self.assignments {
             None => 1,
+            Some(_) if self.facts.is_some() => 6,
             Some(_) if self.standing.is_some() => 5,
             Some(_) if self.releases.is_some() => 4,
             Some(_) if self.exemptions.is_empty() => 2,
@@ -186,6 +196,11 @@ impl Summary {
     /// What the chain last said of each device that has ever been exempt from the source address.
     pub fn exemptions(&self) -> &[Exemption] {
         &self.exemptions
+    }
+
+    /// Where the writes go to a `device` that is listed by a host name, if any record has said so.
+    pub fn destination(&self, device: &str) -> Option<&Destination> {
+        self.facts.as_ref()?.destinations.iter().find(|it| it.device == device)
     }
 
     /// What the notes since the first record of format 4 say of releases.
@@ -246,6 +261,9 @@ impl Summary {
         if let Some(standing) = &self.standing {
             put(standing, out);
         }
+        if let Some(facts) = &self.facts {
+            put(facts, out);
+        }
     }
 
     /// Takes a summary in the format `version` off the front of `bytes`.
@@ -255,7 +273,7 @@ impl Summary {
         let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match version {
             1 => {}
-            2..=5 => {
+            2..=6 => {
                 let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
                 (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
@@ -272,6 +290,10 @@ impl Summary {
         if version > 4 {
             let (standing, after) = postcard::take_from_bytes(rest).ok()?;
             (summary.standing, rest) = (Some(standing), after);
+        }
+        if version > 5 {
+            let (facts, after) = postcard::take_from_bytes(rest).ok()?;
+            (summary.facts, rest) = (Some(facts), after);
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)

@@ -41,7 +41,7 @@ fn pick<T: Copy>(all: &[T], number: u64) -> T {
 prop_compose! {
     /// The fields of a record of any kind.
     fn fields()(
-        kind in 0..24u8,
+        kind in 0..27u8,
         numbers in any::<[u64; 4]>(),
         retry_of in any::<Option<NonZeroU64>>(),
         flag in any::<bool>(),
@@ -128,6 +128,7 @@ impl Fields {
             },
             9 => Record::Address { origin, time, address: station.ip(), holder: &self.name },
             11 => Record::Exemption { origin, time, is_exempt: self.flag, device: &self.text },
+            26 => Record::Destination { origin, time, address: station.ip(), device: &self.text },
             14 => Record::MaybeLate { origin, time, of: number, within_us: !number as u32 },
             13 => Record::Layout {
                 time,

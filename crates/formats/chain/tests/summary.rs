@@ -85,6 +85,21 @@ fn an_incarnation_in_use_outlasts_any_number_of_restarts_of_others() {
 }
 
 #[test]
+fn a_device_s_newest_address_is_remembered_across_storage() {
+    let summary = &mut Summary::default();
+    let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(0));
+    for (device, host) in [("a:502", 1), ("b:502", 2), ("a:502", 3)] {
+        let address = [10, 0, 0, host].into();
+        apply(summary, &Record::Destination { origin, time, address, device });
+    }
+    let mut bytes = Vec::new();
+    summary.encode(&mut bytes);
+    let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
+    let said = stored.destination("a:502").map(|it| (it.address, it.since));
+    assert_eq!((said, stored.version(), &stored), (Some(([10, 0, 0, 3].into(), 2)), 6, &*summary));
+}
+
+#[test]
 fn exemptions_are_remembered_across_storage() {
     let summary = &mut Summary::default();
     let (origin, time) = (Origin { incarnation: 1, sequence: 1 }, WallTime(0));

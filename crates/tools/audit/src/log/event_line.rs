@@ -134,6 +134,7 @@ fn describe<'a>(record: &Record<'a>, amended: &[u64]) -> (Option<&'a str>, Strin
         }
         Record::Address { address, holder, .. } => (Some(holder), format!("holds {address}")),
         Record::Members { nodes, .. } => (None, format!("the nodes are {}", nodes.join(", "))),
+        Record::Destination { device, address, .. } => (None, format!("{device} is at {address}")),
         Record::Exemption { device, is_exempt, .. } => {
             let verb = if is_exempt { "is" } else { "is no longer" };
             (None, format!("{device} {verb} exempt from the source address"))

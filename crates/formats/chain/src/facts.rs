@@ -1,0 +1,23 @@
+//! The part of a [`Summary`](crate::Summary) that came with record format 6.
+
+use serde::{Deserialize, Serialize};
+
+use crate::assignments::{ADDRESSES_MAX, Destination};
+use crate::record::Record;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Facts {
+    /// In chain order.
+    pub(crate) destinations: Vec<Destination>,
+}
+
+impl Facts {
+    /// Folds in the record at `index`.
+    pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
+        if let Record::Destination { address, device, .. } = *record {
+            self.destinations.retain(|earlier| earlier.device != device);
+            self.destinations.push(Destination { device: device.into(), address, since: index });
+            self.destinations.drain(..self.destinations.len().saturating_sub(ADDRESSES_MAX));
+        }
+    }
+}
