@@ -66,7 +66,8 @@ impl<'a> Doubts<'a> {
             (_, Type::Text(len)) => {
                 let size = columns.field(row, "size").and_then(whole::<u16>);
                 let is_open = name.contains(|c: char| c.is_ascii_digit()) && !name.contains('(');
-                (is_open && size.is_none_or(|it| it == len)).then_some("string(16)")?
+                (is_open && !self.is_own && size.is_none_or(|it| it == len))
+                    .then_some("string(16)")?
             }
             // In Telegraf's settings it is then a scaled whole number.
             ("float32", _) if has("float32_ieee") => "uint32",
