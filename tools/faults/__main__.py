@@ -13,7 +13,7 @@ from types import ModuleType
 
 from . import cases
 from .case import Expect, Result
-from .judge import complaint, known_issues
+from .judge import complaint
 
 ROOT = Path(__file__).resolve().parents[2]
 CASE_SECONDS_MAX = 300
@@ -27,6 +27,7 @@ def run(case: ModuleType, options: argparse.Namespace) -> bool:
     limit = ["timeout", "--signal=KILL", str(CASE_SECONDS_MAX)]
     command = [*limit, *ISOLATED, "sh", "-ec", PREPARE, "-", sys.executable, "-uBc", call]
     environment = {**os.environ, "QGATE": str(options.qgate.resolve())}
+    environment["CROWDED"] = "1" if options.crowded else ""
     environment.pop("QGATE_MEMO_DIR", None)
     started = time.monotonic()
     done = subprocess.run(
@@ -39,6 +40,8 @@ def run(case: ModuleType, options: argparse.Namespace) -> bool:
         stderr=subprocess.STDOUT,
     )
     wrong = complaint(Expect.SOUND if options.controls else case.EXPECT, done.returncode)
+    if options.crowded and done.returncode == Result.UNSTAGED:
+        wrong = None
     word = "FAILED" if wrong else "known issue" if done.returncode == Result.FAULT else "ok"
     shown = f"{wrong}\n{done.stdout}" if wrong else done.stdout.splitlines()[-1]
     name, seconds = case.__name__.rpartition(".")[2], time.monotonic() - started
@@ -49,7 +52,7 @@ def run(case: ModuleType, options: argparse.Namespace) -> bool:
 def is_chosen(name: str, case: ModuleType, options: argparse.Namespace) -> bool:
     if options.names:
         return bool({name, str(case.BUG)} & set(options.names))
-    return bool(options.races == (case.EXPECT == Expect.FAULT_AT_TIMES))
+    return not options.crowded or hasattr(case, "HOLDS_WHEN_CROWDED")
 
 
 def main() -> int:
@@ -57,7 +60,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="cases or bugs' numbers; by default, all")
     parser.add_argument("--qgate", type=Path, default=ROOT / "target/debug/qgate")
     parser.add_argument("--controls", action="store_true", help="leave each fault's trigger out")
-    parser.add_argument("--races", action="store_true", help="run the uncertain cases instead")
+    parser.add_argument("--crowded", action="store_true", help="judge safety at normal priority")
     parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4))
     options = parser.parse_args()
 
@@ -68,13 +71,6 @@ def main() -> int:
         parser.error("there is no such case")
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, options), chosen))
-    if not options.names:
-        pages = (ROOT / "docs" / name for name in ("known-issues.md", "promises.md"))
-        listed = known_issues("".join(map(Path.read_text, pages)))
-        shown = {case.BUG for case in every.values() if case.EXPECT != Expect.SOUND}
-        if listed != shown:
-            print(f"FAILED: the known issues and the cases differ in {listed ^ shown}")
-        results.append(listed == shown)
     print(f"{sum(results)} passed, {results.count(False)} failed")
     return 0 if all(results) else 1
 

@@ -18,7 +18,6 @@ class Expect(enum.Enum):
 
     SOUND = "the bug is fixed"
     FAULT = "the bug is open, and shows every time"
-    FAULT_AT_TIMES = "the bug is open, and depends on a race"
 
 
 class Result(enum.IntEnum):
@@ -61,6 +60,8 @@ def background(work: Callable[..., object], *arguments: object) -> None:
 
 def take_priority() -> None:
     """Puts the case and all that it then starts ahead of other work, where milliseconds decide."""
+    if os.environ.get("CROWDED"):
+        return
     os.setsid()
     os.nice(-20)
     # Such a kernel shares the cores among sessions first, whatever their processes' priority.

@@ -1,6 +1,4 @@
-"""Decides whether a case's result is the expected one, and whether the known issues are up to date."""
-
-import re
+"""Decides whether a case's result is the expected one."""
 
 from .case import Expect, Result
 
@@ -13,9 +11,3 @@ def complaint(expected: Expect, status: int) -> str | None:
     if status == Result.FAULT:
         return "it showed its fault" if expected == Expect.SOUND else None
     return "it came to no verdict"
-
-
-def known_issues(page: str) -> set[int]:
-    """The numbers of the bugs that the page lists, each at the end of its line."""
-    lists = re.findall(r"\(([\d, ]+)\)\.?$", page, re.MULTILINE)
-    return {int(number) for numbers in lists for number in numbers.split(",")}

@@ -1,9 +1,10 @@
-"""Shows that the runner can fail."""
+"""Shows that the runner and the check of the known issues can fail."""
 
 import unittest
 
+from ..check_known_issues import complaints
 from .case import Expect, Result
-from .judge import complaint, known_issues
+from .judge import complaint
 
 
 class JudgeTest(unittest.TestCase):
@@ -17,11 +18,20 @@ class JudgeTest(unittest.TestCase):
         wanted = {
             (Expect.SOUND, Result.SOUND),
             (Expect.FAULT, Result.FAULT),
-            (Expect.FAULT_AT_TIMES, Result.FAULT),
-            (Expect.FAULT_AT_TIMES, Result.SOUND),
         }
         self.assertEqual(passing, wanted)
 
-    def test_only_numbers_that_end_a_line_count(self) -> None:
-        page = "- B (2).\n- C (3) and\n  D (4, 5)\n- E. See bug 6.\n"
-        self.assertEqual(known_issues(page), {2, 4, 5})
+    def test_each_line_needs_a_test_and_each_test_a_line(self) -> None:
+        readme, promises = "\n## Known issues\n- A (1, 2).\n", "\n## Assumptions\n- B.\n- C (3).\n"
+        rust = "// Open bug {}.\n    #[should_panic]\n".format
+        tests = {"a.rs": rust(1) + rust(3), "b.py": "BUG, EXPECT = 2, Expect.FAULT"}
+        self.assertEqual(list(complaints(readme, promises, tests)), [])
+        for line, test in [
+            ("- D (4).", {}),
+            ("- D (1) and more.", {}),
+            ("", {"c.rs": rust(4)}),
+            ("", {"c.rs": "#[should_panic]"}),
+            ("", {"c.py": "BUG = 4\nEXPECT = Expect.FAULT"}),
+            ("", {"b.py": "BUG, EXPECT = 2, Expect.SOUND"}),
+        ]:
+            self.assertEqual(len(list(complaints(readme + line, promises, tests | test))), 1)

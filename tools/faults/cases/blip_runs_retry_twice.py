@@ -15,6 +15,7 @@ from ..network import lose
 
 BUG = 379
 EXPECT = Expect.SOUND
+HOLDS_WHEN_CROWDED = True
 
 
 def run(trigger: bool) -> None:

@@ -16,6 +16,7 @@ from ..plant import NODES, PORT
 
 BUG = 470
 EXPECT = Expect.SOUND
+HOLDS_WHEN_CROWDED = True
 
 
 def run(trigger: bool) -> None:

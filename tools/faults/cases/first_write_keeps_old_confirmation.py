@@ -13,6 +13,7 @@ from ..plant import PORT
 
 BUG = 408
 EXPECT = Expect.SOUND
+HOLDS_WHEN_CROWDED = True
 
 
 def run(trigger: bool) -> None:

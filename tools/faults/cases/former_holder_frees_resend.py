@@ -17,6 +17,7 @@ from ..plant import FLOOR, NETWORK_DEVICE, NODES, PATIENCE, Plant, cell, control
 
 BUG = 1263
 EXPECT = Expect.SOUND
+HOLDS_WHEN_CROWDED = True
 FLOATING = ("10.9.0.50", 502)
 DOSE = write(777)
 ARP = 0x0806

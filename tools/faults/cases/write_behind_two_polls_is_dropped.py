@@ -13,7 +13,7 @@ from ..modbus import Device, read, receive, usual_answer, write
 from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 469
-EXPECT = Expect.FAULT_AT_TIMES
+EXPECT = Expect.FAULT
 SLOW, QUICK, COMMAND = read(40), read(40, 2), write(777, 40)
 
 

@@ -58,9 +58,7 @@ impl Rig {
             ..Plant::default()
         };
         let program = vec![env!("CARGO_BIN_EXE_qgate").to_owned()];
-        // Tests of the network must not depend on a disk that other tests can stall (bug 1281).
-        let folder = if lan.is_some() { TempDir::new_in("/dev/shm") } else { TempDir::new() };
-        Self { nodes: Default::default(), plant, program, lan, folder: folder.unwrap() }
+        Self { nodes: Default::default(), plant, program, lan, folder: TempDir::new().unwrap() }
     }
 
     pub(crate) fn folder(&self) -> &Path {

@@ -123,12 +123,46 @@ fn a_node_that_was_killed_gets_its_cell_back_and_no_station_notices() {
     hall.rig.verify();
 }
 
+const REQUESTS: &str = "tcp dport 502";
+const ANSWERS: &str = "tcp sport 5020-5022 tcp flags psh";
+const ALL_BUT_ANSWERS: [&str; 4] = [
+    REQUESTS,
+    "meta l4proto != tcp",
+    "tcp sport != 5020-5022 tcp dport != 502",
+    "tcp sport 5020-5022 tcp flags ! psh",
+];
+
+/// How many packets of a kind the first node's cable has lost.
+fn lost(rig: &Rig, kind: &str) -> usize {
+    let count = format!("nft list ruleset | grep '{kind}' | grep -oP 'packets \\K\\d+'");
+    rig.lan().nodes[0].sh(&count).trim().parse().unwrap()
+}
+
+/// How many of these writes TCP held up for too long (bug 940), and how many ran and had their answer
+/// given up (bug 1231). No other fate is allowed.
+fn fates(rig: &Rig, failed: &[(&str, u16, u16)]) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for (cell, register, value) in failed {
+        let fate = eventually(&format!("{cell} shows why {value} to {register} failed"), || {
+            let search =
+                format!("log {} --cell {cell} --register {register} --format jsonl", NODES[1]);
+            let lines = rig.succeed(&Vec::from_iter(search.split(' ')));
+            let mut writes = lines.lines().map(|it| it.parse::<serde_json::Value>().unwrap());
+            let write = writes.find(|it| it["values"][0] == *value)?;
+            let is_unanswered = write["outcome"] == "forwarded" && write["answer"].is_null();
+            [write["reason"] == "late", is_unanswered].iter().position(|&it| it)
+        });
+        counts[fate] += 1;
+    }
+    counts
+}
+
 /// Loses some of what the first node sends, and of each of the `kinds` that it gets.
 fn spoil_cable_until_cell_leaves(rig: &Rig, kinds: &[&str]) {
     let (Lan { nodes: [a, b, c], floor }, some) = (rig.lan(), "numgen inc mod 101 == 0");
-    // At Linux's usual wait, a write that is lost twice is 400 ms old, and must not run.
-    floor.sh("ip route replace 10.0.0.0/24 dev switch rto_min 30ms");
-    kinds.iter().for_each(|kind| a.lose(&format!("iifname {} {kind} {some}", Lan::INTERFACE)));
+    kinds
+        .iter()
+        .for_each(|kind| a.lose(&format!("iifname {} {kind} {some} counter", Lan::INTERFACE)));
     [b, c, floor]
         .iter()
         .for_each(|host| host.lose(&format!("iifname != lo ip saddr 10.0.0.1 {some}")));
@@ -137,29 +171,22 @@ fn spoil_cable_until_cell_leaves(rig: &Rig, kinds: &[&str]) {
 
 #[test]
 #[ignore = "needs root, nft, pymodbus, libmodbus and a C compiler"]
-fn a_node_with_a_bad_cable_gives_its_cell_away_and_no_station_notices() {
-    let all_but_answers =
-        ["meta l4proto != tcp", "tcp sport != 5020-5022", "tcp sport 5020-5022 tcp flags ! psh"];
-    Hall::start().unnoticed(|rig, _| spoil_cable_until_cell_leaves(rig, &all_but_answers));
+fn a_node_with_a_bad_cable_gives_its_cell_away_and_drops_only_writes_that_it_held_up() {
+    let mut hall = Hall::start();
+    let failed = hall.failed_steps(|rig, _| spoil_cable_until_cell_leaves(rig, &ALL_BUT_ANSWERS));
+    let [late, unanswered] = fates(&hall.rig, &failed);
+    assert!(late <= lost(&hall.rig, REQUESTS) && unanswered == 0, "{failed:?}");
 }
 
-/// A node may give up an answer that its cable has lost (bug 1231).
 #[test]
 #[ignore = "needs root, nft, pymodbus, libmodbus and a C compiler"]
 fn a_bad_cable_that_loses_answers_too_costs_only_their_confirmations() {
     let mut hall = Hall::start();
-    for (cell, register, value) in
-        hall.failed_steps(|rig, _| spoil_cable_until_cell_leaves(rig, &[""]))
-    {
-        eventually(&format!("{cell} has forwarded {value} to {register}, with no answer"), || {
-            let search =
-                format!("log {} --cell {cell} --register {register} --format jsonl", NODES[1]);
-            let lines = hall.rig.succeed(&Vec::from_iter(search.split(' ')));
-            let mut writes = lines.lines().map(|it| it.parse::<serde_json::Value>().unwrap());
-            let write = writes.find(|it| it["values"][0] == value)?;
-            (write["outcome"] == "forwarded" && write["answer"].is_null()).then_some(())
-        });
-    }
+    let kinds = [&ALL_BUT_ANSWERS[..], &[ANSWERS]].concat();
+    let failed = hall.failed_steps(|rig, _| spoil_cable_until_cell_leaves(rig, &kinds));
+    let ([late, unanswered], answers) = (fates(&hall.rig, &failed), lost(&hall.rig, ANSWERS));
+    assert!(late <= lost(&hall.rig, REQUESTS), "{failed:?}");
+    assert!(answers > 0 && unanswered <= answers, "{answers} lost answers cost {failed:?}");
 }
 
 #[test]

@@ -112,14 +112,19 @@ fn error_of_wait(
     let span = request.arrived.saturating_sub(CLOCK_MEMORY)..sent;
     // A busy leader reads a packet only in its next turn.
     let unread = if history.may_overload { ms(10) } else { ms(1) };
-    let mut adoptions = history.connections[request.connection()].adoptions.iter();
-    match logged.appender.filter(|&leader| leader != node) {
-        // The writes that a handover carries all count from the first.
-        _ if adoptions.any(|(at, _)| (request.sent..sent).contains(at)) => history.deadline,
+    let adoptions = history.connections[request.connection()].adoptions.iter().map(|it| it.0);
+    // The requests that a handover carries all count from the first.
+    let carried = adoptions.filter(|at| (request.sent..sent).contains(at)).flat_map(|at| {
+        let own = history.requests.iter().filter(|it| it.connection() == request.connection());
+        own.filter(move |it| it.replies.first().is_none_or(|reply| reply.0 >= at))
+    });
+    let behind = carried.map(|it| request.arrived.saturating_sub(it.arrived)).max();
+    let on_the_way = match logged.appender.filter(|&leader| leader != node) {
         Some(leader) if history.may_be_parted(node, leader, &span) => history.deadline,
         Some(_) => 2 * history.link_latency + unread,
         None => ms(1),
-    }
+    };
+    on_the_way + behind.map_or(Duration::ZERO, |it| it + 2 * history.link_latency + unread)
 }
 
 /// Whether what a reason names took place. A queue's length and the way that a write's time was

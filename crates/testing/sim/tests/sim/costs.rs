@@ -100,9 +100,9 @@ fn last_node_answers_its_polls_from_the_moment_that_the_quorum_goes() {
     }
 }
 
-/// How many polls the last node is sent and loses while its peers suffer a fault and come back.
+/// Checks the polls that the last node loses while its peers suffer a fault and come back.
 /// One loop carries the whole hall, as on a node of two cores.
-fn polls_around_an_outage(fault: fn(usize) -> Fault, seed: u64) -> (usize, usize) {
+fn polls_around_an_outage(fault: fn(usize) -> Fault, seed: u64) {
     let mut world = hall(seed, 2.0 * WRITES_PER_SECOND, 0.5, 1);
     let absence = ms(1_500);
     let back_at = world.now() + absence;
@@ -125,8 +125,7 @@ fn polls_around_an_outage(fault: fn(usize) -> Fault, seed: u64) -> (usize, usize
         let is_passed = own.any(|it| (poll.sent..ended_at).contains(&it.sent));
         assert!(is_passed && ended_at < poll.sent + ms(500), "{run}: no write passed {poll:?}");
     }
-    assert!(lost.len() * 100 < polls.len(), "{run}: {} polls were lost", lost.len());
-    (polls.len(), lost.len())
+    assert!(lost.len() * 200 < polls.len(), "{run}: {} polls were lost", lost.len());
 }
 
 #[test]
@@ -134,11 +133,7 @@ fn last_node_answers_its_polls_while_the_writes_of_an_outage_are_logged() {
     let faults: [fn(usize) -> Fault; 3] =
         [|it| Fault::Kill(it, Moment::Now), |it| Fault::Pause(it, Moment::Now), Fault::Isolate];
     faults.into_par_iter().for_each(|fault| {
-        // How many are passed varies thirtyfold from one return to the next.
-        let (sent, lost): (Vec<_>, Vec<_>) =
-            (0..8).into_par_iter().map(|seed| polls_around_an_outage(fault, seed)).unzip();
-        let is_few = lost.iter().sum::<usize>() * 200 < sent.iter().sum();
-        assert!(is_few, "{:?} cost {lost:?} of {sent:?} polls", fault(A));
+        (0..8).into_par_iter().for_each(|seed| polls_around_an_outage(fault, seed));
     });
 }
 

@@ -17,7 +17,14 @@ fn losses_when_healthy(settings: Settings, seed: u64) -> Vec<Request> {
     world.set_loaded(true);
     world.run_for(ms(20_000));
     assert_eq!(terms(&world), before);
-    passes(world).requests.into_iter().filter(|request| request.answer().is_none()).collect()
+    let requests = passes(world).requests;
+    for poll in requests.iter().filter(|it| it.answer().is_none()) {
+        let ended_at = poll.replies.first().map_or(poll.sent, |it| it.0);
+        let mut own = requests.iter().filter(|it| it.connection() == poll.connection());
+        let is_passed = own.any(|it| it.is_write && (poll.sent..ended_at).contains(&it.sent));
+        assert!(!poll.is_write && is_passed, "no write of its own passed {poll:?}");
+    }
+    requests.into_iter().filter(|request| request.answer().is_none()).collect()
 }
 
 fn slow_plant() -> Settings {
