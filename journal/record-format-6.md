@@ -34,4 +34,4 @@ A fact gets its record only with the fix that reads it. [The formats](../docs/in
 | A cell's removal and return, and a passed connection's device | 1361, 1362 | 27, 28 |
 | The id of a note or an order, and the order that begins a chain | 1336, 1330 | 29, 30 |
 
-Exports get signatures over what their first line claims (bug 1363), and revisions get a format of their own with several signatures (bug 1345).
+An export's first line stays unsigned, and no reader relies on what it leaves out (bug 1363). Revisions get a format of their own with several signatures (bug 1345).

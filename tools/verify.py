@@ -39,8 +39,22 @@ SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 TIME_OFFSETS = dict.fromkeys((2, *range(4, 24)), 17) | {1: 9, 15: 9, 13: 1, 17: 1}
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE, ORDINAL, SETTLED, OTHERS = 16, 17, 18, 19, 21, 23
-MANIFEST_FIELDS = {"format", "plant", "cell", "keys", "former", "first", "heads"}
-MANIFEST_FIELDS |= {"asked", "left_out", "released", "lost", "revision"}
+KINDS = dict.fromkeys(WRITES, "write") | dict.fromkeys(TERMS, "term")
+KINDS |= {0: "genesis", 3: "outcomes", 4: "resend", 5: "refused", 6: "note", 8: "late"}
+KINDS |= {9: "address", 10: "members", 11: "exemption", 13: "layout", 14: "maybe_late"}
+KINDS |= {17: "revision", 18: "act", 19: "remark", 20: "opened", 21: "closed", 22: "observed"}
+KINDS |= {23: "renewed", 26: "destination"}
+# The fields that an export's first line may have, and their types. The key `str` stands for any.
+MANIFEST: dict[Any, Any] = {
+    **dict.fromkeys(("format", "plant", "cell"), str),
+    **dict.fromkeys(("released", "lost", "passed"), bool),
+    **dict.fromkeys(("first", "left_out"), int),
+    "keys": {str: [str]},
+    "former": {str: int},
+    "heads": [{"node": str, "len": int, "hash": str, "signature": str, "path": [str]}],
+    "asked": {"from": str | None, "to": str | None, "start": int | None, "before": int | None},
+    "revision": {"number": int, "hash": str},
+}
 NUMBER, HASH, NAME = "(0|[1-9][0-9]{0,18})", '"[0-9a-f]{64}"', '"[A-Za-z0-9._-]{1,64}"'
 LEAF = (
     f'{{"index":{NUMBER},"body":"[0-9a-f]+","salt":{HASH},"place":{NUMBER},'
@@ -80,6 +94,8 @@ class Proof:
 
     length: int = 0
     signed: int = 0
+    # How far the signature of any one node reaches.
+    reached: int = 0
     first_time: int | None = None
     last_time: int | None = None
     losses: list[int] = field(default_factory=list)
@@ -88,6 +104,8 @@ class Proof:
         lines = [f"Intact up to record {self.length - 1}, and signed up to {self.signed - 1}."]
         if self.first_time is not None and self.last_time is not None:
             lines += [f"This proves the time from {utc(self.first_time)} to {utc(self.last_time)}."]
+        if self.signed < self.length:
+            lines += [f"The records from {self.signed} on rest on the word of one node."]
         for index in self.losses:
             lines += [f"LOSS ACCEPTED at record {index}: earlier records may be missing."]
         return "\n".join(lines)
@@ -320,7 +338,7 @@ def read_start(folder: Path, key_folder: Path) -> Start:
     files = [path for path in folder.glob("*.start") if int(path.stem) < sealed_length(folder)]
     if not files:
         return Start()
-    proof = read_proof(max(files), key_folder)
+    proof = read_proof(max(files), key_folder, int(max(files).stem))
     note = Reader(bytes.fromhex(proof["leaves"][0]["body"]))
     kind, _, topic = note.unsigned(1), note.take(24), note.unsigned(1)
     if (kind, topic, proof["cell"]) != (NOTE, PRUNED, folder.resolve().name):
@@ -406,6 +424,8 @@ def check_archive(folder: Path, key_folder: Path) -> Proof:
     proof = prove(archived_records(folder, start), archived_heads(folder, start.first), signers)
     if start.first:
         print(f"PRUNED before record {start.first}: {start.words!r}")
+    if proof.reached < proof.length:
+        raise NotProved(f"no signature covers the records from {proof.reached} on")
     if proof.signed < proof.length:
         unsigned = (it for it in archived_records(folder, start) if it.index >= proof.signed)
         if busy_seconds(unsigned) > UNSIGNED_SECONDS_MAX:
@@ -413,12 +433,33 @@ def check_archive(folder: Path, key_folder: Path) -> Proof:
     return proof
 
 
+def parse_line(line: str) -> Any:
+    """Refuses a field that is given twice, since readers differ in which they take."""
+
+    def unique(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        if len(dict(pairs)) < len(pairs):
+            raise NotIntact("a line has one of its fields twice")
+        return dict(pairs)
+
+    return json.loads(line, object_pairs_hook=unique)
+
+
+def has_shape(value: Any, shape: Any) -> bool:
+    if isinstance(shape, dict):
+        return isinstance(value, dict) and all(
+            has_shape(value[key], shape.get(key, shape.get(str, ()))) for key in value
+        )
+    if isinstance(shape, list):
+        return isinstance(value, list) and all(has_shape(it, shape[0]) for it in value)
+    return isinstance(value, shape)
+
+
 def exported_records(first: int, lines: Iterable[str], extras: set[str]) -> Iterator[Record]:
     head = None
     for index, line in enumerate(filter(str.strip, lines), first):
         if not line.endswith(("}", "\n")):
             raise NotProved(f"the records from {index} on are missing")
-        record = json.loads(line)
+        record = parse_line(line)
         if record.keys() - extras != {"index", "kind", "prev", "body", "hash"}:
             raise NotIntact(f"record {index} has other fields than an export's")
         prev = bytes.fromhex(record["prev"])
@@ -428,6 +469,8 @@ def exported_records(first: int, lines: Iterable[str], extras: set[str]) -> Iter
         head = link(prev, body)
         if head.hex() != record["hash"]:
             raise NotIntact(f"record {index} doesn't have its hash")
+        if record["kind"] != KINDS[body[0]]:
+            raise NotIntact(f"record {index} is of another kind than its line says")
         yield Record(index, body, head)
 
 
@@ -508,6 +551,7 @@ def prove(
     if len(longest) < 2:
         raise NotProved("the records lack the signatures of two nodes")
     proof.signed, start, time = sorted(longest.values(), key=lambda reach: reach[0])[-2]
+    proof.reached = max(reach[0] for reach in longest.values())
     # A reader without keys goes by the heads of any two nodes.
     claims = {node: reach[0] for node, reach in longest.items()} | departed
     if sum(length > proof.signed for length in claims.values()) >= 2:
@@ -534,10 +578,13 @@ def read_keys(folder: Path, cell: str) -> Signers:
 
 
 def check_export(path: Path, key_folder: Path | None) -> Proof:
-    with path.open(encoding="utf-8-sig") as lines:
-        manifest = json.loads(next(lines, ""))
+    with path.open(encoding="utf-8-sig", errors="replace", newline="\n") as lines:
+        try:
+            manifest = parse_line(next(filter(str.strip, lines), ""))
+        except json.JSONDecodeError:
+            raise NotProved("its first line is cut short, or is not JSON in UTF-8") from None
         if manifest["format"] not in [f"qgate export {version}" for version in FORMATS]:
-            raise NotIntact("this is not an export of a known version")
+            raise NotProved("this is not an export of a known version")
         keys = {node: list(map(bytes.fromhex, keys)) for node, keys in manifest["keys"].items()}
         plant, former = bytes.fromhex(manifest["plant"]), manifest.get("former", {})
         signers = listed = Signers(plant, manifest["cell"], keys, former)
@@ -566,14 +613,23 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
         used = [set(signers.keys.get(head.node, [])) for head in heads]
         is_older = manifest["format"] in ("qgate export 3", "qgate export 4")
         extras = {"tags", "earlier_values"} if is_older else set()
-        if len(heads) > 2 or manifest.keys() - extras - MANIFEST_FIELDS:
+        if len(heads) > 2 or not has_shape(
+            manifest, MANIFEST | ({"tags": object} if is_older else {})
+        ):
             raise NotIntact("the export's first line has been changed")
         if is_older:
             print("Nobody has signed any tags or old values in this export, so ignore them.")
         # Two names for one key are one signer.
         has_one_key = len(used) == 2 and used[0] & used[1]
         heads = [h for h in heads[: 1 if has_one_key else 2] if h.node in signers.keys]
-        return prove(exported_records(manifest["first"], lines, extras), heads, signers, listed)
+        proof = prove(exported_records(manifest["first"], lines, extras), heads, signers, listed)
+    if proof.reached < proof.length:
+        raise NotIntact(f"record {proof.reached} was added after the last signature")
+    print(
+        "An export proves only its records: it can't show that no release, loss or passed",
+        "connection reached into its time, or which tags were in force.",
+    )
+    return proof
 
 
 def climb(leaf: bytes, place: int, size: int, path: list[bytes]) -> bytes:
@@ -607,8 +663,8 @@ def is_proof(path: Path) -> bool:
         return re.sub(rb"[^A-Za-z]", b"", file.read(128)).startswith(b"formatqgateproof")
 
 
-def read_proof(path: Path, key_folder: Path) -> Any:
-    """The fields of a proof that has passed."""
+def read_proof(path: Path, key_folder: Path, start: int = 2**64) -> Any:
+    """The fields of a proof that has passed. Any node that held the cell at `start` may sign it."""
     text = path.read_bytes().decode("utf-8-sig")
     if not re.fullmatch(PROOF_SPELLING, text):
         raise NotIntact("it is not a proof just as `qgate prove` printed it")
@@ -623,7 +679,8 @@ def read_proof(path: Path, key_folder: Path) -> Any:
         if climb(digest, leaf["place"], size, list(map(bytes.fromhex, leaf["path"]))) != root:
             raise NotIntact(f"record {leaf['index']} is not in the tree")
     places = struct.pack(f">{len(leaves) + 1}Q", size, *(leaf["place"] for leaf in leaves))
-    signers, heads = replace(signers, cell=f"/proof/{signers.cell}"), []
+    former = {node: until for node, until in signers.former.items() if until < start}
+    signers, heads = replace(signers, cell=f"/proof/{signers.cell}", former=former), []
     for signed in proof["signatures"]:
         node, signature = signed["node"], bytes.fromhex(signed["signature"])
         heads.append(Head(node, leaves[-1]["index"] + 1, link(root, places), signature))
@@ -640,6 +697,9 @@ def read_proof(path: Path, key_folder: Path) -> Any:
 
 def check_proof(path: Path, key_folder: Path) -> str:
     proof = read_proof(path, key_folder)
+    listed = " ".join(file.read_text().lower() for file in key_folder.glob("*.pub"))
+    if all(re.search(rf"{it['key']}\s+retired", listed) for it in proof["signatures"]):
+        raise NotProved("both of its keys have been retired; ask for a new proof")
     (first, second), leaves = (signed["node"] for signed in proof["signatures"]), proof["leaves"]
     lines = [f"Record {it['index']}: {in_words(bytes.fromhex(it['body']))}." for it in leaves]
     return "\n".join([f"Intact, and signed by {first} and {second} of {proof['cell']}.", *lines])

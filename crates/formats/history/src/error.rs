@@ -56,6 +56,9 @@ pub enum Flaw {
     /// These are other records than belong here.
     #[error("records from another place in the chain are stored here")]
     Misplaced,
+    /// An export goes on beyond its heads.
+    #[error("the record was added after the last signature")]
+    Added,
     /// An index would hide the records from a search.
     #[error("the search index doesn't describe the records")]
     Misindexed,

@@ -124,6 +124,11 @@ impl Snapshot {
         Ok(self)
     }
 
+    /// How many of the chain's first records only its archive has.
+    pub fn archived_len(&self) -> u64 {
+        self.archived_len
+    }
+
     /// If its archive was pruned, that archive and the index of its starting point, unchecked.
     pub fn pruned(&self) -> Option<(u64, &dyn Storage)> {
         Some((self.pruned_len?, &**self.storages.last()?))

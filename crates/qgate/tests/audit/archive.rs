@@ -78,15 +78,17 @@ fn the_newest_segment_of_a_removed_cell_is_archived_however_young() {
     bodies.truncate(SEGMENT_RECORDS as usize);
     let origin = Origin { incarnation: 7, sequence: 1 };
     let time = WallTime(jiff::Timestamp::now().as_microsecond());
-    bodies
-        .push(Record::Note { origin, time, topic: Topic::Operator, node: "a", text: "" }.to_body());
+    let note = Record::Note { origin, time, topic: Topic::Operator, node: "a", text: "" };
+    bodies.resize(bodies.len() + 10_000, note.to_body());
     let site = Site::honest(&["a"], &bodies);
     make_archive(&site, "shelf");
     site.qgate("init plant").expect(0, "");
-    site.qgate("archive plant a --to shelf").expect(0, "records copied: 0; segments copied: 1");
+    site.qgate("archive plant a --to shelf").expect(0, "records copied: 3424; segments copied: 1");
+    // Those lead only to the first heads, without which nothing would prove the full segment's end.
+    site.qgate("verify plant shelf").expect(0, "all signed by two nodes");
     let file = fs::read_to_string(site.path("plant")).unwrap();
     fs::write(site.path("plant"), file.replace("paint", "weld")).unwrap();
-    site.qgate("archive plant a --to shelf").expect(0, "records copied: 1;");
+    site.qgate("archive plant a --to shelf").expect(0, "records copied: 6576;");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::fs;
 
 use qgate_chain::{Hash, Origin, Record, Summary, Write};
+use qgate_config::keys;
 use qgate_history::{Block, Folder, Part, SignedHead, Snapshot};
 use serde_json::{Value, json};
 
@@ -78,6 +79,89 @@ fn python_rejects_added_heads() {
     rejects_added_heads(|site| vec![site.python("export"), site.python("export --keys keys")]);
 }
 
+/// Has `check` judge each edit of an export or an archive that needs no key.
+fn rejects_edits(check: impl Fn(&Site, &str) -> Output) {
+    let mut bodies = traffic(10);
+    let (site, signed) = (Site::honest(&["a"], &bodies), bodies.len());
+    settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    let mut export = Export::of(&site, "");
+    export.save(&site);
+    check(&site, "export").expect(0, "can't show that no release, loss or passed connection");
+
+    let sound = fs::read_to_string(site.path("export")).unwrap();
+    for (old, new) in [
+        (r#""kind":"write""#, r#""kind":"outcomes""#),
+        (r#""body":"#, r#""body":"00","body":"#),
+        (r#""node":"#, r#""approved":true,"node":"#),
+        (r#""before":null"#, r#""before":"all is well""#),
+        (r#""first":"#, r#""released":true,"released":false,"first":"#),
+    ] {
+        assert!(sound.contains(old), "{old}");
+        fs::write(site.path("export"), sound.replacen(old, new, 1)).unwrap();
+        assert_ne!(check(&site, "export").code, 0, "{new}");
+    }
+    fs::write(site.path("export"), format!("\n{sound}")).unwrap();
+    check(&site, "export").expect(0, "Intact");
+
+    bodies[signed..].iter().for_each(|body| export.append(body));
+    export.save(&site);
+    check(&site, "export").expect(1, "added after the last signature");
+    site.fill("a", &bodies, &site.sign(&NODES, &bodies[..signed]));
+    check(&shelved(site), "shelf").expect(2, "no signature");
+}
+
+#[test]
+fn no_edit_without_a_key_adds_or_hides_a_record() {
+    rejects_edits(own_check);
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_rejects_edits_without_a_key() {
+    rejects_edits(pythons_check);
+}
+
+fn own_check(site: &Site, place: &str) -> Output {
+    site.qgate(&format!("verify plant {place}"))
+}
+
+fn pythons_check(site: &Site, place: &str) -> Output {
+    site.python(&format!("{} --keys keys", place.replace("shelf", "shelf/paint")))
+}
+
+#[test]
+// Open bug 1363.
+#[should_panic(expected = "rest on the word of one node")]
+fn an_end_that_was_invented_with_one_nodes_key_is_not_proved() {
+    let (mut bodies, site) = (traffic(10), Site::new());
+    let mut heads = site.sign(&NODES, &bodies);
+    settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
+    heads.extend(site.sign(&["a"], &bodies));
+    site.fill("a", &bodies, &heads);
+    site.qgate("verify plant a").expect(2, "NOT PROVED");
+}
+
+fn doubts_retired_keys(check: impl Fn(&Site, &str) -> Output) {
+    let site = Site::honest(&["a"], &traffic(10));
+    crate::proofs::prove(&site, ["a", "b"], 2);
+    for (node, code, words) in [("a", 0, "signed by a and b"), ("b", 2, "have been retired")] {
+        keys::replace_node_key(site.plant(), node).unwrap();
+        keys::retire_node_keys(site.plant(), node).unwrap();
+        check(&site, "proof").expect(code, words);
+    }
+}
+
+#[test]
+fn two_retired_keys_prove_no_record() {
+    doubts_retired_keys(own_check);
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_no_proof_by_two_retired_keys() {
+    doubts_retired_keys(pythons_check);
+}
+
 /// An export of `paint` under the name `cell`, which two nodes of another cell have signed.
 fn signed_by_strangers(cell: &str) -> Site {
     let bodies = traffic(10);
@@ -141,15 +225,13 @@ fn judges_by_old_keys(check: impl Fn(&Site, &str) -> Output) {
 
 #[test]
 fn a_key_that_the_key_folder_lacks_is_no_contradiction() {
-    judges_by_old_keys(|site, place| site.qgate(&format!("verify plant {place}")));
+    judges_by_old_keys(own_check);
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_takes_a_missing_key_for_no_contradiction() {
-    judges_by_old_keys(|site, place| {
-        site.python(&format!("{} --keys keys", place.replace("shelf", "shelf/paint")))
-    });
+    judges_by_old_keys(pythons_check);
 }
 
 /// Exports from a write that was refused in second 1, and logged after one of second 5.
@@ -306,7 +388,8 @@ fn log_marks_what_verify_passes_without_two_signatures() {
         let is_marked =
             |site: &Site| site.qgate(&format!("log {place}")).err.contains("haven't signed");
         assert_eq!([&signed, &unsigned].map(is_marked), [false, true]);
-        unsigned.qgate(&format!("verify plant {place}")).expect(0, "Intact");
+        let (code, verdict) = if place == "a" { (0, "Intact") } else { (2, "NOT PROVED") };
+        unsigned.qgate(&format!("verify plant {place}")).expect(code, verdict);
         forged.qgate(&format!("verify plant {place}")).expect(1, "the signature of x is false");
     }
 }
@@ -316,11 +399,16 @@ fn log_marks_what_verify_passes_without_two_signatures() {
 fn python_judges_an_archives_parts_as_verify_does() {
     let check = |site: Site| site.python("shelf/paint --keys keys");
     check(archive_with(|site, bodies| site.sign(&["a", "b"], bodies))).expect(0, "Intact");
-    check(archive_with(|_, _| Vec::new())).expect(0, "Intact");
+    check(archive_with(|site, bodies| site.sign(&["a"], bodies))).expect(0, "word of one node");
+    check(archive_with(|_, _| Vec::new())).expect(2, "NOT PROVED");
     check(archive_with(by_strangers)).expect(1, "NOT INTACT");
 
     let skewed = |tenth| ((tenth % 3) as u64, tenth % 3 * 60_400_000);
     for (seconds, code) in [(25, 0), (45, 2)] {
-        check(shelved(unsigned_for(seconds, skewed))).expect(code, "");
+        let site = unsigned_for(seconds, skewed);
+        let (mut history, _) = qgate_history::History::open(&site.path("a/history/paint")).unwrap();
+        let own = site.sign_one("a", "paint", history.summary().len(), history.summary().head());
+        history.add_heads(&[own]).and_then(|()| history.sync()).unwrap();
+        check(shelved(site)).expect(code, "");
     }
 }

@@ -189,7 +189,9 @@ fn old_files_verify_by_the_keys_of_later_revisions_that_their_administrator_sign
     office.qgate(&format!("export old/plant.toml --cell {cell}")).ends(0, "keys of revision 1-");
     office.rig.cluster.nodes[0].stop().unwrap();
     let verify = || office.qgate(&format!("verify old/plant.toml data/{node}"));
-    verify().ends(0, "also goes by the keys of revision 1-");
+    let said = verify().ends(2, "also goes by the keys of revision 1-").out;
+    let hash = &said.split_once("--accept-revision ").unwrap().1[..64];
+    office.qgate(&format!("verify old/plant.toml data/{node} --accept-revision {hash}")).succeeds();
     office.qgate(&format!("export old/plant.toml data/{node} --cell {cell}")).succeeds();
 
     let real = Revision::of_key_folder(&office.rig.plant).unwrap().unwrap();

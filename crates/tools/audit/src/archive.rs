@@ -681,24 +681,30 @@ fn copy_outlines(
 }
 
 /// Copies the signed records of the growing segment that the archive lacks, and counts them.
-/// That of a removed cell will never fill.
+/// That of a removed cell will never fill. Of one that fills fast, it copies only those that lead to
+/// its first heads, which prove the end of the segment before it.
 fn copy_part(
     chain: &Chain,
     signers: &Signers,
     storage: &Arc<dyn Storage>,
     is_removed: bool,
 ) -> Result<u64, Error> {
-    let (first, names) = (segment_of(chain.snapshot().blocks_end()), storage.list()?);
-    if let Some(previous) = first.checked_sub(SEGMENT_RECORDS) {
-        let began = chain.scopes(first)?.first().map(|(_, scope)| scope.earliest.0);
-        let is_slow =
-            began.is_some_and(|us| us < (Timestamp::now() - PARTS_AFTER).as_microsecond());
-        if !(is_slow || is_removed) || !names.contains(&FileName::Segment(previous)) {
-            return Ok(0);
-        }
+    let names = storage.list()?;
+    let sealed = segments_in(&names.iter().copied().collect());
+    let first = sealed.last().map_or(0, |last| last + SEGMENT_RECORDS);
+    if !chain.range().contains(&first) {
+        return Ok(0);
     }
     let from = Parts::among(&names, Arc::clone(storage), first).end();
-    let [shorter, longer] = &signers.prove(chain, chain.range().end)?[..] else { return Ok(0) };
+    let began = chain.scopes(first)?.first().map(|(_, scope)| scope.earliest.0);
+    let is_slow = began.is_some_and(|us| us < (Timestamp::now() - PARTS_AFTER).as_microsecond());
+    let is_growing = first == segment_of(chain.snapshot().blocks_end());
+    let wanted = match is_growing && (first == 0 || is_slow || is_removed) {
+        true => chain.range().end,
+        false if first > 0 && from == first => first + 1,
+        false => return Ok(0),
+    };
+    let [shorter, longer] = &signers.prove(chain, wanted)?[..] else { return Ok(0) };
     let (start, end) = (block_of(from), longer.len);
     if end <= from || segment_of(end) != first || !are_recent(chain, shorter.len..end)? {
         return Ok(0);

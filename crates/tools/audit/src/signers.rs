@@ -44,6 +44,7 @@ pub struct Hex<const N: usize>(#[serde(with = "hex::serde::no_prefix")] pub [u8;
 
 /// A [`SignedHead`] as a line of JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct HeadLine {
     pub(crate) node: String,
     len: u64,

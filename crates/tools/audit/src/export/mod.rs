@@ -32,8 +32,8 @@ const FORMATS: [&str; 6] = [
     "qgate export 5",
     "qgate export 6",
 ];
-/// What the first line's `released` and `lost` stand for.
-const HOLES: [Gap; 2] = [Gap::Released, Gap::Lost];
+/// What the first line's `released`, `lost` and `passed` stand for.
+const HOLES: [Gap; 3] = [Gap::Released, Gap::Lost, Gap::Passed];
 /// The first line of formats 3 and 4 has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;
 
@@ -78,7 +78,7 @@ fn write_records(
     let (format, extras) = (FORMATS[FORMATS.len() - 1].into(), BTreeMap::new());
     let left_out = wanted.end.saturating_sub(signed_len);
     let holes = search::holes_in(chain, &wanted, window.times())?;
-    let [released, lost] = HOLES.map(|hole| holes.contains(&hole));
+    let [released, lost, passed] = HOLES.map(|hole| holes.contains(&hole));
     let revision = Timeline::of(chain, first..first + 1).at(first).revision();
     let manifest = Manifest {
         format,
@@ -89,6 +89,7 @@ fn write_records(
         left_out,
         released,
         lost,
+        passed,
         revision,
         extras,
     };
@@ -127,6 +128,9 @@ struct Manifest {
     /// A loss that was accepted later may reach into that time.
     #[serde(default, skip_serializing_if = "Not::not")]
     lost: bool,
+    /// A connection of another protocol was open at its first record.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    passed: bool,
     /// The revision whose tags its first record is read with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     revision: Option<RevisionId>,
@@ -137,7 +141,7 @@ struct Manifest {
 
 impl Manifest {
     fn holes(&self) -> Vec<Gap> {
-        let stated = HOLES.into_iter().zip([self.released, self.lost]);
+        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed]);
         stated.filter_map(|(hole, is_stated)| is_stated.then_some(hole)).collect()
     }
 

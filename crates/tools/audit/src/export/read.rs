@@ -67,6 +67,11 @@ impl Export {
                     Some(_) => {}
                 }
                 has_extras |= raw.earlier_values.is_some();
+                // A sound export ends exactly at its longer head.
+                if heads.len() == SIGNERS_MIN && heads.iter().all(|it| it.len <= chain.range().end)
+                {
+                    chain.spoil(Flaw::Added);
+                }
                 // The chain finds a bad body by itself.
                 if Record::decode(&raw.body).is_ok_and(|record| record.kind() != raw.kind) {
                     chain.spoil(Flaw::Changed);

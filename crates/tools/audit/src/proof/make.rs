@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use qgate_chain::{Category, Hash, Leaf, Record, SaltPool, Summary};
 use qgate_config::{Plant, PublicKeys};
-use qgate_history::{SignedHead, block_of, segment_of};
+use qgate_history::{BLOCK_RECORDS, SignedHead, block_of, segment_of};
 use serde::{Deserialize, Serialize};
 
 use super::{Claim, FORMAT, Proof, Shown, Signature, subject, tree};
@@ -76,7 +76,7 @@ fn story(chain: &Chain, signers: &Signers, index: u64) -> Result<Option<Vec<(u64
                 "record {index} of {cell} lists the outcomes of writes; give a write's own index"
             )));
         }
-        Category::Write => match outcomes_of(chain, index)? {
+        Category::Write => match outcomes_of(chain, signers, index)? {
             later if later.is_empty() => return Ok(None),
             later => records.extend(later),
         },
@@ -91,18 +91,53 @@ fn story(chain: &Chain, signers: &Signers, index: u64) -> Result<Option<Vec<(u64
 }
 
 /// A doubt may be settled days later, so this goes through the scopes of all later runs.
-fn outcomes_of(chain: &Chain, write: u64) -> Result<Vec<(u64, Hash)>, Error> {
-    let mut records = Vec::new();
-    for first in chain.segments(write..u64::MAX) {
+fn outcomes_of(chain: &Chain, signers: &Signers, write: u64) -> Result<Vec<(u64, Hash)>, Error> {
+    let (mut records, read_len) = archived_outcomes_of(chain, signers, write)?;
+    for first in chain.segments(read_len..u64::MAX) {
         for (run, scope) in chain.scopes(first)? {
-            if run >= block_of(write) && scope.settles_from <= write {
+            if run >= block_of(read_len) && scope.settles_from <= write {
                 let run = chain.run(run)?;
-                let about = run.iter().filter(|it| it.index > write && tells_of(it.body, write));
+                let about =
+                    run.iter().filter(|it| it.index >= read_len && tells_of(it.body, write));
                 records.extend(about.map(|it| (it.index, it.hash)));
             }
         }
     }
     Ok(records)
+}
+
+/// Nobody has signed an archive's scopes, and a false one would hide an outcome. So this follows
+/// every link there until well after the write is settled, and says how far it has read.
+fn archived_outcomes_of(
+    chain: &Chain,
+    signers: &Signers,
+    write: u64,
+) -> Result<(Vec<(u64, Hash)>, u64), Error> {
+    /// A late mark follows its write's outcome within so many records.
+    const HORIZON: u64 = 16 * BLOCK_RECORDS;
+    let (mut records, mut read_len, mut enough) = (Vec::new(), write + 1, u64::MAX);
+    for run in chain.walk(write..chain.snapshot().archived_len()) {
+        let run = run?;
+        for linked in run.iter().filter(|it| it.index > write && tells_of(it.body, write)) {
+            records.push((linked.index, linked.hash));
+            if let Record::Outcomes(mut outcomes) = linked.record()
+                && outcomes.any(|(of, outcome)| of == write && outcome.is_final())
+            {
+                enough = enough.min(linked.index + HORIZON);
+            }
+        }
+        read_len = run.range().end;
+        if read_len >= enough {
+            break;
+        }
+    }
+    let is_signed = || {
+        Ok::<_, Error>(signers.prove(chain, read_len)?.first().map(|it| it.len) >= Some(read_len))
+    };
+    if read_len > write + 1 && !is_signed()? {
+        return Err(Error::Unsigned { cell: chain.cell().into(), place: chain.place().into() });
+    }
+    Ok((records, read_len))
 }
 
 fn tells_of(body: &[u8], write: u64) -> bool {

@@ -79,6 +79,12 @@ pub enum Failure {
          hold the cell; get the plant's current public keys"
     )]
     UnknownKey(String),
+    /// Nothing in a proof shows when it was made.
+    #[error(
+        "NOT PROVED: both of its keys have been retired, so anyone may have them by now; ask for a \
+         new proof, or check it with key files from when you got it"
+    )]
+    Retired,
 }
 
 impl From<&str> for Failure {
@@ -103,12 +109,17 @@ pub fn verify(plant: &Plant, path: &Path) -> Result<Result<String, Failure>, Err
     let read = File::open(path).and_then(|file| file.take(BYTES_MAX).read_to_end(&mut text));
     read.map_err(at(path.display()))?;
     let Some(proof) = Proof::parse(&text) else { return Ok(Err(misspelt())) };
-    let signers = Signers::of(plant, &PublicKeys::load(plant)?, &proof.claim.cell);
+    let keys = PublicKeys::load(plant)?;
+    let signers = Signers::of(plant, &keys, &proof.claim.cell);
     if signers.plant != proof.claim.plant.0 {
         let [found, wanted] = [proof.claim.plant.0, signers.plant].map(hex::encode);
         return Err(Error::ForeignPlant { place: path.display().to_string(), found, wanted });
     }
-    Ok(proof.check(&signers))
+    let is_active = |Signature { node, key, .. }: &Signature| {
+        keys.of(node).iter().any(|public| public.key.to_bytes() == key.0 && !public.retired)
+    };
+    let has_active = proof.signatures.iter().any(is_active);
+    Ok(proof.check(&signers).and_then(|shown| has_active.then_some(shown).ok_or(Failure::Retired)))
 }
 
 /// The index and body of the record that `file` proves for the cell of `signers`.

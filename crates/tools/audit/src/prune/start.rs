@@ -85,7 +85,10 @@ impl Start {
         signers: &Signers,
     ) -> Result<Result<Self, Failure>, Error> {
         let file = archive.read(FileName::Start(first))?.unwrap_or_default();
-        Ok(proof::record_in(&file, signers).and_then(|(index, body)| {
+        // A restore may have lost the note, and the cell may have moved before it got as far again.
+        let mut signers = signers.clone();
+        signers.former.retain(|_, until| *until < first);
+        Ok(proof::record_in(&file, &signers).and_then(|(index, body)| {
             let start = Record::decode(&body).ok().and_then(|it| Self::noted_in(index, &it));
             start.filter(|it| it.first == first).ok_or("it proves another record".into())
         }))

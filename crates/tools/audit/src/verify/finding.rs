@@ -26,6 +26,8 @@ pub struct Report {
     pub unchecked: Vec<String>,
     /// The last revision in those places that told of a key or a move which the key folder lacks.
     pub keys_of: Option<qgate_config::revision::Heading>,
+    /// That revision's hash, unless the user has accepted it. Its signer may have been revoked since.
+    pub unaccepted_revision: Option<[u8; 32]>,
 }
 
 /// Records that a witness has seen signed, and that no copy has. The copies may only lag.
@@ -62,6 +64,8 @@ pub struct Verdict {
     pub heads_gap: Option<Range<u64>>,
     /// Nothing says which nodes held the cell, so the signatures of any two have counted.
     pub has_any_signers: bool,
+    /// It is an export, whose first line nobody has signed.
+    pub is_export: bool,
     /// It is an older export with tags or old values, which no signature covers.
     pub has_extras: bool,
     /// The first contradiction in it, or else the first thing that it lacks.
@@ -122,6 +126,10 @@ pub enum Problem {
     Unsigned,
     #[error("no node has signed the records, so anyone may have added them")]
     Unvouched,
+    #[error(
+        "no signature in the archive reaches its end, so anyone may have added those records; `qgate archive` adds the signatures that follow a true end"
+    )]
+    OpenEnd,
     #[error("{0} has left the cell, and only its head makes the records look signed")]
     Departed(String),
     #[error("one of its two signatures is that of a node that had left the cell")]
@@ -142,7 +150,7 @@ impl Report {
 
     /// Whether no evidence is missing.
     pub fn is_proved(&self) -> bool {
-        !self.has_lacking_copy() && self.reaches_witness()
+        !self.has_lacking_copy() && self.reaches_witness() && self.unaccepted_revision.is_none()
     }
 
     fn contradictions(&self) -> usize {
@@ -193,6 +201,12 @@ impl fmt::Display for Report {
                 "NOT PROVED. What is missing may have been removed, or never copied. Check another \
                  copy, or a running node's folder in place."
             ),
+            0 if let Some(hash) = self.unaccepted_revision => write!(
+                f,
+                "NOT PROVED. Those keys come from the places that are being checked. Get the plant's \
+                 current key files, or if the plant confirms that revision, add --accept-revision {}.",
+                hex::encode(hash)
+            ),
             0 if !self.is_proved() => write!(f, "NOT PROVED. Add the other nodes' folders."),
             0 => write!(f, "Intact."),
             findings => write!(f, "NOT INTACT. Findings: {findings}."),
@@ -207,6 +221,19 @@ impl fmt::Display for Report {
         let pruned = BTreeSet::from_iter(pruned.map(|copy| &copy.cell));
         if !pruned.is_empty() {
             write!(f, " Older records of {} were pruned.", abridged(pruned))?;
+        }
+        let is_cut = |copy: &&Verdict| copy.finding.is_none() && copy.signed_len < copy.records.end;
+        let unsigned = BTreeSet::from_iter(self.copies.iter().filter(is_cut).map(|it| &it.cell));
+        if !unsigned.is_empty() {
+            let cells = abridged(unsigned);
+            write!(f, " The newest records of {cells} rest on the word of one node.")?;
+        }
+        if self.copies.iter().any(|copy| copy.is_export && copy.finding.is_none()) {
+            write!(
+                f,
+                " An export proves only its records: it can't show that no release, loss or passed \
+                 connection reached into its time, or which tags were in force."
+            )?;
         }
         writeln!(f)
     }
@@ -275,8 +302,8 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Departed, Short, SignedAfterLeaving, Stored, UnfoundedOutline, UnknownKey, Unsigned,
-            Unvouched,
+            Departed, OpenEnd, Short, SignedAfterLeaving, Stored, UnfoundedOutline, UnknownKey,
+            Unsigned, Unvouched,
         };
         matches!(
             self.problem,
@@ -284,6 +311,7 @@ impl Finding {
                 | Short { .. }
                 | Unsigned
                 | Unvouched
+                | OpenEnd
                 | UnfoundedOutline(_)
                 | UnknownKey(_)
                 | Departed(_)

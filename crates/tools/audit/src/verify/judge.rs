@@ -37,6 +37,7 @@ impl Judge<'_> {
             Ok(Some(Ok(start))) => (Some(start), None),
             Ok(Some(Err(Failure::Changed(why)))) => (None, Some(Problem::FalseStart(why))),
             Ok(Some(Err(Failure::UnknownKey(node)))) => (None, Some(Problem::UnknownKey(node))),
+            Ok(Some(Err(other))) => (None, Some(Problem::FalseStart(other.to_string()))),
             // The check of the records has found that damage.
             Ok(None) | Err(Error::Damaged { .. }) => (None, None),
             Err(error) => return Err(error),
@@ -82,6 +83,7 @@ impl Judge<'_> {
             losses: whole.losses.clone(),
             heads_gap,
             has_any_signers: self.cell.signers.is_open,
+            is_export: copy.source.export().is_some(),
             has_extras: copy.source.export().is_some_and(|export| export.has_extras),
             finding,
         })
@@ -172,6 +174,10 @@ impl Judge<'_> {
     /// A node signs all that it stores, long before its peers do. `signed_len` is what any head covers.
     fn unvouched(&self, copy: &Copy<'_>, signed_len: u64) -> Option<Finding> {
         let Copy { chain, source, .. } = copy;
+        // An archive ends at a head, and no voucher speaks for anything beyond that.
+        if source.is_archive() && signed_len < chain.range().end {
+            return Some(Problem::OpenEnd.at(signed_len.max(chain.range().start)));
+        }
         let (log, signers) = (source.log()?, &self.cell.signers);
         let claimed = chain.snapshot().voucher().filter(|it| signers.keys.contains_key(&it.node));
         let voucher = claimed.filter(|voucher| signers.is_genuine(voucher));

@@ -39,6 +39,8 @@ pub struct Options {
     pub witness: WitnessedHeads,
     /// Check only these cells, unless there are none.
     pub cells: Vec<String>,
+    /// The hash of a revision in the places, whose keys are known to be the plant's.
+    pub accepted_revision: Option<[u8; 32]>,
 }
 
 /// How far a check has come. Another thread may watch it.
@@ -56,8 +58,30 @@ pub fn verify(
     progress: &Progress,
 ) -> Result<Report, Error> {
     let stored = StoredRevisions::of(places.iter().chain(&options.archive));
-    let (keys, revision) = stored.keys_since(plant)?;
-    let opened = places.par_iter().map(|location| Place::open(plant, &keys, location, options));
+    let (later, revision) = stored.keys_since(plant)?;
+    let check = |keys| verify_with(plant, keys, places, options, progress);
+    let Some(revision) = revision else { return check(&later) };
+    let hash = Some(revision.id().hash);
+    let unaccepted_revision = hash.filter(|_| options.accepted_revision != hash);
+    let own = PublicKeys::load(plant)?;
+    if unaccepted_revision.is_some()
+        && let report = check(&own)?
+        && report.is_intact()
+        && report.is_proved()
+    {
+        return Ok(report);
+    }
+    Ok(Report { keys_of: Some(revision.heading()), unaccepted_revision, ..check(&later)? })
+}
+
+fn verify_with(
+    plant: &Plant,
+    keys: &PublicKeys,
+    locations: &[Location],
+    options: &Options,
+    progress: &Progress,
+) -> Result<Report, Error> {
+    let opened = locations.par_iter().map(|location| Place::open(plant, keys, location, options));
     let places = opened.collect::<Result<Vec<_>, Error>>()?;
     let mut names: BTreeSet<&String> = places.iter().flat_map(|place| &place.cells).collect();
     if let Some(unknown) = options.cells.iter().find(|cell| !names.contains(cell)) {
@@ -70,10 +94,19 @@ pub fn verify(
     let cells = names.into_par_iter().map(|name| {
         let holders = places.iter().filter(|place| place.cells.contains(name));
         let copies = holders.map(|place| place.copy(name, options)).collect::<Result<_, _>>()?;
-        let (signers, witnessed) = (Signers::of(plant, &keys, name), options.witness.of(name));
+        let (signers, witnessed) = (Signers::of(plant, keys, name), options.witness.of(name));
         Ok(Cell { signers, copies, witnessed })
     });
     let mut report = check(&cells.collect::<Result<Vec<_>, Error>>()?, progress)?;
+    // A prune may have deleted what was being read.
+    let was_pruned = |verdict: &Verdict| {
+        let mut own = places.iter().filter(|place| place.source.to_string() == verdict.place);
+        let chain = own.find_map(|place| place.source.chain_or_empty(&verdict.cell).ok());
+        chain.is_some_and(|it| it.range().start > verdict.records.start)
+    };
+    if report.copies.iter().filter(|it| it.finding.is_some()).any(was_pruned) {
+        return verify_with(plant, keys, locations, options, progress);
+    }
     for Place { source, .. } in &places {
         match source.log().and_then(|log| Some((log.damage?, log.is_partial))) {
             Some((_, true)) => report.partial_logs.push(source.to_string()),
@@ -81,7 +114,7 @@ pub fn verify(
             None => {}
         }
     }
-    Ok(Report { unchecked, keys_of: revision.map(|it| it.heading()), ..report })
+    Ok(Report { unchecked, ..report })
 }
 
 /// Checks an export against the keys that it carries, and returns those too. They prove nothing
@@ -271,6 +304,7 @@ impl Cell<'_> {
 fn check(cells: &[Cell<'_>], progress: &Progress) -> Result<Report, Error> {
     let ranges = cells.iter().flat_map(|cell| &cell.copies).map(|copy| copy.chain.range());
     let total = ranges.map(|range| range.end - range.start).fold(0, u64::saturating_add);
+    progress.done.store(0, Ordering::Relaxed);
     progress.total.store(total, Ordering::Relaxed);
     let verdicts = cells.par_iter().map(|cell| cell.check(progress));
     let copies = verdicts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect();
