@@ -147,6 +147,11 @@ impl Holds {
         !self.is_empty() || self.unanswered.is_some()
     }
 
+    /// The newest write that has had no answer, unless a later one has.
+    pub fn unanswered(&self) -> Option<WriteRef> {
+        self.unanswered.map(|(write, _)| write)
+    }
+
     /// Whether a write that this process sent may still lie in a stalled path.
     pub fn has_own(&self) -> bool {
         self.holds.values().any(Hold::is_own)

@@ -39,11 +39,12 @@ pub use dispatch::*;
 pub use holds::{Cause, Hold, Holds, Transit, is_unanswered};
 pub use lag::Lag;
 pub use line::Line;
+pub use line::destination::Destination;
 pub use line::device::Losses;
 pub use line::health::{LineState, Report, SHOWN_FOR};
 pub use line::pollers::allows_further_connections;
 pub use line::sockets::{
-    Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets,
+    Dial, DialError, Guard, Lookup, Overheard, Resolution, Segment, SocketId, SocketPath, Sockets,
 };
 pub use line::source::RequestSource;
 pub use line::stream::Void;

@@ -1,7 +1,7 @@
 //! Non-blocking TCP sockets to one controller.
 
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +12,9 @@ use mio::{Interest, Registry, Token};
 use qgate_address::{Position, Way, Ways};
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_controller::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
+use qgate_controller::{
+    Dial, DialError, Guard, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets,
+};
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
@@ -240,6 +242,14 @@ impl Sockets for TcpSockets {
     fn configure(&mut self, settings: &Controller) {
         self.resolver.set_address(&settings.address);
         self.timeout = settings.timeout;
+    }
+
+    fn look_up(&self) -> Lookup {
+        self.resolver.look_up()
+    }
+
+    fn set_destination(&mut self, ip: IpAddr) {
+        self.resolver.set_destination(ip);
     }
 
     fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {

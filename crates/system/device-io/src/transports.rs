@@ -1,6 +1,7 @@
 //! The sockets to one controller, by the transport that its settings name.
 
 use std::io;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use mio::Interest;
 use mio::unix::SourceFd;
 use qgate_cell::Instant;
 use qgate_config::{Controller, Protocol};
-use qgate_controller::{Dial, DialError, Overheard, Segment, SocketId, SocketPath, Sockets};
+use qgate_controller::{
+    Dial, DialError, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets,
+};
 
 use crate::TcpSockets;
 use crate::sockets::{Aim, mark_until};
@@ -65,6 +68,14 @@ impl Sockets for DeviceSockets {
         self.tcp.configure(settings);
         let count = if settings.protocol == Protocol::Udp { SocketId::COUNT_MAX } else { 0 };
         self.udp.resize_with(count, || None);
+    }
+
+    fn look_up(&self) -> Lookup {
+        self.tcp.look_up()
+    }
+
+    fn set_destination(&mut self, ip: IpAddr) {
+        self.tcp.set_destination(ip);
     }
 
     fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {

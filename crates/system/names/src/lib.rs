@@ -37,8 +37,11 @@ struct Book {
 struct Entry {
     /// The last address, or else the last reason why there is none.
     answer: Option<Result<IpAddr, String>>,
+    /// All the addresses of the last answer that had any, and when that was asked for.
+    listed: Option<(Vec<IpAddr>, Instant)>,
     answered_at: Option<Instant>,
-    is_asked: bool,
+    /// When the look-up that is under way was asked for.
+    asked_at: Option<Instant>,
     is_doubted: bool,
     /// The first and the last failure to connect to the address since it last took a connection.
     failures: Option<(Instant, Instant)>,
@@ -78,11 +81,21 @@ pub fn doubt(address: &Address) {
     }
 }
 
-/// Notes that a connection has been made, so that the name keeps its address.
-pub fn trust(address: &Address) {
-    if let Some(entry) = BOOK.lock().entries.get_mut(&address.host) {
+/// Notes that `ip` is in use, so that the name keeps it for as long as it lists it.
+pub fn trust(address: &Address, ip: IpAddr) {
+    let book = &mut *BOOK.lock();
+    if let Some(entry) = book.entries.get_mut(&address.host)
+        && entry.listed.as_ref().is_some_and(|(all, _)| all.contains(&ip))
+    {
+        book.changes += u64::from(entry.answer.replace(Ok(ip)) != Some(Ok(ip)));
         entry.failures = None;
     }
+}
+
+/// All that the name last stood for, and how long ago that was asked.
+pub fn listed(address: &Address) -> Option<(Vec<IpAddr>, Duration)> {
+    let (all, asked_at) = BOOK.lock().entries.get(&address.host)?.listed.clone()?;
+    Some((all, asked_at.elapsed()))
 }
 
 /// Asks for the names of `node`'s controllers and peers, and waits up to `limit` for them all.
@@ -124,8 +137,8 @@ impl Book {
     fn ask_if_due(&mut self, host: &str) {
         let entry = self.entries.entry(host.to_owned()).or_default();
         let gap = if entry.is_doubted { RETRY_GAP } else { REFRESH_GAP };
-        if !entry.is_asked && entry.answered_at.is_none_or(|at| at.elapsed() >= gap) {
-            entry.is_asked = true;
+        if entry.asked_at.is_none() && entry.answered_at.is_none_or(|at| at.elapsed() >= gap) {
+            entry.asked_at = Some(Instant::now());
             self.queue.push_back(host.to_owned());
         }
         if !self.queue.is_empty() && self.threads < THREADS_MAX {
@@ -137,7 +150,11 @@ impl Book {
 
     fn note(&mut self, host: &str, found: io::Result<Vec<IpAddr>>) {
         let entry = self.entries.get_mut(host).expect("no entry is ever removed");
-        (entry.is_asked, entry.answered_at) = (false, Some(Instant::now()));
+        let asked_at = entry.asked_at.take();
+        entry.answered_at = Some(Instant::now());
+        if let Ok(all @ [_, ..]) = found.as_deref() {
+            entry.listed = asked_at.map(|at| (all.to_vec(), at));
+        }
         let found = found.map_err(|error| error.to_string());
         let found = found.and_then(|all| entry.choose(all).ok_or("it has no address".to_owned()));
         entry.is_doubted = found.is_err();

@@ -6,8 +6,8 @@ use qgate_consensus::{
     CONNECT_TIME, CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros,
 };
 use qgate_controller::{
-    Accepts, Authority, Backlog, Controller, Dispatch, Permit, Poll, RequestId, RequestSource,
-    Succession, Supersedes, WriteResult,
+    Accepts, Authority, Backlog, Controller, Destination, Dispatch, Permit, Poll, RequestId,
+    RequestSource, Resolution, Succession, Supersedes, WriteResult,
 };
 use qgate_types::WriteSource;
 
@@ -163,6 +163,20 @@ impl RequestSource for Visit<'_> {
             overlap: lease + drift(lease),
             transit_max: config.transit_max,
             is_deposed: self.replica.is_deposed(self.host),
+        }
+    }
+
+    fn destination(&self) -> Destination {
+        let Replica { consensus, gate, .. } = &*self.replica;
+        gate.addresses.destinations.of(consensus, self.slot, &self.controller().config.device)
+    }
+
+    fn handle_resolution(&mut self, resolution: Resolution) {
+        let Replica { consensus, gate, .. } = &mut *self.replica;
+        let device = (self.slot, gate.egress.controllers[self.slot].config.device.as_str());
+        let present = (self.host.instant(), consensus.log().applied());
+        if gate.addresses.destinations.handle_resolution(present, device, resolution) {
+            self.control(|_, _, _| {});
         }
     }
 

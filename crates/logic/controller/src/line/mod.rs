@@ -7,6 +7,7 @@
 //! | module | its one job |
 //! | --- | --- |
 //! | `review` | Which connections should exist, and whether the controller is in reach |
+//! | `destination` | The address that a host name stands for |
 //! | `pollers` | The further connections that carry a slow controller's polls |
 //! | `onlookers` | The second connection, which keeps other stations' polls from feeding a watchdog |
 //! | `channel` | One place for a connection: opening it, filling it and replacing it |
@@ -20,6 +21,7 @@
 mod channel;
 mod codec;
 mod connection;
+pub(crate) mod destination;
 pub(crate) mod device;
 mod dialer;
 mod flight;
@@ -39,6 +41,7 @@ use qgate_types::{Instant, WriteSource};
 
 use self::channel::{Channel, ChannelMode};
 use self::connection::DeviceConnection;
+use self::destination::Aim;
 use self::device::Device;
 use self::dialer::Dialer;
 use self::health::{LineState, Report, Trouble};
@@ -70,6 +73,7 @@ struct Connections {
     onlookers: Onlookers,
     ping: Dialer,
     source: WriteSource,
+    aim: Aim,
     /// Settings that apply as soon as the present connections have finished their work.
     new_settings: Option<Box<Controller>>,
     is_wanted: bool,
@@ -98,6 +102,7 @@ impl Line {
             onlookers: Onlookers::new(),
             ping: Dialer::new(SocketId::PING),
             source: WriteSource::Own,
+            aim: Aim::default(),
             new_settings: None,
             is_wanted: false,
             is_alone: false,
@@ -216,6 +221,9 @@ impl Line {
 impl Connections {
     /// Returns when to do this again.
     fn drive(&mut self, step: &mut Step<'_>) -> Instant {
+        if self.aim.follow(step) {
+            self.steady = None;
+        }
         if let Some(mode) = self.steady_mode(step) {
             self.writes.drive(step, mode);
             if self.steady_mode(step).is_some() {
@@ -254,7 +262,10 @@ impl Connections {
         self.report_silence(step);
         self.judge_speed(step, mode);
         let due_at = Some(step.backlog().due_at).filter(|&at| at > step.now);
-        self.writes.wake_at(step.now, step.device, mode).min(due_at.unwrap_or(Instant::NEVER))
+        self.writes
+            .wake_at(step.now, step.device, mode)
+            .min(due_at.unwrap_or(Instant::NEVER))
+            .min(self.aim.look_up_at)
     }
 
     /// Tells the queue from when nothing shows that a request in its way is with the device.

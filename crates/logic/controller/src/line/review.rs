@@ -8,6 +8,7 @@ use super::Connections;
 use super::channel::ChannelMode;
 use super::codec::Codec;
 use super::connection::DeviceConnection;
+use super::destination::Aim;
 use super::device::{Device, Units};
 use super::dialer::Goal;
 use super::health::Trouble;
@@ -100,7 +101,7 @@ impl Connections {
             let backlog = step.backlog();
             self.is_released = backlog.writes + backlog.polls == 0;
         }
-        if !self.is_wanted || self.is_released || self.new_settings.is_some() {
+        if !self.is_wanted || self.is_released || self.is_outdated() {
             return ChannelMode::Rest;
         }
         let accepts = if self.polls.take_polls(step) {
@@ -111,8 +112,8 @@ impl Connections {
             Accepts::Anything
         };
         // The end that closes first may not use its port again for a minute, so it's not the shared one.
-        let source =
-            if step.device.probe.wants_close() { WriteSource::Pending } else { self.source };
+        let is_pending = step.device.probe.wants_close() || self.aim.holds_writes;
+        let source = if is_pending { WriteSource::Pending } else { self.source };
         match source {
             WriteSource::Own => ChannelMode::Serve(accepts, None),
             WriteSource::Pending => Barrier::Source
@@ -147,20 +148,29 @@ impl Connections {
             + device.settings.idle_close
     }
 
+    fn is_outdated(&self) -> bool {
+        self.new_settings.is_some() || self.aim.is_outdated()
+    }
+
     /// Takes on new settings if the old ones are done with, and says whether it did.
     fn apply_settings(&mut self, step: &mut Step<'_>) -> bool {
-        if self.new_settings.is_none() || self.open().next().is_some() {
+        if !self.is_outdated() || self.open().next().is_some() {
             return false;
         }
         self.close_all(step);
-        let (settings, device) =
-            (*self.new_settings.take().expect("there are new settings"), &mut *step.device);
+        let device = &mut *step.device;
+        let settings = self.new_settings.take().map_or_else(|| device.settings.clone(), |it| *it);
+        if settings.address != device.settings.address {
+            self.aim = Aim::default();
+        }
         if (&settings.address, Codec::of(&settings)) != (&device.settings.address, device.codec()) {
             (device.debts, device.shapes, device.adapter, self.is_alone) = Default::default();
         }
         device.former_backlog_max = device.backlog_max();
         device.settings = settings;
         step.sockets.configure(&step.device.settings);
+        self.aim.follow(step);
+        self.aim.apply(step);
         step.device.health.forget_advice();
         (step.device.units, step.device.round_trip) = (Units::default(), None);
         meet(step.device);

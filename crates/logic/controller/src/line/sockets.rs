@@ -1,7 +1,7 @@
 //! What a line needs from the kernel.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,6 +20,14 @@ pub trait Sockets {
 
     /// Applies to all later calls of [`Self::dial`]. No socket is open at this point.
     fn configure(&mut self, settings: &Controller);
+
+    /// What the controller's host name was last found to stand for.
+    fn look_up(&self) -> Lookup {
+        Lookup::Needless
+    }
+
+    /// Has that name stand for this address, until the next [`Self::configure`].
+    fn set_destination(&mut self, _: IpAddr) {}
 
     /// Starts a handshake on a socket that is closed.
     fn dial(&mut self, socket: SocketId, dial: Dial) -> Result<SocketPath, DialError>;
@@ -97,6 +105,28 @@ pub trait Sockets {
 
     /// Has the socket's [`Self::close`] tell the device nothing.
     fn silence(&mut self, socket: SocketId);
+}
+
+/// What is known of a controller's host name.
+#[derive(Clone, Debug)]
+pub enum Lookup {
+    /// It's listed by its address.
+    Needless,
+    /// The name has never resolved.
+    Pending,
+    /// It has.
+    Done(Resolution),
+}
+
+/// A name server's last answer.
+#[derive(Clone, Debug)]
+pub struct Resolution {
+    /// The address that this node would use. It moves on while connecting fails.
+    pub chosen: IpAddr,
+    /// All the name's addresses.
+    pub listed: Vec<IpAddr>,
+    /// How long ago the question was asked.
+    pub age: Duration,
 }
 
 /// A segment that repairs a loss. Its numbers are places in the stream to the device.

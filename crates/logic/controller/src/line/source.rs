@@ -8,6 +8,7 @@ use crate::dispatch::{
     Accepts, Authority, Backlog, Dispatch, Permit, Poll, RequestId, Succession, Supersedes,
     WriteResult,
 };
+use crate::{Destination, Resolution};
 
 /// The source of a line's requests: its cell in a node, and a script in the doctor and in tests.
 /// Only a cell needs the reports that have a default.
@@ -19,6 +20,14 @@ pub trait RequestSource {
     fn succession(&self) -> Succession {
         Succession::default()
     }
+
+    /// Where the controller is, if it's listed by a host name.
+    fn destination(&self) -> Destination {
+        Destination::Unnamed
+    }
+
+    /// Reports what that name stands for on this node.
+    fn handle_resolution(&mut self, _: Resolution) {}
 
     /// What waits for it.
     fn backlog(&self) -> Backlog;

@@ -4,6 +4,7 @@
 //! [`Record::Address`]. Every node then makes its claims from the committed records.
 
 mod change;
+mod destinations;
 mod exemptions;
 mod floating;
 mod handover;
@@ -18,6 +19,7 @@ use qgate_types::{
     WriteSource,
 };
 
+use self::destinations::Destinations;
 use self::floating::Floating;
 pub(super) use self::source::Source;
 use super::egress::{Controllers, Egress};
@@ -36,12 +38,18 @@ struct Assignment {
 pub(crate) struct Addresses {
     cell: CellKey,
     source: Source,
+    pub(crate) destinations: Destinations,
     floating: Vec<Floating>,
 }
 
 impl Addresses {
     pub(super) fn new(cell: CellKey) -> Self {
-        Self { cell, source: Source::default(), floating: Vec::new() }
+        Self {
+            cell,
+            source: Source::default(),
+            destinations: Destinations::default(),
+            floating: Vec::new(),
+        }
     }
 
     /// The caller withdraws the claims to any addresses that this leaves out.
@@ -83,6 +91,7 @@ impl Addresses {
     /// Notes that a controller has taken a connection from the source address.
     pub(crate) fn handle_handshake(&mut self, controllers: &Controllers, slot: usize) {
         self.source.handle_handshake(controllers, slot);
+        self.destinations.handle_handshake(slot, &controllers[slot]);
     }
 
     /// Notes that a controller's line has connected, or has failed to.
@@ -184,6 +193,10 @@ impl Addresses {
                 consensus
                     .propose_record(host, &Record::Exemption { origin, time, is_exempt, device });
             }
+        }
+        for (device, address) in self.destinations.advance(host, consensus, controllers) {
+            let (origin, time) = (host.origin(ingress.relay.take_sequence()), host.now.wall);
+            consensus.propose_record(host, &Record::Destination { origin, time, address, device });
         }
         if self.source.advance(host, consensus, controllers, ingress.route()) {
             controllers.attend_all(host);

@@ -40,8 +40,10 @@ impl Egress {
     ) {
         let log = consensus.log();
         let Controller { config, holds, same_port_from, .. } = &mut self.controllers[slot];
-        let shared_since =
-            Source::in_use_since(consensus.tip().unwrap_or(log.applied()), &config.device);
+        let chain = consensus.tip().unwrap_or(log.applied());
+        // Earlier writes went to another address.
+        let moved_at = chain.destination(&config.device).map_or(0, |it| it.since);
+        let shared_since = Source::in_use_since(chain, &config.device).map(|it| it.max(moved_at));
         let ended = match (proof, shared_since) {
             (Supersedes::OwnConnections, _) => holds.end_own(),
             (Supersedes::AllConnections, None) => return,
