@@ -56,6 +56,14 @@ groups:
           summary: "Controller {{ $labels.cell }}/{{ $labels.controller }} is unreachable or hung"
           action: Run qgate status, which names the cause.
 
+      - alert: QgateControllerBypassed
+        expr: max by (cell, controller) (qgate_address_bypassed) == 1 unless on (cell) qgate_cell_released == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Stations reach {{ $labels.cell }}/{{ $labels.controller }} past the gate, unlogged"
+          action: Move its cable back to the isolated switch.
+
       - alert: QgatePathCut
         expr: >
           count by (node) (
@@ -137,22 +145,38 @@ groups:
           summary: "The witness on {{ $labels.instance }} is dead, misses a cell or has raised an alarm"
           action: Read its log with journalctl -u qgate-witness.
 
+      # increase() can't see what a node counted before its first scrape, so each alert on a single event has two more clauses.
       - alert: QgatePollsDenied
-        expr: sum by (cell) (increase(qgate_polls_denied_total[10m])) > 0
+        expr: >
+          sum by (cell) (
+            increase(qgate_polls_denied_total[10m]) > 0
+            or (qgate_polls_denied_total > 0 and on (instance) time() - qgate_start_time_seconds < 600)
+            or (qgate_polls_denied_total > 0 unless qgate_polls_denied_total offset 10m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "A host tried to read in {{ $labels.cell }} against the station rules"
           action: The nodes' logs name it. Give it a station or a rule if it should read.
 
       - alert: QgateWritesDenied
-        expr: sum by (cell) (increase(qgate_writes_dropped_total{reason="denied"}[10m])) > 0
+        expr: >
+          sum by (cell) (
+            increase(qgate_writes_dropped_total{reason="denied"}[10m]) > 0
+            or (qgate_writes_dropped_total{reason="denied"} > 0 and on (instance) time() - qgate_start_time_seconds < 600)
+            or (qgate_writes_dropped_total{reason="denied"} > 0 unless qgate_writes_dropped_total{reason="denied"} offset 10m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "A host tried to write in {{ $labels.cell }} against the station rules"
           action: Find it with qgate log --reason denied.
 
       - alert: QgateValueOutOfRange
-        expr: sum by (cell) (increase(qgate_writes_dropped_total{reason="out_of_range"}[10m])) > 0
+        expr: >
+          sum by (cell) (
+            increase(qgate_writes_dropped_total{reason="out_of_range"}[10m]) > 0
+            or (qgate_writes_dropped_total{reason="out_of_range"} > 0 and on (instance) time() - qgate_start_time_seconds < 600)
+            or (qgate_writes_dropped_total{reason="out_of_range"} > 0 unless qgate_writes_dropped_total{reason="out_of_range"} offset 10m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "A station tried to set a value outside its limits in {{ $labels.cell }}"
@@ -219,7 +243,6 @@ groups:
           action: It needs both of its peers. Run qgate status.
 
       - alert: QgateWritesInDoubt
-        # increase() can't see what a node counted before its first scrape, as it does after a crash.
         expr: >
           sum by (cell) (
             increase(qgate_writes_in_doubt_total[10m]) > 0
@@ -235,14 +258,24 @@ groups:
           action: Find them with qgate log --outcome in_doubt, and check those registers.
 
       - alert: QgateWritesLate
-        expr: sum by (cell) (increase(qgate_writes_late_total[10m])) > 0
+        expr: >
+          sum by (cell) (
+            increase(qgate_writes_late_total[10m]) > 0
+            or (qgate_writes_late_total > 0 and on (instance) time() - qgate_start_time_seconds < 600)
+            or (qgate_writes_late_total > 0 unless qgate_writes_late_total offset 10m)
+          )
         labels: { severity: warning }
         annotations:
           summary: "Some writes in {{ $labels.cell }} were acknowledged after their deadline"
           action: Look for a link that stalls on the way to the controllers.
 
       - alert: QgateWritesOvertaken
-        expr: sum by (cell) (increase(qgate_writes_overtaken_total[1h])) > 0
+        expr: >
+          sum by (cell) (
+            increase(qgate_writes_overtaken_total[1h]) > 0
+            or (qgate_writes_overtaken_total > 0 and on (instance) time() - qgate_start_time_seconds < 3600)
+            or (qgate_writes_overtaken_total > 0 unless qgate_writes_overtaken_total offset 1h)
+          )
         labels: { severity: critical }
         annotations:
           summary: "A late write in {{ $labels.cell }} may have undone a newer one"

@@ -52,7 +52,8 @@ impl<'a> Caller<&'a str> {
         role.map(Self::Role).or_else(|| text.parse().ok().map(Self::Host))
     }
 
-    pub(crate) fn owned(self) -> Caller<String> {
+    /// The same, with a role of its own.
+    pub fn owned(self) -> Caller<String> {
         match self {
             Self::Host(host) => Caller::Host(host),
             Self::Role(role) => Caller::Role(role.into()),

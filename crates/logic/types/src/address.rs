@@ -112,4 +112,7 @@ pub struct AddressStatus {
     /// In a retrofit, its controller still answers for it on the stations' network.
     #[serde(default)]
     pub awaits_cable: bool,
+    /// The chain has named a holder for it, so its controller has been behind the gate.
+    #[serde(default)]
+    pub was_held: bool,
 }

@@ -40,6 +40,12 @@ pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::R
     let client = operator.client(&plant)?;
     let chains = client.chains();
     let cell = chains.iter().map(|it| &it.cell).find(|it| it.name == name).unwrap_or(planned);
+    if let Some(node) = cell.nodes.iter().find(|it| plant.node(it).is_none()) {
+        bail!(
+            "no node took the order, since {name} has moved to {node}, which these files lack; get \
+             the present files from an administrator"
+        );
+    }
     let was_released = undo && await_cables(&client, cell)?;
     let answers = client.release(&cell.nodes, &ReleaseOrder { cell: name.clone(), undo });
     check_not_refused(&cell.nodes, &answers)?;
@@ -48,6 +54,7 @@ pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::R
     }
     for (node, answer) in cell.nodes.iter().zip(&answers) {
         match answer {
+            Ok(()) if undo && !was_released => println!("{node} has no release of {name}"),
             Ok(()) if undo => println!("{node} guards {name} again"),
             Ok(()) => println!("{node} has released {name}"),
             Err(error) => eprintln!("missed {node}: {error}"),
@@ -55,6 +62,9 @@ pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::R
     }
     let is_complete = answers.iter().all(Result::is_ok);
     match (is_complete, undo) {
+        (true, true) if !was_released => println!(
+            "If cables were moved without a release, the chain doesn't show it. Say when with `qgate note`."
+        ),
         (true, true) => {}
         (true, false) => println!("Now move the controllers' cables to the stations' switch."),
         (false, true) => eprintln!("A missed node stays released. Run this again once it is well."),
@@ -83,8 +93,7 @@ fn check_not_refused(nodes: &[String], answers: &[Result<(), ClientError>]) -> a
 /// This says whether there is a release to end.
 fn await_cables(client: &Client, cell: &Cell) -> anyhow::Result<bool> {
     let views = await_none(client, cell, |views| {
-        let released = views.iter().filter(|view| view.released);
-        let addresses = released.clone().flat_map(|view| &view.addresses);
+        let addresses = views.iter().flat_map(|view| &view.addresses);
         if let Some(name) =
             addresses.filter(|it| it.awaits_cable).find_map(|it| it.controller.as_ref())
         {
@@ -93,7 +102,7 @@ fn await_cables(client: &Client, cell: &Cell) -> anyhow::Result<bool> {
                  to the isolated switch first"
             ));
         }
-        released.clone().next()?;
+        views.first()?;
         let name = unheard(cell, views, |view| view.path != Path::Cut)?;
         Some(format!("nothing changed: {}", unheard_cure(name)))
     })?;

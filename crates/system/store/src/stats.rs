@@ -96,10 +96,18 @@ impl DiskUsage {
     /// are too short to tell a trend from the log's files being made.
     fn days_left(&self) -> Option<f64> {
         const SAMPLES_MIN: usize = 10;
-        let (&(start, before), &(end, after)) = (self.samples.front()?, self.samples.back()?);
-        let used = before.checked_sub(after).filter(|&used| used > 0)?;
-        let used_a_day = used as f64 * DAY.div_duration_f64(end - start);
-        (self.samples.len() >= SAMPLES_MIN).then(|| self.free_bytes as f64 / used_a_day)
+        const PARTS: usize = 5;
+        let steps = self.samples.len().checked_sub(1).filter(|it| it + 1 >= SAMPLES_MIN)?;
+        let rate = |from: usize, to: usize| {
+            let ((start, before), (end, after)) = (self.samples[from], self.samples[to]);
+            before.saturating_sub(after) as f64 * DAY.div_duration_f64(end - start)
+        };
+        // One large file is no trend, and leaves the median as it is.
+        let mut rates: [_; PARTS] =
+            std::array::from_fn(|it| rate(it * steps / PARTS, (it + 1) * steps / PARTS));
+        rates.sort_by(f64::total_cmp);
+        let used_a_day = rate(0, steps).min(rates[PARTS / 2]);
+        (used_a_day > 0.0).then(|| self.free_bytes as f64 / used_a_day)
     }
 }
 
@@ -124,6 +132,7 @@ mod tests {
     fn a_short_or_flat_record_gives_no_forecast() {
         assert_eq!(days_left(3, |minute| 1000 - minute), None);
         assert_eq!(days_left(100, |_| 1000), None);
+        assert_eq!(days_left(9, |minute| 1000 - 5 * minute.min(2)), None);
         assert_eq!(days_left(100, |minute| 1000 + minute), None);
     }
 }

@@ -24,7 +24,8 @@ pub(crate) fn render(snapshot: &Snapshot, plant: &Plant, refused_sign_ins: u64) 
         let deadline = controllers.map(|it| plant.deadline_of(it)).max().unwrap_or(plant.deadline);
         let help = "The longest deadline of the cell's controllers.";
         scope.gauge("cell_deadline_seconds", help, deadline.as_secs_f64());
-        cell.addresses.iter().for_each(|address| of_address(&mut scope, address));
+        let mut seen = std::collections::HashSet::new();
+        cell.addresses.iter().for_each(|it| of_address(&mut scope, it, seen.insert(it.address)));
         for controller in &cell.controllers {
             of_controller(&mut scope.with("controller", &controller.name), controller);
         }
@@ -139,20 +140,26 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     m.counter("polls_unanswered_total", "Polls that got no answer.", counts.polls_unanswered);
 }
 
-fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus) {
+fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus, is_first: bool) {
     let address = status.address.to_string();
     let kind = status.controller.as_ref().map_or("source", |_| "floating");
     let labels = [&m.labels[..], &[("address", &address), ("kind", kind)]].concat();
     let mut m = Scope { families: m.families, labels };
-    m.flag("address_held", "Whether this node holds the address.", status.is_held);
-    m.flag(
-        "address_unusable",
-        "Whether this node can't use the address.",
-        status.trouble.is_some(),
-    );
+    // A gateway's ports share one address.
+    if is_first {
+        m.flag("address_held", "Whether this node holds the address.", status.is_held);
+        m.flag(
+            "address_unusable",
+            "Whether this node can't use the address.",
+            status.trouble.is_some(),
+        );
+    }
     let help = "Whether the controller still has the address, in a retrofit.";
     let controller = status.controller.as_deref().unwrap_or_default();
-    m.with("controller", controller).flag("address_awaits_cable", help, status.awaits_cable);
+    let mut m = m.with("controller", controller);
+    m.flag("address_awaits_cable", help, status.awaits_cable && !status.was_held);
+    let help = "Whether a controller that has been guarded is back on the stations' network.";
+    m.flag("address_bypassed", help, status.awaits_cable && status.was_held);
 }
 
 fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {

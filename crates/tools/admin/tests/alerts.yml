@@ -147,3 +147,17 @@ tests:
           - { labels: '{node="a",alertname="QgateNodePaused"}', value: 1 }
           - { labels: '{node="b",alertname="QgateNodeStarved"}', value: 1 }
           - { labels: '{node="c",alertname="QgateNodeFull"}', value: 1 }
+
+  - name: a bypass, and single events from before a first scrape, are reported
+    interval: 1m
+    input_series:
+      - { series: 'qgate_address_bypassed{node="a",cell="c",controller="oven"}', values: 1x5 }
+      - { series: 'qgate_polls_denied_total{cell="c"}', values: 1x5 }
+      - { series: 'qgate_writes_dropped_total{cell="c",reason="denied"}', values: 5x5 }
+      - { series: 'qgate_writes_dropped_total{cell="c",reason="out_of_range"}', values: 1x5 }
+      - { series: 'qgate_writes_late_total{cell="c"}', values: 1x5 }
+      - { series: 'qgate_writes_overtaken_total{cell="c"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 6 }]

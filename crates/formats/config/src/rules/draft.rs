@@ -10,7 +10,7 @@ use toml::Value;
 
 use super::breaches::Breaches;
 use super::effect::{Effect, returns_values};
-use super::rule::{Cells, Function, Rule, Target};
+use super::rule::{Cells, Function, Rule, Subject, Target};
 use super::seen::{Count, Line, Seen};
 use super::{Attempt, Grant, Refusal, Rules};
 use crate::{Caller, Cell, Controller, Station};
@@ -40,6 +40,8 @@ struct Visit<'a> {
     seen: Seen<'a>,
     /// It wrote what only a station that had ended allowed.
     overdue: bool,
+    /// The names that several of its tags have, in lower case. Bounds on one would bind them all.
+    shared_names: HashSet<String>,
 }
 
 /// Hosts that need the same rules, or the certificates of one role.
@@ -220,12 +222,35 @@ impl<'a> Visit<'a> {
         let grant = rules.grant(caller.borrowed(), cell, name);
         let cell = rules.cell(cell).expect("the key came from the plant");
         let controller = cell.controller(name).expect("the key came from the plant");
-        Self { cell, controller, grant, seen: Seen::default(), overdue: false }
+        let mut names = HashSet::new();
+        let all = rules.tags.of(&cell.name, name).iter().map(|tag| tag.name.to_lowercase());
+        let shared_names = all.filter(|it| !names.insert(it.clone())).collect();
+        Self { cell, controller, grant, seen: Seen::default(), overdue: false, shared_names }
+    }
+
+    fn target(&self) -> Target {
+        let (cells, name) = (Cells::One(self.cell.name.clone()), self.controller.name.clone());
+        Target { cells, controller: Some(name) }
     }
 
     fn lines(&self) -> Vec<Line> {
-        let (cells, name) = (Cells::One(self.cell.name.clone()), self.controller.name.clone());
-        self.seen.lines(&Target { cells, controller: Some(name) })
+        let mut lines = self.seen.lines(&self.target());
+        lines.retain(|line| match &line.rule.subject {
+            Subject::Tag(name) => !self.shared_names.contains(&name.to_lowercase()),
+            _ => true,
+        });
+        lines
+    }
+
+    /// A bounded `rule`, narrowed to what was written here.
+    fn parts_of(&self, rule: &Rule) -> Vec<Rule> {
+        let part = |(unit, subject)| Rule {
+            target: self.target(),
+            unit: rule.unit.or(unit),
+            subject,
+            bounds: rule.bounds.clone(),
+        };
+        self.seen.parts_of(&rule.subject).into_iter().map(part).collect()
     }
 }
 
@@ -246,8 +271,8 @@ impl Role<'_> {
         let optional = if is_tight { "" } else { "# " };
         if !lines.is_empty() {
             writeln!(out, "write = [")?;
-            let mut bounded = HashSet::new();
-            for (station, rule) in self.limits() {
+            let (limits, mut bounded) = (self.limits(), HashSet::new());
+            for (station, rule) in &limits {
                 if bounded.insert((&rule.target, rule.unit, &rule.subject)) {
                     writeln!(
                         out,
@@ -282,15 +307,24 @@ impl Role<'_> {
     }
 
     /// The limits that its stations have at the controllers where it needs to write more.
-    fn limits(&self) -> impl Iterator<Item = (&Station, &Rule)> {
-        let written = Vec::from_iter(self.visits.values().filter(|it| it.seen.has_writes()));
-        let rules =
-            self.stations.iter().flat_map(|&it| it.write.iter().map(move |rule| (it, rule)));
-        rules.filter(move |(_, Rule { target, bounds, .. })| {
-            let covers = |it: &&Visit<'_>| {
-                target.covers_cell(it.cell) && target.covers_controller(it.controller)
-            };
-            bounds.is_some() && written.iter().any(covers)
-        })
+    fn limits(&self) -> Vec<(&Station, Rule)> {
+        let (mut stations, mut limits) = (self.stations.clone(), Vec::new());
+        stations.sort_by_key(|it| std::cmp::Reverse(it.until_us()));
+        for &station in &stations {
+            for rule in station.write.iter().filter(|it| it.bounds.is_some()) {
+                let mut written = self.visits.values().filter(|it| {
+                    it.seen.has_writes()
+                        && rule.target.covers_cell(it.cell)
+                        && rule.target.covers_controller(it.controller)
+                });
+                // A limit also grants, so a whole copy would outlast a station that ends sooner.
+                let copies = match station.until_us() < stations[0].until_us() {
+                    true => written.flat_map(|it| it.parts_of(rule)).collect(),
+                    false => Vec::from_iter(written.next().map(|_| rule.clone())),
+                };
+                limits.extend(copies.into_iter().map(|it| (station, it)));
+            }
+        }
+        limits
     }
 }

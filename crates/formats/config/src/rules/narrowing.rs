@@ -1,5 +1,6 @@
 //! Finds the cells in which one set of rules forbids what another allows.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use qgate_modbus::Span;
@@ -17,11 +18,17 @@ type Succession = (usize, Vec<usize>);
 impl Rules {
     /// The cells in which `other` may let some host read or write what these don't.
     pub fn cells_narrower_than(&self, other: &Self) -> BTreeSet<String> {
-        let successions = self.successions(other);
+        let has_same_tags = self.tags_text == other.tags_text || !self.rest_on_tags();
+        let is_same = |it: &Station| has_same_tags && self.plant.station(&it.name) == Some(it);
+        let of_changed = self.successions(other, is_same);
+        let of_all = LazyCell::new(|| self.successions(other, |_| false));
         let is_narrower = |cell: &&Cell| {
             let Some(before) = other.cell(&cell.name) else { return false };
             let has_lost = |controller: &Controller| {
-                let [old, new] = [other, self].map(|it| it.place(&cell.name, &controller.name));
+                let old = other.place(&cell.name, other.name_for(&cell.name, controller));
+                let new = self.place(&cell.name, &controller.name);
+                let is_moved = old.targets != new.targets;
+                let successions = if is_moved { &*of_all } else { &of_changed };
                 let is_bounded = new.layout.is_some_and(|it| !self.limits[it].is_empty());
                 let was_open = before.rules == RuleMode::Report;
                 is_bounded && (was_open || self.has_stricter_tags(other, [&old, &new]))
@@ -35,10 +42,19 @@ impl Rules {
         self.plant.cells.iter().filter(is_narrower).map(|cell| cell.name.clone()).collect()
     }
 
+    /// What these rules call a `controller` of others, which may have been renamed.
+    pub(super) fn name_for<'a>(&'a self, cell: &str, controller: &'a Controller) -> &'a str {
+        let own = self.cell(cell).into_iter().flat_map(|it| &it.controllers);
+        let alike = own.filter(|it| it.address.canonical() == controller.address.canonical());
+        &alike.min_by_key(|it| it.name != controller.name).unwrap_or(controller).name
+    }
+
     /// Those of the stations of `other` that may have changed.
-    fn successions(&self, other: &Self) -> BTreeSet<Succession> {
-        let has_same_tags = self.tags_text == other.tags_text || !self.rest_on_tags();
-        let is_same = |it: &Station| has_same_tags && self.plant.station(&it.name) == Some(it);
+    fn successions(
+        &self,
+        other: &Self,
+        is_same: impl Fn(&Station) -> bool,
+    ) -> BTreeSet<Succession> {
         let changed = other.plant.stations.iter().enumerate().filter(|(_, it)| !is_same(it));
         let by_role = changed.clone().filter(|(_, it)| it.role.is_some()).map(|(number, old)| {
             let heirs =

@@ -87,6 +87,34 @@ impl<'a> Seen<'a> {
         !self.spans.is_empty() || !self.functions.is_empty()
     }
 
+    pub(super) fn may_set_anything(&self) -> bool {
+        self.functions
+            .iter()
+            .any(|((_, it), (_, is_unknown))| *is_unknown || sets_addresses(it.code))
+    }
+
+    /// The parts of `subject` that its rules allow to be written, each with its unit.
+    pub(super) fn parts_of(&self, subject: &Subject) -> Vec<(Option<u8>, Subject)> {
+        match subject {
+            _ if self.may_set_anything() => vec![(None, subject.clone())],
+            Subject::Addresses(span) => {
+                let ranges = self.ranges().into_iter().filter(|it| it.1.overlaps(span));
+                let part = |it: Span| Span {
+                    start: it.start.max(span.start),
+                    last: it.last.min(span.last),
+                    ..it
+                };
+                ranges.map(|(unit, it, _)| (Some(unit), Subject::Addresses(part(it)))).collect()
+            }
+            Subject::Tag(name) => {
+                let is_it = |tag: &Tag| tag.name.to_lowercase() == name.to_lowercase();
+                let values = self.values().into_iter().filter(|(_, it)| it.tag.is_some_and(is_it));
+                values.map(|((unit, ..), _)| (Some(unit), subject.clone())).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     pub(super) fn merge(&mut self, other: &Self) {
         for (&stretch, theirs) in &other.spans {
             let first = || Shape { count: Count::NONE, ..theirs.clone() };
@@ -171,11 +199,7 @@ impl<'a> Seen<'a> {
     /// The values that could be bounded without refusing anything that was seen.
     fn values(&self) -> BTreeMap<(u8, Table, u16), Value<'a>> {
         let mut values = BTreeMap::new();
-        if self
-            .functions
-            .iter()
-            .any(|((_, it), (_, is_unknown))| *is_unknown || sets_addresses(it.code))
-        {
+        if self.may_set_anything() {
             return values;
         }
         let all = self

@@ -16,13 +16,15 @@ pub struct Trial {
     judges: HashMap<Arc<str>, [CellRules; 2]>,
     denied: BTreeMap<String, u64>,
     breaches: Breaches,
+    /// The writes under a name that the old rules no longer have.
+    untried: BTreeMap<String, u64>,
 }
 
 impl Trial {
     /// One that has seen no write.
     pub fn new(old: Arc<Rules>, new: Arc<Rules>) -> Self {
-        let (judges, denied, breaches) = Default::default();
-        Self { rules: [old, new], judges, denied, breaches }
+        let (judges, denied, breaches, untried) = Default::default();
+        Self { rules: [old, new], judges, denied, breaches, untried }
     }
 
     /// Judges a write by both.
@@ -36,7 +38,13 @@ impl Trial {
         let caller = caller.into();
         let judges = || self.rules.clone().map(|rules| CellRules::new(rules, cell));
         let [old, new] = self.judges.entry(cell.clone()).or_insert_with(judges);
-        let Some(refusal) = new.judge(caller, controller, attempt).enforced() else { return };
+        let Some(settings) = self.rules[0].cell(cell).and_then(|it| it.controller(controller))
+        else {
+            *self.untried.entry(format!("{cell}/{controller}")).or_default() += 1;
+            return;
+        };
+        let renamed = self.rules[1].name_for(cell, settings);
+        let Some(refusal) = new.judge(caller, renamed, attempt).enforced() else { return };
         let before = old.judge(caller, controller, attempt);
         let station = match before.station {
             _ if before.enforced().is_some() => return,
@@ -46,8 +54,7 @@ impl Trial {
         if let Refusal::OutOfRange { breach, .. } = refusal {
             return self.breaches.add(format!("{cell}/{controller}: {station}"), breach);
         }
-        let settings = self.rules[1].cell(cell).and_then(|cell| cell.controller(controller));
-        let span = settings.and_then(|it| Effect::of(it, attempt.pdu).reach(it, attempt.pdu));
+        let span = Effect::of(settings, attempt.pdu).reach(settings, attempt.pdu);
         let what = span.map_or_else(|| Function::of(attempt.pdu).to_string(), |it| it.to_string());
         *self.denied.entry(format!("{cell}: {station} loses {controller} {what}")).or_default() +=
             1;
@@ -59,6 +66,14 @@ impl Trial {
         let denied =
             denied.map(|(what, &count)| format!("{what}, which it wrote {}", times(count)));
         let breaches = self.breaches.in_words("would have broken");
-        denied.chain(breaches.map(|(what, count)| format!("{what}, {}", times(count))))
+        let untried = self.untried.iter().map(|(name, &count)| {
+            format!(
+                "no rule was tried on the former name {name}, which was written {}",
+                times(count)
+            )
+        });
+        denied
+            .chain(untried)
+            .chain(breaches.map(|(what, count)| format!("{what}, {}", times(count))))
     }
 }

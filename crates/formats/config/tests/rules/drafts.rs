@@ -88,3 +88,41 @@ fn a_trial_counts_what_a_new_limit_would_have_refused() {
                     200.1 °C to 215.0 °C, 3 times";
     assert_eq!(Vec::from_iter(trial.findings()), [expected]);
 }
+
+#[test]
+fn a_draft_gives_back_no_right_that_has_ended() {
+    let ended =
+        station("guest", &["c1/oven holding 7-9 value 1..5"]) + "until = 1969-01-01T00:00:00Z\n";
+    let stations = station("viewers", &[""; 0]) + &ended;
+    let text = draft(&rules(&stations, TAGS), &[set(6, &[0, 1])]).to_toml(false);
+    let after = rules(&(stations + &text), TAGS);
+    assert_eq!(verdict(&after, &set(6, &[0, 1])), PASSES);
+    assert_ne!(verdict(&after, &set(7, &[6])), PASSES);
+    assert_eq!(verdict(&after, &set(8, &[1])), DENIED);
+}
+
+#[test]
+fn a_tight_draft_allows_what_it_saw_of_two_tags_with_one_name() {
+    let tags = "Name,Controller,Address\nspare,oven,40\nSpare,oven,41\n";
+    let writes = [set(40, &[1800]), set(41, &[600])];
+    let after = rules(&draft(&rules("", tags), &writes).to_toml(true), tags);
+    assert_eq!(writes.map(|pdu| verdict(&after, &pdu)), [PASSES; 2]);
+}
+
+#[test]
+fn a_trial_finds_the_rights_that_go_with_a_hall_or_a_name() {
+    let changes: [(_, fn(&mut qgate_config::Cell)); 2] = [
+        ("hall h1/*", |cell| cell.hall = Some("h9".into())),
+        ("*/oven", |cell| cell.controllers[0].name = "kiln".into()),
+    ];
+    for (rule, change) in changes {
+        let old = rules(&station("hmi", &[rule]), "Name,Controller,Address\nt,oven,1\n");
+        let mut plant = (**old.plant()).clone();
+        change(&mut plant.cells[0]);
+        let new = Rules::new(plant, Some(old.tags_text().as_bytes())).unwrap();
+        assert!(new.cells_narrower_than(&old).contains("c1"), "{rule}");
+        let (mut trial, pdu) = (Trial::new(old.into(), new.into()), set(40, &[1]));
+        trial.add_write(Caller::Host(HOST.parse().unwrap()), &"c1".into(), "oven", to(1, &pdu));
+        assert!(trial.findings().eq(["c1: hmi loses oven holding 40, which it wrote once"]));
+    }
+}

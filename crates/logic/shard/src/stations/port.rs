@@ -252,8 +252,8 @@ impl<L> Port<L> {
             false if of.grant.judge(controller, Access::Read, read).is_ok() => return None,
             is_unlisted => (!is_unlisted).then_some(read),
         };
-        let news = self.readers.news(now, host, detail)?;
         let caller = Caller::new(host, of.carrier.certificate());
+        let news = self.readers.news(now, caller, detail)?;
         Some(Draft::reader_note(caller, &controller.name, detail.filter(|_| news == News::Read)))
     }
 

@@ -367,6 +367,20 @@ fn rules_are_drafted_for_a_role() {
     assert_eq!(plant.unwrap().stations[1].role.as_deref(), Some("shift \"lead\""));
 }
 
+#[test]
+fn rules_are_drafted_for_each_role_that_reads_from_one_host() {
+    let mut site = Site::new();
+    site.rig.plant.cells[0].rules = RuleMode::Report;
+    site.start();
+    let roles = ["screen", "historian"];
+    eventually("the draft has both", || {
+        let poll = (1, 1, vec![3, 0, 0, 0, 1]);
+        roles.iter().for_each(|it| drop(site.client(it, Some(it)).exchange(&poll)));
+        let draft = String::from_utf8(site.rig.qgate(&["draft-rules", PLANT_FILE]).stdout).unwrap();
+        roles.iter().all(|it| draft.contains(it)).then_some(())
+    });
+}
+
 /// A cell on loopback whose operators may write.
 struct Site {
     rig: Rig,

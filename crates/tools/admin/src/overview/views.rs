@@ -154,7 +154,8 @@ impl<'a> Views<'a> {
     pub(super) fn awaits_cable(&self, name: &str) -> bool {
         let all = self.iter().flat_map(|view| &view.addresses);
         let own = Vec::from_iter(all.filter(|it| it.controller.as_deref() == Some(name)));
-        own.iter().any(|it| it.awaits_cable) && !own.iter().any(|it| it.is_held)
+        own.iter().any(|it| it.awaits_cable)
+            && !own.iter().any(|it| it.is_held || it.was_held && !self.is_released())
     }
 
     /// The nodes that have no path to a controller. Silence counts where a peer gets an answer.

@@ -33,6 +33,17 @@ fn a_removed_cell_has_metrics_of_its_history_and_none_of_its_service() {
 }
 
 #[test]
+fn a_gateway_with_two_ports_repeats_no_series() {
+    let rig = Rig::start();
+    rig.edit(0, |node| {
+        node.cells[0].addresses = vec![address(1, true); 2];
+        node.cells[0].addresses[1].controller = Some("belt".into());
+    });
+    let (_, text) = rig.page("/metrics");
+    assert_eq!(BTreeSet::from_iter(text.lines()).len(), text.lines().count());
+}
+
+#[test]
 fn metrics_carry_the_nodes_counts() {
     let rig = Rig::start();
     rig.edit(0, |node| {

@@ -21,7 +21,14 @@ const FUTURE: u64 = 1 << 40;
 
 pub(crate) fn address(host: u8, is_held: bool) -> AddressStatus {
     let (address, controller) = ([10, 0, 0, host].into(), Some("oven".to_owned()));
-    AddressStatus { address, controller, is_held, trouble: None, awaits_cable: false }
+    AddressStatus {
+        address,
+        controller,
+        is_held,
+        trouble: None,
+        awaits_cable: false,
+        was_held: false,
+    }
 }
 
 #[test]

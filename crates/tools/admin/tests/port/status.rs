@@ -281,6 +281,7 @@ fn float(plant: &mut Plant) -> impl Fn(bool) -> Vec<AddressStatus> + use<> {
             controller: Some("oven".into()),
             is_held,
             awaits_cable: false,
+            was_held: false,
             trouble: None,
         }]
     }

@@ -279,6 +279,7 @@ impl Source {
             is_held,
             trouble,
             awaits_cable: false,
+            was_held: false,
         })
     }
 

@@ -17,6 +17,25 @@ impl Found {
                 if address.awaits_cable && is_awaited(address.controller.as_deref()) {
                     continue;
                 }
+                if let Some(name) = &address.controller
+                    && address.awaits_cable
+                    && address.was_held
+                    && !view.released
+                {
+                    let advice =
+                        "Its writes go unlogged. Move its cable back to the isolated switch.";
+                    let problem =
+                        self.add(Critical, "Stations reach a controller past the gate", advice);
+                    problem.cell(cell).controllers.insert(format!("{cell}/{name}"));
+                    continue;
+                }
+                // Other software assigns such an address to one node at a time.
+                let is_held = || {
+                    views.addresses().any(|it| it.address == address.address && it.holder.is_some())
+                };
+                if address.address.is_ipv6() && !address.is_held && is_held() {
+                    continue;
+                }
                 let Some(trouble) = &address.trouble else { continue };
                 let (cause, cure) = trouble.split_once(". ").unwrap_or((trouble, "See its log"));
                 let key = address.controller.as_ref().map_or("source", |_| "floating");

@@ -141,8 +141,8 @@ impl Found {
                 self.add(Warning, "Node recovering", advice).node(node).cell(cell);
             }
             Phase::Halted => {
-                let advice = "If a loss was accepted while the node was away, stop it, move \
-                              history/CELL out of its data folder, keep that, and start it. \
+                let advice = "If a loss was accepted while the node was away, stop it, keep a copy \
+                              of its whole data folder, remove history/CELL there, and start it. \
                               Otherwise this may be tampering. Copy the three data folders as \
                               evidence, and run `qgate verify PLANT DIR...` on them.";
                 self.add(Critical, "Chains contradict each other", advice).node(node).cell(cell);
