@@ -187,11 +187,12 @@ def change(part: str, place: int, **values: object) -> Spoiler:
     return spoil
 
 
-def untold_drop(record: Record) -> None:
+def unjudged_refusal(record: Record) -> None:
     record.controllers[0] = replace(record.controllers[0], on_drop="exception")
     fail(record, "kill", "ab", 2.5, 1)
     drop(record, 125, 25)
-    record.requests[:0] = [replace(record.requests[2], kind="poll")] * service.COUNTED_MIN
+    for request in record.requests[125:150]:
+        request.answer = bytes([0x90, wire.NO_PATH])
 
 
 def doubted_refusal(record: Record, place: int, note: bytes, stalled: int = 0) -> None:
@@ -370,7 +371,7 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (service.harmless_faults_cost_nothing, [lambda r: outage(r, "pause", "b", 0.06)]),
     (service.harmless_faults_cost_nothing, [lambda r: outage(r, "restart", "a", 0.06)]),
     (service.doubts_come_from_faults, [change("log", 0, outcome="in_doubt")]),
-    (service.drops_are_told_where_asked, [untold_drop]),
+    (service.drops_are_told_where_asked, [unjudged_refusal]),
     (service.refused_writes_are_on_record, [uncounted_write]),
     (service.refused_writes_are_on_record, [lambda r: count_unlogged(r, 2, 3, 0)]),
     (service.logs_are_current, [lambda r: r.events.append(STALE)]),

@@ -6,7 +6,6 @@ A gate that dropped every write would pass nearly all of checks.py.
 import json
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterator
 from itertools import groupby
 
 from .checks import Findings, check, timed
@@ -16,22 +15,11 @@ from .trace import MARGIN, Trace
 
 # The topics of two kinds of note.
 RELEASED, RESUMED = 10, 11
-# A connection that has counted so many ids sends no resend under its next.
-COUNTED_MIN = 256
 
 
 def pipelined_writes(trace: Trace, styles: tuple[str, ...] = ("pipeline",)) -> list[Request]:
     requests = trace.record.requests
     return [r for r in requests if r.kind == "write" and r.style in styles and r.sent]
-
-
-def surely_new_writes(trace: Trace) -> Iterator[Request]:
-    counted: Counter[int] = Counter()
-    for request in trace.record.requests:
-        if request.style == "pipeline" and request.sent:
-            if request.kind == "write" and counted[request.connection] >= COUNTED_MIN:
-                yield request
-            counted[request.connection] += 1
 
 
 @timed
@@ -61,21 +49,19 @@ def doubts_come_from_faults(trace: Trace) -> Findings:
 
 @timed
 def drops_are_told_where_asked(trace: Trace) -> Findings:
-    """A new write that its own running node is left alone with certainly gets nowhere."""
+    """A malformed request gets its exception, and a write that no leader can judge gets none."""
     record, telling = trace.record, trace.record.telling
     for request in record.requests:
         is_told = request.kind == "malformed" and request.controller in telling
         if is_told and request.sent and not request.answer and trace.calm(request.time):
             yield f"no exception for {request}"
-    writes = [request for request in surely_new_writes(trace) if request.controller in telling]
-    within = record.deadline + 4 * MARGIN
+    writes = pipelined_writes(trace)
     for node, begin, end in trace.left_alone():
         # At first it may pass writes to a leader that is gone, and at last it may be in time.
         begin, end = begin + record.deadline, end - record.deadline
         during = [r for r in writes if r.node == node and begin < r.time < end]
-        if untold := [r for r in during if not r.refused or r.answered > r.left_by + within]:
-            first = untold[0].time - record.start
-            yield f"{node} was silent on {len(untold)} of {len(during)} drops, from {first:.3f} s"
+        if told := [r for r in during if r.refused and r.answered < end]:
+            yield f"{node} gave {len(told)} writes exception 10 with no leader's verdict"
 
 
 @check

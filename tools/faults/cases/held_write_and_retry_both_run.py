@@ -13,7 +13,7 @@ from ..network import lose
 from ..plant import PORT
 
 BUG = 1262
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -1,7 +1,8 @@
 """A station has counted 300 ids. Its node's cable is cut for a second just as a write's confirmation
 leaves. If its connection breaks, it sends the same frame on a new one.
 
-The right result is that the write runs once, and that the station gets the confirmation.
+The right result is that the write runs once. The station gets the confirmation on its first
+connection, or else its resend gets silence and is logged as a duplicate.
 """
 
 from ..abandoning import OLD, SCREEN, Abandoning
@@ -31,8 +32,11 @@ def run(trigger: bool) -> None:
         return OLD in site.device.values()
 
     require(within(30, has_run), "the write never arrived")
-    is_confirmed = answers[-1] or within(
-        10, lambda: Station((address, PORT), SCREEN).ask(command, 3, screen.transaction)
-    )
+
+    def is_held_back() -> bool:
+        answer = Station((address, PORT), SCREEN).ask(command, 3, screen.transaction)
+        return not answer and any(it.get("reason") == "duplicate" for it in site.plant.log())
+
+    has_ended = bool(answers[-1] or within(20, is_held_back))
     runs = site.device.values().count(OLD)
-    verdict(runs > 1 or not is_confirmed, f"it ran {runs} times; confirmed: {bool(is_confirmed)}")
+    verdict(runs > 1 or not has_ended, f"it ran {runs} times; confirmed or held back: {has_ended}")

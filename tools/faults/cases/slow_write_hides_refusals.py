@@ -8,7 +8,7 @@ import json
 import time
 
 from ..case import Expect, require, verdict, within
-from ..modbus import Device, read, write
+from ..modbus import Device, write
 from ..plant import DEVICE, NODES, PORT, Plant, cell, controller
 
 BUG = 235
@@ -25,9 +25,6 @@ def run(trigger: bool) -> None:
     waiting, station = plant.station("c", PORT + 1), plant.station("c")
     for each in (waiting, station):
         each.ask(write(2), wait=2)
-    # Only a station that has counted this many ids hears of a drop without a quorum.
-    for _ in range(256):
-        station.ask(read())
     plant.kill("a")
     plant.kill("b")
     time.sleep(1)
@@ -35,7 +32,7 @@ def run(trigger: bool) -> None:
         waiting.send(write(1))
     time.sleep(0.5)
     for _ in range(REFUSED):
-        require(station.ask(write(7)), "a write got no exception")
+        require(not station.ask(write(7), wait=0.3), "a write was answered with no quorum")
     time.sleep(2)
     plant.kill("c")
     for node in NODES:

@@ -297,6 +297,9 @@ fn check_controller(at: Section, controller: &Controller) -> Checked {
     if let Some(deadline) = controller.deadline {
         at.within("deadline_ms", deadline.as_millis(), DEADLINE_MS)?;
     }
+    if let Some(timeout) = controller.station_timeout {
+        at.within("station_timeout_ms", timeout.as_millis(), 100..=60_000)?;
+    }
     if let Some(window) = controller.repeat_window {
         at.within("repeat_window_ms", window.as_millis(), 0..=60_000)?;
     }

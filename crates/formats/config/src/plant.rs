@@ -338,6 +338,9 @@ pub struct Controller {
     pub fixed_transaction: Option<u16>,
     /// Turn it on if the device treats unit 0 as a broadcast, and never answers it.
     pub broadcast_unit_0: bool,
+    /// Turn it on if its unit ids name separate devices. Otherwise the auditor's answers allow that
+    /// they are all one, unless `protocol` is `"rtu-over-tcp"`.
+    pub gateway: bool,
     /// Ranges where reading has effects, such as `["input 100-119"]`. Such a read is treated as a
     /// write.
     #[serde(with = "spans")]
@@ -351,6 +354,10 @@ pub struct Controller {
     /// retry is held back under any transaction id. It doesn't cover vendors' functions.
     #[serde(with = "spans")]
     pub run_once: Vec<Span>,
+    /// The shortest timeout of the stations that write to `run_once` addresses, by default 500. Only an
+    /// answer that arrives within three fifths of it lets the same command run again within a minute.
+    #[serde(rename = "station_timeout_ms", with = "optional_millis")]
+    pub station_timeout: Option<Duration>,
     /// Setpoints, such as `["holding 40-59", "coil 7"]`, where the log gets an `observed` event if a
     /// station's poll shows a change that no logged write explains. List at most 1,024 addresses.
     #[serde(with = "spans")]
@@ -446,9 +453,11 @@ impl Default for Controller {
             match_replies: MatchReplies::Id,
             fixed_transaction: None,
             broadcast_unit_0: false,
+            gateway: false,
             logged_reads: Vec::new(),
             repeat_window: None,
             run_once: Vec::new(),
+            station_timeout: None,
             watch: Vec::new(),
             on_drop: OnDrop::Silence,
             pass: Vec::new(),

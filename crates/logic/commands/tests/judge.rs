@@ -7,7 +7,7 @@ use qgate_chain::{
     Answer, Attempt, DropReason, IdStyle, Origin, Outcome, Receipt, Receipts, Session, Statement,
     Unsettled, WallTime, Write, WriteVersion,
 };
-use qgate_commands::Verdict::{Ambiguous, New, Replay, WaitFor};
+use qgate_commands::Verdict::{Ambiguous, New, WaitFor};
 use qgate_commands::{Ages, Commands, Policy, Verdict, Witnesses};
 use qgate_types::Instant;
 
@@ -28,7 +28,6 @@ struct Leader {
 #[derive(Default)]
 struct Node {
     is_alive: bool,
-    is_calm: bool,
     forgot_names: bool,
     asked: Vec<u64>,
     given_up: Vec<u64>,
@@ -41,10 +40,6 @@ impl Witnesses for Node {
 
     fn can_ask(&self, _: &Attempt) -> bool {
         self.is_alive
-    }
-
-    fn was_calm(&mut self, _: &Attempt, _: std::ops::RangeInclusive<Instant>) -> bool {
-        self.is_calm
     }
 
     fn give_up(&mut self, original: &Attempt) {
@@ -71,7 +66,7 @@ impl Leader {
     }
 
     fn log_at(&mut self, came: Instant, write: Write<'_>, policy: Policy) -> Verdict {
-        self.commands.push(Attempt::of(self.len, &write).unwrap(), came);
+        self.commands.push(came, Attempt::of(self.len, &write).unwrap(), came);
         self.len += 1;
         self.judge_again(policy)
     }
@@ -113,7 +108,7 @@ fn again(ms: i64, transaction: u16) -> Write<'static> {
 fn an_equal_frame_is_judged_by_what_became_of_its_original() {
     for (outcome, verdict) in [
         (None, WaitFor(1)),
-        (Some(ANSWERED), Replay(1)),
+        (Some(ANSWERED), Ambiguous(1)),
         (Some(UNANSWERED), Ambiguous(1)),
         (Some(Outcome::InDoubt), Ambiguous(1)),
         (Some(Outcome::Dropped(DropReason::Late)), New),
@@ -122,34 +117,14 @@ fn an_equal_frame_is_judged_by_what_became_of_its_original() {
     }
 }
 
+/// Bug 1301: a second client's command has the first one's id, and a receipt is on its way.
 #[test]
-fn a_frame_that_could_be_a_new_command_never_gets_the_first_answer() {
-    let judge = |ids, write, policy| Leader::after(ids, Some(ANSWERED)).log(write, policy);
-    assert_eq!(judge(Changing, again(3000, 700), USUAL), Ambiguous(1));
-    assert_eq!(judge(Counting, again(3000, 1), ONCE), Ambiguous(1));
-    for (connection, ordinal, verdict) in
-        [(2, 2, Replay(1)), (2, 699, Ambiguous(1)), (1, 701, Replay(1)), (1, 66_235, Ambiguous(1))]
-    {
-        let write = write(3000, 700, Session::new(connection, ordinal, Counting));
-        assert_eq!(judge(Counting, write, USUAL), verdict);
-    }
+fn a_frame_that_looks_like_a_resend_waits_for_the_receipt_like_any_other() {
     let mut leader = Leader::after(Counting, Some(ANSWERED));
-    leader.log(write(1, 1, Session::new(1, 65_536, Counting)), USUAL);
-    leader.commands.learn(Statement::Outcome(2, ANSWERED));
-    assert_eq!(leader.log(again(3000, 1), USUAL), Ambiguous(2), "it may count afresh");
-}
-
-#[test]
-fn an_answer_that_is_no_echo_outlasts_compaction() {
-    let answer = |pdu| Outcome::Forwarded { waited_us: 1, answer: Answer::Pdu(pdu) };
-    let mut leader = Leader::after(Counting, Some(answer(&[0x86, 6][..])));
-    leader.log(write(1, 701, Session::new(1, 700, Counting)), USUAL);
-    leader.commands.learn(Statement::Outcome(2, answer(&[0x86, 4])));
+    leader.node.is_alive = true;
+    assert_eq!(leader.log(write(5, 700, Session::new(2, 2, Changing)), USUAL), WaitFor(1));
     leader.settle(1, Receipt::Delivered);
-    leader.commands.tidy(at(1000), DEADLINE);
-    assert_eq!(leader.commands.remembered(), 1);
-    assert_eq!(leader.log(again(3000, 701), USUAL), Replay(2));
-    assert_eq!(leader.commands.answer(2), Some(Answer::Pdu(&[0x86, 4][..])));
+    assert_eq!(leader.judge_again(USUAL), New);
 }
 
 #[test]
@@ -206,18 +181,34 @@ fn a_repeat_has_a_live_node_asked_once_and_waits_for_its_word() {
 }
 
 #[test]
-fn equal_frames_that_come_together_on_two_connections_run_unless_the_first_may_have_broken() {
-    for (is_calm, ms, verdict) in [(true, 99, New), (true, 100, WaitFor(1)), (false, 1, WaitFor(1))]
-    {
-        let mut leader = Leader::after(Opening, None);
-        leader.node.is_calm = is_calm;
-        assert_eq!(leader.log(again(ms, 700), USUAL), verdict);
+fn equal_frames_on_two_connections_take_turns_however_soon_they_come() {
+    for ms in [0, 99, 100] {
+        assert_eq!(Leader::after(Opening, None).log(again(ms, 700), USUAL), WaitFor(1));
     }
 }
 
 #[test]
+fn at_a_run_once_address_a_receipt_frees_no_frame_that_came_before_its_write_was_logged() {
+    for (ms, verdict) in [(1990, Ambiguous(2)), (2002, Ambiguous(2)), (2003, New)] {
+        let mut leader = Leader::after(Opening, Some(Outcome::Dropped(DropReason::Late)));
+        leader.commands.push(at(2002), Attempt::of(2, &again(2000, 1)).unwrap(), at(2000));
+        leader.len += 1;
+        leader.settle(2, Receipt::Delivered);
+        assert_eq!(leader.log(write(ms, 701, Session::new(1, 700, Counting)), ONCE), verdict);
+    }
+}
+
+#[test]
+fn nor_one_that_its_connection_sent_while_that_write_was_open() {
+    let mut leader = Leader::after(Counting, None);
+    assert_eq!(leader.log(write(20, 701, Session::new(1, 700, Counting)), ONCE), WaitFor(1));
+    leader.settle(1, Receipt::Delivered);
+    assert_eq!(leader.judge_again(ONCE), Ambiguous(1));
+}
+
+#[test]
 fn a_retry_at_a_run_once_address_costs_its_open_original_the_receipt() {
-    for (policy, ms, given_up) in [(ONCE, 300, &[1][..]), (ONCE, 299, &[]), (USUAL, 300, &[])] {
+    for (policy, ms, given_up) in [(ONCE, 100, &[1][..]), (ONCE, 99, &[]), (USUAL, 300, &[])] {
         let mut leader = Leader::after(Changing, None);
         assert_eq!(
             [leader.log(again(ms, 700), policy), leader.judge_again(policy)],
@@ -290,8 +281,8 @@ fn nor_does_one_of_a_pipeline_unless_the_other_connection_has_counted_up_to_that
 fn only_a_repeat_that_got_the_answer_settles_its_original() {
     for (reason, receipt, verdict) in [
         (DropReason::Replayed, Receipt::Delivered, New),
-        (DropReason::Replayed, Receipt::Closed, Replay(1)),
-        (DropReason::Duplicate, Receipt::Closed, Replay(1)),
+        (DropReason::Replayed, Receipt::Closed, Ambiguous(1)),
+        (DropReason::Duplicate, Receipt::Closed, Ambiguous(1)),
     ] {
         let mut leader = Leader::after(Counting, Some(ANSWERED));
         leader.log(again(3000, 700), USUAL);
@@ -312,7 +303,7 @@ fn a_write_lapses_only_after_every_window() {
 
 #[test]
 fn settled_writes_take_no_room_and_past_its_bound_it_forgets_the_oldest() {
-    for (are_settled, remembered, verdict) in [(true, 1, Replay(1)), (false, 32_768, New)] {
+    for (are_settled, remembered, verdict) in [(true, 1, Ambiguous(1)), (false, 32_768, New)] {
         let mut leader = Leader::after(Counting, Some(ANSWERED));
         for index in 2..=32_769_u64 {
             leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);
@@ -347,9 +338,9 @@ fn no_flood_of_settled_writes_makes_it_forget_one_that_is_needed() {
 }
 
 #[test]
-fn a_frame_for_what_may_be_the_same_device_neither_runs_nor_gets_the_first_answer() {
+fn a_frame_for_what_may_be_the_same_device_does_not_run() {
     for (forgot_names, controller, verdict) in [
-        (false, "doser", Replay(1)),
+        (false, "doser", Ambiguous(1)),
         (false, "mixer", New),
         (true, "doser", Ambiguous(1)),
         (true, "mixer", Ambiguous(1)),

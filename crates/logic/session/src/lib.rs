@@ -19,6 +19,7 @@ mod freshness;
 mod ids;
 mod input;
 mod presence;
+mod refusals;
 mod replies;
 mod ring;
 mod session;

@@ -98,6 +98,8 @@ pub struct Due {
     pub overdue_at: Instant,
     /// From then on it's kept back, since its station could take it for another request's.
     pub late_at: Instant,
+    /// It answers a write to a `run_once` address, which only proof of its arrival settles.
+    pub runs_once: bool,
 }
 
 impl Due {
@@ -106,7 +108,7 @@ impl Due {
 
     /// For one that is no write's answer.
     pub const fn kept_back_from(late_at: Instant) -> Self {
-        Self { overdue_at: late_at, late_at }
+        Self { overdue_at: late_at, late_at, runs_once: false }
     }
 }
 
@@ -115,7 +117,7 @@ impl Due {
 pub enum Delivery {
     /// The station's TCP took it before it was [overdue](Due::overdue_at).
     Delivered,
-    /// The station closed within [`TIMEOUT_MIN`] of the write or of its answer, so it didn't time out.
+    /// The station left within [`TIMEOUT_MIN`] of connecting or of the answer, so it didn't time out.
     Closed,
     /// The same, by a reset that the next holder of its floating address may have caused.
     Reset,

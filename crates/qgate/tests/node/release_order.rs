@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use qgate_admin::{Client, ReleaseOrder};
+use qgate_chain::DropReason;
 use qgate_config::OnDrop;
 use serde_json::Value;
 
@@ -113,14 +114,17 @@ fn a_write_that_arrives_while_a_release_waits_is_refused_and_logged() {
     let (leader, _) = rig.keep_two_nodes();
     let (mut slow, mut other) = (rig.station(leader, 0), rig.station(leader, 1));
     other.set(0);
-    other.count_ids();
     rig.devices[0].set_mute(true);
     slow.send(&write(1));
     eventually(|| (rig.devices[0].values() == [1]).then_some(()).ok_or("not sent".into()));
     std::thread::scope(|scope| {
         scope.spawn(|| release(&rig, &[]));
-        // The first may have been on its way as the order came.
-        let mut refused = (1..).filter(|&value| other.ask(&write(value)) != write(value));
+        let mut refused = (1..).filter(|&value| {
+            other.send(&write(value));
+            let node = Client::admin(&rig.plant).unwrap().report(&rig.plant.nodes[leader].name);
+            node.unwrap().snapshot.cells[0].status.counters.dropped[DropReason::LeaderLost as usize]
+                > 0
+        });
         // These are more than a flood of denied writes would have logged.
         let first = refused.nth(1).unwrap();
         let value = first + 150;

@@ -141,8 +141,12 @@ fn without_a_quorum_polls_go_on_and_connections_outlast_the_refusals() {
     silent.send(&write(666));
     let mut may_resend = rig.station(survivor, 1);
     may_resend.send(&write(666));
-    assert_eq!(told.ask(&write(666)), [0x86, 0x0A]);
-    assert_eq!(told.ask(&read(7)), [0x83, 0x0A], "a logged read is gated");
+    // The next reply shows that neither the write nor the logged read got one.
+    told.send(&write(666));
+    told.send(&read(7));
+    rig.await_snapshot(survivor, |node| {
+        node.cells[0].status.counters.dropped.iter().sum::<u64>() >= 4
+    });
     assert_eq!(told.ask(&[3, 0, 0, 0, 0]), [0x83, 0x03], "a malformed request is refused");
     assert_eq!(told.ask(&read(8)), [3, 2, 0, 0]);
     assert_eq!(silent.ask(&read(8)), [3, 2, 0, 0]);

@@ -306,6 +306,7 @@ impl Settings {
             broadcast_unit_0: self.broadcasts,
             repeat_window: self.repeat_window,
             run_once: self.run_once_spans(),
+            station_timeout: Some(self.load.patience),
             ..Controller::default()
         }
     }
@@ -334,6 +335,7 @@ impl Settings {
                 repeats: RepeatRules {
                     window_max: self.repeat_window,
                     run_once: self.run_once_spans(),
+                    station_timeout: Some(self.load.patience),
                 },
                 watch: Vec::from_iter(
                     self.watch.then(|| Span::new(Table::HoldingRegisters, 0, 40)),

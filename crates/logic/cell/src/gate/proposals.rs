@@ -47,7 +47,7 @@ impl Gate {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
             Record::Write(_) if let Condition::InDoubt = condition => {
                 let write = consensus.propose(host, &record, body, Instant::default());
-                self.egress.repeats.push(consensus, write.index, host.instant());
+                self.egress.repeats.push(host.instant(), consensus, write.index, host.instant());
                 self.egress.learn(consensus.log(), write, Outcome::InDoubt, true);
             }
             Record::Write(write) => {
@@ -71,8 +71,13 @@ impl Gate {
                 let controllers = &self.egress.controllers;
                 let slot = controllers.find(device, slot);
                 let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
+                let policy = slot.map(|slot| controllers[slot].config.repeats.policy(write.pdu));
                 let deadline = deadline.and_then(|cutoff| {
-                    self.egress.repeats.check_not_outrun(consensus, &write, (arrival, cutoff))
+                    self.egress.repeats.check_not_outrun(
+                        consensus,
+                        (&write, policy.unwrap_or_default()),
+                        (arrival, cutoff),
+                    )
                 });
                 let is_judged = !matches!(condition, Condition::Refused)
                     && !matches!(deadline, Err(DropReason::Denied | DropReason::OutOfRange));

@@ -5,7 +5,7 @@ use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
 use qgate_types::{Due, Instant, Reply};
 
 use crate::moves::handed_over;
-use crate::rig::{DROPPED, MS, Rig, SETTINGS, both_clocks, command, mbap, poll};
+use crate::rig::{DROPPED, MS, Rig, SETTINGS, Seen, both_clocks, command, mbap, poll};
 
 fn verdicts(rig: &mut Rig) -> Vec<Delivery> {
     rig.session.deliveries().map(|it| it.1).collect()
@@ -20,6 +20,11 @@ fn hang_up(rig: &mut Rig) {
     rig.wire.state.is_established = false;
     rig.session.handle_readable(both_clocks(rig.wire.now), true);
     rig.read();
+}
+
+fn reset(rig: &mut Rig) {
+    rig.session.handle_reset(false);
+    hang_up(rig);
 }
 
 fn cut_off() -> Rig {
@@ -79,9 +84,10 @@ fn a_write_that_gets_no_answer_is_not_delivered() {
 }
 
 #[test]
-fn a_close_settles_a_write_only_if_it_promptly_follows_the_request_or_its_answer() {
+fn only_a_reset_settles_a_write_and_only_if_it_promptly_follows_the_opening_or_the_answer() {
     for (ms, delivery) in [(99, Closed), (100, Undelivered)] {
-        for (is_answered, is_reset) in [(true, true), (true, false), (false, false)] {
+        for (is_answered, is_reset) in [(true, true), (true, false), (false, true), (false, false)]
+        {
             let mut rig = cut_off();
             let write = rig.ask(&command(1, 1));
             if is_answered {
@@ -94,8 +100,7 @@ fn a_close_settles_a_write_only_if_it_promptly_follows_the_request_or_its_answer
             }
             hang_up(&mut rig);
             rig.session.close(&mut rig.wire);
-            let has_crossed = is_answered && !is_reset;
-            assert_eq!(verdicts(&mut rig), [if has_crossed { Undelivered } else { delivery }]);
+            assert_eq!(verdicts(&mut rig), [if is_reset { delivery } else { Undelivered }]);
         }
     }
 }
@@ -148,7 +153,7 @@ fn a_pipeline_s_close_settles_no_young_write_if_an_older_request_may_have_timed_
         }
         rig.wait(ms);
         rig.ask(&command(2, 1));
-        hang_up(&mut rig);
+        reset(&mut rig);
         rig.session.close(&mut rig.wire);
         assert_eq!(verdicts(&mut rig), [delivery]);
     }
@@ -201,8 +206,9 @@ fn nor_does_it_if_the_older_request_s_answer_was_still_on_its_way() {
         rig.wait(130);
         rig.wire.is_cut = is_cut;
         rig.answer(&oldest);
-        rig.ask(&command(2, 1));
-        hang_up(&mut rig);
+        rig.wire.is_cut = true;
+        rig.exchange(&command(2, 1));
+        reset(&mut rig);
         rig.session.close(&mut rig.wire);
         assert_eq!(verdicts(&mut rig), [delivery]);
     }
@@ -219,10 +225,13 @@ fn a_broadcast_that_is_still_open_counts_as_a_wait() {
 }
 
 #[test]
-fn a_close_right_behind_a_burst_settles_all_of_it() {
+fn a_reset_right_behind_a_burst_settles_all_of_it() {
     let mut rig = Rig::new(SETTINGS);
     rig.ask_all([&command(1, 1), &poll(2, 1), &command(3, 2)]);
     hang_up(&mut rig);
+    assert_eq!(verdicts(&mut rig), [], "it may have half closed");
+    reset(&mut rig);
+    rig.session.close(&mut rig.wire);
     assert_eq!(verdicts(&mut rig), [Closed; 2]);
 }
 
@@ -248,4 +257,61 @@ fn a_half_closed_connection_stays_for_the_verdict_on_its_last_answer() {
     rig.answer(&write);
     assert!(!rig.session.is_finished());
     assert_eq!((sweep(&mut rig), rig.session.is_finished()), (vec![Delivered], true));
+}
+
+/// Bug 1316.
+#[test]
+fn a_timeout_that_the_station_has_sat_out_spoils_a_later_reset_only_at_a_run_once_address() {
+    for (runs_once, delivery) in [(false, Closed), (true, Undelivered)] {
+        let mut rig = Rig::new(SETTINGS);
+        let missed = rig.ask(&poll(1, 1));
+        rig.end(&missed, Reply::Silence);
+        rig.wait(500);
+        let write = rig.ask(&command(2, 1));
+        rig.wire.is_cut = true;
+        answer(&mut rig, &write, runs_once);
+        reset(&mut rig);
+        rig.session.close(&mut rig.wire);
+        assert_eq!(verdicts(&mut rig), [delivery]);
+    }
+}
+
+#[test]
+fn a_verdict_outlives_the_requests_that_a_close_leaves_unread() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.exchange(&command(1, 1));
+    rig.session.sweep(rig.wire.now, &mut rig.wire).unwrap();
+    rig.send(&poll(2, 1));
+    rig.session.drain(both_clocks(rig.wire.now), &mut rig.wire, &mut Default::default(), |_| {});
+    assert_eq!(verdicts(&mut rig), [Delivered]);
+}
+
+#[test]
+fn a_connection_that_the_node_ends_stays_for_the_verdict_on_its_last_answer() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.exchange(&command(1, 1));
+    rig.session.end_input();
+    assert!(!rig.session.is_finished());
+    assert_eq!((sweep(&mut rig), rig.session.is_finished()), (vec![Delivered], true));
+}
+
+/// Bug 1302.
+#[test]
+fn over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once() {
+    for (runs_once, ms, delivery) in
+        [(true, 299, Delivered), (true, 300, Undelivered), (false, 300, Delivered)]
+    {
+        let mut rig = Rig::new(SETTINGS);
+        rig.wire.is_udp = true;
+        let write = rig.ask(&command(1, 1));
+        answer(&mut rig, &write, runs_once);
+        rig.wait(ms);
+        assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, delivery)]);
+    }
+}
+
+fn answer(rig: &mut Rig, write: &Seen, runs_once: bool) {
+    let (due, echo) = (Due { runs_once, ..rig.due() }, Reply::Answer(write.pdu[..].into()));
+    rig.session.handle_reply(due, write.arrived.ticket, echo);
+    rig.flush();
 }

@@ -62,11 +62,39 @@ fn no_retry_in_a_pipeline_ends_a_count() {
         let mut rig = Rig::new(SETTINGS);
         (1..300).for_each(|id| _ = rig.exchange(&command(id, 0)));
         let window = Vec::from_iter((300..310).map(|id| rig.ask(&command(id, 1))));
-        // One that has crossed its answer can't be told from a new command.
-        let style = if matches!(ending, Some(Reply::Answer(_))) { Reused } else { Counting };
         ending.into_iter().for_each(|it| _ = rig.end(&window[2], it));
         rig.wait(250);
-        let styles = [302, 310].map(|id| rig.exchange(&command(id, 1)).arrived.style);
-        assert_eq!(styles, [style, Counting]);
+        let styles = [302, 310].map(|id| rig.ask(&command(id, 1)).arrived.style);
+        assert_eq!(styles, [Counting; 2]);
+    }
+}
+
+#[test]
+fn after_a_long_count_a_resend_gets_its_answer_again_unless_that_was_a_rejection() {
+    for (last, answer, is_resend) in
+        [(300, &[6, 0, 0, 0, 1][..], true), (300, &[0x86, 6], false), (20, &[6, 0, 0, 0, 1], false)]
+    {
+        let mut rig = Rig::new(SETTINGS);
+        (1..last).for_each(|id| _ = rig.exchange(&command(id, 0)));
+        let first = rig.ask(&command(last, 1));
+        let given = rig.end(&first, Reply::Answer(answer.into()));
+        rig.wait(500);
+        let barred = rig.ask(&command(last, 1)).arrived.barred;
+        assert_eq!(barred, is_resend.then_some(qgate_chain::DropReason::Replayed));
+        assert_eq!(rig.flush(), if is_resend { given } else { Vec::new() });
+    }
+}
+
+/// Bug 503.
+#[test]
+fn a_write_that_a_refusal_under_its_id_may_have_crossed_does_not_run() {
+    for (is_cut, repeats, is_barred) in [(false, 0, false), (true, 0, true), (false, 1, true)] {
+        let mut rig = Rig::new(qgate_session::Settings { tells_of_drops: true, ..SETTINGS });
+        let first = rig.ask(&command(1, 1));
+        rig.wire.is_cut = is_cut;
+        assert!(!rig.end(&first, crate::rig::DROPPED).is_empty());
+        rig.wait(500);
+        rig.wire.state.repeats = repeats;
+        assert_eq!(rig.ask(&command(1, 1)).arrived.barred.is_some(), is_barred);
     }
 }

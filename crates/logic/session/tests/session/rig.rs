@@ -8,7 +8,7 @@ use qgate_modbus::{Dialect, Frame};
 use qgate_session::{
     Arrived, Position, Received, Scratch, Session, Settings, Socket, Taken, TcpState,
 };
-use qgate_types::{DELAY_MAX, Delivery, Due, Instant, Now, Reply, Snapshot, Ticket};
+use qgate_types::{Carrier, DELAY_MAX, Delivery, Due, Instant, Now, Reply, Snapshot, Ticket};
 
 pub(crate) const MS: Duration = Duration::from_millis(1);
 pub(crate) const TRANSIT: Duration = Duration::from_millis(3);
@@ -38,6 +38,7 @@ pub(crate) struct Wire {
     /// What the station has been sent, until a test takes it.
     pub(crate) sent: Vec<u8>,
     pub(crate) is_full: bool,
+    pub(crate) is_udp: bool,
     /// Nothing that is sent is acknowledged.
     pub(crate) is_cut: bool,
     pub(crate) state: TcpState,
@@ -177,6 +178,10 @@ impl Rig {
 
 impl Socket for Wire {
     type Probe = ();
+
+    fn carrier(&self) -> &Carrier {
+        if self.is_udp { &Carrier::Udp } else { &Carrier::Tcp }
+    }
 
     fn instant(&mut self) -> Instant {
         self.now

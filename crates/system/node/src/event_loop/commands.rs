@@ -252,6 +252,7 @@ fn engine_controller(
         repeats: RepeatRules {
             window_max: controller.repeat_window,
             run_once: controller.run_once.clone(),
+            station_timeout: controller.station_timeout,
         },
         watch: controller.watch.clone(),
     }

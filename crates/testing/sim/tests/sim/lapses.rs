@@ -271,7 +271,7 @@ fn retry_of_a_write_that_its_node_has_refused_is_no_duplicate() {
     world.inject(Fault::StallCable(A), ms(70));
     world.run_for(ms(150));
     let replies = &world.history().requests[first].replies;
-    assert!(matches!(replies[..], [(_, Reply::Dropped(DropReason::NoQuorum))]), "{replies:?}");
+    assert!(matches!(replies[..], [(_, Reply::Silence)]), "{replies:?}");
     world.resend_through(C, first).unwrap();
     world.run_for(ms(4_000));
     let duplicates =

@@ -34,7 +34,8 @@ mod unread;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use qgate_chain::{Outcome, Record};
+use qgate_cell::Reply;
+use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::{History, LinkQuality, Load, Settings, World, ms, us};
 
 /// Longer than any test: the fault lasts until the world is healed.
@@ -108,7 +109,7 @@ fn on_one_cell(script: impl Fn(World)) {
     (0..8).for_each(|seed| script(plant(Settings::default(), seed)));
 }
 
-/// Has a plant's stations count so many ids that their resends are due the first answer.
+/// Has a plant's stations count so many ids that an equal frame on the same connection is a resend.
 fn counting(mut world: World) -> World {
     world.count_ids();
     world
@@ -177,4 +178,15 @@ fn outcomes(history: &History, request: usize) -> Vec<&'static str> {
     });
     let own = lists.flatten().filter(|&(index, _)| index == write);
     own.map(|(_, outcome)| Outcome::name(&outcome)).collect()
+}
+
+/// Whether a request got silence, and is in the chain as a `duplicate`.
+fn is_held_back(history: &History, request: usize) -> bool {
+    let (write, _) = logged(history, request).expect("the write is logged");
+    let duplicate = (write, Outcome::Dropped(DropReason::Duplicate));
+    history.requests[request].replies[0].1 == Reply::Silence
+        && records(history).any(|(_, record)| match record {
+            Record::Outcomes(mut list) => list.any(|it| it == duplicate),
+            _ => false,
+        })
 }

@@ -105,19 +105,19 @@ fn refused_writes_are_logged_when_the_quorum_returns() {
 }
 
 #[test]
-fn leader_that_has_just_lost_its_quorum_tells_its_station_of_a_drop() {
+fn leader_that_has_just_lost_its_quorum_ends_a_write_in_silence() {
     on_one_counting_cell(|mut world| {
         world.inject(Fault::Isolate(A), ms(300));
         let request = world.write(A, 0).unwrap();
         world.run_for(ms(100));
         let replies = &world.history().requests[request].replies;
-        assert_eq!(replies[0].1, Reply::Dropped(DropReason::NoQuorum));
+        assert_eq!(replies[0].1, Reply::Silence);
         assert_eq!(outcomes(&passes(world), request), ["dropped"]);
     });
 }
 
 #[test]
-fn node_without_a_quorum_tells_of_a_drop_only_if_the_write_can_be_no_resend() {
+fn node_without_a_quorum_tells_of_no_drop() {
     for has_counted in [true, false] {
         on_one_cell(|world| {
             let mut world = if has_counted { counting(world) } else { world };
@@ -128,9 +128,7 @@ fn node_without_a_quorum_tells_of_a_drop_only_if_the_write_can_be_no_resend() {
             for _ in 0..2 {
                 let request = world.write(C, 0).unwrap();
                 world.run_for(ms(100));
-                let due =
-                    if has_counted { Reply::Dropped(DropReason::NoQuorum) } else { Reply::Silence };
-                assert_eq!(world.history().requests[request].replies[0].1, due);
+                assert_eq!(world.history().requests[request].replies[0].1, Reply::Silence);
             }
             passes(world);
         });
@@ -194,17 +192,15 @@ fn log_of_a_follower_that_catches_up_in_one_turn_is_bounded() {
 #[test]
 fn write_that_waited_out_a_pause_in_its_socket_is_dropped_as_late() {
     on_one_counting_cell(|mut world| {
-        // Only a station that has long counted its ids is told so late.
         world.poll(B, 0);
         world.run_for(ms(10));
         world.inject(Fault::Pause(B, Moment::Now), ms(300));
         world.run_for(ms(10));
         let request = world.write(B, 0).unwrap();
         world.run_for(ms(500));
-        assert_eq!(
-            world.history().requests[request].replies[0].1,
-            Reply::Dropped(DropReason::Late)
-        );
+        let history = passes(world);
+        assert_eq!(outcomes(&history, request), ["dropped"]);
+        assert_eq!(history.processes[B].counters[0].dropped[DropReason::Late as usize], 1);
     });
 }
 

@@ -3,7 +3,7 @@
 use qgate_cell::Reply;
 use qgate_sim::{Fault, LinkQuality, Moment, Settings, World, ms, us};
 
-use crate::{A, B, C, deliveries, on_one_cell, passes, plant};
+use crate::{A, B, C, deliveries, is_held_back, on_one_cell, passes, plant};
 
 /// Leaves `count` writes of `B` in each cell that ran after `B` was killed, and returns the last.
 /// `B` starts again in 100 ms.
@@ -51,7 +51,7 @@ fn resend_at_the_restart_is_carried_out_once(settings: Settings, count: usize, s
     // The lead returns to `B` only once the long deadline has passed.
     world.run_for(ms(5_000));
     let history = passes(world);
-    assert_eq!(history.requests[again].heard, count > 256, "seed {seed}");
+    assert_eq!(history.requests[again].replies[0].1, Reply::Silence, "seed {seed}");
     assert_eq!(deliveries(&history, first), 1, "seed {seed}");
 }
 
@@ -99,7 +99,7 @@ fn cell_that_is_added_to_an_empty_node_takes_no_write_amid_a_long_list() {
         let again = world.resend_through(B, first).unwrap();
         world.run_for(ms(5_500));
         let history = passes(world);
-        assert!(history.requests[again].heard, "seed {seed}");
+        assert!(is_held_back(&history, again), "seed {seed}");
         assert_eq!(deliveries(&history, first), 1, "seed {seed}");
     }
 }

@@ -65,14 +65,56 @@ fn answered_command_runs_again_at_once_on_any_connection() {
     }
 }
 
+/// Only a node that may repair its lines can ask whether a silent controller is in reach.
 #[test]
-fn retry_runs_after_the_controllers_timeout_unless_its_address_runs_once() {
-    for (pdu, expected) in [(DOSE, 1), (SETPOINT, 2)] {
-        let mut world = dosing_plant();
+fn retry_runs_after_the_timeout_of_a_controller_in_reach_unless_its_address_runs_once() {
+    for (pdu, repairs, expected) in [(DOSE, true, 1), (SETPOINT, true, 2), (SETPOINT, false, 1)] {
+        let mut world = plant(Settings { run_once: true, repairs, ..Settings::default() }, 0);
         let first = received(&mut world, B, &pdu, Some((Fault::MuteController(0), 20)));
         world.run_for(ms(1_000));
         world.resend(first);
-        assert_eq!(runs(world, first), expected, "{pdu:?}");
+        assert_eq!(runs(world, first), expected, "{pdu:?} {repairs}");
+    }
+}
+
+/// Bug 1303.
+#[test]
+fn cut_on_the_way_to_the_controller_is_no_timeout() {
+    let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
+    let first = received(&mut world, B, &SETPOINT, Some((Fault::MuteController(0), 20)));
+    world.run_for(ms(100));
+    world.inject(Fault::StallSide(0), ms(600));
+    world.run_for(ms(3_000));
+    world.resend(first);
+    assert_eq!(runs(world, first), 1);
+}
+
+/// Bug 1304.
+#[test]
+fn half_close_settles_nothing() {
+    on_one_cell(|mut world| {
+        let first = world.write(B, 0).unwrap();
+        world.part(first, Parting::HalfCloses);
+        until_received(&mut world, first);
+        world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+        world.run_for(ms(3_000));
+        world.resend(first);
+        assert_eq!(runs(world, first), 1);
+    });
+}
+
+/// Bug 1302. The station's patience is also its controller's `station_timeout_ms`.
+#[test]
+fn slow_answer_settles_a_write_that_runs_once_only_if_its_station_is_said_to_wait() {
+    for (patience, expected) in [(500, 1), (2_000, 2)] {
+        let usual =
+            Settings { run_once: true, controller_timeout: ms(1_000), ..Settings::default() };
+        let load = Load { patience: ms(patience), ..usual.load };
+        let mut world = plant(Settings { load, ..usual }, 0);
+        let first = received(&mut world, B, &DOSE, Some((Fault::StallController(0), 600)));
+        world.run_for(ms(1_000));
+        world.repeat(first);
+        assert_eq!(runs(world, first), expected, "{patience}");
     }
 }
 
@@ -132,9 +174,9 @@ fn reset_that_a_late_answer_draws_is_no_prompt_close() {
     });
 }
 
-/// An earlier try may still wait behind a poll on some node, unless the station has long been connected.
+/// An earlier try may still wait behind a poll on some node.
 #[test]
-fn write_that_is_dropped_before_its_time_is_up_gets_no_exception_on_a_young_connection() {
+fn write_that_is_dropped_before_its_time_is_up_gets_no_exception() {
     for is_counting in [false, true] {
         let settings =
             Settings { tells_of_drops: true, service_time: ms(4), ..Settings::default() };
@@ -155,7 +197,7 @@ fn write_that_is_dropped_before_its_time_is_up_gets_no_exception_on_a_young_conn
             greedy.iter().map(|&it| &history.requests[it]).filter(|it| it.answer().is_none());
         let early = Vec::from_iter(lost.filter(|it| it.replies[0].0 < it.sent + ms(25)));
         assert!(!early.is_empty());
-        assert!(early.iter().all(|it| (it.replies[0].1 != Reply::Silence) == is_counting));
+        assert!(early.iter().all(|it| it.replies[0].1 == Reply::Silence));
     }
 }
 

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use qgate_cell::Reply;
-use qgate_chain::DropReason;
 use qgate_sim::{Fault, Ids, Load, Moment, NODES, Parting, Settings, World, ms, us};
 
 use crate::retries::ends_in_silence;
 use crate::{
-    A, B, C, FOR_GOOD, counting, deliveries, forwards, logged, on_one_cell, on_one_counting_cell,
-    outcomes, passes, plant, write,
+    A, B, C, FOR_GOOD, counting, deliveries, forwards, is_held_back, logged, on_one_cell,
+    on_one_counting_cell, outcomes, passes, plant, write,
 };
 
 /// By the manual, an answer's receipt is in the chain this long after it.
@@ -49,6 +48,7 @@ fn open_write_of_a_killed_node(world: &mut World) -> usize {
 }
 
 /// Resends a write through `C`, and returns how often its bytes have reached the controller.
+/// It demands an answer if the resend ran, and otherwise silence and a `duplicate`.
 fn runs_after_resend(world: World, first: usize) -> usize {
     runs_after_resend_through(C, world, first)
 }
@@ -57,8 +57,9 @@ fn runs_after_resend_through(node: usize, mut world: World, first: usize) -> usi
     let again = world.resend_through(node, first).unwrap();
     world.run_for(ms(100));
     let history = passes(world);
-    assert!(history.requests[again].heard);
-    deliveries(&history, first)
+    let runs = deliveries(&history, first);
+    assert!(if runs == 1 { is_held_back(&history, again) } else { history.requests[again].heard });
+    runs
 }
 
 #[test]
@@ -153,19 +154,19 @@ fn resend_is_carried_out_once_across_a_change_of_leader() {
 }
 
 #[test]
-fn only_the_first_repeat_is_a_resend() {
+fn resend_that_was_held_back_frees_no_further_one() {
     on_one_counting_cell(|mut world| {
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
         world.run_for(ms(60));
         let again = world.resend_through(C, first).unwrap();
         world.run_for(ms(100));
-        assert_eq!(runs_after_resend(world, again), 2);
+        assert_eq!(runs_after_resend(world, again), 1);
     });
 }
 
 #[test]
-fn answer_that_finds_its_connection_closed_is_kept_for_the_next_resend() {
+fn resends_that_close_at_once_free_no_further_one() {
     for [closed_on, next_on] in [[A, A], [A, C], [C, A], [C, C]] {
         on_one_counting_cell(|mut world| {
             let first = open_write_of_a_killed_node(&mut world);
@@ -174,11 +175,7 @@ fn answer_that_finds_its_connection_closed_is_kept_for_the_next_resend() {
                 world.part(closed, Parting::Closes);
                 world.run_for(ms(60));
             }
-            let answered = world.resend_through(next_on, first).unwrap();
-            world.run_for(RECEIPT_WITHIN);
-            assert!(world.history().requests[answered].heard);
-            assert_eq!(deliveries(world.history(), first), 1);
-            assert_eq!(runs_after_resend(world, answered), 2, "the answer is given once");
+            assert_eq!(runs_after_resend_through(next_on, world, first), 1);
         });
     }
 }
@@ -221,7 +218,7 @@ fn retry_after_an_abandoned_resend_is_not_run_though_all_nodes_have_restarted() 
 }
 
 #[test]
-fn answer_that_comes_after_its_resend_has_timed_out_is_kept_for_the_next() {
+fn resend_that_has_timed_out_frees_no_further_one() {
     on_one_counting_cell(|mut world| {
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
@@ -290,19 +287,19 @@ fn node_that_is_back_from_a_long_pause_has_its_next_loss_noticed() {
 }
 
 #[test]
-fn two_retries_that_wait_on_two_nodes_get_the_answer_and_neither_runs() {
+fn two_retries_that_wait_on_two_nodes_are_both_held_back() {
     on_one_counting_cell(|mut world| {
         let first = open_write_of_a_killed_node(&mut world);
         let retries = [A, C].map(|node| world.resend_through(node, first).unwrap());
         world.run_for(ms(100));
         let history = passes(world);
-        assert!(retries.iter().all(|&it| history.requests[it].heard));
+        assert!(retries.iter().all(|&it| is_held_back(&history, it)));
         assert_eq!(deliveries(&history, first), 1);
     });
 }
 
 #[test]
-fn retry_on_a_node_that_was_cut_off_gets_no_answer_that_the_sealed_chain_has_given() {
+fn retry_on_a_node_that_was_cut_off_is_not_run_by_a_restarted_leader() {
     on_one_counting_cell(|mut world| {
         let first = write_in_flight(&mut world);
         world.inject(Fault::Kill(B, Moment::Now), ms(100));
@@ -316,14 +313,14 @@ fn retry_on_a_node_that_was_cut_off_gets_no_answer_that_the_sealed_chain_has_giv
         }
         world.run_for(ms(1_000));
         let history = passes(world);
-        assert!(history.requests[served].heard);
+        assert!(is_held_back(&history, served));
         assert_eq!(outcomes(&history, stranded), ["dropped"]);
         assert_eq!(deliveries(&history, first), 1);
     });
 }
 
 #[test]
-fn resend_gets_the_amended_answer_unless_the_old_connection_has_had_it() {
+fn amended_answer_goes_only_to_the_old_connection() {
     for parting in [Parting::Closes, Parting::Stays] {
         on_one_cell(|mut world| {
             if parting == Parting::Closes {
@@ -341,7 +338,8 @@ fn resend_gets_the_amended_answer_unless_the_old_connection_has_had_it() {
             let history = passes(world);
             assert_eq!(outcomes(&history, first), ["in_doubt", "forwarded"]);
             let heard = [first, again].map(|it| history.requests[it].heard);
-            assert_eq!(heard, [parting == Parting::Stays, parting == Parting::Closes]);
+            assert_eq!(heard, [parting == Parting::Stays, false]);
+            assert!(is_held_back(&history, again));
             assert_eq!(deliveries(&history, first), 1);
         });
     }
@@ -389,9 +387,10 @@ fn resend_that_is_dropped_for_want_of_a_leader_is_known_when_it_comes_again() {
         let again = world.resend(first).unwrap();
         world.run_for(ms(100));
         let history = passes(world);
+        assert!(is_held_back(&history, again));
         let [dropped, again] = [dropped, again].map(|it| &history.requests[it]);
         assert_eq!(dropped.connection(), again.connection());
-        assert!(!dropped.heard && again.heard);
+        assert!(!dropped.heard);
         assert_eq!(deliveries(&history, first), 1);
     });
 }
@@ -476,7 +475,7 @@ fn new_command_that_an_overloaded_node_has_no_time_for_is_only_counted() {
         world.refuse(refused);
         world.run_for(ms(100));
         let history = passes(world);
-        assert_eq!(history.requests[refused].replies[0].1, Reply::Dropped(DropReason::Overload));
+        assert_eq!(history.requests[refused].replies[0].1, Reply::Silence);
         assert!(logged(&history, refused).is_none());
     });
 }
@@ -540,7 +539,7 @@ fn answer_that_left_just_before_a_loss_confirms_no_second_command() {
 }
 
 #[test]
-fn resend_of_a_client_that_has_long_counted_gets_its_answer() {
+fn resend_of_a_client_that_has_long_counted_gets_no_answer_on_a_new_connection() {
     let mut world = plant(Settings::default(), 0);
     for node in NODES.into_iter().cycle().take(900) {
         world.poll(node, 0);
@@ -553,7 +552,7 @@ fn resend_of_a_client_that_has_long_counted_gets_its_answer() {
 }
 
 #[test]
-fn each_try_on_one_connection_is_known_until_the_answer_has_come() {
+fn each_try_on_a_new_connection_is_held_back() {
     on_one_counting_cell(|mut world| {
         let poll = world.poll(A, 0).unwrap();
         world.run_for(ms(20));
@@ -564,15 +563,10 @@ fn each_try_on_one_connection_is_known_until_the_answer_has_come() {
         let mut tries = vec![world.resend_through(C, first).unwrap()];
         while tries.len() < 5 {
             world.run_for(ms(500));
-            if world.history().requests[*tries.last().unwrap()].heard {
-                break;
-            }
             tries.push(world.resend(first).unwrap());
         }
         let history = passes(world);
-        let (last, earlier) = tries.split_last().unwrap();
-        assert!(history.requests[*last].heard && !earlier.is_empty());
-        assert!(earlier.iter().all(|&it| history.requests[it].replies[0].1 == Reply::Silence));
+        assert!(tries.iter().all(|&it| is_held_back(&history, it)));
         assert_eq!(deliveries(&history, first), 1);
     });
 }
@@ -611,7 +605,7 @@ fn pipeline_of_resends_is_known_though_its_first_found_no_leader() {
         let second = world.resend(firsts[1]).unwrap();
         world.run_for(ms(100));
         let history = passes(world);
-        assert!(history.requests[second].heard);
+        assert!(is_held_back(&history, second));
         assert_eq!(firsts.map(|it| deliveries(&history, it)), [1, 1]);
     });
 }
@@ -659,7 +653,7 @@ fn retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out() {
             world.run_for(ms(100));
             let history = passes(world);
             assert_eq!(deliveries(&history, first), 1, "{node:?}");
-            assert!(history.requests[last].heard, "{node:?}");
+            assert!(is_held_back(&history, last), "{node:?}");
         });
     }
 }
@@ -728,5 +722,27 @@ fn resend_through_a_node_that_never_heard_the_lost_one_is_carried_out_once() {
         world.resend_through(C, first);
         world.run_for(ms(600));
         assert_eq!(deliveries(&passes(world), first), 1);
+    });
+}
+
+/// Bug 1301: the second client's connection hasn't counted up to the id that both have.
+#[test]
+fn second_client_in_step_with_the_first_has_its_own_command_run() {
+    on_one_counting_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        assert!(world.run_until(ms(50), |it| it.history().requests[first].heard));
+        command_again(&mut world, B, first);
+        assert_eq!(deliveries(&passes(world), first), 2);
+    });
+}
+
+#[test]
+fn new_command_gets_no_answer_of_one_whose_receipt_was_lost() {
+    on_one_counting_cell(|mut world| {
+        let first = write_in_flight(&mut world);
+        assert!(world.run_until(ms(50), |it| it.history().requests[first].heard));
+        world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+        let again = command_again(&mut world, C, first);
+        assert!(is_held_back(&passes(world), again));
     });
 }

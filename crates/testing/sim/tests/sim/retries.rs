@@ -321,7 +321,7 @@ fn resend_is_not_run_after_a_leader_that_lost_its_controller_left_the_write_in_d
 }
 
 #[test]
-fn resend_gets_the_answer_that_a_fault_kept_until_its_connection_had_closed() {
+fn resend_is_not_run_after_a_fault_kept_the_answer_until_its_connection_had_closed() {
     for polls in [3, 300] {
         let mut world = slow_plant(Settings::default());
         let write = slow_write(&mut world, polls, |it| it.poll(B, 0));
@@ -336,7 +336,7 @@ fn resend_gets_the_answer_that_a_fault_kept_until_its_connection_had_closed() {
         let resend = world.resend_through(B, write).unwrap();
         world.run_for(ms(2_000));
         assert_eq!(deliveries(world.history(), write), 1, "after {polls} polls");
-        assert_eq!(world.history().requests[resend].heard, polls > 256);
+        assert_eq!(world.history().requests[resend].replies[0].1, Reply::Silence);
     }
 }
 

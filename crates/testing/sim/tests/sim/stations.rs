@@ -150,25 +150,23 @@ fn retry_is_held_back_while_a_cut_from_its_station_keeps_the_answer() {
     assert_eq!(deliveries(&passes(world), first), 1);
 }
 
-/// This describes a limit that the manual assumes away, bug 503.
+/// Bug 503.
 #[test]
-fn retry_runs_after_it_has_got_the_refusal_that_a_cut_kept() {
-    let mut world = counting(plant(Settings { tells_of_drops: true, ..Settings::default() }, 0));
-    world.poll(B, 0);
-    world.run_for(ms(20));
+fn retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept() {
+    let mut world =
+        counting(plant(Settings { tells_of_drops: true, window: 1, ..Settings::default() }, 0));
+    world.inject(Fault::StallController(0), ms(80));
+    world.write(C, 0);
+    world.run_for(ms(10));
     let first = world.write(B, 0).unwrap();
-    world.refuse(first);
     world.inject(Fault::CutStations(B), ms(180));
     world.run_for(ms(150));
     let retry = world.resend(first).unwrap();
-    world.run_for(ms(500));
-    let mut history = passes(world);
-    assert!(history.requests[retry].answer().is_some() && !history.requests[retry].heard);
-    // A refusal that leaves once the retry has come has no excuse.
-    let replies = &mut history.connections[history.requests[retry].connection()].replies;
-    replies.iter_mut().find(|it| it.is_refusal()).unwrap().written_at =
-        history.requests[retry].arrived;
-    assert!(Promise::TrueConfirmations.check(&history).is_err());
+    world.run_for(ms(1_000));
+    let history = passes(world);
+    let replies = &history.connections[history.requests[retry].connection()].replies;
+    assert!(replies.iter().any(|it| it.is_refusal() && it.request == Some(retry)));
+    assert_eq!(deliveries(&history, first), 0);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_chain::{DropReason, IdStyle, Outcome, Session, WriteRef};
+use qgate_chain::{DropReason, Outcome, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, Progress};
 use qgate_controller::{
     Accepts, Controller, ControllerConfig, Demand, Dropped, QueuedWrite, Requester,
@@ -10,7 +10,6 @@ use qgate_controller::{
 
 use super::Egress;
 use super::polls::reply_to_poll;
-use super::repeats::EarlierTry;
 use crate::host::Host;
 
 impl Egress {
@@ -157,17 +156,12 @@ impl Egress {
         requester: Requester,
         outcome: Outcome<&[u8]>,
     ) {
-        use DropReason::{AddressMoved, ControllerBusy, LeaderLost, Overload};
+        use DropReason::{AddressMoved, ControllerBusy, Held, LeaderLost, Overload};
         // Its time isn't up, so an earlier try on another connection may yet reach the log and run.
-        let is_counting = |it: Session<'_>| it.ids == IdStyle::Counting;
-        if let Outcome::Dropped(AddressMoved | ControllerBusy | LeaderLost | Overload) = outcome
-            && !consensus
-                .log()
-                .write_at(write.index)
-                .and_then(|it| it.1.session)
-                .is_some_and(is_counting)
+        if let Outcome::Dropped(AddressMoved | ControllerBusy | Held | LeaderLost | Overload) =
+            outcome
         {
-            self.tell_of_try(host, requester, write, Some(&EarlierTry::MayHaveRun));
+            self.tell_of_try(host, requester);
         }
         self.settle_after(host, consensus, write, requester, outcome, Duration::ZERO);
     }

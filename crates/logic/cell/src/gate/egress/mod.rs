@@ -22,7 +22,7 @@ use qgate_controller::Requester;
 
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
-use self::repeats::{EarlierTry, Repeats};
+use self::repeats::Repeats;
 use self::watch::Watches;
 use crate::config::ControllerConfig;
 use crate::host::Host;
@@ -53,7 +53,7 @@ struct DeferredReply {
     write: WriteRef,
     requester: Requester,
     outcome: Outcome,
-    earlier_try: Option<EarlierTry>,
+    has_earlier_try: bool,
 }
 
 /// This side's share of the [`Counters`].

@@ -13,7 +13,6 @@ use qgate_controller::{
 };
 use qgate_types::Pdu;
 
-use super::repeats::EarlierTry;
 use super::{DeferredReply, Egress};
 use crate::gate::ingress::ReceiptBook;
 use crate::host::Host;
@@ -153,7 +152,9 @@ impl Egress {
     pub(crate) fn handle_commit(&mut self, host: &mut Host, committed: u64) {
         self.controllers.handle_committed(host, committed);
         while let Some(it) = self.deferred.pop_front_if(|it| it.write.index < committed) {
-            self.tell_of_try(host, it.requester, it.write, it.earlier_try.as_ref());
+            if it.has_earlier_try {
+                self.tell_of_try(host, it.requester);
+            }
             self.reply_to_write(
                 host,
                 it.requester,
@@ -195,12 +196,12 @@ impl Egress {
             && links.iter().all(|&link| host.link(link).has_fresh_lease(now, &host.timing));
         let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
-        self.repeats.push(consensus, write.index, arrival.min(now));
+        self.repeats.push(now, consensus, write.index, arrival.min(now));
         match slot {
             _ if !is_judged => {}
             Ok(slot) => self.screen(host, consensus, (write.index, slot), record.pdu),
             // Without its controller's settings, it can't be judged.
-            Err(_) => self.tell_of_try(host, requester, write, Some(&EarlierTry::MayHaveRun)),
+            Err(_) => self.tell_of_try(host, requester),
         }
 
         let queued = admitted.and_then(|(slot, deadline)| {
@@ -249,9 +250,9 @@ impl Egress {
         worked: Duration,
     ) {
         assert!(outcome.is_final(), "the appender knows what became of its write");
-        let (mut outcome, mut earlier_try) = (outcome, None);
+        let (mut outcome, mut has_earlier_try) = (outcome, false);
         if let Outcome::Dropped(reason) = &mut outcome {
-            (*reason, earlier_try) = self.last_verdict(host, consensus, write.index, *reason);
+            (*reason, has_earlier_try) = self.last_verdict(host, consensus, write.index, *reason);
         }
         let lateness = self.outcomes.marks.get(write);
         host.journal.note(self.cell, write, Progress::ended(outcome, lateness));
@@ -268,20 +269,22 @@ impl Egress {
                 wire::put_message(link.outbox(Priority::Lazy), self.cell, &message);
             }
         }
-        if is_committed {
-            self.tell_of_try(host, requester, write, earlier_try.as_ref());
-            return self.reply_to_write(host, requester, Some(write), outcome, worked);
+        if has_earlier_try {
+            self.tell_of_try(host, requester);
         }
-        let sequence = requester.origin.sequence;
-        let word = match earlier_try {
-            Some(_) => Message::MayHaveRun { sequence },
-            None => Message::Withdrawn { sequence },
-        };
-        host.reply(self.cell, requester, &word);
+        if is_committed {
+            return self.reply_to_write(host, requester, Some(write), outcome, worked);
+        } else if !has_earlier_try {
+            host.reply(
+                self.cell,
+                requester,
+                &Message::Withdrawn { sequence: requester.origin.sequence },
+            );
+        }
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
         self.deferred.insert(
             place,
-            DeferredReply { write, requester, outcome: outcome.owned(), earlier_try },
+            DeferredReply { write, requester, outcome: outcome.owned(), has_earlier_try },
         );
     }
 

@@ -184,11 +184,12 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::AddressMoved => ("the address had moved to another node", failover),
         DropReason::Duplicate => (
             "it may have resent a write that was carried out",
-            "Look for the earlier write with the same id in the log, to see whether the command ran.",
+            "Its `retry_of` in the log names the write that may have run. If that is for a run_once \
+             address and its device answers slowly, set the controller's station_timeout_ms.",
         ),
         DropReason::Replayed => (
             "it resent a write, and got that write's answer",
-            "The command ran once. Its station had missed the first answer in a fault.",
+            "The command ran once. Its station had given up on the first answer.",
         ),
         DropReason::OutOfRange => (
             "its value is outside its limits",
