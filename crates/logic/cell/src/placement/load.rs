@@ -1,11 +1,13 @@
 //! Where a cell's requests arrive.
 
-use qgate_consensus::{PeerIndex, third};
+use qgate_consensus::{PEERS, PeerIndex, third};
 
 use super::{NodeIndex, OWN};
 
 /// Fewer requests a second than this aren't worth moving the lead for.
 pub(super) const LOAD_MIN: u32 = 20;
+/// A move can cost a write, so chance in one measurement must not cause it.
+pub(super) const STREAK_MIN: u8 = 3;
 
 /// The requests a second that each node's own stations make.
 #[derive(Clone, Copy, Default)]
@@ -17,6 +19,8 @@ pub(crate) struct Load {
     pub(crate) reported: [u32; 2],
     /// A peer has reported a request, at any time.
     pub(crate) was_reported: bool,
+    /// In how many measurements in a row each peer has had most of the requests.
+    pub(super) streaks: [u8; 2],
 }
 
 impl Load {
@@ -27,16 +31,32 @@ impl Load {
         self.was_reported |= load > 0;
     }
 
+    /// Takes this node's own load, and returns the last.
+    pub(crate) fn handle_measured(&mut self, own: u32) -> u32 {
+        let last = std::mem::replace(&mut self.own, own);
+        self.peers = self.reported;
+        self.streaks =
+            PEERS.map(|it| if self.has_most(it) { self.streaks[it].saturating_add(1) } else { 0 });
+        last
+    }
+
     /// The lead follows three quarters of the requests and stays for three fifths, so it doesn't swing.
     /// Half would keep it away from a node that has just come back, and has measured no load yet.
     pub(super) fn has_the_stations(&self, node: NodeIndex) -> bool {
-        let total: u64 = self.peers.into_iter().chain([self.own]).map(u64::from).sum();
         if node == OWN {
-            return self.own >= LOAD_MIN / 4 && 5 * u64::from(self.own) >= 3 * total;
+            return self.own >= LOAD_MIN / 4 && 5 * u64::from(self.own) >= 3 * self.total();
         }
+        self.streaks[node] >= STREAK_MIN && self.has_most(node)
+    }
+
+    fn has_most(&self, node: PeerIndex) -> bool {
         // The last leader may have handed over because of a rise that doesn't count here yet.
         let rise = self.reported[third(node)].saturating_sub(self.peers[third(node)]);
         self.peers[node] >= LOAD_MIN
-            && 4 * u64::from(self.peers[node]) >= 3 * (total + u64::from(rise))
+            && 4 * u64::from(self.peers[node]) >= 3 * (self.total() + u64::from(rise))
+    }
+
+    fn total(&self) -> u64 {
+        self.peers.into_iter().chain([self.own]).map(u64::from).sum()
     }
 }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use qgate_consensus::{Cable, Connectivity, ControllerSet, Fitness, Health, Instant};
 
-use super::load::LOAD_MIN;
+use super::load::{LOAD_MIN, STREAK_MIN};
 use super::*;
 
 fn healthy(rank: u8) -> Node {
@@ -28,7 +28,7 @@ fn cell([leader, first, second]: [u8; 3], [own, peers @ ..]: [u32; 3]) -> Situat
         leader: healthy(leader),
         followers: [first, second].map(|rank| Some(healthy(rank))),
         are_alive: [true; 2],
-        load: Load { own, peers, reported: peers, was_reported: true },
+        load: Load { own, peers, reported: peers, was_reported: true, streaks: [STREAK_MIN; 2] },
         addresses_held: [0; 3],
         all_addresses_held: [0; 3],
         can_gather: [true; 3],

@@ -176,10 +176,9 @@ impl Replica {
         let (now, requests) = (host.instant(), counters.writes + counters.polls);
         let (then, earlier) = std::mem::replace(&mut self.measured, (now, requests));
         let rate = ((requests - earlier) as f64 / now.since(then).as_secs_f64()) as u32;
-        self.load.peers = self.load.reported;
         // The rarest of stations must still show.
         let load = rate.midpoint(self.load.own).max((requests > 0).into());
-        if std::mem::replace(&mut self.load.own, load) != load {
+        if self.load.handle_measured(load) != load {
             for peer in PEERS {
                 host.link_mut(self.consensus.peer_id(peer)).post(self.key, &Message::Load(load));
             }

@@ -605,7 +605,7 @@ fn a_move_of_the_lead_drops_no_write_though_the_third_node_ends_in_that_instant(
         let mut world =
             plant(Settings { source_addresses, service_time, ..Settings::default() }, 0);
         let (mut requests, mut moved_at) = (Vec::new(), None);
-        for step in 0..30_000 {
+        for step in 0..50_000 {
             if step % 100 == 0 {
                 requests.extend((0..12).map(|_| world.write(B, 0).unwrap()));
             }

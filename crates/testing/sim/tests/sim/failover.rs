@@ -147,7 +147,7 @@ fn leaders_spread_back_without_losing_a_write() {
 #[test]
 fn lead_follows_the_stations_without_losing_a_write() {
     on_one_cell(|mut world| {
-        for _ in 0..1_500 {
+        for _ in 0..2_500 {
             world.write(C, 0);
             world.run_for(ms(2));
         }
