@@ -32,6 +32,6 @@ The mark is a bit of each cell's ballot, set before the stamp is renewed and cle
 A copy that the boot memo vouches for is exactly what the node last flushed, and gets no mark. Recovery is unchanged, so the copy with the best log wins.
 
 ## What is left
-- A snapshot of a whole disk or virtual machine keeps every inode, and passes for a power cut. Only a witness shows that loss.
-- A backup that 0.4.0 left has no stamp. Taking that for a copy would stop any cell that is upgraded across a reboot.
+- A snapshot of a whole disk or virtual machine keeps every inode. It passes for a power cut, unless `NODE.ran` in the key folder names a later run. Only a witness shows that loss.
+- A backup that 0.4.0 left has no stamp. Taking that for a copy would stop any cell that is upgraded across a reboot, so only `NODE.ran` can show it.
 - A restore in place, of a backup from the last second before a crash, leaves the stamp as it was.

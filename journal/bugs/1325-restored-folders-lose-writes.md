@@ -8,17 +8,18 @@ Node c was down while a and b confirmed a write. Both were then restored from ba
 
 ## Cause
 The cell waited only if two disks were empty or damaged, or if none was an original. That let two folders move at once, but one original proves nothing: a record needs only two disks.
-A restore in place also passed for an original if its backup was newer than the last checkpoint, which may be 18 s old, or if it left the stamp out.
+A restore in place also passed for an original if its backup was newer than the last checkpoint, which may be 18 s old, or if it left the stamp out. So did an older disk after two reboots, and a backup of 0.4.0.
 
 ## Fix
 Any two disks that aren't whole originals make the cell wait. The stamp is made anew each second while the log grows, and states how far the log had come. [restored-folders.md](../restored-folders.md) has the options.
+A node also notes in `NODE.ran` each run in which it takes part, and a folder that hasn't been through the last one counts as a copy.
 
 ## Test
-`tests/node/disks.rs` boots real nodes on all 35 mixes of disks that are current, behind, copied, empty or damaged. The store has `a_backup_from_after_the_last_checkpoint_shows_too_even_without_its_stamp`.
+`tests/node/disks.rs` boots real nodes on all 35 mixes of disks that are current, behind, copied, empty or damaged. It also has the older disk. The store has `a_backup_from_after_the_last_checkpoint_shows_too_even_without_its_stamp`.
 The test that moved two folders at once demanded this bug, and now moves three in turn.
 
 ## Cost
-Two folders that move at once need `accept-loss`, and the chain then notes a loss that may not have happened. A busy node's sealer makes two more flushes a second, and no write waits for those.
+`NODE.ran` grows by 60 bytes at each start. Two folders that move at once need `accept-loss`, and the chain then notes a loss that may not have happened. A busy node's sealer makes two more flushes a second, and no write waits for those.
 
 ## Attempts
 Counting a folder with strange change times as a copy would close the last second too. It was dropped, because a `chown -R` or a new SELinux label at boot looks the same, so such a site would wait for an operator after every power cut.

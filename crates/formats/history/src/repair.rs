@@ -112,6 +112,34 @@ impl History {
         Ok(Some(Flaw::Corrupt("file `released`").at(first)))
     }
 
+    /// Moves the segments that lie wholly beyond its end to `damaged`, and says where each began. A
+    /// restore over newer files leaves such, and a later salvage would take up their chain.
+    pub fn set_aside_later_segments(&self) -> Result<Vec<u64>, Error> {
+        let later = segments_on(&self.folder)?.split_off(&(self.tail.start.len() + 1));
+        for &first in &later {
+            self.folder.remove(FileName::Contents(first))?;
+            self.folder.remove(FileName::Values(first))?;
+            self.folder.move_to_evidence(FileName::Segment(first))?;
+        }
+        Ok(Vec::from_iter(later))
+    }
+
+    /// The same for any blocks beyond its end in the growing segment. A mere crash leaves such blocks
+    /// too, so this is for when records are known to be lost.
+    pub(crate) fn set_aside_later_blocks(&self) -> Result<(), Error> {
+        let (name, end) =
+            (FileName::Segment(segment_of(self.tail.start.len())), self.tail.index.end());
+        let file = self.folder.salvage(name)?.unwrap_or_default().bytes;
+        match end as usize {
+            end if file.len() <= end => Ok(()),
+            0 => self.folder.move_to_evidence(name),
+            end => self
+                .folder
+                .keep_as_evidence(name)
+                .and_then(|()| self.folder.put(name, &file[..end])),
+        }
+    }
+
     /// Opens a folder without a usable tail: a new one, one to rebuild from its last segment, or a
     /// copy of an archive.
     pub(crate) fn salvage(folder: Folder) -> Result<(Self, Option<Damage>), Error> {

@@ -248,10 +248,23 @@ impl Folder {
     /// Copies a damaged file into the subfolder `damaged`, under a name not yet used.
     pub fn keep_as_evidence(&self, name: FileName) -> Result<(), Error> {
         let Some(Salvaged { bytes, .. }) = self.salvage(name)? else { return Ok(()) };
+        let (evidence, unused) = self.place_for_evidence(name);
+        evidence.replace(&unused, &bytes)
+    }
+
+    /// Moves a file there, which takes no room.
+    pub(crate) fn move_to_evidence(&self, name: FileName) -> Result<(), Error> {
+        let (evidence, unused) = self.place_for_evidence(name);
+        evidence.create()?;
+        fs::rename(self.path(name), evidence.0.join(unused)).map_err(at(self))?;
+        evidence.sync().and_then(|()| self.sync())
+    }
+
+    fn place_for_evidence(&self, name: FileName) -> (Self, String) {
         let evidence = Self(self.0.join(EVIDENCE));
         let mut names = (1u64..).map(|n| format!("{name}.{n}"));
         let unused = names.find(|name| !evidence.0.join(name).exists());
-        evidence.replace(&unused.expect("the numbers don't end"), &bytes)
+        (evidence, unused.expect("the numbers don't end"))
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {

@@ -245,6 +245,7 @@ impl History {
     /// Takes heads whose records are lost out of their files, after copying those as evidence.
     pub fn retire_heads(&mut self, lost: &[SignedHead]) -> Result<(), Error> {
         self.sync()?;
+        self.set_aside_later_blocks()?;
         for name in BTreeSet::from_iter(lost.iter().map(|head| FileName::Heads(head.segment()))) {
             let (stored, mut file) = (self.heads_in(name)?, Vec::new());
             if stored.iter().any(|head| lost.contains(head)) {

@@ -52,6 +52,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 | Failure::OtherHeads { .. }
                 | Failure::Superseded { .. }
                 | Failure::MissedLoss { .. }
+                | Failure::Outdated { .. }
                 | Failure::Halted { .. }
                 | Failure::Mended { .. }
                 | Failure::SetAside { .. }),

@@ -220,9 +220,7 @@ fn a_damaged_segment_that_the_archive_has_is_mended_and_then_released() {
     assert!(evidence.any(|file| fs::read(file.unwrap().path()).unwrap() == damaged));
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "NOT INTACT")]
 fn damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended() {
     let site = sealed();
     make_archive(&site, "shelf");

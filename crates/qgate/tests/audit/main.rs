@@ -35,3 +35,4 @@ mod tallies;
 mod tamper;
 mod unsigned;
 mod wholeness;
+mod witness;

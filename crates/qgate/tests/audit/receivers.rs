@@ -254,14 +254,10 @@ fn the_close_of_tls_is_a_receipt_only_from_a_receiver_that_has_read_the_batch() 
         let folders = folders(&traffic(40));
         certify(&folders.site, "ca", None);
         certify(&folders.site, "siem", Some("ca"));
-        let own = folders.site.path("siem.pem");
-        let (chain, key) = (PemObject::from_pem_file(&own), PemObject::from_pem_file(&own));
-        let config = ServerConfig::builder_with_provider(default_provider().into());
-        let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-        let config = config.with_single_cert(vec![chain.unwrap()], key.unwrap()).unwrap();
+        let config = server_config(&folders.site);
         let (listener, Destination::Tls(mut to)) = listen("tls") else { panic!() };
         thread::spawn(move || {
-            let mut tls = ServerConnection::new(config.into()).unwrap();
+            let mut tls = ServerConnection::new(config).unwrap();
             let mut socket = listener.accept().unwrap().0;
             tls.complete_io(&mut socket).unwrap();
             match reads {
@@ -337,4 +333,41 @@ fn a_receiver_that_limits_requests_gets_no_smaller_batches() {
     REFUSALS.iter().for_each(|_| assert!(round(&mut feed, &folders).is_err()));
     let sizes = sizes.join().unwrap();
     assert!(sizes.iter().all(|&size| size >= 64 << 10), "{sizes:?}");
+}
+
+/// That of a receiver with the certificate `siem.pem`.
+fn server_config(site: &Site) -> Arc<ServerConfig> {
+    let own = site.path("siem.pem");
+    let (chain, key) = (PemObject::from_pem_file(&own), PemObject::from_pem_file(&own));
+    let config = ServerConfig::builder_with_provider(default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    config.with_single_cert(vec![chain.unwrap()], key.unwrap()).unwrap().into()
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn a_bare_close_is_a_receipt_only_from_a_receiver_that_keeps_an_empty_connection() {
+    for (refuses, issuer) in [(true, Some("ca")), (false, Some("ca")), (false, None)] {
+        let folders = folders(&traffic(40));
+        certify(&folders.site, "ca", None);
+        certify(&folders.site, "siem", issuer);
+        let config = server_config(&folders.site);
+        let (listener, Destination::Tls(mut to)) = listen("tls") else { panic!() };
+        thread::spawn(move || {
+            // Even a refusal may come only once the whole batch has been taken from the socket.
+            for reads in [true, !refuses] {
+                let mut tls = ServerConnection::new(config.clone()).unwrap();
+                let mut socket = listener.accept().unwrap().0;
+                if tls.complete_io(&mut socket).is_ok() && reads {
+                    _ = io::read_to_string(rustls::Stream::new(&mut tls, &mut socket));
+                }
+            }
+        });
+        to.authority = Some(folders.site.path(&format!("{}.pem", issuer.unwrap_or("siem"))));
+        let mut feed = open(&folders, Destination::Tls(to), Format::Syslog);
+        let error = round(&mut feed, &folders).err().map(|it| it.to_string());
+        let cure = if refuses { Some("--client-cert") } else { issuer.xor(Some("CA:FALSE")) };
+        assert_eq!(error.is_some(), cure.is_some(), "{error:?}");
+        assert!(error.iter().zip(cure).all(|(error, cure)| error.contains(cure)), "{error:?}");
+    }
 }

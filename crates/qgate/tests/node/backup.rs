@@ -6,6 +6,7 @@ use std::process::Command;
 
 use qgate_cell::Phase;
 use qgate_chain::{Record, Write};
+use qgate_config::keys::Marks;
 use qgate_config::{NodeSecret, PlantId};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{FileName, History, SEGMENT_RECORDS, SignedHead};
@@ -263,18 +264,31 @@ fn bring_back_lost_disk(rig: &mut Rig) -> [tempfile::TempDir; 2] {
     rig.cluster.wait_until_ready().unwrap();
     rig.station(1, 0).set(3);
     await_archived(rig, 1, late.path(), 2);
+    await_noted_run(rig, 0);
     rig.cluster.nodes[0].kill();
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&away, &data).unwrap();
     [early, late]
 }
 
-/// This is a known issue.
 #[test]
-#[should_panic(expected = "the archive has an abandoned write")]
 fn a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run() {
+    archives_nothing_of_a_lost_disk(false);
+}
+
+#[test]
+// Open bug 1332.
+#[should_panic(expected = "the archive has an abandoned write")]
+fn a_whole_lost_machine_adds_nothing_to_an_archive_before_its_node_has_run() {
+    archives_nothing_of_a_lost_disk(true);
+}
+
+fn archives_nothing_of_a_lost_disk(has_old_key_folder: bool) {
     let mut rig = Rig::start();
     let [early, _] = bring_back_lost_disk(&mut rig);
+    if has_old_key_folder {
+        forget_later_runs(&rig, 0);
+    }
     let mut archive = qgate("archive", &rig.plant_file());
     _ = run(archive.arg(&rig.cluster.nodes[0].data).arg("--to").arg(early.path()));
     let count = writes(early.path(), &rig.plant.cells[0].name).unwrap().len();
@@ -317,7 +331,16 @@ fn a_lost_disk_that_comes_back_adds_nothing_to_an_archive() {
 }
 
 #[test]
-fn two_lost_disks_that_come_back_together_both_halt() {
+fn two_lost_machines_that_come_back_together_both_halt() {
+    both_halt(true);
+}
+
+#[test]
+fn two_lost_disks_that_come_back_together_wait_for_an_operator_and_then_halt() {
+    both_halt(false);
+}
+
+fn both_halt(have_old_key_folders: bool) {
     let mut rig = Rig::start();
     let (plant, cell) = (rig.plant_file(), rig.plant.cells[0].name.clone());
     rig.keep_two_nodes();
@@ -333,6 +356,7 @@ fn two_lost_disks_that_come_back_together_both_halt() {
     let mut station = rig.station(2, 0);
     (2..30).for_each(|value| station.set(value));
     await_archived(&rig, 2, tempfile::tempdir().unwrap().path(), 28);
+    (0..2).for_each(|node| await_noted_run(&rig, node));
     // The third node then has the place where the chains part only on its disk.
     rig.cluster.nodes[2].stop().unwrap();
     for node in &mut rig.cluster.nodes[..2] {
@@ -341,7 +365,11 @@ fn two_lost_disks_that_come_back_together_both_halt() {
         fs::rename(node.data.with_extension("away"), &node.data).unwrap();
         node.lose_memo().unwrap();
     }
+    (0..2).filter(|_| have_old_key_folders).for_each(|node| forget_later_runs(&rig, node));
     rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    if !have_old_key_folders {
+        eventually(|| run(qgate("accept-loss", &plant).args(["--cell", &cell])).map(drop));
+    }
     (0..2)
         .for_each(|node| rig.await_snapshot(node, |it| it.cells[0].status.phase == Phase::Halted));
 }
@@ -426,4 +454,23 @@ pub(crate) fn run(command: &mut Command) -> Result<String, String> {
     let output = command.output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout).into_owned();
     if output.status.success() { Ok(text) } else { Err(format!("{output:?}")) }
+}
+
+fn marks(rig: &Rig, node: usize) -> Marks {
+    Marks::of(&rig.plant, PlantId::load(&rig.plant).unwrap(), &rig.plant.nodes[node].name)
+}
+
+/// Waits until a node's key folder names its present run.
+pub(crate) fn await_noted_run(rig: &Rig, node: usize) {
+    let runs = qgate_store::read_tail(&rig.cluster.nodes[node].data).unwrap().runs;
+    let is_noted = || marks(rig, node).last_run().as_ref() == runs.last();
+    eventually(|| is_noted().then_some(()).ok_or("the run isn't noted".into()));
+}
+
+/// Gives a node the key folder of a machine that was lost along with its disk.
+fn forget_later_runs(rig: &Rig, node: usize) {
+    let path = marks(rig, node).path;
+    let text = fs::read_to_string(&path).unwrap();
+    let kept = text.split_inclusive('\n').filter(|line| !line.contains(" run "));
+    fs::write(path, String::from_iter(kept)).unwrap();
 }

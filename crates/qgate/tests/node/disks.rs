@@ -7,7 +7,7 @@ use qgate_cell::Phase;
 use qgate_plant::NodeProcess;
 
 use self::Disk::{Behind, Copied, Current, Damaged, Empty};
-use crate::backup::{back_up, boot, put_back, qgate, run, set_everywhere, writes};
+use crate::backup::{await_noted_run, back_up, boot, put_back, qgate, run, set_everywhere, writes};
 use crate::rig::{Rig, eventually};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +49,24 @@ mixes! {
     two_empty: Empty Empty,
     empty_and_damaged: Empty Damaged,
     two_damaged: Damaged Damaged,
+}
+
+#[test]
+fn an_older_disk_is_no_original_however_often_its_machine_has_booted_since() {
+    let mut rig = Rig::start();
+    set_everywhere(&rig, 1);
+    let data = rig.cluster.nodes[0].data.clone();
+    rig.cluster.nodes[0].kill();
+    fs::rename(&data, data.with_extension("old")).unwrap();
+    boot(&mut rig.cluster.nodes[0]);
+    rig.await_snapshot(0, |it| it.cells[0].status.phase == Phase::Active);
+    await_noted_run(&rig, 0);
+
+    rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    put_back(&rig.cluster.nodes[0]);
+    fs::remove_dir_all(&rig.cluster.nodes[1].data).unwrap();
+    rig.cluster.nodes.iter_mut().for_each(boot);
+    rig.await_snapshot(2, |it| it.cells[0].status.incomplete_disks.len() == 2);
 }
 
 fn check(mut disks: [Disk; 3]) {

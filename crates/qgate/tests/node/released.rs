@@ -109,8 +109,8 @@ fn take_up_readers_files(dir: &Path) {
     assert_eq!(Vec::from_iter(writes.map(|it| &it["values"][0])), [0, 1, 2, 7]);
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 1389.
 #[should_panic(expected = "it has taken up a release that had ended")]
 fn a_node_that_missed_the_end_of_a_release_before_the_upgrade_does_not_pass_it_on() {
     let copy = copy_of("49e09ef");

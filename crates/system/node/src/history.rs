@@ -7,6 +7,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use qgate_cell::{CellId, Phase};
 use qgate_chain::Hash;
 use qgate_config::NodeSecret;
+use qgate_config::keys::Marks;
 use qgate_history::SignedHead;
 use qgate_store::{Network, Services, Store, Stream};
 use socket2::SockRef;
@@ -82,6 +83,19 @@ impl Network for SharedSetup {
 
     fn replaced_at(&self, cell: &str, node: &str) -> Option<u64> {
         self.current().roster.placement(cell)?.former.get(node).copied()
+    }
+
+    fn last_run(&self) -> Option<u64> {
+        let setup = self.current();
+        Marks::of(&setup.file, setup.keys.plant_id(), &setup.name).last_run()
+    }
+
+    fn note_run(&self, run: u64) {
+        let setup = self.current();
+        let marks = Marks::of(&setup.file, setup.keys.plant_id(), &setup.name);
+        if let Err(error) = marks.add_run(run) {
+            tracing::warn!("can't note this run in {}: {error}", marks.path.display());
+        }
     }
 
     fn connect(&self, peer: &str) -> io::Result<Box<dyn Stream>> {

@@ -7,7 +7,7 @@ use crate::folder::{self, DataFolder};
 const RUNS_MAX: usize = 1024;
 
 /// The numbers of a folder's runs, oldest first.
-pub(crate) struct Lineage(Vec<u64>);
+pub(crate) struct Lineage(pub(crate) Vec<u64>);
 
 impl Lineage {
     /// The runs up to `last`, in which the folder's log ends. A file that is missing, damaged or

@@ -61,6 +61,8 @@ pub(crate) struct Sealer {
     checkpointed: LogPosition,
     /// When the stamp was last made anew between checkpoints, and how many batches it counted.
     stamped: (Instant, u64),
+    /// The boot's number, until the node has taken part in a cell and this run has been noted.
+    unnoted_boot: Option<u64>,
     /// What the last round could not seal. It doesn't count towards the next.
     bytes_left: usize,
     /// How many bytes of records there were when the engine was last told to free its own.
@@ -83,7 +85,7 @@ impl Sealer {
     pub(crate) fn new(
         shared: Arc<Shared>,
         spares: FilePool,
-        start: LogPosition,
+        (start, boot): (LogPosition, u64),
         order: Arc<AtomicU8>,
     ) -> Self {
         let stamped = (Instant::now(), start.batches);
@@ -92,6 +94,7 @@ impl Sealer {
             spares,
             order,
             checkpointed: start,
+            unnoted_boot: Some(boot),
             stamped,
             bytes_left: 0,
             bytes_announced: 0,
@@ -104,6 +107,7 @@ impl Sealer {
         let (mut round, mut pause) = (None, LOOK_INTERVAL);
         loop {
             thread::park_timeout(pause.min(LOOK_INTERVAL));
+            self.note_run();
             match self.order.load(Ordering::Acquire) {
                 _ if self.shared.failure().is_some() => return Ok(()),
                 ABANDON => return Ok(()),
@@ -132,6 +136,18 @@ impl Sealer {
                 self.end(&round)?;
             }
             self.announce(self.look().1);
+        }
+    }
+
+    /// A run in which the node never takes part, as on the wrong folder, is no measure of others.
+    fn note_run(&mut self) {
+        let takes_part = |boot: &mut u64| {
+            self.shared.flushed().state.cells.values().any(|log| log.ballot.has_recovered_in(*boot))
+        };
+        if let Some(network) = self.shared.network.get()
+            && self.unnoted_boot.take_if(takes_part).is_some()
+        {
+            network.note_run(self.checkpointed.run);
         }
     }
 

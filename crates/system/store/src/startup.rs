@@ -66,8 +66,14 @@ pub(crate) fn start(
     if damage.is_some() {
         damaged.into_iter().for_each(|cell| state.cells.entry(cell).or_default().damaged = true);
     }
-    if vouched.is_none() && stamp::shows_copy(folder, state.position, &lineage)? {
-        tracing::warn!("the data folder is a copy, so it may lack the newest records");
+    let last_run = keys.and_then(|keys| keys.last_run());
+    let is_superseded =
+        last_run.is_some_and(|run| !lineage.contains(run)) && !state.cells.is_empty();
+    if vouched.is_none() && (is_superseded || stamp::shows_copy(folder, state.position, &lineage)?)
+    {
+        tracing::warn!(
+            "the data folder is a copy, or not the node's last one, so it may lack the newest records"
+        );
         state.cells.values_mut().for_each(|log| log.ballot.mark_copy());
     } else if vouched.is_none() && is_touched {
         state.cells.values_mut().for_each(|log| log.ballot.mark_touched());

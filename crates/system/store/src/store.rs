@@ -109,7 +109,8 @@ impl Store {
         keys.into_iter().for_each(|keys| _ = shared.network.set(keys));
         DiskUsage::sample(&shared)?;
         let sealer_order = Arc::new(AtomicU8::new(sealer::GO_ON));
-        let sealer = Sealer::new(Arc::clone(&shared), spares, position, Arc::clone(&sealer_order));
+        let sealer =
+            Sealer::new(Arc::clone(&shared), spares, (position, boot), Arc::clone(&sealer_order));
         let sealer = shared.spawn("seal", move || sealer.run());
         let flusher = Flusher {
             shared: Arc::clone(&shared),

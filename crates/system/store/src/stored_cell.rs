@@ -61,6 +61,13 @@ impl StoredCell {
         let path = shared.folder.histories().join(name);
         let (mut history, damage) = History::open(&path)?;
         let damage = damage.or(history.mend_released()?);
+        for first in history.set_aside_later_segments()? {
+            tracing::warn!(
+                cell = name,
+                "the segment from record {first} on lies beyond the history's end, as after a restore, \
+                 and is now in the folder `damaged`; it may be the only copy of lost records"
+            );
+        }
         if let Some(network) = shared.network.get() {
             check_signers(&**network, name, &path, &history)?;
             let node = shared.flushed().state.owner.node.clone();

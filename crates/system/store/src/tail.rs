@@ -8,6 +8,7 @@ use qgate_cell::CellId;
 use crate::error::Error;
 use crate::folder::{DataFolder, Reading, read_if_present};
 use crate::format::{Checkpoint, LogDamage, Owner, RecordBuffer, Signatures};
+use crate::lineage::Lineage;
 
 /// What the log of a data folder holds beyond the cells' histories.
 #[derive(Clone, Debug)]
@@ -20,6 +21,8 @@ pub struct Tail {
     pub is_partial: bool,
     /// A node had it open, or died with it.
     pub is_open: bool,
+    /// The runs that the folder has been through.
+    pub runs: Vec<u64>,
     /// Those that cover the log, unchecked.
     pub signatures: Signatures,
     /// The committed records of every cell that the log knows. Its history reaches the first.
@@ -63,6 +66,7 @@ pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
                 damage,
                 is_partial,
                 is_open,
+                runs: Lineage::read(&folder, state.position.run)?.0,
                 signatures,
                 cells: committed(state),
             });

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use qgate_chain::{Hash, Record, WallTime};
-use qgate_config::keys::Roster;
+use qgate_config::keys::{Marks, Roster};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
     Block, Damage, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead,
@@ -57,6 +57,8 @@ pub struct Archiver<'a> {
     share: Option<Share>,
     /// The node's own account of where its cells are.
     roster: Roster,
+    /// The last run in which the node took part, as of before `source` read the log.
+    last_run: Option<u64>,
 }
 
 /// What was done for one cell.
@@ -129,6 +131,10 @@ pub enum Failure {
         "this node has halted in {cell}, since its peers hold another chain, so its copy is not archived; `qgate status` says what to do"
     )]
     Halted { cell: String },
+    #[error(
+        "this node has since run on another data folder, so this one may hold a chain of {cell} that was given up; start the node on it first, or archive it to an empty place"
+    )]
+    Outdated { cell: String },
     #[error(transparent)]
     Other(#[from] Error),
 }
@@ -178,8 +184,10 @@ impl<'a> Archiver<'a> {
                 heads.insert(cell.clone(), snapshot.newest_heads().to_vec());
             }
         }
+        let marks = source.owner().map(|owner| Marks::of(plant, keys.plant_id(), &owner.node));
+        let last_run = marks.and_then(|it| it.last_run());
         let (source, roster) = (source.reopen()?, Roster::load(data)?.unwrap_or_default());
-        Ok(Self { plant, keys, data, source, heads, archive, used_mark, share, roster })
+        Ok(Self { plant, keys, data, source, heads, archive, used_mark, share, roster, last_run })
     }
 
     fn is_proven(&self) -> bool {
@@ -230,6 +238,11 @@ impl<'a> Archiver<'a> {
     fn has_left(&self, cell: &str) -> bool {
         let known = self.roster.placement(cell).zip(self.source.owner());
         known.is_some_and(|(placement, owner)| !placement.has(&owner.node))
+    }
+
+    /// Whether the marks in the key folder name a run that this data folder hasn't been through.
+    fn is_outdated(&self) -> bool {
+        self.last_run.zip(self.source.log()).is_some_and(|(run, log)| !log.runs.contains(&run))
     }
 
     /// The cells in the folder.
@@ -329,6 +342,9 @@ impl<'a> Archiver<'a> {
         present.retain(|name| name.first() >= Some(pruned_len));
         let has_left = self.has_left(cell);
         check_may_archive((&chain, &folder), has_left, &storage, &present)?;
+        if !present.is_empty() && self.is_outdated() {
+            return Err(Failure::Outdated { cell: cell.to_owned() });
+        }
         let last_archived = segments_in(&present).last().copied();
         let (mut copied, mut released) = (0, 0);
         if release_before.is_some() && self.is_proven() {
@@ -602,6 +618,13 @@ fn recheck(
             Some(Err(error)) => return Err(error),
         };
         unless_cold(checked_copy(chain.cell(), storage, first, head).map(drop))?;
+        // The node repairs itself only from its peers, which may have released this one.
+        if head.is_some() {
+            match chain.snapshot().check(first, || ()) {
+                Ok(()) | Err(qgate_history::Error::Archived(_)) => {}
+                Err(error) => return Err(chain.locate(error)),
+            }
+        }
     }
     let snapshot = Snapshot::of_archive(Arc::clone(storage))?;
     let parts = segment_of(snapshot.range().end)..snapshot.range().end;

@@ -22,5 +22,20 @@ pub(crate) fn client(url: &Url, silence_max: Duration) -> io::Result<Client> {
 pub(crate) fn cause(error: reqwest::Error) -> io::Error {
     let error: &dyn Error = &error.without_url();
     let root = iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-    io::Error::other(root.to_string())
+    io::Error::other(format!("{root}{}", certificate_cure(root)))
+}
+
+/// What to do about a certificate that OpenSSL makes by default and rustls refuses. rustls gives
+/// these flaws only as the names that its verifier has for them.
+pub(crate) fn certificate_cure(error: &dyn Error) -> &'static str {
+    match error.to_string() {
+        text if text.contains("CaUsedAsEndEntity") => {
+            "; the server shows an authority's certificate as its own, so make a self-signed one \
+             with `-addext basicConstraints=CA:FALSE`, or have an authority sign one"
+        }
+        text if text.contains("UnsupportedCertVersion") => {
+            "; make the certificate again in version 3, as any extension such as subjectAltName does"
+        }
+        _ => "",
+    }
 }

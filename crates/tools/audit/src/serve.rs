@@ -51,7 +51,7 @@ pub fn serve(
         "state" => state::answer(&source, plant, query, out),
         "report" => report::answer(&source, plant, query, out),
         "values" => prune::answer_values(&source, query, out),
-        "heads" => witness::answer(&source, query, out),
+        "heads" => witness::answer(&source, plant, query, out),
         _ => Err(no_such_route(route)),
     }
 }

@@ -212,10 +212,18 @@ impl Witness {
             (lacks_quorum, "no quorum of its nodes answered"),
             (strangers >= SIGNERS_MIN, "it has moved; get the key folder's public files again"),
             (len < standing.owed.max(signed), "no node that answered has its newest records"),
-            (!longest.is_none_or(is_compared), "no node could read the last witnessed record"),
+            (
+                !longest.is_none_or(is_compared),
+                "no node could read the last witnessed record; give the nodes the setting `archive`, \
+                 or check this file with `qgate verify --witness` and start a new one",
+            ),
         ];
         let blind_spot = blind_spots.into_iter().find(|&(applies, _)| applies);
         round.unseen.extend(blind_spot.map(|(_, why)| (name.clone(), why)));
+        // New heads would take the place of those that have yet to be compared.
+        if !longest.is_none_or(is_compared) {
+            return Vec::new();
+        }
         let mut heads = BTreeMap::<String, SignedHead>::new();
         for (_, state) in states {
             for head in state.heads.iter().cloned().map(SignedHead::from) {
@@ -300,7 +308,12 @@ struct CopyState {
 }
 
 /// A node's side of a round.
-pub(crate) fn answer(folder: &Source, query: &str, out: &mut dyn Write) -> Result<(), Error> {
+pub(crate) fn answer(
+    folder: &Source,
+    plant: &Plant,
+    query: &str,
+    out: &mut dyn Write,
+) -> Result<(), Error> {
     let asked: Vec<(String, u64)> =
         serde_urlencoded::from_str(query).map_err(|error| Error::Refused(error.to_string()))?;
     let deadline = Instant::now() + FLUSH_WAIT;
@@ -313,7 +326,17 @@ pub(crate) fn answer(folder: &Source, query: &str, out: &mut dyn Write) -> Resul
     for (cell, heads) in heads {
         let chain = source.chain_or_empty(&cell)?;
         let mut hashes = BTreeMap::new();
-        for &(_, len) in asked.iter().filter(|(name, _)| *name == cell) {
+        let lens = Vec::from_iter(asked.iter().filter(|it| it.0 == cell).map(|it| it.1));
+        // The longest witnessed head vouches for the others, so only it is worth an archive's delay.
+        let longest = lens.split_last().and_then(|(_, witnessed)| witnessed.iter().max());
+        if let Some((&len, place)) = longest.zip(plant.archive.as_ref())
+            && len <= chain.range().start
+            && let Some(whole) = source.with_archive(place, &chain)
+            && let Ok(Some(hash)) = whole.hash_at(len)
+        {
+            hashes.insert(len, Hex(hash.0));
+        }
+        for len in lens {
             match chain.hash_at(len) {
                 // Damage is the scrubber's to report, and mustn't hide the other cells.
                 Err(Error::Damaged { .. } | Error::Archived { .. }) => {}

@@ -45,9 +45,29 @@ impl Marks {
         if missing.is_empty() {
             return Ok(());
         }
+        self.append(&text, &missing)
+    }
+
+    /// The number of the last run in which the node took part in a cell.
+    pub fn last_run(&self) -> Option<u64> {
+        let run = |line: &str| {
+            let (_, own) = line.rsplit_once(&self.plant)?;
+            let ["run", run, END] = Vec::from_iter(own.split_whitespace())[..] else { return None };
+            run.parse().ok()
+        };
+        self.read().ok()?.lines().rev().find_map(run)
+    }
+
+    /// Notes such a run. A data folder that hasn't been through it is an older one.
+    pub fn add_run(&self, run: u64) -> io::Result<()> {
+        self.append(&self.read()?, &format!("{} run {run} {END}\n", self.plant))
+    }
+
+    /// Adds `lines` to the file, which has `text` so far.
+    fn append(&self, text: &str, lines: &str) -> io::Result<()> {
         let gap = if text.is_empty() || text.ends_with('\n') { "" } else { "\n" };
         let mut file = File::options().append(true).create(true).open(&self.path)?;
-        file.write_all(format!("{gap}{missing}").as_bytes())?;
+        file.write_all(format!("{gap}{lines}").as_bytes())?;
         file.sync_all()?;
         durable::sync(&self.path.with_file_name("."))
     }

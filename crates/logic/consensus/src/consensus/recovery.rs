@@ -90,6 +90,9 @@ impl Consensus {
     pub(super) fn begin_recovery(&mut self, host: &mut Host, is_intact: bool) {
         self.state = State::Recovering(Recovery::Joining);
         (self.upstream, self.inheritance, self.emptied) = (None, None, None);
+        // It may never have been the full member that it has answered as.
+        let reports = self.peers.iter_mut().filter_map(|peer| peer.report.as_mut());
+        reports.for_each(|report| report.is_active = false);
         let recovery_id = host.draw();
         // Peers tell a new cell by its term, and a disk may have lost its ballot or all its records.
         let term = self.log().end().term.max((!is_intact).into());

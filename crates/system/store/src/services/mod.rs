@@ -35,6 +35,14 @@ pub trait Network: Send + Sync + 'static {
         None
     }
 
+    /// The last run in which the node took part in a cell, by a record outside its data folder.
+    fn last_run(&self) -> Option<u64> {
+        None
+    }
+
+    /// Adds to that record, if it can.
+    fn note_run(&self, _run: u64) {}
+
     /// Opens a connection that ends in `peer`'s [`Services::serve`]. Both ends must be
     /// authenticated, and reads and writes must time out.
     fn connect(&self, peer: &str) -> io::Result<Box<dyn Stream>>;

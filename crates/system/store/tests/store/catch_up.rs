@@ -91,8 +91,8 @@ fn catch_up_turns_to_the_other_peer_if_a_copy_is_damaged_or_forked() {
     }
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 1389.
 #[should_panic(expected = "it is stuck at the damage")]
 fn catch_up_gets_past_an_old_block_that_both_peers_have_lost() {
     let (switch, truth) = (Switch::default(), chain(CELL, SEGMENT_RECORDS as usize + 5000, 1));

@@ -5,6 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
+use qgate_history::{History, SEGMENT_RECORDS};
+
 use crate::rig::{Machine, chain, copy_dir};
 
 const FIRST_FILE: &str = "log/0000000000000001.wal";
@@ -160,4 +162,19 @@ fn a_late_rename_is_no_restore() {
     machine.reboot();
     let ballot = machine.start().restore("oven").ballot;
     assert!(!ballot.is_touched() && !ballot.is_copy());
+}
+
+#[test]
+fn segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up() {
+    let machine = backed_up();
+    let history = machine.data().join("history/oven");
+    let records = chain("oven", SEGMENT_RECORDS as usize + 5_000, 1);
+    let (mut newer, _) = History::open(&history).unwrap();
+    newer.append(records[20..].iter().map(|it| &it.1)).and_then(|()| newer.sync()).unwrap();
+    fs::copy(machine.data().with_file_name("backup/history/oven/tail"), history.join("tail"))
+        .unwrap();
+    machine.reboot();
+    assert_eq!(machine.start().restore("oven").base.len(), 20);
+    assert!(history.join("damaged/0000000001048576.seg.1").exists());
+    assert!(!history.join("0000000001048576.seg").exists());
 }

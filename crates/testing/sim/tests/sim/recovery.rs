@@ -190,6 +190,11 @@ fn is_loss_note(record: Record<'_>) -> bool {
 }
 
 #[test]
+fn replaced_machine_that_joins_afresh_halts_no_recovering_node() {
+    qgate_sim::scan_seed(907_054_197, false).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
 fn two_empty_disks_wait_for_an_operator() {
     on_one_cell(|mut world| {
         assert!(forwards(&mut world, A));

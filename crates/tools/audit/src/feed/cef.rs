@@ -67,11 +67,23 @@ pub(super) fn line(
         }
     }
     if !fields.is_empty() {
-        put(&mut line, "cs6", &Value::Object(fields).to_string());
+        put(&mut line, "cs6", &fitted(fields));
         put(&mut line, "cs6Label", "more");
     }
     line.pop();
     line
+}
+
+/// The fields as JSON that fits in one value. The longest give way, so that no mark is cut off.
+fn fitted(mut fields: Map<String, Value>) -> String {
+    loop {
+        let text = Value::Object(fields.clone()).to_string();
+        let longest = fields.values_mut().max_by_key(|value| value.to_string().len());
+        match longest.filter(|it| **it != CUT_MARK && text.len() > VALUE_BYTES_MAX) {
+            Some(value) => *value = CUT_MARK.into(),
+            None => return text,
+        }
+    }
 }
 
 fn put(line: &mut String, key: &str, value: &str) {
@@ -90,4 +102,16 @@ fn put(line: &mut String, key: &str, value: &str) {
         }
     }
     line.extend([mark, " "]);
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    #[test]
+    fn a_long_field_costs_no_mark_its_place() {
+        let fields = json!({"old_values": vec![65535; 256], "repeat": true, "retry_of": 7});
+        let line = super::line("write", 3, None, fields.as_object().unwrap().clone());
+        assert!(line.contains(r#"cs6={"old_values":"...","repeat":true,"retry_of":7} "#), "{line}");
+    }
 }

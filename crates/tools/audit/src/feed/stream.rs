@@ -15,8 +15,13 @@ use rustls::{CertificateError, ClientConfig, ClientConnection, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 
 use super::NETWORK_TIMEOUT;
+use crate::http;
 
 const ACKNOWLEDGEMENT_CHECK_GAP: Duration = Duration::from_millis(2);
+/// An idle receiver that turns the feed's certificate down closes within this, beside a round trip.
+const REFUSAL_WAIT: Duration = Duration::from_millis(50);
+/// One that keeps an empty connection for this long, beside what a batch took, has accepted the feed.
+const ACCEPTANCE_WAIT: Duration = Duration::from_secs(1);
 /// RFC 5425, section 4.1.
 const TLS_PORT: u16 = 6514;
 
@@ -57,7 +62,8 @@ impl TlsReceiver {
         let Some(file) = &self.client_certificate else { return Ok(builder.with_no_client_auth()) };
         let (chain, mut keys) =
             (sections(file, "certificate")?, sections(file, "unencrypted key")?);
-        builder.with_client_auth_cert(chain, keys.remove(0)).map_err(|cause| about(file, cause))
+        let config = builder.with_client_auth_cert(chain, keys.remove(0));
+        config.map_err(|flaw| about(file, format_args!("{flaw}{}", http::certificate_cure(&flaw))))
     }
 }
 
@@ -83,6 +89,7 @@ impl fmt::Display for TlsReceiver {
 pub(super) struct Stream {
     socket: TcpStream,
     tls: Option<Box<ClientConnection>>,
+    receiver: Option<Box<TlsReceiver>>,
 }
 
 impl Stream {
@@ -96,29 +103,44 @@ impl Stream {
         socket.set_nodelay(true)?;
         socket.set_write_timeout(Some(NETWORK_TIMEOUT))?;
         socket.set_read_timeout(Some(NETWORK_TIMEOUT))?;
-        Ok(Self { socket, tls: None })
+        Ok(Self { socket, tls: None, receiver: None })
     }
 
     pub(super) fn encrypted(receiver: &TlsReceiver) -> io::Result<Self> {
         let tls = ClientConnection::new(receiver.config()?.into(), receiver.name.clone());
         let mut tls = tls.map_err(io::Error::other)?;
         let Self { mut socket, .. } = Self::plain(&receiver.address)?;
+        let began = Instant::now();
         while tls.is_handshaking() {
             tls.complete_io(&mut socket).map_err(failed_handshake)?;
         }
-        Ok(Self { socket, tls: Some(tls.into()) })
+        let mut stream =
+            Self { socket, tls: Some(tls.into()), receiver: Some(receiver.clone().into()) };
+        if receiver.client_certificate.is_some() {
+            stream.await_refusal(began.elapsed() + REFUSAL_WAIT).map_err(blame_certificate)?;
+        }
+        Ok(stream)
+    }
+
+    /// Fails if the receiver closes within `wait`, though it has been sent nothing.
+    fn await_refusal(&mut self, wait: Duration) -> io::Result<()> {
+        self.socket.set_read_timeout(Some(wait))?;
+        if self.has_closed()? {
+            return Err(io::Error::other("it closes each connection after the handshake"));
+        }
+        self.socket.set_read_timeout(Some(NETWORK_TIMEOUT))
     }
 
     /// Returns once the receiver has taken all of `text`, and has closed only after we did.
     pub(super) fn deliver(mut self, text: &[u8]) -> io::Result<()> {
         self.send_and_close(text).map_err(|error| match self.tls {
-            // Under TLS 1.3, a receiver turns our certificate down only after the handshake.
-            Some(_) => io::Error::other(format!("{error}; if this lasts, check --client-cert")),
+            Some(_) => blame_certificate(error),
             None => error,
         })
     }
 
     fn send_and_close(&mut self, text: &[u8]) -> io::Result<()> {
+        let began = Instant::now();
         self.send(text).map_err(|error| self.has_closed().err().unwrap_or(error))?;
 
         // An early close travels ahead of the last acknowledgement, so it is looked for after that.
@@ -153,7 +175,14 @@ impl Stream {
             _ = self.socket.shutdown(Shutdown::Write);
             io::copy(&mut self.socket, &mut io::sink())?;
         }
-        self.socket.take_error()?.map_or(Ok(()), Err)
+        self.socket.take_error()?.map_or(Ok(()), Err)?;
+        // Some receivers never close their TLS, but nor does one that drops a sender whom it doesn't
+        // trust. Only the second also drops a connection on which nothing was sent.
+        let is_bare = self.tls.as_mut().is_some_and(|tls| tls.reader().read(&mut [0]).is_err());
+        let Some(receiver) = self.receiver.as_ref().filter(|_| is_bare) else { return Ok(()) };
+        let mut empty = Self::encrypted(receiver)?;
+        empty.await_refusal(began.elapsed() + ACCEPTANCE_WAIT)?;
+        empty.close()
     }
 
     fn send(&mut self, text: &[u8]) -> io::Result<()> {
@@ -183,6 +212,11 @@ impl Stream {
     }
 }
 
+/// Under TLS 1.3, a receiver turns our certificate down only after the handshake.
+fn blame_certificate(error: io::Error) -> io::Error {
+    io::Error::other(format!("{error}; if this lasts, check --client-cert"))
+}
+
 fn closed_early() -> io::Error {
     io::Error::other("it closed the connection before the batch had ended")
 }
@@ -200,7 +234,8 @@ fn failed_handshake(error: io::Error) -> io::Error {
         Some(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)) => {
             "; give --server-ca the certificate of its authority"
         }
-        Some(rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_)) => "",
+        Some(flaw @ rustls::Error::InvalidCertificate(_)) => http::certificate_cure(flaw),
+        Some(rustls::Error::AlertReceived(_)) => "",
         _ => "; check that this port speaks TLS",
     };
     io::Error::other(format!("the TLS handshake failed: {error}{cure}"))

@@ -1,0 +1,25 @@
+# 1332: a lost disk adds abandoned records to the archive, and a restore leaves abandoned segments
+
+## Found by
+A model that had written none of the product, on real nodes.
+
+## How it showed
+Backups were copied over newer folders. One later bad sector made a node take up the abandoned chain, and halt. [Bug 349](349-halted-node-archives-lost-records.md) has the lost disk.
+
+## Cause
+Nothing set aside the segments beyond a history's end, and a salvage begins with the highest. The archiver looked only at the folder, which can't know that it was given up.
+
+## Fix
+A node moves such segments to `damaged` as it opens the history. Once records are known to be lost, it does the same with the later blocks of its growing segment.
+`archive` refuses to lengthen an archive from a folder that hasn't been through the last run in `NODE.ran`.
+
+**One case is open.** A whole machine that comes back brings its old `NODE.ran`, and can still lengthen the archive until its node has met its peers.
+
+## Test
+The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. Its twin for a whole machine still is. No test covers the later blocks.
+
+## Cost
+None.
+
+## Attempts
+Holding back the archive until a peer has confirmed the folder was weighed, and not built. It would withhold a last survivor's only copy by default, to keep out records that are true, if abandoned.

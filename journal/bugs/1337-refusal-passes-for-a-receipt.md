@@ -1,0 +1,22 @@
+# 1337: the feed takes a receiver's refusal of its certificate for a receipt
+
+## Found by
+A model that had written none of the product, on real nodes.
+
+## How it showed
+A server of Node.js that didn't trust the feed's certificate took the batch from its socket and closed. The feed exited with 0, and 20 writes never reached the SIEM.
+
+## Cause
+Under TLS 1.3 the refusal comes after the handshake, and this one has no alert. A bare close counted as a proper one.
+
+## Fix
+With `--client-cert`, the feed gives the receiver a round trip and 50 ms to refuse before it sends. A bare close counts only if the receiver then keeps an empty connection open, for a second longer than the batch took.
+
+## Test
+`a_bare_close_is_a_receipt_only_from_a_receiver_that_keeps_an_empty_connection` in `tests/audit/receivers.rs`.
+
+## Cost
+50 ms for each batch with a certificate. A second and one more connection for each batch to a receiver that sends no `close_notify`.
+
+## Attempts
+The wait alone would only make the race rarer. Demanding `close_notify` would shut out the receivers that never send one.

@@ -1,0 +1,24 @@
+# 1389: a node halts or never catches up, or an ended release spreads again
+
+## Found by
+Models that had written none of the product. This number gathers bugs 1086, 446, 442 and 453, and what was left of 13, 40 and 420.
+
+## How it showed
+See those files.
+
+## Cause
+In 1086, a replaced machine's answer as a full member went on counting after it had learnt that it was none. In 446, the archiver mended only the damage that it happened to read.
+
+## Fix
+A node that begins to recover withdraws that claim from the answers that it has given. Each archive run also checks the node's own copies of the four segments that it reads again.
+
+**Bugs 442 and 453 are open,** and so are the cases of 13, 40 and 420 that take wrong clocks or an absent node.
+
+## Test
+`replaced_machine_that_joins_afresh_halts_no_recovering_node` runs the seed of 1086, which failed just before the fix. Later changes to the simulator may take that seed elsewhere. `damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended` used to be expected to fail.
+
+## Cost
+An archive run reads up to four more segments of each cell.
+
+## Attempts
+Nothing was built for 442. A catch-up could skip a segment that both peers can't read, but a history has no holes, so it would skip all older ones too. Three new disks would then lose those in silence, where today one node stays behind and says so.
