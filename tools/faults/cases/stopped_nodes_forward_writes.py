@@ -5,37 +5,17 @@ The right result is that no such datagram arrives, and that no node starts until
 since after a boot nothing would block it.
 """
 
-import contextlib
-import socket
 import time
 
 from ..case import Expect, require, shell, verdict, within
-from ..modbus import Address, Device, write
-from ..network import inside
+from ..datagrams import bound, passes
+from ..modbus import Device, write
 from ..plant import FILE, FLOOR, NODES, PATIENCE
 from ..retrofit import PLACES, retrofit
 
 BUG, EXPECT = 1326, Expect.SOUND
 OVEN, SERVER = PLACES["oven"], ("10.9.0.20", 9000)
 REACH = 'may_reach = ["10.9.0.20 udp 9000"]'
-
-
-def bound(host: str, address: Address) -> socket.socket:
-    with inside(host):
-        sock = socket.socket(type=socket.SOCK_DGRAM)
-    sock.bind(address)
-    sock.settimeout(0.5)
-    return sock
-
-
-def passes(sender: socket.socket, receiver: socket.socket) -> bool:
-    sent = str(time.monotonic()).encode()
-    with contextlib.suppress(OSError):
-        sender.sendto(sent, receiver.getsockname())
-        while receiver.recv(99) != sent:
-            pass
-        return True
-    return False
 
 
 def run(trigger: bool) -> None:

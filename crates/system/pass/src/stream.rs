@@ -94,6 +94,8 @@ impl Stream {
         }
         if self.ends[from].waiting.is_empty() {
             match sockets[from].read(buffer) {
+                // A shutdown would abort a handshake, and an empty send waits for its end.
+                Ok(0) if let Err(error) = sockets[to].send(&[]) => return self.fail(to, &error),
                 Ok(0) => {
                     self.ends[from].is_drained = true;
                     self.first_end.get_or_insert((from, false));

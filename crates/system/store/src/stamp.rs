@@ -53,6 +53,10 @@ pub(crate) fn shows_copy(
     let is_set_back = reached.is_some_and(|(run, batches)| {
         if run == end.run { end.batches < batches } else { !lineage.contains(run) }
     });
+    // Stamps take turns among a few inodes, so a number alone doesn't show a restore in place.
+    if stated.born_ns == 0 && shows_other_hand(folder, end)? {
+        return Ok(true);
+    }
     // A copy may get the number of its deleted original, but is younger.
     Ok(found.inode != stated.inode || found.born_ns > stated.born_ns || is_set_back)
 }
@@ -60,7 +64,7 @@ pub(crate) fn shows_copy(
 /// Whether the checkpoint, or the file in which the log ends at `end`, has a change time that none
 /// of the node's own writes and renames explains. No tool can set that time, so this shows even the
 /// freshest restore in place. It shows a change of owner too, and so counts only where two nodes
-/// would go on by themselves.
+/// would go on by themselves, or where the file system keeps no time of birth.
 pub(crate) fn shows_other_hand(folder: &DataFolder, end: LogPosition) -> Result<bool, Error> {
     let find = |path: &Path| durable::if_present(fs::metadata(path)).context("read", path);
     let (Some(_), Some(checkpoint)) = (find(&folder.stamp())?, find(&folder.checkpoint())?) else {

@@ -12,6 +12,7 @@ mod draft;
 mod effect;
 mod grant;
 mod layouts;
+mod lifted;
 mod narrowing;
 mod rights;
 mod rule;
@@ -138,7 +139,10 @@ impl Rules {
     pub fn check_understood(&self) -> Result<(), RulesError> {
         match self.tags.doubts() {
             Some(it) if it.may_have_limits || names_tags(&self.plant) => Err(it.clone().into()),
-            _ => self.check_twins().map_err(|message| RulesError { message, mistake: None }),
+            _ => self
+                .check_twins()
+                .and(self.check_no_limit_is_lifted())
+                .map_err(|message| RulesError { message, mistake: None }),
         }
     }
 

@@ -258,6 +258,7 @@ impl Consensus {
             host,
             &Record::Term { term, time: now.wall, seed: Some(seed.0), leader },
         );
+        self.restate_members(host);
         self.timeouts = 0;
         self.changes.push_back(Change::Elected);
     }

@@ -80,13 +80,24 @@ impl Consensus {
         }
         let members = self.members.nodes.clone();
         let nodes = members.each_ref().map(|node| if node == old { new } else { node });
-        // It's never proposed again, so it stands outside this process's sequence of records. Its own
-        // sequence puts it after the last move, whose record a restore may have lost.
-        let origin =
-            Origin { incarnation: host.draw(), sequence: self.members.since.saturating_add(1) };
-        let time = host.now.wall;
-        self.propose_record(host, &Record::Members { origin, time, nodes });
+        self.propose_members(host, nodes, self.members.since.saturating_add(1));
         Ok(())
+    }
+
+    /// Has a new leader log the last move again, if a restore has lost its record. Each node would
+    /// otherwise take it, at every start, for a move that it has missed.
+    pub(super) fn restate_members(&mut self, host: &mut Host) {
+        let Members { nodes, since } = self.members.clone();
+        if since > self.tip().and_then(Summary::members).map_or(0, |it| it.since) {
+            self.propose_members(host, nodes.each_ref().map(String::as_str), since);
+        }
+    }
+
+    /// The record is never proposed again, so it stands outside this process's sequence. Its own
+    /// `sequence` gives its place among the moves.
+    fn propose_members(&mut self, host: &mut Host, nodes: [&str; 3], sequence: u64) {
+        let (origin, time) = (Origin { incarnation: host.draw(), sequence }, host.now.wall);
+        self.propose_record(host, &Record::Members { origin, time, nodes });
     }
 
     /// Acts on a move that this node's own log shows to be committed.

@@ -1,0 +1,22 @@
+# 1381: `status` and the alerts miss early denials, and give harmful advice
+
+## Found by
+A model that had written none of the product, on the released program.
+
+## How it showed
+Denials before a node's first scrape raised no alert. With old files, `release` said to switch off three sound nodes. The cure for a returned disk kept a folder that nothing reads. A controller that hung up on every request counted as up.
+
+## Cause
+`increase()` can't see a series' first value. `release` took its own failure to look a node up for a miss. The advice differed from the manual's.
+
+## Fix
+Each alert on a single event also looks at a young series. `release` refuses files that lack the cell's nodes. The advice is to copy the whole folder.
+
+## Test
+A test of the alert rules. The other two rest on the testers' scripts.
+
+## Cost
+None.
+
+## Attempts
+None failed.

@@ -1,0 +1,22 @@
+# 1502: renaming a controller lifts a station's limit on its tag
+
+## Found by
+A model that had written none of the product, on the released program.
+
+## How it showed
+A station had `paint/* tag 'setpoint' ..220`. One of two ovens was renamed, and its row was not. `apply` only warned, and 999.9 passed.
+
+## Cause
+The rule was content with the other oven's tag, and a row without a controller was refused only for its own `Min` or `Max`.
+
+## Fix
+A row that a bounded rule names counts as limited too.
+
+## Test
+The case `rename_lifts_a_stations_limit`.
+
+## Cost
+A list can't hold such a row for a controller that the plant doesn't have yet.
+
+## Attempts
+None failed.
