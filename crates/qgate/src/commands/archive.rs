@@ -61,7 +61,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 code = ExitCode::FAILURE;
             }
             Err(Failure::Other(error)) if !error.is_cold() => return Err(error.into()),
-            Err(error @ (Failure::Gap { .. } | Failure::Other(_))) => {
+            Err(
+                error @ (Failure::Gap { .. } | Failure::BeforeStart { .. } | Failure::Other(_)),
+            ) => {
                 eprintln!("error: {error}");
                 code = if code == ExitCode::SUCCESS { ExitCode::from(2) } else { code };
             }

@@ -61,9 +61,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     eprintln!("Exported records {} to {}.", written.records.start, written.records.end - 1);
     tell_of_unsigned(written.unsigned);
     written.notes.iter().for_each(|note| eprintln!("note: {note}"));
-    if chain.range().start > window.start.unwrap_or(0)
-        && chain.range().start == written.records.start
-    {
+    if written.lacks_start {
         eprintln!("Earlier records are archived; add --archive to include them.");
     }
     Ok(ExitCode::SUCCESS)

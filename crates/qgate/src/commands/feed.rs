@@ -132,7 +132,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         report(&failures, &mut reported);
         thread::sleep(ROUND_PAUSE.max(feed.pause()));
-        unusable = view.refresh(&args.plant).err().map(|error| {
+        unusable = view.refresh(&args.plant, &args.hall).err().map(|error| {
             Error::Refused(format!("it goes on with the plant as it was, since {error:#}"))
         });
         feed.keep_to_halls(&view.plant, &args.hall);
@@ -162,8 +162,9 @@ impl View {
     }
 
     /// Takes up any change to the plant file or the key folder.
-    fn refresh(&mut self, file: &Path) -> anyhow::Result<()> {
+    fn refresh(&mut self, file: &Path, halls: &[String]) -> anyhow::Result<()> {
         let plant = Plant::load(file)?;
+        check_halls(&plant, halls)?;
         if plant != self.plant || Self::access(&plant)? != self.access {
             *self = Self::load(file)?;
         }

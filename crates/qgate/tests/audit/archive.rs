@@ -117,6 +117,27 @@ fn a_released_segment_that_is_missing_from_the_middle_of_the_archive_is_reported
 }
 
 #[test]
+fn verify_names_the_cells_that_an_archive_lacks() {
+    let site = Site::honest(&["a"], &traffic(10));
+    site.offload("a");
+    site.extend_plant(
+        "[[cell]]\nname='weld'\nnodes=['a','b','c']\n\
+         [[cell.controller]]\nname='arm'\naddress='127.0.0.8:5020'\nport=6002\n",
+    );
+    site.qgate("verify plant archive").expect(0, "has NO RECORDS of weld");
+}
+
+#[test]
+fn an_export_says_that_it_lacks_offloaded_records_whatever_its_folder_begins_with() {
+    let mut bodies = traffic(0);
+    crate::records::pad(&mut bodies, SEGMENT_RECORDS as usize - 1);
+    [10, 20].into_iter().for_each(|second| _ = crate::state::set(&mut bodies, second, 40, 1));
+    let site = Site::honest(&["a"], &bodies);
+    site.offload("a");
+    site.qgate("export plant a --cell paint --from 2027-01-01").expect(0, "are archived");
+}
+
+#[test]
 fn a_copy_of_an_archive_opens_as_a_history() {
     let site = sealed();
     make_archive(&site, "shelf");

@@ -115,7 +115,7 @@ fn a_node_that_still_has_pruned_records_does_not_archive_them_again() {
     // One that has fallen far behind can't tell that its records are of the same chain.
     let early = &chain()[..SEGMENT - 5000];
     site.fill("c", early, &site.sign(&["a", "b"], early));
-    site.qgate("archive plant c --to archive --keep-days 0").expect(0, "newer records copied: 0");
+    site.qgate("archive plant c --to archive --keep-days 0").expect(2, "has begun afresh");
 
     site.qgate("archive plant b --to archive --keep-days 0").expect(0, "released: 2");
     for folder in ["archive/paint", "b/history/paint"] {
@@ -229,11 +229,32 @@ fn python_takes_only_a_signed_note_for_a_missing_beginning() {
 fn an_archive_without_its_oldest_values_is_not_called_false() {
     let (site, _) = pruned();
     fs::remove_file(site.path(&START.replace(".start", ".values"))).unwrap();
-    let next = FileName::Values(2 * SEGMENT_RECORDS);
-    site.qgate("verify plant archive").expect(0, "PRUNED");
+    site.qgate("verify plant archive").expect(2, "is missing or damaged");
     fs::remove_file(site.path(&format!("a/history/paint/{}", FileName::Values(SEGMENT_RECORDS))))
         .unwrap();
-    site.qgate("verify plant a --archive archive").expect(2, &format!("{next} can't be checked"));
+    site.qgate("verify plant a --archive archive").expect(2, "is missing or damaged");
+}
+
+#[test]
+fn damage_to_the_oldest_values_is_reported_and_a_node_puts_them_back() {
+    let ((site, _), values) = (pruned(), START.replace(".start", ".values"));
+    site.flip(&values, 100);
+    site.qgate("verify plant archive").expect(2, "is missing or damaged");
+    site.qgate("archive plant a --to archive").expect(1, ".values at the starting point");
+    fs::remove_file(site.path(&values)).unwrap();
+    site.qgate("archive plant a --to archive").expect(0, "");
+    site.qgate("verify plant archive").expect(0, "PRUNED");
+}
+
+/// A restore has lost the note, and the cell has left its signers before it got as far again.
+#[test]
+fn a_starting_point_counts_even_if_its_signers_left_before_its_note() {
+    let (mut site, note) = pruned();
+    site.add_nodes(&[]);
+    let roster = fs::read_to_string(site.path("keys/roster")).unwrap();
+    let former = format!("\n[cells.paint.former]\na = {}\n", note - 100);
+    fs::write(site.path("keys/roster"), roster + &former).unwrap();
+    site.qgate("verify plant archive").expect(0, "PRUNED");
 }
 
 #[test]

@@ -17,8 +17,8 @@ use qgate_chain::{Hash, Record, WallTime};
 use qgate_config::keys::{Marks, Roster};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{
-    Block, Damage, FileName, Flaw, Folder, Part, Parts, Records, SEGMENT_RECORDS, SignedHead,
-    Snapshot, Storage, block_of, segment_of, start_among,
+    Block, Damage, FileName, Flaw, Folder, Outline, Part, Parts, Records, SEGMENT_RECORDS,
+    SignedHead, Snapshot, Storage, block_of, segment_of, start_among,
 };
 
 use crate::chain::Chain;
@@ -135,6 +135,10 @@ pub enum Failure {
         "this node has since run on another data folder, so this one may hold a chain of {cell} that was given up; start the node on it first, or archive it to an empty place"
     )]
     Outdated { cell: String },
+    #[error(
+        "{place} begins at record {first}, which this node's copy doesn't reach, so nothing was archived; if the node is catching up, run this again, but if the cell has begun afresh, move that folder to a safe place and make an empty one"
+    )]
+    BeforeStart { place: String, first: u64 },
     #[error(transparent)]
     Other(#[from] Error),
 }
@@ -345,6 +349,10 @@ impl<'a> Archiver<'a> {
         if !present.is_empty() && self.is_outdated() {
             return Err(Failure::Outdated { cell: cell.to_owned() });
         }
+        // No hash can then show whether this is the archive's chain.
+        if !has_left && (1..=pruned_len).contains(&chain.range().end) {
+            return Err(Failure::BeforeStart { place: storage.to_string(), first: pruned_len });
+        }
         let last_archived = segments_in(&present).last().copied();
         let (mut copied, mut released) = (0, 0);
         if release_before.is_some() && self.is_proven() {
@@ -412,7 +420,8 @@ impl<'a> Archiver<'a> {
         let adds_nothing = has_left || chain.snapshot().blocks_end() < pruned_len;
         let recent =
             if adds_nothing { 0 } else { copy_part(rest, &signers, &storage, is_removed)? };
-        recheck(&chain, &storage, &present)?;
+        let turn = recheck(&chain, &storage, &present)?;
+        unless_cold(keep_values(&folder, &storage, &signers, turn))?;
         self.check_share(cell, &[])?;
         cold.map_or(Ok(()), Err)?;
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
@@ -592,11 +601,12 @@ fn last_loss_in(chain: &Chain) -> Result<Option<u64>, Error> {
 }
 
 /// Reads the archive's parts again, and a few of its segments. Hourly runs take them all in turn.
+/// Returns those whose turn it was.
 fn recheck(
     chain: &Chain,
     storage: &Arc<dyn Storage>,
     present: &BTreeSet<FileName>,
-) -> Result<(), Error> {
+) -> Result<Vec<u64>, Error> {
     let segments = segments_in(present);
     // Those that the node still holds have just been copied again.
     let successors = segments.iter().rev().skip(1).map(|first| first + SEGMENT_RECORDS);
@@ -608,7 +618,8 @@ fn recheck(
     let hour = (Timestamp::now().as_second() / 3600) as usize;
     let start = (hour * RECHECKED_SEGMENTS).checked_rem(segments.len()).unwrap_or(0);
     let turn = segments.iter().cycle().skip(start).take(RECHECKED_SEGMENTS.min(segments.len()));
-    for &first in turn {
+    let turn = Vec::from_iter(turn.copied());
+    for &first in &turn {
         // The node may have released this segment, or not have reached its end.
         let end = first + SEGMENT_RECORDS;
         let is_held = chain.range().contains(&first) && chain.snapshot().blocks_end() >= end;
@@ -630,7 +641,39 @@ fn recheck(
     let parts = segment_of(snapshot.range().end)..snapshot.range().end;
     let copy = Chain::new(chain.cell(), storage.to_string(), snapshot);
     copy.damage().map_or(Ok(()), |damage| Err(copy.damaged(damage.clone())))?;
-    unless_cold(copy.walk(parts).try_for_each(|run| run.map(drop)))
+    unless_cold(copy.walk(parts).try_for_each(|run| run.map(drop)))?;
+    Ok(turn)
+}
+
+/// Adds the values at these `segments` and at a pruned archive's start, if it lacks them and the node
+/// has worked them out since. Those at the start must then be sound, since no record could rebuild them.
+fn keep_values(
+    folder: &Folder,
+    storage: &Arc<dyn Storage>,
+    signers: &Signers,
+    segments: Vec<u64>,
+) -> Result<(), Error> {
+    if segments.is_empty() {
+        return Ok(());
+    }
+    let snapshot = Snapshot::of_archive(Arc::clone(storage))?;
+    let copy =
+        Chain::new(&signers.cell, storage.to_string(), snapshot).trusting(Some(signers.clone()));
+    for first in segments.into_iter().chain(copy.snapshot().pruned().map(|it| it.0)) {
+        let name = FileName::Values(first);
+        if let Some(file) = folder.read(name)?
+            && storage.open(name)?.is_none()
+            && copy.begins_whole(first, &Outline::parse(name, &file))
+        {
+            storage.add(name, &file)?;
+        }
+    }
+    match copy.lacking_first_values()? {
+        Some(first) => {
+            Err(copy.damaged(Flaw::Corrupt("file .values at the starting point").at(first)))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Passes over a second reading of files that have gone to cold storage since the first.

@@ -44,6 +44,8 @@ pub struct Written {
     pub records: Range<u64>,
     /// How many of the window's records were left out because two nodes haven't signed them yet.
     pub unsigned: u64,
+    /// The window may have begun among records that this copy no longer has.
+    pub lacks_start: bool,
     /// Why the controllers may have had further writes in the window.
     pub notes: Vec<Note>,
 }
@@ -100,7 +102,14 @@ fn write_records(
         }
     }
     out.flush()?;
-    Ok(Written { records: first..signed_len, unsigned: left_out, notes: manifest.notes() })
+    let lacks_start =
+        search::reaches_archive(chain, window.indexes().start, window.times().as_ref())?;
+    Ok(Written {
+        records: first..signed_len,
+        unsigned: left_out,
+        lacks_start,
+        notes: manifest.notes(),
+    })
 }
 
 /// The lines of an export.

@@ -232,6 +232,14 @@ impl<'a> Pruner<'a> {
 }
 
 impl Chain {
+    /// Where its archive was pruned to, unless that has all the values as of there.
+    pub(crate) fn lacking_first_values(&self) -> Result<Option<u64>, Error> {
+        let Some((first, archive)) = self.snapshot().pruned() else { return Ok(None) };
+        let name = FileName::Values(first);
+        let values = Outline::parse(name, &archive.read(name)?.unwrap_or_default());
+        Ok((self.range().contains(&first) && !self.begins_whole(first, &values)).then_some(first))
+    }
+
     /// The starting point of its archive, if that was pruned.
     pub(crate) fn start(
         &self,

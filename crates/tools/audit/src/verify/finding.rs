@@ -24,6 +24,8 @@ pub struct Report {
     pub shortfalls: Vec<Shortfall>,
     /// The cells that a witness has seen, and that none of the places holds or should hold.
     pub unchecked: Vec<String>,
+    /// The plant's cells of which an archive among the places has nothing, if no other place has them.
+    pub unarchived: Vec<String>,
     /// The last revision in those places that told of a key or a move which the key folder lacks.
     pub keys_of: Option<qgate_config::revision::Heading>,
     /// That revision's hash, unless the user has accepted it. Its signer may have been revoked since.
@@ -140,6 +142,10 @@ pub enum Problem {
     FalseOutline(FileName),
     #[error("the outline {0} can't be checked, since the values at the first record are missing")]
     UnfoundedOutline(FileName),
+    #[error(
+        "the archive's {0} is missing or damaged, and only that has the values that the pruned records left; restore it, or move it away and run `qgate archive`"
+    )]
+    NoFirstValues(FileName),
 }
 
 impl Report {
@@ -212,6 +218,9 @@ impl fmt::Display for Report {
             findings => write!(f, "NOT INTACT. Findings: {findings}."),
         }?;
         write!(f, " Copies checked: {}.", self.copies.len())?;
+        if !self.unarchived.is_empty() {
+            write!(f, " The archive has NO RECORDS of {}.", abridged(&self.unarchived))?;
+        }
         let lossy = self.copies.iter().filter(|copy| !copy.losses.is_empty());
         let lossy = BTreeSet::from_iter(lossy.map(|copy| &copy.cell));
         if !lossy.is_empty() {
@@ -302,8 +311,8 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Departed, OpenEnd, Short, SignedAfterLeaving, Stored, UnfoundedOutline, UnknownKey,
-            Unsigned, Unvouched,
+            Departed, NoFirstValues, OpenEnd, Short, SignedAfterLeaving, Stored, UnfoundedOutline,
+            UnknownKey, Unsigned, Unvouched,
         };
         matches!(
             self.problem,
@@ -312,6 +321,7 @@ impl Finding {
                 | Unsigned
                 | Unvouched
                 | OpenEnd
+                | NoFirstValues(_)
                 | UnfoundedOutline(_)
                 | UnknownKey(_)
                 | Departed(_)

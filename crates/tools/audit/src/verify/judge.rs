@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qgate_history::{Flaw, SignedHead, VOUCHED_FORMAT};
+use qgate_history::{FileName, Flaw, SignedHead, VOUCHED_FORMAT};
 
 use super::finding::{Finding, Problem, Verdict};
 use super::stretch::Stretch;
@@ -63,6 +63,12 @@ impl Judge<'_> {
         if finding.is_none() {
             finding =
                 self.unvouched(copy, whole.signed.values().copied().fold(signed_len, u64::max));
+        }
+        if finding.is_none() {
+            let trusted = copy.chain.clone().trusting(Some(self.cell.signers.clone()));
+            let lacking = trusted.lacking_first_values()?;
+            finding =
+                lacking.map(|first| Problem::NoFirstValues(FileName::Values(first)).at(first));
         }
         let mut heads_gap = None;
         if finding.as_ref().is_none_or(Finding::is_lack) && copy.source.export().is_none() {

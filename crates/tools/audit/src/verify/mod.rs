@@ -90,6 +90,11 @@ fn verify_with(
     let is_wanted = |name: &&String| options.cells.is_empty() || options.cells.contains(name);
     let unchecked = options.witness.cells().filter(is_wanted).filter(|it| !names.contains(it));
     let unchecked = unchecked.cloned().collect();
+    // An archive may be that of one hall, or older than a cell, so this is no finding.
+    let listed = plant.cells.iter().filter(|_| places.iter().any(|it| it.source.is_archive()));
+    let unarchived =
+        listed.map(|cell| &cell.name).filter(is_wanted).filter(|it| !names.contains(it));
+    let unarchived = unarchived.cloned().collect();
     names.retain(is_wanted);
     let cells = names.into_par_iter().map(|name| {
         let holders = places.iter().filter(|place| place.cells.contains(name));
@@ -114,7 +119,7 @@ fn verify_with(
             None => {}
         }
     }
-    Ok(Report { unchecked, ..report })
+    Ok(Report { unchecked, unarchived, ..report })
 }
 
 /// Checks an export against the keys that it carries, and returns those too. They prove nothing
