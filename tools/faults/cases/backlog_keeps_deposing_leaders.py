@@ -48,7 +48,7 @@ def serves(plant: Plant) -> bool:
     return all(station.ask(write(1), 1) for station in stations * 3)
 
 
-def run(trigger: bool) -> None:
+def start() -> Plant:
     os.environ["QGATE_LOOPS"] = "1"
     # No write can meet 50 ms while each process waits that long for a core behind other work.
     take_priority()
@@ -58,7 +58,11 @@ def run(trigger: bool) -> None:
         address = (f"127.0.1.{number}", 5020)
         Device(address).answer = slow_answer
         controllers += controller(f"slow{number}", address, PORT + number, "deadline_ms = 5000")
-    plant = Plant(cell() + cell("slow", controllers=controllers), "deadline_ms = 50").start_all()
+    return Plant(cell() + cell("slow", controllers=controllers), "deadline_ms = 50").start_all()
+
+
+def run(trigger: bool) -> None:
+    plant = start()
     leader = plant.leader("slow")
     if trigger:
         flood(plant)

@@ -254,7 +254,7 @@ impl<N: Network> Stations<N> {
         for &slot in slots {
             let controller = self.ports[self.connections[slot].port].plan.controller;
             if !self.connections[slot].is_parked() {
-                let Some(parked) = self.park(now.instant, slot) else {
+                let Some(parked) = self.park(now, slot) else {
                     let Connection { station, session, .. } = &self.connections[slot];
                     if !session.has_ended()
                         && let Some(count) = self.handovers.close_log.admit(now.instant)
@@ -274,8 +274,10 @@ impl<N: Network> Stations<N> {
         }
     }
 
-    fn park(&mut self, now: Instant, slot: usize) -> Option<ParkedConnection> {
-        let it = &mut self.connections[slot];
+    fn park(&mut self, clocks: Now, slot: usize) -> Option<ParkedConnection> {
+        let (it, now) = (&mut self.connections[slot], clocks.instant);
+        // A UDP station that has only just come has its first datagram unread.
+        it.session.hold(clocks, &mut it.socket).ok()?;
         let socket = it.can_move().then(|| N::park(&mut it.socket))?.ok()?;
         let watch = it.path.map(|path| self.paths.watch(path));
         let unseen_for = watch.and_then(|watch| it.session.freshness.unseen_for(now, watch));

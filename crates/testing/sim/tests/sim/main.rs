@@ -25,6 +25,7 @@ mod resends;
 mod retries;
 mod seeds;
 mod service;
+mod shortfalls;
 mod spreading;
 mod stalls;
 mod stations;
