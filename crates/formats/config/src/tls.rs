@@ -50,6 +50,13 @@ impl Tls {
         Ok(Self { pins, identity, server })
     }
 
+    /// Also trusts its own key as that of `node`, for the commands that run on the node's machine.
+    pub fn with_itself(&self, node: &str) -> Self {
+        let (mut pins, identity) = (self.pins.clone(), self.identity.clone());
+        Arc::make_mut(&mut pins.names).insert(identity.cert[0].to_vec(), node.to_owned());
+        Self { server: Arc::new(pins.server(&identity, Arc::new(pins.clone()))), pins, identity }
+    }
+
     /// Accepts any other node of the plant. [`Self::peer_name`] then says which.
     pub fn server_config(&self) -> Arc<ServerConfig> {
         self.server.clone()

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use qgate_config::keys::{self, Bundle, BundleError, Roster};
-use qgate_config::{AccessKeys, KeyError, Plant, Role, Tls};
+use qgate_config::{AccessKeys, KeyError, Plant, Tls};
 use tempfile::TempDir;
 
 const PLANT: &str = include_str!("plant.toml");
@@ -28,8 +28,7 @@ fn open(bundle: &Path) -> Plant {
     assert!(plant.keys.starts_with(bundle));
     Tls::load(&plant, "a").unwrap();
     Roster::for_node(&plant, "a", &bundle.join("data")).unwrap();
-    let token = Role::Read.load_token(&plant).unwrap();
-    assert_eq!(AccessKeys::load(&plant).unwrap().role_of(&token), Some(Role::Read));
+    AccessKeys::load(&plant).unwrap();
     plant
 }
 
@@ -50,7 +49,7 @@ fn a_bundle_has_all_that_its_node_needs_and_no_other_secret() {
         assert_eq!(fs::read(copy.tags.unwrap()).unwrap(), b"tags");
         let mode =
             |name| Some(fs::metadata(copy.keys.join(name)).ok()?.permissions().mode() & 0o777);
-        assert_eq!(["a.key", "read.token"].map(mode), [Some(0o600); 2]);
+        assert_eq!(["a.key", "read.token"].map(mode), [Some(0o600), None]);
         assert_eq!(["b.key", "admin.token", "b.pub"].map(mode), [None, None, Some(0o644)]);
     }
 }

@@ -7,8 +7,8 @@ use qgate_config::keys::Bundle;
 
 /// Write a folder for each node with the files that it needs, to be copied to /etc/qgate there
 ///
-/// A bundle holds the plant file, the tags, station_ca, the public keys, the latest revision,
-/// read.token and that node's secret keys.
+/// A bundle holds the plant file, the tags, station_ca, the public keys, the latest revision
+/// and that node's secret keys. It holds no token.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file

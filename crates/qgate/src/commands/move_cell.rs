@@ -7,8 +7,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use qgate_admin::{Client, ClientError, MoveAnswer};
-use qgate_cell::{Parting, Phase};
+use qgate_admin::{Client, ClientError, MoveAnswer, Path};
+use qgate_cell::{AddressStatus, Parting, Phase};
 use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 use qgate_config::{Cell, Plant};
 
@@ -92,7 +92,8 @@ impl Move<'_> {
             }
             let new = self.cell.nodes.iter().find(|node| !self.placement.has(node));
             let (Some(old), Some(new)) = (self.next_to_leave(), new) else {
-                return self.cell.nodes.iter().try_for_each(|node| self.await_member(node));
+                self.cell.nodes.iter().try_for_each(|node| self.await_member(node))?;
+                return self.check_reach(&self.cell.nodes, &self.cell.nodes);
             };
             self.replace(&old, new)?;
             println!("{}: the chain now names {}", self.cell.name, self.placement.nodes.join(", "));
@@ -106,7 +107,8 @@ impl Move<'_> {
         let usefulness = |node: &&String| {
             let status = self.status(node).ok()?;
             self.order(node, MoveStep::Prove { peers: Vec::new() }).ok()?;
-            Some((status.phase == Phase::Active, status.leader.as_ref() == Some(*node)))
+            let reach = self.reach(node)?.values().filter(|it| it.is_ok()).count();
+            Some((status.phase == Phase::Active, reach, status.leader.as_ref() == Some(*node)))
         };
         leaving.min_by_key(usefulness).cloned()
     }
@@ -115,6 +117,7 @@ impl Move<'_> {
         let stayers = self.placement.nodes.iter().filter(|node| *node != old);
         let stayers: Vec<_> = stayers.cloned().collect();
         stayers.iter().try_for_each(|node| self.await_member(node))?;
+        self.check_reach(&stayers, &[old.to_owned()])?;
         self.check_plant_file(new)?;
         let prepared = self.order(new, MoveStep::Prepare);
         let prepared = prepared.with_context(|| format!("{new} can't take the cell"))?;
@@ -271,6 +274,42 @@ impl Move<'_> {
             }
             thread::sleep(RETRY_AFTER);
         }
+    }
+
+    /// Fails unless each of `nodes` can do for the cell what any of the `others` can. A node finds
+    /// that out only as a member, so a move stops while the cell still has two that can serve it.
+    fn check_reach(&self, nodes: &[String], others: &[String]) -> anyhow::Result<()> {
+        let started = Instant::now();
+        loop {
+            let theirs = others.iter().filter_map(|node| self.reach(node)).flatten();
+            let needed = Vec::from_iter(theirs.filter(|(_, it)| it.is_ok()).map(|(what, _)| what));
+            let Some((node, lack)) = nodes.iter().find_map(|node| {
+                let mut own = self.reach(node)?;
+                Some((node, needed.iter().find_map(|what| own.remove(what)?.err())?))
+            }) else {
+                return Ok(());
+            };
+            ensure!(started.elapsed() < PATIENCE, "{node} can't serve the cell: {lack}");
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    /// Whether a member reaches each of the cell's controllers, and can hold each of its addresses.
+    fn reach(&self, node: &str) -> Option<BTreeMap<String, Result<(), String>>> {
+        if self.is_silent(node) {
+            return None;
+        }
+        let snapshot = self.client.report(node).ok()?.snapshot;
+        let cell = snapshot.cell(&self.cell.name)?;
+        let controllers = cell.controllers.iter().map(|it| {
+            let lack = || format!("{} answers none of its pings", it.name);
+            (it.name.clone(), (it.path == Path::Open).then_some(()).ok_or_else(lack))
+        });
+        let addresses = cell.addresses.iter().map(|AddressStatus { address, trouble, .. }| {
+            let lack = trouble.as_ref().map(|trouble| format!("{address} {trouble}"));
+            (address.to_string(), lack.map_or(Ok(()), Err))
+        });
+        Some(controllers.chain(addresses).collect())
     }
 
     /// Has `node` show that it can flush, and connect to `peers`.

@@ -25,3 +25,4 @@ mod spreading;
 mod station;
 mod tls;
 mod udp;
+mod unfit;

@@ -1,6 +1,7 @@
 //! Works out which interface each address belongs on, and keeps the kernel set up for it.
 
 mod reaches;
+mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -311,6 +312,12 @@ impl Surveyor {
             IpAddr::V4(own) if own != host && is_beside(own) => Some(own),
             _ => None,
         })
+    }
+
+    /// The link on which `address` would be held, by the interfaces as they are now.
+    pub(crate) fn link_for(&mut self, address: Ipv4Addr) -> Result<Link, Trouble> {
+        self.interfaces = interfaces(&self.kernel.netlink)?;
+        self.on_link(address)?.link()
     }
 
     /// The interface whose own network has `address`.

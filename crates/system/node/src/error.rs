@@ -33,6 +33,8 @@ pub enum Error {
     Listen { address: SocketAddr, what: String, cause: io::Error },
     #[error(transparent)]
     Passing(#[from] qgate_pass::ListenError),
+    #[error("{0} {1}")]
+    Address(std::net::Ipv4Addr, qgate_address::Trouble),
     #[error("two controllers would both take their stations at {0}; give one another port")]
     SharedPort(SocketAddr),
     #[error("a change to {0} takes effect only with a restart")]
@@ -56,6 +58,11 @@ pub enum Error {
          revision {0} or a later one; use `qgate apply`"
     )]
     Unsigned(qgate_config::revision::RevisionId),
+    #[error(
+        "revision {id}, the newest that this node can read, is too old for it, so give the node a \
+         new bundle; in that revision, {cause}"
+    )]
+    Behind { id: qgate_config::revision::RevisionId, cause: qgate_config::KeyError },
     #[error("the key folder now belongs to another plant")]
     OtherPlant,
     #[error("the node needs {needed} open files but may have {limit}; raise its hard limit")]

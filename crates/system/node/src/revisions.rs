@@ -10,7 +10,7 @@ use qgate_config::{Attempt, CellRules, Controller, Pedigrees, Plant, PlantId, Re
 
 use crate::loops::Loops;
 use crate::setup::Setup;
-use crate::{Engine, Error};
+use crate::{Engine, Error, Options};
 
 /// A plant file as one cell's engine sees it.
 struct ForCell<Origin> {
@@ -22,6 +22,24 @@ struct ForCell<Origin> {
 struct Signed {
     revision: Arc<Revision>,
     heading: Heading,
+}
+
+/// A plant with only the key folder of this `file`, which is all that a node with a revision needs
+/// of it. No other line need make sense.
+pub(crate) fn key_folder_of(file: &Path) -> Plant {
+    Plant { keys: file.with_file_name("").join(Plant::keys_named_in(file)), ..Plant::default() }
+}
+
+/// Fetches the node's newest revision from a peer, if its file is damaged. The file's name has its hash.
+pub(crate) fn mend_newest(given: &Plant, options: &Options) -> Option<()> {
+    let shelf = Shelf::of(&options.data);
+    let id = shelf.ids().ok()?.pop().filter(|&id| !matches!(shelf.get(id), Ok(Some(_))))?;
+    let earlier = at_start(given, &options.data).ok()?;
+    let plant = earlier.map_or(Ok(given.clone()), |it| shelf.unpack(&it, given)).ok()?;
+    let client = qgate_admin::Client::of_node(&plant, &options.node).ok()?;
+    let sound = plant.peers_of(&options.node).find_map(|it| client.revision(&it.name, id).ok())?;
+    tracing::warn!("revision {id} was damaged, and has been fetched again");
+    shelf.keep(&sound).ok()
 }
 
 /// The newest revision that the node has run, or a later one from the `given` plant's key folder.

@@ -64,9 +64,21 @@ pub(crate) struct SharedSetup(Arc<ArcSwap<Setup>>);
 
 impl Setup {
     pub(crate) fn load(options: &Options) -> Result<Self, Error> {
-        let given = Plant::load(&options.plant)?;
-        let revision = revisions::at_start(&given, &options.data)?;
-        Self::new(options, given, revision.map(Arc::new), None)
+        let loaded = Plant::load(&options.plant);
+        let given =
+            loaded.as_ref().map_or_else(|_| revisions::key_folder_of(&options.plant), Plant::clone);
+        revisions::mend_newest(&given, options);
+        let revision = match (revisions::at_start(&given, &options.data), loaded) {
+            (Ok(None) | Err(_), Err(mistake)) => return Err(mistake.into()),
+            (revision, _) => revision?,
+        };
+        let id = revision.as_ref().map(Revision::id);
+        Self::new(options, given, revision.map(Arc::new), None).map_err(|error| match (error, id) {
+            (Error::Keys(cause), Some(id)) if cause.is_of_old_files() => {
+                Error::Behind { id, cause }
+            }
+            (error, _) => error,
+        })
     }
 
     /// What this running node would change over to, given that plant file or that revision.

@@ -10,8 +10,7 @@ use qgate_durable::if_present;
 
 use super::node::{LIST_FILE, list_text, public_file, public_text, secret_file};
 use super::{
-    AccessKeys, KeyError, NodeSecret, PUBLIC, PlantId, PublicKeys, Role, Roster, SECRET, Tokens,
-    roster, tokens,
+    KeyError, NodeSecret, PUBLIC, PlantId, PublicKeys, Role, Roster, SECRET, Tokens, roster, tokens,
 };
 use crate::revision::files::{KEYS, PLANT_FILE, stays_inside, write_file};
 use crate::revision::{Files, Revision, RevisionError, Shelf};
@@ -52,8 +51,6 @@ pub enum BundleError {
     NotApplied(u64),
     #[error(transparent)]
     Revision(#[from] RevisionError),
-    #[error("{} doesn't match read.sha256; copy both from where the token was made", .0.display())]
-    StaleToken(PathBuf),
     #[error("can't use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }
@@ -140,9 +137,12 @@ impl Bundle {
         if folder.join(&self.keys).canonicalize().ok() == self.plant.keys.canonicalize().ok() {
             return Err(at(folder)(io::Error::other("it holds the plant's own key folder")));
         }
-        // An earlier bundle's secret would replace one that the node has since made itself.
+        // An earlier bundle's secret would replace one that the node has since made itself, and its
+        // token would outlast the node's key.
         let secret = secret_file(node);
-        if_present(fs::remove_file(folder.join(&self.keys).join(&secret))).map_err(at(folder))?;
+        for name in [&secret, Role::Read.token_file()] {
+            if_present(fs::remove_file(folder.join(&self.keys).join(name))).map_err(at(folder))?;
+        }
         self.documents.write(folder).map_err(at(folder))?;
         for (files, mode) in [(&public, PUBLIC), (&secrets, SECRET)] {
             for (name, contents) in files.iter() {
@@ -171,11 +171,6 @@ impl Bundle {
 
     fn secret_files(&self, node: &str) -> Result<Files, BundleError> {
         let (plant, mut files) = (&self.plant, Files::default());
-        let token = plant.keys.join(Role::Read.token_file());
-        if AccessKeys::load(plant)?.role_of(&Role::Read.load_token(plant)?) != Some(Role::Read) {
-            return Err(BundleError::StaleToken(token));
-        }
-        files.insert(Role::Read.token_file(), read(&token)?);
         let secret = plant.keys.join(secret_file(node));
         if secret.exists() {
             NodeSecret::load(plant, node)?;

@@ -177,6 +177,13 @@ pub enum KeyError {
 }
 
 impl KeyError {
+    /// Whether newer public files would cure it.
+    pub fn is_of_old_files(&self) -> bool {
+        use KeyError::{Mismatch, Outdated, ReplacedToken, RevokedToken};
+
+        matches!(self, Mismatch(_) | Outdated { .. } | ReplacedToken(_) | RevokedToken(_))
+    }
+
     fn io(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| match cause.kind() {
             io::ErrorKind::NotFound => Self::Missing(path.to_owned()),

@@ -1,5 +1,7 @@
 //! The plant as it is, which differs from its file while a move is pending or a cell is removed.
 
+use std::path::{Path, PathBuf};
+
 use super::{Roster, RosterError};
 use crate::{Cell, Plant};
 
@@ -18,6 +20,14 @@ impl Roster {
 }
 
 impl Plant {
+    /// The setting `keys` of a plant `file`, whatever mistakes its other lines have.
+    pub fn keys_named_in(file: &Path) -> PathBuf {
+        let setting =
+            |line: &str| Some(line.parse::<toml::Table>().ok()?.get("keys")?.as_str()?.into());
+        let text = crate::text::read(file).unwrap_or_default();
+        text.lines().find_map(setting).unwrap_or(Self::default().keys)
+    }
+
     /// Puts each cell on the nodes that hold its chain, by the key folder's roster.
     pub fn placed(mut self) -> Result<Self, RosterError> {
         Roster::load(&self.keys)?.unwrap_or_default().locate(&mut self);

@@ -81,13 +81,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let is_new = earlier.iter().all(|it| it.id() != revision.id());
     let steps = shelf.steps_to(&revision)?;
     let mut delivery = Delivery::new(&draft.plant, (revision.clone(), steps), &targets, standings)?;
-    let is_careful = !args.force && (is_new || delivery.has_work());
-    if is_careful {
+    if !args.force && delivery.has_work() {
         delivery.rehearse().context("nothing changed")?;
     }
     // Should the command be interrupted from here on, the next one knows what may be in force.
     shelf.keep(&revision).context("nothing changed")?;
-    if is_careful
+    if !args.force
         && is_new
         && let Err(error) = delivery.begin()
     {

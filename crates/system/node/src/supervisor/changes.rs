@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qgate_address::Addresses;
 use qgate_admin::{BackendError, Offer, Taken};
 use qgate_config::revision::{Revision, RevisionError, Shelf};
 use qgate_config::{Edition, KeyError, Plant};
@@ -98,6 +99,10 @@ fn take(
     }
     room_for_stations(&new, crate::make_room_for_files()?)?;
     node.passing.check(&new)?;
+    super::own_ports::check(node, &new)?;
+    if let Some((address, trouble)) = Addresses::vet(&old.plant, &new.plant, &new.name) {
+        return Err(Error::Address(address, trouble));
+    }
     let mut open = Listeners::new();
     for cell in new.plant.cells_of(&new.name) {
         cell.controllers

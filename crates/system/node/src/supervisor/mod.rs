@@ -9,10 +9,11 @@ mod drain;
 mod editions;
 mod moves;
 mod owed_notes;
+mod own_ports;
 mod releases;
 
 use std::collections::{HashMap, HashSet};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -54,6 +55,8 @@ pub(crate) struct Supervisor {
     loops: Loops,
     threads: Vec<JoinHandle<()>>,
     listeners: Listeners,
+    /// Those on which it admits peers.
+    peer_ports: Vec<u16>,
     greeter: Greeter,
     room: Room,
     passing: Passing,
@@ -122,11 +125,7 @@ impl Supervisor {
         addresses.remove_leftovers();
         let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
         let address = setup.node().listen_address(setup.node().peer_port);
-        let peer_port = TcpListener::bind(address).map_err(|cause| Error::Listen {
-            address,
-            what: "peers".into(),
-            cause,
-        })?;
+        let peer_port = own_ports::listen(address, "peers")?;
         let history = HistoryServices::start(&store, shared.clone());
         // Such a node has cores for its load, whatever else runs beside it.
         let is_large = count > 1 && cores >= 2 * usize::from(count);
@@ -161,6 +160,7 @@ impl Supervisor {
             loops,
             threads,
             listeners,
+            peer_ports: vec![address.port()],
             greeter: Greeter::default(),
             room,
             cells,
@@ -183,8 +183,7 @@ impl Supervisor {
 
         let (version, plant) = (env!("CARGO_PKG_VERSION"), &setup.edition.plant.digest);
         let revision = setup.revision_id().map(tracing::field::display);
-        supervisor
-            .note(Topic::Started, &format!("qgate {version}, {}", editions::at_start(&setup)));
+        supervisor.note_start(&format!("qgate {version}, {}", editions::at_start(&setup)));
         let (node, cells, fence) = (&setup.name, supervisor.cells.len(), fence.mode());
         tracing::info!(%node, version, cells, loops = count, %plant, revision, ?fence, "started");
         Ok(supervisor)
@@ -304,6 +303,7 @@ impl Supervisor {
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
         let admin = self.admin.prepare(new.served().clone(), new.node_keys())?;
+        own_ports::follow(self, new)?;
         self.close_forgotten_cells(new)?;
         self.apply(new)?;
         self.set_move_error(None);
@@ -370,7 +370,7 @@ impl Supervisor {
             .release(plan.cells.iter().filter(|it| it.released_since.is_some()).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
         self.passing.run(&plan.setup);
-        self.loops.apply(plan, || owed_notes::send(&self.loops, due));
+        self.loops.apply(plan, || owed_notes::send(&self.loops, &new.name, due));
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);
     }

@@ -12,13 +12,14 @@ use std::path::Path;
 use qgate_admin::Author;
 use qgate_audit::Source;
 use qgate_cell::CellId;
-use qgate_chain::{Act, Action, Record, Topic};
+use qgate_chain::{Act, Action, Origin, Record, Topic, WallTime};
 use qgate_config::is_name;
 use qgate_config::revision::check_reason;
 use qgate_durable as durable;
 use qgate_store::Store;
 
 use super::Supervisor;
+use crate::clock;
 use crate::loops::Loops;
 use crate::rule_notes::topic_of;
 
@@ -34,13 +35,26 @@ struct Owed {
     /// None of the notes lies before this index.
     from: u64,
     notes: VecDeque<Note>,
+    hold: Hold,
+}
+
+/// An earlier run may have had a note committed that its own disk doesn't show as such. So the
+/// notes wait until the node has read the chain up to a record of this run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hold {
+    Starting,
+    /// This record has yet to be committed.
+    Until(Origin),
+    /// This many records have yet to be searched.
+    Reading(u64),
+    Over,
 }
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Note {
     Text(Topic, String),
-    /// With its person, subject and reason.
-    Act(Action, [String; 3]),
+    /// With its person, subject and reason, and the time of the order.
+    Act(Action, [String; 3], WallTime),
 }
 
 /// Notes for the engine, by cell.
@@ -49,27 +63,64 @@ pub(super) type Due = Vec<(String, Vec<Note>)>;
 impl Supervisor {
     /// Has the chain of `cell` say who gave an order, and why.
     pub(super) fn attribute(&mut self, [cell, subject]: [&str; 2], action: Action, by: Author) {
-        let note = Note::Act(action, [by.person, subject.to_owned(), by.reason]);
+        let note = Note::Act(action, [by.person, subject.to_owned(), by.reason], clock::now().wall);
         let store = &self.surroundings.store;
         // A command repeats its order if it hears no answer.
-        if self.owed_notes.0.get(cell).and_then(|owed| owed.notes.back()) != Some(&note) {
-            self.owed_notes.of(store, cell).push_back(note.clone());
+        let owed = self.owed_notes.of(store, cell);
+        if !owed.notes.back().is_some_and(|last| last.says(&note)) {
+            owed.notes.push_back(note.clone());
+            let due = (owed.hold == Hold::Over).then(|| (cell.to_owned(), vec![note]));
             self.owed_notes.save(store.dir());
-            send(&self.loops, vec![(cell.to_owned(), vec![note])]);
+            send(&self.loops, &self.setup().name, due.into_iter().collect());
+        }
+    }
+
+    /// Tells each chain that the node has started.
+    pub(super) fn note_start(&mut self, text: &str) {
+        let setup = self.setup();
+        for cell in setup.plant.cells_of(&setup.name).map(|cell| &cell.name) {
+            let (id, node, text) = (CellId::of(cell), setup.name.clone(), text.to_owned());
+            let offered = self.loops.of(cell).with_engine(move |engine, now| {
+                let (time, topic, node, text) = (now.wall, Topic::Started, &node, &text);
+                engine.handle_record(now, id, |origin| Record::Note {
+                    origin,
+                    time,
+                    topic,
+                    node,
+                    text,
+                })
+            });
+            if let Some(owed) =
+                self.owed_notes.0.get_mut(cell).filter(|it| it.hold == Hold::Starting)
+                && let Ok(Some(start)) = offered.recv()
+            {
+                owed.hold = Hold::Until(start);
+            }
         }
     }
 }
 
 impl Note {
+    /// Whether the two differ only in their times.
+    fn says(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Act(one, words, _), Self::Act(other, same, _)) => (one, words) == (other, same),
+            _ => self == other,
+        }
+    }
+
     /// Reads one as it is displayed. No note about the rules has a tab.
     fn parse(text: &str) -> Option<Self> {
         let [action, person, subject, reason] = Vec::from_iter(text.splitn(4, '\t'))[..] else {
             return Some(Self::Text(topic_of(text), text.to_owned()));
         };
+        // Format 5's folders have no times.
+        let (action, time) = action.split_once(' ').unwrap_or((action, ""));
+        let time = time.parse().map_or_else(|_| clock::now().wall, WallTime);
         let action = Action::ALL.into_iter().find(|it| it.name() == action)?;
         let fits =
             is_name(person) && subject.len() <= u8::MAX.into() && check_reason(reason).is_ok();
-        fits.then(|| Self::Act(action, [person, subject, reason].map(String::from)))
+        fits.then(|| Self::Act(action, [person, subject, reason].map(String::from), time))
     }
 }
 
@@ -77,7 +128,9 @@ impl fmt::Display for Note {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Text(_, text) => f.write_str(text),
-            Self::Act(action, words) => write!(f, "{}\t{}", action.name(), words.join("\t")),
+            Self::Act(action, words, time) => {
+                write!(f, "{} {}\t{}", action.name(), time.0, words.join("\t"))
+            }
         }
     }
 }
@@ -91,7 +144,7 @@ impl OwedNotes {
             if let [cell, from, text] = Vec::from_iter(line.splitn(3, ' '))[..]
                 && let (Ok(from), Some(note)) = (from.parse(), Note::parse(text))
             {
-                let new = Owed { from, notes: VecDeque::new() };
+                let new = Owed { from, notes: VecDeque::new(), hold: Hold::Starting };
                 notes.0.entry(cell.to_owned()).or_insert(new).notes.push_back(note);
             }
         }
@@ -112,13 +165,14 @@ impl OwedNotes {
             let mut notes =
                 Vec::from_iter(texts.into_iter().map(|it| Note::Text(topic_of(&it), it)));
             if !notes.is_empty() {
-                self.of(store, cell).extend(notes.clone());
+                self.of(store, cell).notes.extend(notes.clone());
                 has_changed = true;
             }
             if let Some(owed) = self.0.get(cell).filter(|_| is_opened) {
                 notes = owed.notes.clone().into();
             }
-            due.extend((!notes.is_empty()).then(|| (cell.to_owned(), notes)));
+            let is_held = self.0.get(cell).is_some_and(|owed| owed.hold != Hold::Over);
+            due.extend((!notes.is_empty() && !is_held).then(|| (cell.to_owned(), notes)));
         }
         if has_changed {
             self.save(store.dir());
@@ -126,9 +180,10 @@ impl OwedNotes {
         due
     }
 
-    fn of(&mut self, store: &Store, cell: &str) -> &mut VecDeque<Note> {
-        let new = || Owed { from: chain_len(store, cell), notes: VecDeque::new() };
-        &mut self.0.entry(cell.to_owned()).or_insert_with(new).notes
+    fn of(&mut self, store: &Store, cell: &str) -> &mut Owed {
+        let new =
+            || Owed { from: chain_len(store, cell), notes: VecDeque::new(), hold: Hold::Over };
+        self.0.entry(cell.to_owned()).or_insert_with(new)
     }
 
     /// Forgets the notes that `cell`'s chain now has, and says whether there were any.
@@ -149,7 +204,7 @@ impl OwedNotes {
 
     fn save(&self, data: &Path) {
         let mut lines = String::new();
-        for (cell, Owed { from, notes }) in &self.0 {
+        for (cell, Owed { from, notes, .. }) in &self.0 {
             notes.iter().for_each(|note| _ = writeln!(lines, "{cell} {from} {note}"));
         }
         let fill = |file: &mut fs::File| file.write_all(lines.as_bytes());
@@ -159,15 +214,25 @@ impl OwedNotes {
     }
 }
 
-pub(super) fn send(loops: &Loops, due: Due) {
+pub(super) fn send(loops: &Loops, node: &str, due: Due) {
     for (cell, notes) in due {
-        let id = CellId::of(&cell);
+        let (id, node) = (CellId::of(&cell), node.to_owned());
         loops.of(&cell).with_engine(move |engine, now| {
             for note in &notes {
-                match note {
-                    Note::Text(topic, text) => engine.handle_note(now, id, *topic, text),
-                    Note::Act(action, words) => {
-                        engine.handle_act(now, id, *action, words.each_ref().map(String::as_str));
+                match *note {
+                    Note::Text(topic, ref text) => engine.handle_note(now, id, topic, text),
+                    Note::Act(action, [ref person, ref subject, ref reason], time) => {
+                        engine.handle_record(now, id, |origin| {
+                            Record::Act(Act {
+                                origin,
+                                time,
+                                action,
+                                node: &node,
+                                person,
+                                subject,
+                                reason,
+                            })
+                        });
                     }
                 }
             }
@@ -175,8 +240,16 @@ pub(super) fn send(loops: &Loops, due: Due) {
     }
 }
 
-/// Forgets the notes that have been committed since the last call.
+/// Forgets the notes that have been committed since the last call, and sends those whose hold ends.
 pub(super) fn settle(node: &mut Supervisor) {
+    for (cell, owed) in &mut node.owed_notes.0 {
+        let (id, Hold::Until(start)) = (CellId::of(cell), owed.hold) else { continue };
+        let len = node.loops.of(cell).with_engine(move |engine, _| {
+            let has_start = engine.applied(id).is_none_or(|it| it.has_reached(start));
+            has_start.then(|| engine.last_committed(id).map_or(0, |newest| newest.index + 1))
+        });
+        owed.hold = len.recv().ok().flatten().map_or(owed.hold, Hold::Reading);
+    }
     let has_grown = |(cell, owed): (&String, &Owed)| {
         let id = CellId::of(cell);
         let newest = node.loops().of(cell).with_engine(move |engine, _| engine.last_committed(id));
@@ -189,6 +262,15 @@ pub(super) fn settle(node: &mut Supervisor) {
     }
     if has_changed {
         node.owed_notes.save(store.dir());
+    }
+    for (cell, owed) in &mut node.owed_notes.0 {
+        // A cell that the node doesn't run gets no record of its start.
+        if owed.hold == Hold::Starting
+            || matches!(owed.hold, Hold::Reading(len) if len <= owed.from)
+        {
+            owed.hold = Hold::Over;
+            send(&node.loops, &setup.name, vec![(cell.clone(), owed.notes.clone().into())]);
+        }
     }
 }
 
@@ -208,10 +290,14 @@ pub(super) fn own_notes(
                 Record::Note { topic, node: by, text, .. } if by == node => {
                     notes.push(Note::Text(topic, text.to_owned()));
                 }
-                Record::Act(Act { action, node: by, person, subject, reason, .. })
+                Record::Act(Act { action, node: by, person, subject, reason, time, .. })
                     if by == node =>
                 {
-                    notes.push(Note::Act(action, [person, subject, reason].map(String::from)));
+                    notes.push(Note::Act(
+                        action,
+                        [person, subject, reason].map(String::from),
+                        time,
+                    ));
                 }
                 _ => {}
             }

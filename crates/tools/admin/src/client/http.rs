@@ -40,6 +40,8 @@ pub(crate) struct Dialer {
     fresh: Client<Connector, Body>,
     /// Which of the tokens each node last took.
     accepted: Mutex<HashMap<String, usize>>,
+    /// The token of the caller for whom a node asks.
+    passed_on: Option<String>,
 }
 
 impl Dialer {
@@ -53,12 +55,23 @@ impl Dialer {
             let mut builder = Client::builder(TokioExecutor::new());
             builder.pool_max_idle_per_host(kept).build(connector.clone())
         };
-        Self { pooled: client(kept), fresh: client(0), connector, accepted: Mutex::default() }
+        Self {
+            pooled: client(kept),
+            fresh: client(0),
+            connector,
+            accepted: Mutex::default(),
+            passed_on: None,
+        }
     }
 
     /// One with the same credential, whose connections close when it is dropped.
     pub(crate) fn for_a_visit(&self) -> Self {
         Self::with(self.connector.clone())
+    }
+
+    /// The same, which shows the `token` of a node's caller too.
+    pub(crate) fn on_behalf_of(&self, token: Option<String>) -> Self {
+        Self { passed_on: token, ..self.for_a_visit() }
     }
 
     pub(crate) async fn get_all<'a, T: DeserializeOwned>(
@@ -183,8 +196,10 @@ impl Dialer {
                 .uri(format!("https://{node}{path}"))
                 .header(header::CONTENT_TYPE, "application/json")
         };
-        let Credential::Token { tokens, .. } = &*self.connector.credential else {
-            return Self::send_once(client, request(), body).await;
+        let tokens = match &*self.connector.credential {
+            Credential::Token { tokens, .. } => tokens,
+            Credential::Node(_) if self.passed_on.is_some() => self.passed_on.as_slice(),
+            Credential::Node(_) => return Self::send_once(client, request(), body).await,
         };
         // A node that refuses a long request may hang up before the sender has heard why.
         let first = self.accepted().get(node).copied().unwrap_or(0);

@@ -19,7 +19,7 @@ use futures_util::future::join_all;
 use qgate_audit::NewRemark;
 use qgate_audit::prune::NewStart;
 use qgate_config::keys::{MoveOrder, Roster, TokenSecret};
-use qgate_config::{Plant, PublicKeys, Role};
+use qgate_config::{KeyError, Plant, PublicKeys, Role, Tls};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::runtime::Runtime;
 use tokio_util::io::StreamReader;
@@ -42,14 +42,27 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client that reads, with the user's own token, the read-only key or the admin key.
+    /// A client that reads, with the user's own token, the read-only key or the admin key. On a
+    /// node's machine, which has none of those, it uses that node's key.
     pub fn new(plant: &Plant) -> Result<Self, ClientError> {
         if TokenSecret::personal().is_some() {
             return Self::admin(plant);
         }
         let token = Role::Read.load_token(plant);
-        let token = token.or_else(|error| Role::Admin.load_token(plant).map_err(|_| error))?;
-        Self::with(plant, vec![TokenSecret::from(token).bearer()])
+        let token = token.or_else(|error| Role::Admin.load_token(plant).map_err(|_| error));
+        match token {
+            Ok(token) => Self::with(plant, vec![TokenSecret::from(token).bearer()]),
+            Err(error @ KeyError::Missing(_)) => {
+                let own = plant.nodes.iter().find_map(|node| Self::of_node(plant, &node.name).ok());
+                own.ok_or(error.into())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// A client that reads with the key of `node`.
+    pub fn of_node(plant: &Plant, node: &str) -> Result<Self, ClientError> {
+        Self::with_credential(plant, Credential::Node(Tls::load(plant, node)?.with_itself(node)))
     }
 
     /// A client that may also give commands.
@@ -132,7 +145,10 @@ impl Client {
     }
 
     fn with(plant: &Plant, tokens: Vec<String>) -> Result<Self, ClientError> {
-        let credential = Credential::Token { keys: PublicKeys::load(plant)?, tokens };
+        Self::with_credential(plant, Credential::Token { keys: PublicKeys::load(plant)?, tokens })
+    }
+
+    fn with_credential(plant: &Plant, credential: Credential) -> Result<Self, ClientError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let plant = Arc::new(plant.clone());
         let dialer = Dialer::new(plant.clone(), credential);

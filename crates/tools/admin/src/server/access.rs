@@ -10,8 +10,9 @@ use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use jiff::Timestamp;
+use qgate_audit::search::Tallies;
+use qgate_config::Plant;
 use qgate_config::keys::{Token, TokenRole};
-use qgate_config::{Cell, Plant};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -27,20 +28,33 @@ const NEEDS_TOKEN: &str = "this needs the token from read.token, or one of your 
 #[derive(Clone)]
 pub(super) struct Presented {
     from: IpAddr,
+    /// The node whose key it has proved.
+    pub(super) node: Option<String>,
     token: watch::Sender<Option<String>>,
 }
 
-/// Whose token came with a request. The default is a node, which has no limits.
+/// Whose token came with a request. The default is this node itself, which has no limits.
 #[derive(Clone, Default, serde::Serialize)]
 pub(super) struct Caller {
     pub(super) name: String,
     role: Option<TokenRole>,
     hall: Option<String>,
+    /// The node whose key came in the place of a token.
+    #[serde(skip)]
+    node: Option<String>,
+    /// The token, which the other nodes ask for when they are given a share of a search.
+    #[serde(skip)]
+    pub(super) token: Option<String>,
 }
 
 impl Presented {
     pub(super) fn new(from: IpAddr) -> Self {
-        Self { from, token: watch::Sender::default() }
+        Self { from, node: None, token: watch::Sender::default() }
+    }
+
+    /// Lets the request in hand be answered, although it may end its own token.
+    pub(super) fn forget_token(&self) {
+        self.token.send_replace(None);
     }
 
     /// Returns once that token has been revoked or replaced, or has expired.
@@ -62,15 +76,16 @@ impl Presented {
 }
 
 impl Caller {
-    /// Fails if the caller is limited to a hall that lacks `cell`.
+    /// Fails if the caller is limited to a hall or a node that lacks `cell`.
     pub(super) fn check_cell(&self, plant: &Plant, cell: &str) -> Result<(), Refusal> {
-        match &self.hall {
-            Some(hall) if !self.has_cell(plant, cell) => Err(Refusal(
-                StatusCode::FORBIDDEN,
-                format!("the token of {} is only for the cells of hall {hall}", self.name),
-            )),
-            _ => Ok(()),
-        }
+        let limit = match &self.hall {
+            _ if self.has_cell(plant, cell) => return Ok(()),
+            Some(hall) => {
+                format!("the token of {} is only for the cells of hall {hall}", self.name)
+            }
+            None => "a node's key is only for its own cells; put a token in QGATE_TOKEN".into(),
+        };
+        Err(Refusal(StatusCode::FORBIDDEN, limit))
     }
 
     /// The same for all the cells of which an audit route would answer.
@@ -80,7 +95,9 @@ impl Caller {
         route: &str,
         query: &str,
     ) -> Result<(), Refusal> {
-        if self.hall.is_none() {
+        // Each node's console counts the whole plant's writes, on nobody's behalf.
+        let only_counts = || route == "search" && Tallies::are_asked_by(query);
+        if self.hall.is_none() && (self.node.is_none() || only_counts()) {
             return Ok(());
         }
         let cells = qgate_audit::cells_read_by(route, query).map_err(BackendError::from)?;
@@ -88,8 +105,11 @@ impl Caller {
     }
 
     pub(super) fn has_cell(&self, plant: &Plant, cell: &str) -> bool {
-        let is_it = |it: &Cell| it.name.eq_ignore_ascii_case(cell) && it.hall == self.hall;
-        self.hall.is_none() || plant.cells.iter().any(is_it)
+        let mut named = plant.cells.iter().filter(|it| it.name.eq_ignore_ascii_case(cell));
+        match &self.node {
+            Some(node) => named.any(|it| it.has_node(node)),
+            None => self.hall.is_none() || named.any(|it| it.hall == self.hall),
+        }
     }
 }
 
@@ -111,7 +131,10 @@ pub(super) async fn authorise(
     let (granted, caller) = match (channel, presented.as_deref().map(|it| identity.access.find(it)))
     {
         (Channel::Plain, _) => return unauthorised("this needs https:// and a token"),
-        (Channel::Node, _) => (TokenRole::Auditor, Caller::default()),
+        (Channel::Node, None) => {
+            let node = Some(connection.node.clone().unwrap_or_default());
+            (TokenRole::Auditor, Caller { node, ..Caller::default() })
+        }
         (_, None) => return unauthorised(NEEDS_TOKEN),
         (_, Some(None)) => {
             shared.sign_ins.refuse(connection.from, "an unknown token".into());
@@ -127,8 +150,13 @@ pub(super) async fn authorise(
             return unauthorised("admin.token is only for qgate's commands; use read.token");
         }
         (_, Some(Some(Token { name, role, hall, .. }))) => {
-            let most = if channel == Channel::Web { TokenRole::Recorder } else { TokenRole::Admin };
-            (most.min(*role), Caller { name: name.clone(), role: Some(*role), hall: hall.clone() })
+            let most = match channel {
+                Channel::Command => TokenRole::Admin,
+                Channel::Web => TokenRole::Recorder,
+                _ => TokenRole::Auditor,
+            };
+            let (name, hall, token) = (name.clone(), hall.clone(), presented.clone());
+            (most.min(*role), Caller { name, role: Some(*role), hall, node: None, token })
         }
     };
     if granted < needed {
@@ -137,8 +165,7 @@ pub(super) async fn authorise(
         let cure = format!("this needs {shared}, or a token with the role {needed}");
         return Err(Refusal(StatusCode::FORBIDDEN, cure));
     }
-    // A revision that ends its own sender's token is still answered.
-    connection.token.send_replace(presented.filter(|_| needed < TokenRole::Admin));
+    connection.token.send_replace(presented);
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)
 }

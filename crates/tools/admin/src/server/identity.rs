@@ -15,6 +15,7 @@ pub(super) struct Identity {
     pub(super) fingerprint: Fingerprint,
     pub(super) node: Node,
     pub(super) access: AccessKeys,
+    pub(super) tls: Tls,
     pub(super) for_commands: Arc<ServerConfig>,
     pub(super) for_nodes: Arc<ServerConfig>,
     pub(super) for_web: Arc<ServerConfig>,
@@ -47,6 +48,7 @@ impl Identity {
     pub(super) fn new(plant: Arc<Plant>, name: &str, keys: NodeKeys) -> Result<Self, StartError> {
         let node = plant.named_node(name).map_err(KeyError::from)?.clone();
         let NodeKeys { tls, secret, access } = keys;
+        let tls = tls.with_itself(name);
         let (web, web_authority) = web_server(&node, &secret)?;
         let speaking = |mut config: ServerConfig, protocol: &[u8]| {
             config.alpn_protocols = vec![protocol.to_vec()];
@@ -58,7 +60,8 @@ impl Identity {
             for_nodes: speaking((*tls.server_config()).clone(), alpn::NODE),
             for_web: speaking(web, alpn::WEB),
             web_authority,
-            dialer: Dialer::new(plant.clone(), Credential::Node(tls)),
+            dialer: Dialer::new(plant.clone(), Credential::Node(tls.clone())),
+            tls,
             fingerprint: plant.fingerprint(),
             node,
             plant,

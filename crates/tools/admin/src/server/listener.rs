@@ -53,7 +53,7 @@ pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
 
 async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let presented = Presented::new(stream.peer_addr()?.ip().to_canonical());
+    let mut presented = Presented::new(stream.peer_addr()?.ip().to_canonical());
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, stream.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_RECORD] {
@@ -62,6 +62,7 @@ async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::R
     let mut identity = shared.identity.clone();
     let first = identity.borrow_and_update().clone();
     let (stream, channel) = timeout(REQUEST_TIMEOUT, handshake(stream, shared)).await??;
+    presented.node = first.tls.peer_name(stream.get_ref().1).map(Into::into);
     // A key is checked once for each connection.
     let must_prove_again =
         |new: &Arc<Identity>| channel == Channel::Node && !Arc::ptr_eq(new, &first);

@@ -3,16 +3,17 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use jiff::Timestamp;
 use qgate_cell::RevisionRef;
 use qgate_config::PublicKey;
 use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId};
 use serde::Deserialize;
 
+use super::access::Presented;
 use super::monitor::call;
 use super::refusal::Refusal;
 use super::shared::Node;
@@ -53,8 +54,10 @@ pub(super) async fn one(State(shared): Node, Path(name): Path<String>) -> Result
 pub(super) async fn offer(
     State(shared): Node,
     Query(OfferQuery { rehearsal }): Query<OfferQuery>,
+    Extension(connection): Extension<Presented>,
     packed: Bytes,
 ) -> Result<Json<Taken>, Refusal> {
+    connection.forget_token();
     let taken = call(&shared.backend, move |backend| {
         let refused = |error: RevisionError| BackendError::Refused(error.to_string());
         let (revision, steps) = Revision::unpack_line(&packed).map_err(refused)?;

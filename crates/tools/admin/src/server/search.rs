@@ -139,7 +139,6 @@ pub(super) async fn surveyed(shared: &Arc<Shared>) -> Result<Remote, qgate_audit
 /// The plant's nodes as this one reaches them, itself included.
 struct Peers {
     shared: Arc<Shared>,
-    /// The other nodes see only this one's key, so it is checked here.
     caller: Caller,
     /// Stands in for the nodes' accounts, where it's no matter that it is seconds old.
     survey: Option<Arc<Surveyed>>,
@@ -202,14 +201,15 @@ impl Nodes for Peers {
         let plant = self.shared.identity().plant.clone();
         self.caller.check_query(&plant, route, query).map_err(|refusal| refusal.1)?;
         let (shared, node) = (self.shared.clone(), node.to_owned());
-        let (route, query) = (route.to_owned(), query.to_owned());
+        let (route, query, token) = (route.to_owned(), query.to_owned(), self.caller.token.clone());
         // As a task, it is cancelled if the port closes, where a timer polled from here would panic.
         let asked = self.runtime.spawn(async move {
             let identity = shared.identity();
             match node == identity.node.name {
                 true => audit::of_backend(&shared, route, query).await.map_err(|refusal| refusal.1),
                 false => {
-                    identity.dialer.audit(&node, &route, &query).await.map_err(|e| e.to_string())
+                    let dialer = identity.dialer.on_behalf_of(token);
+                    dialer.audit(&node, &route, &query).await.map_err(|e| e.to_string())
                 }
             }
         });

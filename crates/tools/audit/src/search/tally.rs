@@ -59,6 +59,12 @@ impl Tallies {
         self.0.values().any(|tally| tally.pending + tally.in_doubt > 0)
     }
 
+    /// Whether the `query` of a node's `search` route asks for tallies, and so for no record.
+    pub fn are_asked_by(query: &str) -> bool {
+        Request::from_url_query(query)
+            .is_ok_and(|it| matches!(it.kinds, super::Kinds::Tallies { .. }))
+    }
+
     /// Counts those of `records` that lie in `run`. The first open write begins a second part.
     /// Each part comes with the index at which it ends.
     pub(super) fn of(

@@ -1,5 +1,7 @@
 //! Several administrators, whose key folders are of any age.
 
+mod seeded;
+
 use std::fs;
 
 use qgate_admin::Client;
@@ -55,14 +57,17 @@ impl Desk {
     }
 }
 
-/// How many nodes accept `token`.
-fn accepting(office: &Office, token: &str) -> usize {
+/// A client that presents `token`.
+fn client(plant: &Plant, token: &str) -> Client {
     let secrets = tempfile::tempdir().unwrap();
     fs::write(secrets.path().join("read.token"), token).unwrap();
-    let plant = Plant { secrets: Some(secrets.path().into()), ..office.rig.plant.clone() };
-    let client = Client::new(&plant).unwrap();
-    let accepts = |node: &String| client.revisions(node).is_ok();
-    plant.nodes.iter().filter(|node| accepts(&node.name)).count()
+    Client::new(&Plant { secrets: Some(secrets.path().into()), ..plant.clone() }).unwrap()
+}
+
+/// How many nodes accept `token`.
+fn accepting(office: &Office, token: &str) -> usize {
+    let client = client(&office.rig.plant, token);
+    office.rig.plant.nodes.iter().filter(|node| client.revisions(&node.name).is_ok()).count()
 }
 
 #[test]

@@ -1,0 +1,40 @@
+//! A revision's `bind`, `peer_port` and `admin_port`, which the node takes up in full with a restart.
+
+use std::net::{SocketAddr, TcpListener};
+
+use qgate_config::Node;
+
+use super::Supervisor;
+use crate::event_loop::Surroundings;
+use crate::setup::Setup;
+use crate::{Error, peer_port};
+
+/// Fails if the node couldn't restart on `new`. No later revision would then reach it.
+pub(super) fn check(node: &Supervisor, new: &Setup) -> Result<(), Error> {
+    let (now, later) = (new.node(), after_restart(new));
+    for (port, what) in [(later.peer_port, "peers"), (later.admin_port, "the admin port")] {
+        let is_own = port == now.admin_port || node.peer_ports.contains(&port);
+        listen(later.listen_address(if is_own { 0 } else { port }), what)?;
+    }
+    Ok(())
+}
+
+/// Opens a new peer port beside the old one, since the peers dial it as soon as they run `new`.
+pub(super) fn follow(node: &mut Supervisor, new: &Setup) -> Result<(), Error> {
+    let port = after_restart(new).peer_port;
+    if !node.peer_ports.contains(&port) {
+        let listener = listen(new.node().listen_address(port), "peers")?;
+        let Surroundings { setup, history, .. } = node.surroundings.clone();
+        peer_port::open(listener, setup, node.loops.clone(), history)?;
+        node.peer_ports.push(port);
+    }
+    Ok(())
+}
+
+pub(super) fn listen(address: SocketAddr, what: &str) -> Result<TcpListener, Error> {
+    TcpListener::bind(address).map_err(|cause| Error::Listen { address, what: what.into(), cause })
+}
+
+fn after_restart(setup: &Setup) -> &Node {
+    setup.rules.plant().node(&setup.name).expect("loading checked the name")
+}
