@@ -223,6 +223,11 @@ impl<'a> Opened<'a> {
 }
 
 impl Renewed {
+    /// When its lease runs out, by its node's clock.
+    pub fn lease_end(&self) -> WallTime {
+        lease_end(self.time, self.lease_ms)
+    }
+
     pub(crate) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         Ok(Self { origin: origin(reader)?, time: time(reader)?, lease_ms: reader.u32()? })
     }

@@ -85,13 +85,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 pub(super) fn revisions(source: Option<&Source>, plant: Option<Plant>) -> FetchRevision {
     let (stored, nodes) = (source.map(Source::revisions), OnceLock::new());
     Box::new(move |cell, id| {
-        stored.as_ref().and_then(|it| it.get(id)).or_else(|| {
-            let plant = plant.as_ref()?;
-            let own = Revision::of_key_folder(plant).ok().flatten().filter(|it| it.id() == id);
-            let ask =
-                || Some(Remote::new(plant, Arc::new(Client::new(plant).ok()?)).ok()?.revisions());
-            own.or_else(|| nodes.get_or_init(ask).as_ref()?(cell, id))
-        })
+        let stored = stored.as_ref().map_or(Ok(None), |it| it.read(id));
+        let Some(plant) = plant.as_ref().filter(|_| !matches!(stored, Ok(Some(_)))) else {
+            return stored;
+        };
+        let own = Revision::of_key_folder(plant).ok().flatten().filter(|it| it.id() == id);
+        let ask = || Some(Remote::new(plant, Arc::new(Client::new(plant).ok()?)).ok()?.revisions());
+        let found = own.or_else(|| nodes.get_or_init(ask).as_ref()?(cell, id).ok()?);
+        found.map_or(stored, |it| Ok(Some(it)))
     })
 }
 

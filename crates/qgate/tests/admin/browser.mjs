@@ -148,9 +148,10 @@ async function mistakesAreNamed(page) {
 async function onlyAConfirmedWriteIsGreen(page) {
   const text = await page.evaluate(
     async ([path, key]) => (await fetch(path, { headers: { authorization: `Bearer ${key}` } })).text(),
-    [`/api/log?cell=${cell}&unit=9&last=1`, key],
+    [`/api/log?cell=${cell}&unit=9&last=1&partial=true`, key],
   );
-  const real = { ...JSON.parse(text), outcome: "forwarded", answer: "06", exception: undefined, rejected: undefined };
+  const [line] = text.split("\n");
+  const real = { ...JSON.parse(line), outcome: "forwarded", answer: "06", exception: undefined, rejected: undefined };
   const edits = [
     { late_us: 1200 },
     { exception: 2, rejected: true },

@@ -54,6 +54,7 @@ fn writes_that_were_only_counted_are_noted_in_any_part_of_their_time() {
     let (time, until) = (after(10 * SECOND), after(50 * SECOND));
     bodies.push(Record::Refused { origin: ORIGIN, time, until, count: 1988 }.to_body());
     pad(&mut bodies, 5 * 4096);
+    settle(&mut bodies, command("oven", 60 * SECOND, &[6, 0, 1, 0, 1]), CONFIRMED);
     let site = Site::honest(&["a"], &bodies);
     let log = |from: u8, to: u8, more: &str| {
         let window = format!("--from 2027-01-01T00:00:{from:02}Z --to 2027-01-01T00:00:{to:02}Z");
@@ -81,7 +82,7 @@ fn a_search_by_address_notes_writes_of_unknown_effect() {
     let site = Site::honest(&["a"], &bodies);
     site.qgate("log a --register 40").expect(0, "1 write used a function that doesn't say");
     assert!(site.serve("log", "cell=paint&register=40").unwrap_err().contains("1 write used a"));
-    assert_eq!(site.qgate("log a --register 40 --unit 2").err, "");
+    assert_eq!(site.with_gateway().qgate("log a --plant plant --register 40 --unit 2").err, "");
 }
 
 #[test]

@@ -58,11 +58,11 @@ const HIDDEN: [Option<Value>; 1] = [None];
 const UNKNOWN: [Option<Value>; 1] = [Some(Value::Null)];
 
 #[test]
-fn units_0_and_255_may_stand_for_any_other() {
-    for (own, other) in [(1, 0), (1, 255), (0, 1), (255, 1), (255, 0)] {
+fn any_unit_id_of_a_plain_device_may_stand_for_any_other() {
+    for (own, other) in [(1, 0), (1, 255), (0, 1), (255, 1), (255, 0), (1, 2)] {
         assert_eq!(twice(own, |it| _ = set(it, other, 200, CONFIRMED)), UNKNOWN, "{own} {other}");
     }
-    assert_eq!(twice(1, |it| _ = set(it, 2, 200, CONFIRMED)), HIDDEN);
+
     assert_eq!(twice(255, |it| _ = set(it, 255, 200, CONFIRMED)), [Some(json!(200))]);
 }
 
@@ -73,7 +73,7 @@ fn a_search_of_one_unit_knows_of_broadcasts() {
         set(&mut bodies, unit, value, CONFIRMED);
     }
     let output = Site::honest(&["a"], &bodies).qgate("log a --unit 1 --changes --format jsonl");
-    assert_eq!(output.expect(0, "1 write went to unit 0").json().len(), 2);
+    assert_eq!(output.expect(0, "1 write went to another unit id").json().len(), 2);
 }
 
 #[test]

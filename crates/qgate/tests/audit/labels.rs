@@ -179,10 +179,10 @@ fn changes_are_those_that_a_scan_from_the_start_finds() {
             Some(_) => {}
         }
     }
-    let site = Site::honest(&["a"], &bodies);
+    let site = Site::honest(&["a"], &bodies).with_gateway();
     let check = |words: &str, wanted: &dyn Fn(u8, u64) -> bool| {
         let lines =
-            site.qgate(&format!("log a --cell paint --format jsonl --changes{words}")).json();
+            site.qgate(&format!("log a --plant plant --format jsonl --changes{words}")).json();
         let lines = lines.iter().map(|line| json!([line["index"], line["old_values"]]));
         let expected = expected.iter().filter(|(host, index, _)| wanted(*host, *index));
         assert!(lines.eq(expected.map(|(.., line)| line.clone())), "{words}");

@@ -80,12 +80,13 @@ fn ask(site: &Site, query: &str) -> Result<Vec<Value>, String> {
     let query = Query::from_url_query(query).unwrap();
     let answered = qgate_audit::answer(&mut searcher, &query, &Labels::default(), &mut out);
     answered.map_err(|error| error.to_string())?;
-    Ok(serde_json::Deserializer::from_slice(&out).into_iter().map(Result::unwrap).collect())
+    let lines = serde_json::Deserializer::from_slice(&out).into_iter::<Value>().map(Result::unwrap);
+    Ok(lines.filter(|line| line["note"].is_null()).collect())
 }
 
 #[test]
 fn pages_hold_every_match_once() {
-    let (site, search) = (site(), "station=10.1.7.21:50004&to=2027-01-01T00:00:20Z");
+    let (site, search) = (site(), "station=10.1.7.21:50004&to=2027-01-01T00:00:20Z&partial=true");
     let place = |line: &Value| (line["cell"].to_string(), line["index"].as_u64().unwrap());
     let (mut paged, mut cursor) = (Vec::new(), Some("newest".to_owned()));
     while let Some(text) = cursor {

@@ -1,7 +1,6 @@
 //! Old values from long before the records that a search or an export covers.
 
-use std::process::Command;
-use std::{env, fs};
+use std::fs;
 
 use qgate_chain::{Answer, Opened, Outcome, Passage, Record, Transport, Write};
 use qgate_history::{Folder, SEGMENT_RECORDS};
@@ -100,14 +99,8 @@ fn an_export_has_only_the_old_values_of_its_own_records_and_the_readers_tags() {
 
 #[test]
 fn a_node_refuses_to_keep_more_old_values_than_it_has_room_for() {
-    // A process has one budget, and other tests' searches mustn't find it used up.
-    const NAME: &str = "old_values::a_node_refuses_to_keep_more_old_values_than_it_has_room_for";
-    const ALONE: &str = "QGATE_TEST_IS_ALONE";
-    if env::var_os(ALONE).is_none() {
-        let mut alone = Command::new(env::current_exe().unwrap());
-        alone.env(ALONE, "1").args(["--exact", NAME]);
-        let said = String::from_utf8(alone.output().unwrap().stdout).unwrap();
-        return assert!(said.contains("ok. 1 passed"), "{said}");
+    if !crate::room::is_alone() {
+        return;
     }
     let mut bodies = traffic(0);
     for gateway in ["g0", "g1", "g2", "g3"] {
@@ -120,7 +113,10 @@ fn a_node_refuses_to_keep_more_old_values_than_it_has_room_for() {
     let first = bodies.len().next_multiple_of(4096);
     pad(&mut bodies, first);
     settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), CONFIRMED);
-    let site = Site::honest(&["a"], &bodies);
+    let add = |site: Site, n| {
+        site.with_controller(&format!("g{n}"), &format!("127.0.1.{n}:502")).with_gateway()
+    };
+    let site = (0..4).fold(Site::honest(&["a"], &bodies), add);
     let changes = |more| site.serve("log", &format!("cell=paint&changes=true&last=1{more}"));
     assert!(changes("").unwrap_err().contains("no room"));
     assert!(changes("&register=1").unwrap().contains("\"old_values\":[null]"));
@@ -164,10 +160,10 @@ fn an_old_value_ends_with_an_odd_answer_a_logged_read_or_a_command_of_unknown_ef
             let len = bodies.len() + gap;
             pad(&mut bodies, len);
             let last = settle(&mut bodies, command("oven", 9 * SECOND, set), CONFIRMED);
-            let site = Site::honest(&["a"], &bodies);
+            let site = Site::honest(&["a"], &bodies).with_gateway();
             let shown = if is_shown { json!([[last, [null]]]) } else { json!([]) };
             for filter in ["", " --register 40"] {
-                let found = changes(&site, &format!("a {RECENT}{filter}"));
+                let found = changes(&site, &format!("a --plant plant {RECENT}{filter}"));
                 assert_eq!(found, shown, "{pdu:?} and a gap of {gap}{filter}");
             }
         }

@@ -30,8 +30,7 @@ fn poll(
 
 /// Each line's doubt, or else its value and author.
 fn state(site: &Site, second: i64) -> String {
-    let at = Utc(after(second * SECOND));
-    let lines = site.qgate(&format!("state plant a --cell paint --format jsonl --at {at}")).json();
+    let lines = crate::state::state_at(site, second * SECOND);
     let words =
         lines.iter().map(|it| match ["uncertain", "text", "by"].map(|key| it[key].as_str()) {
             [Some(doubt), ..] => doubt.to_owned(),

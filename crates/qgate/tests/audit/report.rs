@@ -13,43 +13,43 @@ use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome
 use crate::site::{Bodies, Site, traffic};
 use crate::state::set;
 
-const TAGS: &str = "Name,Controller,Address,Type,Scale,Units,Lot\n\
+pub(crate) const TAGS: &str = "Name,Controller,Address,Type,Scale,Units,Lot\n\
                     lot,oven,0,string(6),,,yes\nsetpoint,oven,40,int16,0.1,°C\nspeed,oven,41\n";
 
-fn site_with(bodies: &Bodies) -> Site {
+pub(crate) fn site_with(bodies: &Bodies) -> Site {
     let mut site = Site::honest(&["a"], bodies);
     fs::write(site.path("tags.csv"), TAGS).unwrap();
     site.add_setting("tags='tags.csv'\ntime_zone='Asia/Tokyo'");
     site
 }
 
-fn set_lot(bodies: &mut Bodies, second: i64, id: &[u8; 6], end: Outcome<&[u8]>) {
+pub(crate) fn set_lot(bodies: &mut Bodies, second: i64, id: &[u8; 6], end: Outcome<&[u8]>) {
     settle(bodies, command("oven", second * SECOND, &[&[16, 0, 0, 0, 3, 6][..], id].concat()), end);
 }
 
-fn remark(second: i64, lot: &str, purpose: Purpose, text: &str) -> Vec<u8> {
+pub(crate) fn remark(second: i64, lot: &str, purpose: Purpose, text: &str) -> Vec<u8> {
     let (origin, time) = (ORIGIN, after(second * SECOND));
     Record::Remark(Remark { origin, time, purpose, person: "mes", user: "ann", lot, text })
         .to_body()
 }
 
-fn event(second: i64, topic: Topic, text: &str) -> Vec<u8> {
+pub(crate) fn event(second: i64, topic: Topic, text: &str) -> Vec<u8> {
     Record::Note { origin: ORIGIN, time: after(second * SECOND), topic, node: "a", text }.to_body()
 }
 
 /// The page's words, with one space in place of its markup.
-fn words(site: &Site, options: &str) -> String {
+pub(crate) fn words(site: &Site, options: &str) -> String {
     let page = site.qgate(&format!("report plant a --cell paint {options}")).expect(0, "").out;
     let texts = page.split_once("<body>").unwrap().1.split('<').filter_map(|it| it.split_once('>'));
     Vec::from_iter(texts.flat_map(|(_, text)| text.split_whitespace())).join(" ")
 }
 
-fn between(site: &Site, [from, to]: [i64; 2]) -> String {
+pub(crate) fn between(site: &Site, [from, to]: [i64; 2]) -> String {
     words(site, &format!("--from {} --to {}", Utc(after(from * SECOND)), Utc(after(to * SECOND))))
 }
 
 #[track_caller]
-fn assert_says(words: &str, all: &[&str]) {
+pub(crate) fn assert_says(words: &str, all: &[&str]) {
     all.iter().for_each(|it| assert!(words.contains(it), "{it:?} is not in {words:?}"));
 }
 
@@ -402,7 +402,7 @@ fn a_tags_row_has_the_writes_under_another_unit_id() {
                 "Writes under another unit id or controller name may have changed",
                 "180.0 to 250.0 °C 0 or 2 or more",
                 "setpoint oven 180.0 °C → 250.0 °C 10.0.0.7, if unit 255 of oven is this device",
-                "setpoint oven 250.0 °C → 180.0 °C batch",
+                "setpoint oven ? → 180.0 °C batch",
             ],
         );
     }

@@ -5,9 +5,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use qgate_audit::log::{Labels, Query};
-use qgate_audit::search::Replica;
-use qgate_audit::{Outliner, Signers, Source};
+use qgate_audit::log::{FetchRevision, Labels, Query};
+use qgate_audit::search::{Local, Replica};
+use qgate_audit::{Outliner, Signers, Source, TagCache};
 use qgate_chain::Hash;
 use qgate_config::{NodeSecret, Plant, PlantId, PublicKeys, keys};
 use qgate_history::synthetic::Traffic;
@@ -72,6 +72,23 @@ impl Site {
     pub(crate) fn extend_plant(&self, text: &str) {
         fs::write(self.path("plant"), fs::read_to_string(self.path("plant")).unwrap() + text)
             .unwrap();
+    }
+
+    /// Says that the unit ids of the plant file's last controller are separate devices.
+    pub(crate) fn with_gateway(mut self) -> Self {
+        self.extend_plant("gateway=true\n");
+        self.add_setting("");
+        self
+    }
+
+    /// Adds a controller to the cell.
+    pub(crate) fn with_controller(mut self, name: &str, address: &str) -> Self {
+        let port = 6001 + self.plant.cells[0].controllers.len();
+        self.extend_plant(&format!(
+            "[[cell.controller]]\nname='{name}'\naddress='{address}'\nport={port}\n"
+        ));
+        self.add_setting("");
+        self
     }
 
     pub(crate) fn plant(&self) -> &Plant {
@@ -141,6 +158,18 @@ impl Site {
         let text = String::from_utf8(out).unwrap();
         assert!(served.is_ok() || text.trim().is_empty(), "a refusal must come before any line");
         served.map(|()| text).map_err(|error| error.to_string())
+    }
+
+    /// What its `/api/log` would answer, with the tags of each line's revision.
+    pub(crate) fn serve_log_by_day(&self, query: &str) -> String {
+        let (source, cache, mut out) = (self.source("a"), TagCache::default(), Vec::new());
+        let stored = source.revisions();
+        let fetch: FetchRevision = Box::new(move |_, id| stored.read(id));
+        let labels =
+            Labels { plant: Some(&self.plant), past: Some((&fetch, &cache)), ..Labels::default() };
+        let query = Query::from_url_query(query).unwrap();
+        qgate_audit::answer(&mut Local::new(source), &query, &labels, &mut out).unwrap();
+        String::from_utf8(out).unwrap()
     }
 
     /// The heads that `nodes` would sign as `bodies` are committed.

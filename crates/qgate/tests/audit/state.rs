@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use qgate_audit::Chains;
-use qgate_audit::log::{Labels, Utc};
-use qgate_audit::state::{self, Format, Question};
+use qgate_audit::log::Utc;
 use qgate_chain::{Outcome, Record, Write};
 use serde_json::Value;
 
@@ -13,14 +11,12 @@ use crate::modelled::{Modelled, closed, opened};
 use crate::records::{CONFIRMED, DROPPED, SECOND, after, command, outcome, settle};
 use crate::site::{Bodies, Site, traffic};
 
-/// The lines for a time, from the folder `a`.
+/// The lines for a time, as node `a` gives them when a quorum vouches for its copy.
 pub(crate) fn state_at(site: &Site, after_us: i64) -> Vec<Value> {
-    let (cell, at) = (Some("paint".into()), Utc(after(after_us)).to_string().parse().ok());
-    let question = Question { cell, at, format: Format::Jsonl, ..Question::default() };
-    let (source, labels, mut out) = (site.source("a"), Labels::default(), Vec::new());
-    let chains = Chains::Here(&source, &labels);
-    state::print(&chains, site.plant(), &question, &mut out, &mut |note| panic!("{note}")).unwrap();
-    serde_json::Deserializer::from_slice(&out).into_iter().map(Result::unwrap).collect()
+    let answer = site.serve("state", &format!("cell=paint&at={}", Utc(after(after_us)))).unwrap();
+    let mut answer: Value = answer.parse().unwrap();
+    assert_eq!(answer["gaps"], serde_json::json!([]));
+    serde_json::from_value(answer["lines"].take()).unwrap()
 }
 
 /// Holds the state at a time against the model, and counts its lines by their doubts.
@@ -89,7 +85,7 @@ pub(crate) fn set(bodies: &mut Bodies, second: i64, register: u8, value: u16) ->
 }
 
 /// Each line's value or doubt, at so many seconds after the chain began.
-fn values(site: &Site, second: i64) -> String {
+pub(crate) fn values(site: &Site, second: i64) -> String {
     summed_up(&state_at(site, second * SECOND))
 }
 
@@ -131,7 +127,8 @@ fn a_clock_that_stepped_back_leaves_doubt_and_one_that_was_years_off_does_not() 
     set(&mut bodies, 6000, 40, 8);
     set(&mut bodies, -1_700_000_000, 41, 9);
     let site = Site::honest(&["a"], &bodies);
-    assert_eq!([300, 1000, 4500].map(|it| values(&site, it)), ["3", "under_way", "5"]);
+    // Either the write of 4 came under a fast clock, or that of 5 under a slow one.
+    assert_eq!([300, 1000, 4500].map(|it| values(&site, it)), ["3", "under_way", "under_way"]);
     // The writes with impossible times lie between their neighbours, and nothing says where.
     assert_eq!(
         [150, 5500, 7000].map(|it| values(&site, it)),
@@ -148,19 +145,11 @@ fn what_reaches_a_device_under_another_controllers_name_leaves_doubt() {
     }
     let of = set(&mut bodies, 10, 40, 6) + 2;
     bodies.extend([opened(20 * SECOND), closed(of, 30 * SECOND)].map(|it| it.to_body()));
-    let site = Site::honest(&["a"], &bodies);
     let others = [("twin", "9:5020"), ("beside", "9:5021"), ("far", "8:5020")];
-    for ((name, address), port) in others.into_iter().zip(6002..) {
-        site.extend_plant(&format!(
-            "[[cell.controller]]\nname='{name}'\naddress='127.0.0.{address}'\nport={port}\n"
-        ));
-    }
-    let at = |second| {
-        let time = Utc(after(second * SECOND));
-        summed_up(
-            &site.qgate(&format!("state plant a --cell paint --at {time} --format jsonl")).json(),
-        )
-    };
+    let add =
+        |site: Site, (name, address)| site.with_controller(name, &format!("127.0.0.{address}"));
+    let site = others.into_iter().fold(Site::honest(&["a"], &bodies), add);
+    let at = |second| values(&site, second);
     // The lines are those of beside, far, oven and twin.
     assert_eq!(at(15), "5 5 6 other_unit");
     assert_eq!([25, 35].map(at), ["passed 5 passed passed"; 2]);

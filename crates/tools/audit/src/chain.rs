@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use crate::cache::RunCache;
 use crate::error::Error;
 use crate::log::Note;
-use crate::search::{Gap, InForce};
+use crate::search::{Budget, Gap, InForce};
 use crate::signers::Signers;
 
 /// One copy of a chain. It's read in *runs*, which are cut where whole blocks are.
@@ -34,6 +34,8 @@ pub struct Chain {
     pub(crate) released_since: Option<WallTime>,
     /// Whose outlines count. A reader without keys takes any, and `verify` makes sure that it may.
     pub(crate) outliners: Option<Arc<Signers>>,
+    /// What its readers' memory is charged to.
+    pub(crate) budget: Budget,
     /// The runs after those or the segments: from the tail and the write-ahead log, or from an export.
     recent: Vec<Arc<Records>>,
     /// Heads that the snapshot doesn't hold.
@@ -72,6 +74,7 @@ impl Chain {
             stated_revision: None,
             released_since: None,
             outliners: None,
+            budget: Budget::default(),
             heads: Vec::new(),
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
@@ -146,6 +149,10 @@ impl Chain {
 
     pub(crate) fn state_holes(&mut self, holes: Vec<Gap>) {
         self.stated_holes = holes;
+    }
+
+    pub(crate) fn is_export(&self) -> bool {
+        self.stated_revision.is_some()
     }
 
     pub(crate) fn stated_holes(&self) -> &[Gap] {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
+use qgate_chain::WallTime;
 use qgate_config::{Plant, PublicKeys};
 use qgate_tags::Tags;
 use serde::{Deserialize, Serialize};
@@ -13,10 +14,12 @@ use crate::chain::Chain;
 use crate::error::Error;
 use crate::log::{FetchRevision, Labels, Note, fields};
 use crate::revisions::StoredRevisions;
-use crate::search::{Gap, InForce, Remote, Searcher, Standing, Timeline, damage, excerpt_of};
+use crate::search::{
+    Budget, Gap, InForce, Remote, Searcher, Standing, Timeline, damage, excerpt_of, is_no_room,
+};
 use crate::signers::Signers;
 use crate::source::{FLUSH_WAIT, Source};
-use crate::state::Wiring;
+use crate::state::{Calendar, Wiring};
 use crate::tag_cache::TagCache;
 
 const DOUBTS: [Gap; 3] = [Gap::NoQuorum, Gap::Contested, Gap::Removed];
@@ -38,16 +41,26 @@ pub(crate) struct Inquiry<'a> {
     pub(crate) labels: &'a Labels<'a>,
     /// Why no quorum could say how long the chain is.
     pub(crate) doubt: Option<Gap>,
+    /// The cell's nodes that take no part in its quorum, and so may have records that it lacks.
+    pub(crate) absent: &'a str,
+    /// A running node answers from its own copy.
+    is_on_node: bool,
 }
 
+/// The index from which some records are read with a list of tags, and that list if it can be had.
+pub(crate) type List = (u64, Option<Arc<Tags>>);
+
 /// How much of a chain its quorum says there is.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Owed {
     owed: u64,
     owed_tag: Option<u64>,
     /// If there may be more, the reason's place among the [`DOUBTS`].
     owed_doubt: Option<usize>,
+    /// The names of its nodes that are out of that quorum.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    owed_absent: String,
 }
 
 impl Chains<'_> {
@@ -76,7 +89,7 @@ impl Inquiry<'_> {
             chain = source.reopen()?.chain(cell)?;
         }
         let chain = chain.trusting(Some(Signers::of(plant, &keys, cell)));
-        let inquiry = Inquiry { source, chain, labels, doubt: None };
+        let inquiry = Inquiry { source, chain, labels, doubt: None, absent: "", is_on_node: false };
         answer(&inquiry).map_err(|error| match error {
             Error::Archived { .. } if !source.is_node_folder() => {
                 Error::Refused(Note::new(cell, excerpt_of(&inquiry.chain)).to_string())
@@ -97,18 +110,27 @@ impl Inquiry<'_> {
         let (stored, chain) = (source.revisions(), chain.trusting(Some(signers)));
         let archive = plant.archive.clone();
         // A node that was restored from the archive has only the revision that it runs.
-        let archived = move |id| StoredRevisions::of([&archive.as_ref()?.parse().ok()?]).get(id);
-        let fetch: FetchRevision = Box::new(move |_, id| stored.get(id).or_else(|| archived(id)));
+        let archive = archive.and_then(|it| it.parse().ok());
+        let fetch: FetchRevision = Box::new(move |_, id| {
+            stored
+                .read(id)?
+                .map_or_else(|| StoredRevisions::of(&archive).read(id), |it| Ok(Some(it)))
+        });
         // A bad list of tags mustn't keep anyone from the values.
         let tags = plant.tags.as_deref().and_then(|path| TAGS.load(path).ok()).unwrap_or_default();
         let labels = &Labels { plant: Some(plant), tags, past: Some((&fetch, &TAGS)) };
         let doubt = owed.owed_doubt.and_then(|place| DOUBTS.get(place).copied());
-        let own = Inquiry { source, chain, labels, doubt };
+        let charged = |mut chain: Chain| {
+            chain.budget = Budget::of_searches();
+            chain
+        };
+        let (chain, absent) = (charged(chain), &*owed.owed_absent);
+        let own = Inquiry { source, chain, labels, doubt, absent, is_on_node: true };
         match (answer(&own), &plant.archive) {
             (Err(Error::Archived { .. }), Some(place))
                 if let Some(chain) = source.with_archive(place, &own.chain) =>
             {
-                answer(&Inquiry { chain, ..own })
+                answer(&Inquiry { chain: charged(chain), ..own })
             }
             (Err(Error::Archived { first, .. }), _) => Err(Error::Refused(format!(
                 "its records of {cell} before {first} are archived. Give the nodes the setting \
@@ -118,17 +140,47 @@ impl Inquiry<'_> {
         }
     }
 
-    /// The tags that `records` are read with from each index on, where those can be had.
-    pub(crate) fn lists_in(&self, records: Range<u64>) -> Vec<(u64, Option<Arc<Tags>>)> {
+    /// The tags that `records` are read with from each index on, where those can be had. Each list
+    /// is read only as it is reached, since all together may not fit in memory.
+    pub(crate) fn lists_in(
+        &self,
+        records: Range<u64>,
+    ) -> impl Iterator<Item = Result<List, Error>> {
         let stretches = self.in_force(records).into_iter();
-        stretches.map(|(from, it)| (from, self.labels.tags_under(self.chain.cell(), it))).collect()
+        stretches.map(|(from, it)| Ok((from, self.labels.tags_under(self.chain.cell(), it)?)))
+    }
+
+    /// The tags just before the record at `len`, if they can be had.
+    pub(crate) fn tags_before(&self, len: u64) -> Result<Option<Arc<Tags>>, Error> {
+        self.labels.tags_under(self.chain.cell(), self.in_force_before(len))
     }
 
     /// The controllers' addresses just before the record at `len`. They hold back to the last
     /// change of names, which leaves every older value in doubt.
-    pub(crate) fn wiring_before(&self, len: u64) -> Wiring {
-        let in_force = self.in_force(len.saturating_sub(1)..len).pop().unwrap_or_default().1;
-        self.labels.wiring_under(self.chain.cell(), in_force)
+    pub(crate) fn wiring_before(&self, len: u64) -> Result<Wiring, Error> {
+        self.labels.wiring_under(self.chain.cell(), self.in_force_before(len))
+    }
+
+    /// The same from each index in `records` at which they change.
+    pub(crate) fn wirings_in(&self, records: Range<u64>) -> Result<Vec<(u64, Wiring)>, Error> {
+        let mut all = Vec::<(u64, Wiring)>::new();
+        for (from, it) in self.in_force(records) {
+            let wiring = self.labels.wiring_under(self.chain.cell(), it)?;
+            all.extend(all.last().is_none_or(|it| it.1 != wiring).then_some((from, wiring)));
+        }
+        Ok(all)
+    }
+
+    /// Whether the revision lacks the cell, from each index in `records` on.
+    pub(crate) fn removals_in(&self, records: Range<u64>) -> Result<Vec<(u64, bool)>, Error> {
+        let stretches = self.in_force(records).into_iter();
+        stretches
+            .map(|(from, it)| Ok((from, self.labels.lacks_cell(self.chain.cell(), it)?)))
+            .collect()
+    }
+
+    fn in_force_before(&self, len: u64) -> InForce {
+        self.in_force(len.saturating_sub(1)..len).pop().unwrap_or_default().1
     }
 
     fn in_force(&self, records: Range<u64>) -> Vec<(u64, InForce)> {
@@ -138,16 +190,31 @@ impl Inquiry<'_> {
         timeline.iter().chain(held.is_empty().then(Default::default)).collect()
     }
 
-    /// Why the copy may end before the chain does. It is an error if that is damage.
-    pub(crate) fn gap_at_end(&self) -> Result<Option<Gap>, Error> {
+    /// The last time of which the copy knows, unless its node is there to speak for the present.
+    pub(crate) fn known_until(&self, calendar: &Calendar) -> Result<Option<WallTime>, Error> {
+        (!self.is_on_node).then(|| calendar.last_time()).transpose()
+    }
+
+    /// Why the copy may end before the chain does. It is an error if that is damage, or if the copy
+    /// ends before the time that is `asked` about.
+    pub(crate) fn gaps_at_end(
+        &self,
+        calendar: &Calendar,
+        asked: Option<WallTime>,
+    ) -> Result<Vec<Gap>, Error> {
         let (chain, held) = (&self.chain, self.chain.range().end);
         damage(self.source, chain).map_or(Ok(()), Err)?;
-        Ok(match self.source.is_node_folder() {
-            true => Some(chain.signed_len())
-                .filter(|&it| it > held)
-                .map(|owed| Gap::Behind { held, owed }),
-            false => Some(excerpt_of(chain)),
-        })
+        let owed = if self.source.is_node_folder() { chain.signed_len() } else { 0 };
+        let mut gaps = Vec::from_iter((owed > held).then_some(Gap::Behind { held, owed }));
+        if let Some(until) = self.known_until(calendar)? {
+            let gap =
+                if self.source.is_node_folder() { Gap::Ends { until } } else { excerpt_of(chain) };
+            if Some(until) < asked {
+                return Err(Error::Refused(Note::new(chain.cell(), gap).to_string()));
+            }
+            gaps.push(gap);
+        }
+        Ok(gaps)
     }
 }
 
@@ -160,8 +227,8 @@ impl Owed {
     }
 
     /// A node's own copy, once it has all that.
-    pub(crate) fn chain(self, source: &Source, cell: &str) -> Result<Chain, Error> {
-        let Self { owed, owed_tag, .. } = self;
+    pub(crate) fn chain(&self, source: &Source, cell: &str) -> Result<Chain, Error> {
+        let Self { owed, owed_tag, .. } = *self;
         let chain = source.chain_reaching(cell, owed, Instant::now() + FLUSH_WAIT)?;
         chain.check_tag(owed, owed_tag)?;
         match chain.range().end {
@@ -188,6 +255,7 @@ pub(crate) fn ask<T>(
         match answer.and_then(|mut it| read(&mut it).map_err(|error| error.to_string())) {
             Ok((answer, true)) => return Ok(answer),
             Ok((answer, false)) => first = first.or(Some(answer)),
+            Err(why) if is_no_room(&why) => return Err(Error::Refused(format!("{node}: {why}"))),
             Err(why) => failures.push((node, why)),
         }
     }
@@ -197,7 +265,9 @@ pub(crate) fn ask<T>(
 /// A question as a query string, with what its reader is [`Owed`].
 pub(crate) fn query_of(standing: &Standing, question: &impl Serialize) -> String {
     let owed_doubt = standing.doubt.map(|gap| DOUBTS.iter().position(|it| *it == gap).unwrap_or(0));
-    let owed = Owed { owed: standing.owed, owed_tag: standing.owed_tag, owed_doubt };
+    let absent = standing.candidates.iter().filter(|it| !it.is_fit).map(|it| &*it.node);
+    let owed_absent = Vec::from_iter(absent).join(", ");
+    let owed = Owed { owed: standing.owed, owed_tag: standing.owed_tag, owed_doubt, owed_absent };
     let fields = [serde_urlencoded::to_string(owed), serde_urlencoded::to_string(question)];
     fields.map(|it| it.expect("every field is text or a number")).join("&")
 }

@@ -14,6 +14,7 @@ mod chain;
 mod error;
 pub mod export;
 pub mod feed;
+mod guard;
 mod http;
 mod inquiry;
 mod jsonl;

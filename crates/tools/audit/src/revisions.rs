@@ -32,10 +32,25 @@ impl StoredRevisions {
 
     /// Reads one, if any place has a sound copy.
     pub fn get(&self, id: RevisionId) -> Option<Revision> {
-        self.0.iter().find_map(|storage| {
-            let packed = storage.open(file_of(id)).ok()??.read(0, BYTES_MAX).ok()?;
-            Revision::unpack(packed).ok().filter(|it| it.id() == id)
-        })
+        self.read(id).ok()?
+    }
+
+    /// The same, but it is an error if a place that may have it can't be read.
+    pub fn read(&self, id: RevisionId) -> Result<Option<Revision>, Error> {
+        let mut failure = None;
+        for storage in &self.0 {
+            let file = storage.open(file_of(id));
+            match file.and_then(|it| it.map(|it| it.read(0, BYTES_MAX)).transpose()) {
+                Ok(packed) => {
+                    let found = packed.and_then(|it| Revision::unpack(it).ok());
+                    if let Some(found) = found.filter(|it| it.id() == id) {
+                        return Ok(Some(found));
+                    }
+                }
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.map_or(Ok(None), |error| Err(error.into()))
     }
 
     /// The keys of `plant` and those of later revisions, with the last revision that added to them.

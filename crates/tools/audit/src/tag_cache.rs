@@ -1,13 +1,13 @@
 //! Keeps lists of tags from one search to the next.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::SystemTime;
 
 use qgate_chain::Hash;
 use qgate_config::revision::{Revision, RevisionId};
-use qgate_tags::{Hints, Tags};
+use qgate_tags::{Hints, Tag, Tags};
 
 use crate::error::{Error, at};
 use crate::log::Day;
@@ -28,6 +28,8 @@ struct Past {
     /// Most revisions leave the list as it was, and so share one.
     digests: HashMap<RevisionId, Hash>,
     lists: HashMap<Hash, Weak<Tags>>,
+    /// Most share their cells too.
+    cells: HashMap<RevisionId, Arc<BTreeSet<String>>>,
 }
 
 /// A file's path, length and time of change.
@@ -53,15 +55,35 @@ impl TagCache {
         past.lists.get(past.digests.get(&id)?)?.upgrade()
     }
 
+    /// The cells that a revision lists.
+    pub(crate) fn cells(
+        &self,
+        id: RevisionId,
+        fetch: impl FnOnce(RevisionId) -> Result<Option<Revision>, Error>,
+    ) -> Result<Option<Arc<BTreeSet<String>>>, Error> {
+        if let Some(cells) = self.past().cells.get(&id) {
+            return Ok(Some(cells.clone()));
+        }
+        let Some(plant) = fetch(id)?.and_then(|it| it.plant().ok()) else { return Ok(None) };
+        let (cells, mut past) =
+            (BTreeSet::from_iter(plant.cells.into_iter().map(|it| it.name)), self.past());
+        let cells = past.cells.values().find(|it| ***it == cells).cloned().unwrap_or(cells.into());
+        past.cells.insert(id, cells.clone());
+        Ok(Some(cells))
+    }
+
     pub(crate) fn day(
         &self,
         id: RevisionId,
-        fetch: impl FnOnce(RevisionId) -> Option<Revision>,
-    ) -> Option<Arc<Day>> {
+        fetch: impl FnOnce(RevisionId) -> Result<Option<Revision>, Error>,
+    ) -> Result<Option<Arc<Day>>, Error> {
         if let Some((_, day)) = self.past().days.iter().find(|(known, _)| *known == id) {
-            return Some(day.clone());
+            return Ok(Some(day.clone()));
         }
-        let revision = fetch(id)?;
+        Ok(fetch(id)?.and_then(|revision| self.keep(id, revision)))
+    }
+
+    fn keep(&self, id: RevisionId, revision: Revision) -> Option<Arc<Day>> {
         let list = revision.files().tag_list().ok()?;
         let (digest, mut past) = (Hash::ZERO.link(list.unwrap_or_default()), self.past());
         let tags = match (past.lists.get(&digest).and_then(Weak::upgrade), list) {
@@ -80,4 +102,9 @@ impl TagCache {
     fn past(&self) -> MutexGuard<'_, Past> {
         self.past.lock().expect("no holder panics")
     }
+}
+
+/// About how much memory a list takes.
+pub(crate) fn bytes_of(tags: &Tags) -> usize {
+    tags.iter().count() * 2 * size_of::<Tag>()
 }

@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use qgate_config::Plant;
 use qgate_modbus::Span;
 
-use crate::search::{Entry, Filter, Values, ends_old_values, is_repeat, span_of};
+use crate::search::{Budget, Entry, Filter, Values, is_repeat, outdates_writes, span_of};
+use crate::state::Wiring;
 
 /// The addresses remembered for one cell. A station that sweeps through more starts it afresh.
 const ADDRESSES_MAX: usize = 1 << 16;
@@ -20,11 +22,17 @@ pub(super) struct LastValues(HashMap<Arc<str>, (Values, usize)>);
 impl LastValues {
     /// Takes in a cell's next entry, and gives a write its old values. Says whether it is a mere
     /// repeat, which the rules allow and its controller confirmed in time.
-    pub(super) fn is_unchanged(&mut self, entry: &mut Entry) -> bool {
-        let (values, addresses) = self.0.entry(entry.cell.clone()).or_default();
-        if *addresses > ADDRESSES_MAX || ends_old_values(&entry.record()) {
-            (*values, *addresses) = Default::default();
+    pub(super) fn is_unchanged(&mut self, entry: &mut Entry, plant: Option<&Plant>) -> bool {
+        if outdates_writes(&entry.record())
+            || self.0.get(&entry.cell).is_some_and(|it| it.1 > ADDRESSES_MAX)
+        {
+            self.forget(&entry.cell);
         }
+        let (values, addresses) = self.0.entry(entry.cell.clone()).or_insert_with(|| {
+            let wiring =
+                plant.and_then(|it| it.cell(&entry.cell)).map(Wiring::of).unwrap_or_default();
+            (Values::within(Budget::default(), &wiring), 0)
+        });
         let Some(write) = entry.write() else { return false };
         let Some(span) = span_of(&write) else {
             *addresses += Span::read_by(write.pdu).map_or(0, |span| span.count() as usize);
@@ -40,7 +48,8 @@ impl LastValues {
             *addresses += old.iter().filter(|value| value.is_none()).count();
         }
         let is_ordinary = entry.resolution.is_confirmed(write.pdu) && !write.version.is_denied();
-        entry.old_values = Some(old.into_iter().map(Option::flatten).collect());
+        entry.old_values =
+            Some(old.into_iter().map(|it| it.flatten().filter(|_| !entry.is_exposed)).collect());
         is_ordinary && is_repeat(&Filter::default(), entry)
     }
 

@@ -195,10 +195,10 @@ impl Feed {
         for item in searcher.search(&self.request(searcher))? {
             match item {
                 Ok(Item::Entry(mut entry)) => {
-                    if self.selects(&mut entry) {
+                    if self.selects(&mut entry, labels) {
                         let is_repeat = entry.index < self.state.cursor(&entry.cell).attempted;
                         days.trim();
-                        if !days.load(&entry, labels) && self.untagged.insert(entry.in_force) {
+                        if !days.load(&entry, labels)? && self.untagged.insert(entry.in_force) {
                             round.notes.push(Note::new(&entry.cell, Gap::TagsMissing));
                         }
                         self.layout.entry(&entry, days.of(&entry), is_repeat, &mut batch.text)?;
@@ -237,9 +237,9 @@ impl Feed {
         Ok(round)
     }
 
-    fn selects(&mut self, entry: &mut Entry) -> bool {
+    fn selects(&mut self, entry: &mut Entry, labels: &Labels<'_>) -> bool {
         // The last values must see every write.
-        !self.last_values.as_mut().is_some_and(|it| it.is_unchanged(entry))
+        !self.last_values.as_mut().is_some_and(|it| it.is_unchanged(entry, labels.plant))
             && (self.kinds.is_empty() || self.kinds.iter().any(|kind| kind.includes(entry)))
     }
 

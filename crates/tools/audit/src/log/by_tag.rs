@@ -1,5 +1,6 @@
 //! Follows a tag from one revision's list to the next, in which it may lie elsewhere or be missing.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -68,9 +69,12 @@ pub(super) fn plan(
         let in_cell = |it: &Rc<Request>| it.cells.contains_key(cell).then(|| it.filter.clone());
         let mut filters = vec![(0, None)];
         for (from, in_force) in stretches.chain(survey.is_none().then_some((0, InForce::Files))) {
-            let found = lists
-                .entry(in_force)
-                .or_insert_with(|| labels.tags_under(cell, in_force).map(|tags| look_in(&tags)));
+            let found = match lists.entry(in_force) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(free) => {
+                    free.insert(labels.tags_under(cell, in_force)?.map(|it| look_in(&it)))
+                }
+            };
             match found {
                 Some(Err(Miss::Unclear(problem))) => return Err(refuse(problem.clone())),
                 None => _ = round.unlisted.insert(cell.clone()),

@@ -1,6 +1,7 @@
 //! The names that a plant gives to things which its chains know only by number.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry as Slot;
 use std::sync::{Arc, OnceLock};
 
 use qgate_chain::Write;
@@ -11,14 +12,17 @@ use qgate_tags::Tags;
 use super::limits::DayRules;
 use crate::TagCache;
 use crate::error::Error;
-use crate::search::{Entry, InForce};
+use crate::search::{Entry, InForce, Room};
 use crate::state::Wiring;
+use crate::tag_cache::bytes_of;
 
-/// A search keeps more days than this only while lines wait for them.
+/// A search keeps no more days than this.
 const DAYS_MAX: usize = 8;
 
-/// Finds a revision that the chain of this cell names.
-pub type FetchRevision = Box<dyn Fn(&str, RevisionId) -> Option<Revision> + Send + Sync>;
+/// Finds a revision that the chain of this cell names. It fails if a place that may have it
+/// can't be read.
+pub type FetchRevision =
+    Box<dyn Fn(&str, RevisionId) -> Result<Option<Revision>, Error> + Send + Sync>;
 
 /// What a reader knows of the plant.
 #[derive(Default)]
@@ -56,21 +60,36 @@ impl<'a> Labels<'a> {
         Ok(Self { plant: Some(plant), tags: Arc::new(tags), past: None })
     }
 
-    pub(crate) fn tags_under(&self, cell: &str, in_force: InForce) -> Option<Arc<Tags>> {
-        let kept = self.past.zip(in_force.revision()).and_then(|((_, it), id)| it.kept_tags(id));
-        kept.or_else(|| Some(self.day(cell, in_force)?.tags.clone()))
+    pub(crate) fn tags_under(
+        &self,
+        cell: &str,
+        in_force: InForce,
+    ) -> Result<Option<Arc<Tags>>, Error> {
+        match self.past.zip(in_force.revision()).and_then(|((_, it), id)| it.kept_tags(id)) {
+            Some(kept) => Ok(Some(kept)),
+            None => Ok(self.day(cell, in_force)?.map(|it| it.tags.clone())),
+        }
     }
 
     /// Today's files stand in for a revision that can't be had.
-    pub(crate) fn wiring_under(&self, cell: &str, in_force: InForce) -> Wiring {
-        let past = self.day(cell, in_force).and_then(|day| day.wirings().get(cell).cloned());
-        past.or_else(|| self.plant?.cell(cell).map(Wiring::of)).unwrap_or_default()
+    pub(crate) fn wiring_under(&self, cell: &str, in_force: InForce) -> Result<Wiring, Error> {
+        let past = self.day(cell, in_force)?.and_then(|day| day.wirings().get(cell).cloned());
+        Ok(past.or_else(|| self.plant?.cell(cell).map(Wiring::of)).unwrap_or_default())
     }
 
-    fn day(&self, cell: &str, in_force: InForce) -> Option<Arc<Day>> {
-        match self.past.filter(|_| in_force != InForce::Files) {
-            Some((fetch, cache)) => cache.day(in_force.revision()?, |id| fetch(cell, id)),
-            None => Some(Arc::new(Day::new(self.tags.clone(), None))),
+    /// Whether a revision is known not to list the cell.
+    pub(crate) fn lacks_cell(&self, cell: &str, in_force: InForce) -> Result<bool, Error> {
+        let (Some((fetch, cache)), InForce::Revision(id)) = (self.past, in_force) else {
+            return Ok(false);
+        };
+        Ok(cache.cells(id, |id| fetch(cell, id))?.is_some_and(|it| !it.contains(cell)))
+    }
+
+    fn day(&self, cell: &str, in_force: InForce) -> Result<Option<Arc<Day>>, Error> {
+        match (self.past.filter(|_| in_force != InForce::Files), in_force.revision()) {
+            (Some((fetch, cache)), Some(id)) => cache.day(id, |id| fetch(cell, id)),
+            (Some(_), None) => Ok(None),
+            (None, _) => Ok(Some(Arc::new(Day::new(self.tags.clone(), None)))),
         }
     }
 }
@@ -95,11 +114,21 @@ impl Day {
 }
 
 impl Days {
+    /// Whether the day of `entry` can be loaded beside the others. If not, those must be cleared.
+    pub(crate) fn make_room(&mut self, entry: &Entry, room: &mut Room) -> bool {
+        let largest = || self.known.values().flatten().map(|it| bytes_of(&it.tags)).max();
+        self.known.contains_key(&entry.in_force)
+            || self.known.values().flatten().count() < DAYS_MAX && room.grow(largest().unwrap_or(0))
+    }
+
     /// Gets the day of a write, which may take a request to a node, and says whether it could.
-    pub(crate) fn load(&mut self, entry: &Entry, labels: &Labels<'_>) -> bool {
-        let day = || labels.day(&entry.cell, entry.in_force);
-        let day = self.known.entry(entry.in_force).or_insert_with(day).as_ref();
-        day.inspect(|day| day.rules.load(entry, day.revision.as_ref(), labels.plant)).is_some()
+    pub(crate) fn load(&mut self, entry: &Entry, labels: &Labels<'_>) -> Result<bool, Error> {
+        let day = match self.known.entry(entry.in_force) {
+            Slot::Occupied(known) => known.into_mut(),
+            Slot::Vacant(free) => free.insert(labels.day(&entry.cell, entry.in_force)?),
+        };
+        let day = day.as_ref();
+        Ok(day.inspect(|day| day.rules.load(entry, day.revision.as_ref(), labels.plant)).is_some())
     }
 
     /// One that couldn't be had has no tags.
@@ -110,7 +139,11 @@ impl Days {
     /// Makes room, once no line needs them.
     pub(crate) fn trim(&mut self) {
         if self.known.len() > DAYS_MAX {
-            self.known.retain(|_, day| day.is_none());
+            self.clear();
         }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.known.retain(|_, day| day.is_none());
     }
 }

@@ -21,8 +21,9 @@ const REMOVED: &str = "the cell has left the plant, and the nodes that are left 
     run `qgate init --forget` with its name";
 const CONTESTED: &str = "a node has halted because its chain contradicts its peers', and no quorum \
     says which is the cell's. These records may be of an abandoned chain, or lack the newest";
-const BROADCAST: &str = "went to unit 0, which may be a broadcast to this unit too. To see such \
-    writes, search for unit 0";
+const BROADCAST: &str = "went to another unit id or controller name, which may reach this device too. \
+    To see such writes, search by address alone. If the unit ids are separate devices, give the \
+    controller `gateway = true`";
 const UNNAMED: &str = "can't be told by a station's name, since the host had another name or none \
     at that time, or the log had no room for all. To see such writes, search by address";
 const NO_QUORUM: &str = "the node that answered is not part of a quorum, or none could confirm it. Its \
@@ -43,6 +44,8 @@ const LOST: &str = "an operator accepted a loss of records, so writes of this ti
     missing. Its events say when";
 const RELEASED: &str = "the cell was released for some of this time, so writes may have passed \
     the gate unlogged. Its events say when, once it has a quorum";
+const EXPORTED: &str = "an export can't show that the cell was never released in its time, and that no \
+    loss or passed connection reached into it. Ask the nodes or the archive for that";
 const RENAMED: &str = "the controllers changed during this time, so a name may stand for two \
     devices, or a device have two names. The event `layout` says when";
 const UNTAGGED: &str = "came at a time whose list of tags isn't known to have had this one. To search \
@@ -187,6 +190,12 @@ impl fmt::Display for Note {
             Gap::Excerpt { from, until } => {
                 write!(f, "this copy covers only the time from {} to {}", Utc(from), Utc(until))
             }
+            Gap::Ends { until } => write!(
+                f,
+                "this folder covers only the time up to {}. For a later time, ask the nodes",
+                Utc(until)
+            ),
+            Gap::Exported => f.write_str(EXPORTED),
             Gap::Untimed => write!(f, "this copy is a part that covers no time for certain"),
             Gap::Numbering { register, on_wire } => write!(
                 f,

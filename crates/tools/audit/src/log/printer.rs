@@ -41,6 +41,8 @@ pub(super) struct Printer<'a, 'b> {
     waiting: VecDeque<Entry>,
     /// For those.
     room: Room,
+    /// For the days of the lines that are printed together.
+    days_room: Room,
     /// Set while only the newest lines of several cells are wanted, which the end will show.
     newest: Option<usize>,
     /// That of the next page, if the query has one.
@@ -59,7 +61,7 @@ pub(super) struct Printer<'a, 'b> {
 
 struct Style {
     format: Format,
-    /// Those of the lines that wait.
+    /// Those of the last lines.
     days: Days,
     /// Says which addresses were asked about.
     round: Request,
@@ -125,6 +127,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             on_note,
             waiting: VecDeque::new(),
             room: Room::new(budget),
+            days_room: Room::new(budget),
             newest: newest.map(|lines| usize::try_from(lines).unwrap_or(usize::MAX)),
             cursor: query.cursor.as_ref().map(|_| Cursor::default()),
             notes: Vec::new(),
@@ -139,6 +142,7 @@ impl<'a, 'b> Printer<'a, 'b> {
 
     pub(super) fn begin_round(&mut self, round: &Request) {
         (self.style.round, self.style.days) = (round.clone(), Days::default());
+        self.days_room.shrink(usize::MAX);
     }
 
     /// Whether nothing has matched.
@@ -154,9 +158,6 @@ impl<'a, 'b> Printer<'a, 'b> {
         self.cursor.iter_mut().for_each(|cursor| cursor.note_found(&entry));
         if !self.room.grow(entry.bytes()) {
             return Err(no_room());
-        }
-        if !self.style.days.load(&entry, self.labels) && self.expects_tags() {
-            self.note(&entry.cell, Gap::TagsMissing)?;
         }
         self.waiting.push_back(entry);
         match self.newest {
@@ -197,6 +198,8 @@ impl<'a, 'b> Printer<'a, 'b> {
             Gap::Unsigned { .. }
                 | Gap::Outside { .. }
                 | Gap::Extras
+                | Gap::Exported
+                | Gap::Ends { .. }
                 | Gap::Passed
                 | Gap::TagsMissing
                 | Gap::StatedRevision { .. }
@@ -223,14 +226,31 @@ impl<'a, 'b> Printer<'a, 'b> {
             self.print_notes(Note::comes_first)?;
             self.print_heading()?;
             self.lines += self.waiting.len() as u64;
-            for batch in self.waiting.make_contiguous().chunks(self.style.batch_lines()) {
-                self.style.render_all(batch).iter().try_for_each(|it| self.out.write_all(it))?;
+            let mut batch = Vec::new();
+            while let Some(entry) = self.waiting.pop_front() {
+                let has_room = self.style.days.make_room(&entry, &mut self.days_room);
+                if !has_room || batch.len() >= self.style.batch_lines() {
+                    self.print_batch(&mut batch)?;
+                }
+                if !has_room {
+                    self.style.days.clear();
+                    self.days_room.shrink(usize::MAX);
+                }
+                if !self.style.days.load(&entry, self.labels)? && self.expects_tags() {
+                    self.note(&entry.cell, Gap::TagsMissing)?;
+                }
+                batch.push(entry);
             }
-            self.waiting.clear();
-            self.style.days.trim();
+            self.print_batch(&mut batch)?;
             self.room.shrink(usize::MAX);
             self.printed_at = Instant::now();
         }
+        Ok(())
+    }
+
+    fn print_batch(&mut self, batch: &mut Vec<Entry>) -> io::Result<()> {
+        self.style.render_all(batch).iter().try_for_each(|it| self.out.write_all(it))?;
+        batch.clear();
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use qgate_chain::Hash;
 use qgate_history::{FileName, Outline, OutlineEntry};
 use rayon::prelude::*;
 
-use super::{Contents, chapters, ledger_in};
+use super::{Contents, chapters};
 use crate::chain::Chain;
 use crate::state::Ledger;
 use crate::verify::{Finding, Problem};
@@ -65,7 +65,7 @@ fn digest(entry: &OutlineEntry) -> Hash {
 /// signature vouches for the first one of a copy that lacks the chain's beginning.
 fn is_false_ledger(chain: &Chain, entry: &OutlineEntry) -> Option<bool> {
     let start = chain.range().start;
-    let Some(stored) = ledger_in(entry) else { return Some(false) };
+    let Some(stored) = Ledger::from_entry(entry) else { return Some(false) };
     let earlier = (stored.len.checked_sub(1))
         .and_then(|len| chain.stored_ledger(len, |it| it.known_from == stored.known_from));
     let mut own = match earlier {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub(crate) use check::OutlineCheck;
 pub(crate) use contents::{Contents, Fates, Writer};
 pub use outliner::Outliner;
-use qgate_chain::Hash;
+use qgate_chain::{Hash, Record};
 use qgate_history::{BLOCK_RECORDS, FileName, Outline, OutlineEntry, SEGMENT_RECORDS, segment_of};
 
 use crate::chain::Chain;
@@ -60,6 +60,23 @@ impl Chain {
         })
     }
 
+    /// Shows `visit` at least those of `records` that are events.
+    pub(crate) fn skim_events(
+        &self,
+        records: Range<u64>,
+        mut visit: impl FnMut(u64, &Record<'_>),
+    ) -> Result<(), Error> {
+        for (run, contents) in self.runs_with_contents(records.clone()) {
+            if contents.is_none_or(|it| it.events.has(run)) {
+                self.skim(
+                    run.max(records.start)..records.end.min(run + BLOCK_RECORDS),
+                    &mut visit,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
     /// The longest stored ledger of at most `len` records that knows all that this copy holds.
     pub(crate) fn ledger_within(&self, len: u64) -> Ledger {
         let start = self.range().start;
@@ -79,7 +96,7 @@ impl Chain {
 
     /// Whether an outline counts, and has all the values that the records before `first` left.
     pub(crate) fn begins_whole(&self, first: u64, values: &Outline) -> bool {
-        let ledger = values.entries().first().and_then(ledger_in);
+        let ledger = values.entries().first().and_then(Ledger::from_entry);
         self.accepts(values) && ledger.is_some_and(|it| (it.known_from, it.len) == (0, first))
     }
 
@@ -90,7 +107,7 @@ impl Chain {
         numbers.rev().map(|number| number * SEGMENT_RECORDS).find_map(|first| {
             self.outlines(FileName::Values(first)).find_map(|outline| {
                 let entries = outline.entries().iter().filter(|it| (first..=len).contains(&it.len));
-                entries.rev().filter_map(ledger_in).find(&fits)
+                entries.rev().filter_map(Ledger::from_entry).find(&fits)
             })
         })
     }
@@ -130,8 +147,4 @@ impl Chain {
 fn chapters(first: u64, outline: &Outline) -> impl Iterator<Item = (u64, &OutlineEntry)> {
     let starts = (first..first + SEGMENT_RECORDS).step_by(CHAPTER_RECORDS as usize);
     starts.zip(outline.entries()).take_while(|(start, it)| it.len == start + CHAPTER_RECORDS)
-}
-
-fn ledger_in(entry: &OutlineEntry) -> Option<Ledger> {
-    entry.value().filter(|ledger: &Ledger| ledger.len == entry.len)
 }

@@ -166,11 +166,7 @@ fn complete(
             ledger.take_if(|it| it.len > start);
             let ledger = ledger.get_or_insert_with(|| chain.ledger_within(start));
             chain.skim(ledger.len..start, |_, record| ledger.apply(record))?;
-            values.append(
-                folder,
-                OutlineEntry::new(start, chain.claimed_hash(start)?, ledger),
-                sign,
-            )?;
+            values.append(folder, ledger.to_entry(chain.claimed_hash(start)?), sign)?;
         }
         if (covered..end).contains(&start) {
             let (len, mut builder) = (start + CHAPTER_RECORDS, ContentsBuilder::default());

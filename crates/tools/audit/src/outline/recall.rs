@@ -7,9 +7,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use qgate_chain::Hash;
-use qgate_history::{
-    FileName, Flaw, Folder, Outline, OutlineEntry, SEGMENT_RECORDS, Snapshot, segment_of,
-};
+use qgate_history::{FileName, Flaw, Folder, Outline, SEGMENT_RECORDS, Snapshot, segment_of};
 
 use super::outliner::Sign;
 use crate::chain::Chain;
@@ -57,7 +55,7 @@ impl Recall {
                 _ = fs::remove_file(folder.path(FileName::Values(first)));
             }
         }
-        let entry = OutlineEntry::new(len, head, &ledger);
+        let entry = ledger.to_entry(head);
         Outline::new(FileName::Values(len))
             .append(folder, entry, |len, hash| sign(&subject, len, hash))?;
         self.ledger = (len < start).then_some((head, ledger));

@@ -1,7 +1,5 @@
 //! The rows of a report's lists.
 
-use std::ops::Range;
-
 use qgate_chain::{Outcome, Record, Topic, WallTime, Write};
 use qgate_tags::Tags;
 
@@ -45,12 +43,6 @@ pub(super) struct EventRow {
     pub(super) time: WallTime,
     pub(super) kind: String,
     pub(super) details: String,
-}
-
-/// A time in which a controller could be changed without a record.
-pub(super) struct Opening {
-    pub(super) times: Range<WallTime>,
-    pub(super) cause: String,
 }
 
 impl<T> Rows<T> {

@@ -2,15 +2,19 @@
 //!
 //! `lot` finds a lot's records, `survey` reads them once, and `page` writes what that found.
 
+mod changes;
 mod line;
 mod lot;
 mod page;
 mod plot;
+mod signatures;
 mod survey;
 mod track;
+mod values;
 
 use std::io::{Read, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -23,10 +27,12 @@ use self::line::EventRow;
 use self::page::Page;
 use self::survey::Survey;
 use crate::error::Error;
-use crate::inquiry::{self, Chains, Inquiry, Owed};
+use crate::inquiry::{self, Chains, Inquiry, List, Owed};
 use crate::log::{Time, Window, fields};
+use crate::search::Room;
 use crate::source::Source;
 use crate::state::{Calendar, Moment};
+use crate::tag_cache::bytes_of;
 
 /// A node reads this many records well within the time that its caller waits.
 const RECORDS_MAX: u64 = 1 << 24;
@@ -59,6 +65,14 @@ struct Period {
     times: Range<WallTime>,
     /// It is a lot that hasn't ended.
     is_open: bool,
+    /// Why a lot may have begun at another time than its first.
+    beginning: Option<&'static str>,
+    /// A note that would have moved the lot's end was passed over for its time.
+    has_late_note: bool,
+    /// Its start is given by a time, and not by a record.
+    starts_at_time: bool,
+    /// If its end is given by a time, the first of its records that may have come after that.
+    unsure_from: Option<u64>,
 }
 
 /// The page that answers `question`.
@@ -122,7 +136,7 @@ impl Question {
                 format!("a report covers at most {RECORDS_MAX} records; give shorter times");
             return Err(Error::Refused(problem));
         }
-        let lists = inquiry.lists_in(period.records.start.saturating_sub(1)..period.records.end);
+        let (lists, _room) = lists_of(inquiry, &period.records)?;
         let mut survey = Survey::of(inquiry, &calendar, &period, &lists)?;
         let is_listed = |note: &EventRow| period.times.contains(&note.time);
         survey.events.extend(later_notes.into_iter().filter(|it| !is_listed(it)).collect());
@@ -130,7 +144,17 @@ impl Question {
             survey.gaps.push(inquiry.chain.gap_at_start());
         }
         let (cell, copy) = (inquiry.chain.cell(), inquiry.chain.place());
-        Ok(Page { cell, copy, lot, period: &period, survey: &survey, zone, now }.to_html())
+        Ok(Page {
+            cell,
+            copy,
+            absent: inquiry.absent,
+            lot,
+            period: &period,
+            survey: &survey,
+            zone,
+            now,
+        }
+        .to_html())
     }
 
     /// All that lies between its times.
@@ -145,13 +169,46 @@ impl Question {
             (self.from.map(|it| wall(it.0)), wall(self.to.map_or(now, |it| it.0.min(now))));
         let start =
             from.map_or(Ok(held.start), |it| Moment::place(calendar, it).map(|it| it.start))?;
-        let end = self.to.map_or(Ok(held.end), |_| Moment::place(calendar, to).map(|it| it.end))?;
-        // An archive or an export says nothing of the time after its last record.
-        let to = match end == held.end && !inquiry.source.is_node_folder() {
-            true => to.min(calendar.time_before(end)?),
-            false => to,
+        let last = self.to.map(|_| Moment::place(calendar, to)).transpose()?;
+        let (end, mut unsure_from) =
+            (last.as_ref().map_or(held.end, |it| it.end), last.map(|it| it.start));
+        // Only a running node can speak of the time after its last record.
+        let to = match inquiry.known_until(calendar)?.filter(|&until| end == held.end && until < to)
+        {
+            Some(until) => {
+                inquiry.gaps_at_end(calendar, from)?;
+                unsure_from = unsure_from.filter(|&it| it < end);
+                WallTime(until.0 + 1)
+            }
+            None => to,
         };
-        let times = from.map_or(WallTime(i64::MIN), |it| it.min(to))..to;
-        Ok(Period { records: start..end.max(start), times, is_open: false })
+        let (records, times) =
+            (start..end.max(start), from.map_or(WallTime(i64::MIN), |it| it.min(to))..to);
+        let ((is_open, beginning, has_late_note), starts_at_time) =
+            (Default::default(), from.is_some());
+        Ok(Period {
+            records,
+            times,
+            is_open,
+            beginning,
+            has_late_note,
+            starts_at_time,
+            unsure_from,
+        })
     }
+}
+
+/// The tags from the record before `records` on, and the room that they take.
+fn lists_of(inquiry: &Inquiry<'_>, records: &Range<u64>) -> Result<(Vec<List>, Room), Error> {
+    let (mut lists, mut room) = (Vec::<List>::new(), Room::new(inquiry.chain.budget));
+    for list in inquiry.lists_in(records.start.saturating_sub(1)..records.end) {
+        let list = list?;
+        if let Some(tags) = &list.1
+            && !lists.iter().filter_map(|it| it.1.as_ref()).any(|it| Arc::ptr_eq(it, tags))
+        {
+            room.take(bytes_of(tags))?;
+        }
+        lists.push(list);
+    }
+    Ok((lists, room))
 }

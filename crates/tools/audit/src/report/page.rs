@@ -10,17 +10,19 @@ use qgate_chain::WallTime;
 use sha2::{Digest, Sha256};
 
 use super::Period;
-use super::line::{ChangeRow, EventRow, Opening, Rows, WriteRow};
+use super::changes::LISTED_EACH;
+use super::line::{ChangeRow, EventRow, Rows, WriteRow};
 use super::plot::plot;
-use super::survey::{CHANGES_LISTED_EACH, Survey};
+use super::survey::Survey;
 use super::track::Track;
+use super::values::ValueRow;
+use crate::guard::Lapse;
 use crate::log::{Note, printable};
+use crate::search::Gap;
 use crate::state::Line;
 
 const STYLE: &str = include_str!("page.css");
 const PLOTS_MAX: usize = 48;
-/// Every tag has a row among the values, and this many of the other addresses.
-const UNTAGGED_ROWS_MAX: usize = 300;
 
 /// What a content security policy must list among its styles, for a report to be shown under it.
 pub fn style_source() -> &'static str {
@@ -37,6 +39,8 @@ pub(super) struct Page<'a> {
     pub(super) cell: &'a str,
     /// Where the records were read.
     pub(super) copy: &'a str,
+    /// The nodes that are out of the cell's quorum.
+    pub(super) absent: &'a str,
     pub(super) lot: Option<&'a str>,
     pub(super) period: &'a Period,
     pub(super) survey: &'a Survey<'a>,
@@ -65,10 +69,13 @@ impl Page<'_> {
                     h1 { (title) }
                     p #period {
                         "From " b { (self.full(times.start)) } " to " b { (self.full(times.end)) } ". "
+                        @if let Some(words) = self.period.beginning { b.warn { (words) } " " }
                         @if self.period.is_open { b.warn { "The lot had not ended by then." } }
                     }
                     (self.findings())
                     @for &gap in &survey.gaps { p.note { (Note::new(self.cell, gap)) "." } }
+                    @if self.period.has_late_note { p.note { "A note on a lot is dated before one that was logged earlier, and was taken for a late first try. If a node's clock was wrong instead, the lot's records may end elsewhere." } }
+                    @if !self.absent.is_empty() { p.note { "The cell's quorum now lacks " (printable(self.absent)) ". Refused writes, notes and a release that only such a node knows of are logged when it returns." } }
                     (self.openings())
                     (self.values())
                     (self.plots())
@@ -90,27 +97,38 @@ impl Page<'_> {
 
     fn findings(&self) -> Html {
         let survey = self.survey;
-        let changed = survey
-            .tracks
-            .iter()
-            .filter(|it| it.changes > it.possible && it.point.tag.is_none_or(|tag| !tag.is_lot));
+        let changed =
+            survey.changes.tracks.iter().filter(|it| {
+                it.changes > it.possible && it.point.tag.is_none_or(|tag| !tag.is_lot)
+            });
         let (values, changes) =
             changed.fold((0, 0), |sums, it| (sums.0 + 1, sums.1 + it.changes - it.possible));
-        let shared = survey.tracks.iter().filter(|it| it.possible > 0).count() as u64;
+        let tracks = |counts: fn(&&Track<'_>) -> bool| {
+            survey.changes.tracks.iter().filter(counts).count() as u64
+        };
+        let (shared, unsure) =
+            (tracks(|it| it.is_shared), tracks(|it| it.possible > 0 && !it.is_shared));
+        let new_lots =
+            tracks(|it| it.changes > it.possible && it.point.tag.is_some_and(|tag| tag.is_lot));
         let undone = survey.undone.count + survey.counted;
         let (is_proved, verdict, proof) = self.verdict();
         html! {
             dl #findings {
                 dt { "Guard" }
-                @if survey.openings.count == 0 {
+                @if survey.openings.count == 0 && survey.gaps.contains(&Gap::Exported) {
+                    dd { b { "Guarded as far as this export shows." } " It has no sign of a release, a loss of records or a passed connection that could set a value." }
+                } @else if survey.openings.count == 0 {
                     dd { b.good { "Guarded throughout." } " The log shows no release, loss of records or passed connection that could set a value." }
                 } @else {
                     dd { b.warn { "Not guarded throughout." } " A controller could be changed without a record at " (count(survey.openings.count, "time")) "." }
                 }
                 dt { "Changes" }
                 dd {
-                    @if changes == 0 { b { "No confirmed write changed a value." } }
+                    @if changes == 0 && shared + unsure > 0 { b { "No change is certain." } }
+                    @else if changes == 0 && new_lots > 0 { b { "No confirmed write changed a value, apart from the lot's id." } }
+                    @else if changes == 0 { b { "No confirmed write changed a value." } }
                     @else { b { (count(changes, "change")) " to " (count(values, "value")) "." } }
+                    @if unsure > 0 { " " b.warn { "Confirmed writes may have changed " (count(unsure, "value")) " that had been uncertain." } }
                     @if shared > 0 { " " b.warn { "Writes under another unit id or controller name may have changed " (count(shared, "value")) "." } }
                     @if survey.observed > 0 { " " b.warn { "Polls showed " (count(survey.observed, "change")) " that did not come through the gate." } }
                 }
@@ -156,7 +174,7 @@ impl Page<'_> {
     fn openings(&self) -> Html {
         let openings = &self.survey.openings;
         let rows = html! {
-            @for Opening { times, cause } in &openings.first {
+            @for Lapse { times, cause, .. } in &openings.first {
                 tr { td.time { (self.time(times.start)) } td.time { (self.time(times.end)) } td { (printable(cause)) } }
             }
         };
@@ -171,25 +189,12 @@ impl Page<'_> {
 
     fn values(&self) -> Html {
         let survey = self.survey;
-        let track_of = |id| survey.places.get(id).map(|&place| &survey.tracks[place]);
-        let mut all =
-            Vec::from_iter(survey.closing.iter().map(|(id, line)| (id, line, track_of(id))));
-        all.extend(
-            survey
-                .opening
-                .iter()
-                .filter(|it| !survey.closing.contains_key(it.0))
-                .map(|(id, line)| (id, line, track_of(id))),
-        );
-        // Tags come first, and then the addresses that changed.
-        all.sort_by_key(|(_, line, track)| {
-            line.tag.is_none().then(|| track.is_none_or(|it| it.changes == 0))
-        });
-        let shown = all.len().min(all.partition_point(|it| it.1.tag.is_some()) + UNTAGGED_ROWS_MAX);
         let rows = html! {
-            @for (id, line, track) in &all[..shown] {
-                @let [opening, closing] = [&survey.opening, &survey.closing].map(|it| it.get(id));
-                @let has_doubt = survey.has_break || track.is_some_and(|it| it.has_doubt) || [opening, closing].iter().flatten().any(|it| it.uncertain.is_some());
+            @for ValueRow { opening, closing: line, track } in &survey.values.first {
+                @let (opening, closing, track) = (opening.as_ref(), Some(line), track.map(|it| &survey.changes.tracks[it]));
+                // It may have had another name while it changed.
+                @let is_unexplained = track.is_none_or(|it| it.changes == 0) && opening.is_none_or(|it| it.text != line.text);
+                @let has_doubt = survey.has_break || is_unexplained || track.is_some_and(|it| it.has_doubt) || [opening, closing].iter().flatten().any(|it| it.uncertain.is_some());
                 tr {
                     td { (printable(&line.tag.clone().unwrap_or_else(|| line.place()))) small { (printable(&line.controller)) ", unit " (line.unit) } }
                     td { (self.value(opening)) }
@@ -208,12 +213,10 @@ impl Page<'_> {
                 }
             }
         };
-        let rest = Some(all.len() - shown).filter(|&it| it > 0);
+        let rest =
+            Some(survey.values.count - survey.values.first.len() as u64).filter(|&it| it > 0);
         let rest = rest.map(|it| {
-            format!(
-                "{} more without tags are left out. qgate state lists them.",
-                grouped(it as u64)
-            )
+            format!("{} more without tags are left out. qgate state lists them.", grouped(it))
         });
         section(
             "values",
@@ -241,14 +244,13 @@ impl Page<'_> {
 
     fn plots(&self) -> Html {
         let survey = self.survey;
-        let has_tags = survey.closing.values().any(|line| line.tag.is_some());
+        let has_tags = survey.values.first.iter().any(|it| it.closing.tag.is_some());
         let is_drawn = |it: &&Track<'_>| {
             it.extremes.is_some()
                 && it.point.tag.map_or(!has_tags && it.changes > 0, |tag| !tag.is_lot)
         };
-        let mut tracks =
-            Vec::from_iter(survey.places.values().map(|&it| &survey.tracks[it]).filter(is_drawn));
-        tracks.sort_by_key(|track| track.changes == 0);
+        let mut tracks = Vec::from_iter(survey.changes.tracks.iter().filter(is_drawn));
+        tracks.sort_by_key(|it| (it.changes == 0, &it.controller, it.point.id()));
         let ends = [self.period.times.start, self.period.times.end].map(|it| self.time(it));
         html! {
             @if !tracks.is_empty() {
@@ -269,11 +271,11 @@ impl Page<'_> {
 
     fn changes(&self) -> Html {
         let survey = self.survey;
-        let mut changes = Vec::from_iter(survey.changes.iter().flat_map(|it| &it.first));
+        let mut changes = Vec::from_iter(survey.changes.rows.iter().flat_map(|it| &it.first));
         changes.sort_by_key(|change| change.index);
         let rows = html! {
             @for ChangeRow { index, time, track, old, new, by } in &changes {
-                @let Track { point, controller, .. } = &survey.tracks[*track];
+                @let Track { point, controller, .. } = &survey.changes.tracks[*track];
                 tr {
                     td.time { (self.time(*time)) }
                     td { (printable(&point.name())) small.beside { (printable(controller)) } }
@@ -283,10 +285,11 @@ impl Page<'_> {
                 }
             }
         };
-        let all = survey.changes.iter().map(|it| it.count).sum::<u64>() + survey.unlisted;
+        let all =
+            survey.changes.rows.iter().map(|it| it.count).sum::<u64>() + survey.changes.unlisted;
         let rest = all - changes.len() as u64;
         let rest = (rest > 0).then(|| {
-            let limit = format!("the first {CHANGES_LISTED_EACH} of each value at most");
+            let limit = format!("the first {LISTED_EACH} of each value at most");
             format!(
                 "{} more are left out, since the list has {limit}. qgate log --changes lists them.",
                 grouped(rest)

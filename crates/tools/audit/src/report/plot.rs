@@ -5,8 +5,9 @@ use std::fmt::Write;
 use maud::{Html, html};
 
 use super::Period;
-use super::line::Opening;
+
 use super::track::{STEPS, Step, Track, step_of};
+use crate::guard::Lapse;
 
 const HEIGHT: f64 = 100.0;
 /// Keeps the highest and the lowest line clear of the frame.
@@ -17,7 +18,7 @@ pub(super) fn plot(
     title: &str,
     track: &Track<'_>,
     period: &Period,
-    openings: &[Opening],
+    openings: &[Lapse],
     ends: &[String; 2],
 ) -> Html {
     let Some([(low, lowest), (high, highest)]) = &track.extremes else { return html! {} };
@@ -38,7 +39,7 @@ pub(super) fn plot(
             figcaption { (title) }
             .scale.flat[low == high] { @for label in labels { span { (track.point.words(label)) } } }
             svg viewBox=(format!("-2 0 {} {HEIGHT}", STEPS + 4)) preserveAspectRatio="none" role="img" aria-label=(title) {
-                @for Opening { times, .. } in openings {
+                @for Lapse { times, .. } in openings {
                     @let [from, until] = [times.start, times.end].map(|it| step_of(it, &period.times));
                     rect x=(from) width=(until.saturating_sub(from).max(2)) height=(HEIGHT) {}
                 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use qgate_chain::WallTime;
 use qgate_tags::Reading;
 
-use crate::state::{Bits, Point};
+use crate::state::{Address, Bits, Device, Point};
 
 /// A plot's time is cut into this many steps, each of which shows all its values as one stroke.
 pub(super) const STEPS: u16 = 600;
@@ -13,15 +13,13 @@ pub(super) const STEPS: u16 = 600;
 pub(super) struct Track<'a> {
     pub(super) controller: String,
     pub(super) point: Point<'a>,
-    /// What each of its addresses last held, as far as that is its own.
-    pub(super) words: Vec<Option<Bits>>,
     pub(super) changes: u64,
-    /// Those among them that count only if another unit id or controller reaches its device.
+    /// Those among them that are only possible.
     pub(super) possible: u64,
-    /// A write under such another id or name has changed its words.
+    /// Some of those count only if another unit id or controller reaches its device.
     pub(super) is_shared: bool,
-    /// How many changes the list has.
-    pub(super) listed: usize,
+    /// How many possible changes the list has, and how many others.
+    pub(super) listed: [usize; 2],
     /// Something but a confirmed write may have changed it in the period.
     pub(super) has_doubt: bool,
     /// The number before the period.
@@ -41,14 +39,13 @@ pub(super) struct Step {
 }
 
 impl<'a> Track<'a> {
-    pub(super) fn new(controller: &str, point: Point<'a>, words: Vec<Option<Bits>>) -> Self {
+    /// It begins with what `device` holds.
+    pub(super) fn new(device: &Device, point: Point<'a>) -> Self {
         let (changes, possible, is_shared, listed, has_doubt) = Default::default();
-        let (opening, extremes, steps) = Default::default();
-        let controller = controller.to_owned();
+        let ((opening, extremes, steps), controller) = (Default::default(), device.name.clone());
         let mut track = Self {
             controller,
             point,
-            words,
             changes,
             possible,
             is_shared,
@@ -58,17 +55,25 @@ impl<'a> Track<'a> {
             extremes,
             steps,
         };
-        track.opening = track.note_extremes();
+        let at = |number| Address { unit: point.unit, table: point.span.table, number };
+        if !point.is_torn(device) {
+            track.opening = track.note_extremes(|number| Some(device.held(at(number))?.bits));
+        }
         track
     }
 
-    pub(super) fn reading(&self) -> Option<Reading> {
-        self.point.read(|address| self.bits_at(address))
+    /// Counts a change. One that isn't its own came under another unit id or controller.
+    pub(super) fn count(&mut self, is_certain: bool, is_own: bool) {
+        self.changes += 1;
+        self.possible += u64::from(!is_certain);
+        self.is_shared |= !is_own;
     }
 
-    /// Draws its present words, from the step `at` on.
-    pub(super) fn plot(&mut self, at: u16) {
-        let Some(number) = self.note_extremes() else { return };
+    /// Draws a value from the step `at` on, and says whether that took a new step.
+    pub(super) fn plot(&mut self, at: u16, bits_at: impl Fn(u16) -> Option<Bits>) -> bool {
+        let (Some(number), steps) = (self.note_extremes(bits_at), self.steps.len()) else {
+            return false;
+        };
         // The nodes' clocks differ a little, and a line never runs backwards.
         match self.steps.last_mut().filter(|step| step.at >= at) {
             Some(step) => {
@@ -81,17 +86,13 @@ impl<'a> Track<'a> {
             }
             None => self.steps.push(Step { at, low: number, high: number, last: number }),
         }
+        self.steps.len() > steps
     }
 
-    fn bits_at(&self, address: u16) -> Option<Bits> {
-        self.words[usize::from(address - self.point.span.start)]
-    }
-
-    fn note_extremes(&mut self) -> Option<f64> {
-        let number =
-            self.point.number(|address| self.bits_at(address)).filter(|it| it.is_finite())?;
+    fn note_extremes(&mut self, bits_at: impl Fn(u16) -> Option<Bits>) -> Option<f64> {
+        let number = self.point.number(&bits_at).filter(|it| it.is_finite())?;
         if self.extremes.as_ref().is_none_or(|[low, high]| number < low.0 || high.0 < number) {
-            let new = (number, self.reading()?);
+            let new = (number, self.point.read(bits_at)?);
             let [low, high] = self.extremes.get_or_insert_with(|| [new.clone(), new.clone()]);
             *(if number < low.0 { low } else { high }) = new;
         }

@@ -1,16 +1,19 @@
 //! Gives writes their old values, and so tells those that change something.
 
-use qgate_chain::Record;
+use std::collections::BTreeMap;
+
+use qgate_chain::{Category, Record, Write};
 use qgate_modbus::Span;
 
 use super::earlier::Earlier;
 use super::item::{Entry, Gap};
 use super::outcomes::Resolved;
 use super::pages::{Page, Pages};
-use super::request::Filter;
+use super::request::{Filter, Kinds};
 use super::room::{Room, no_room};
-use super::values::{Value, Values, ends_old_values, span_of};
+use super::values::{Value, Values, outdates_writes, span_of};
 use crate::error::Error;
+use crate::guard::Passages;
 
 /// Follows a cell's values through consecutive pages.
 #[derive(Default)]
@@ -27,12 +30,17 @@ pub(super) struct Changes {
     lacking: Vec<(u16, u16)>,
     /// For those, and for the last page's old values.
     room: Room,
+    /// The connections that are open before the record at this index.
+    passages: Option<(u64, Passages)>,
 }
 
 impl Changes {
     /// Gives the entries of the next page their old values, and removes mere repeats. If it takes a
     /// step back in the chain instead, it returns false, and must get the same page again.
     pub(super) fn complete(&mut self, pages: &mut Pages, page: &mut Page) -> Result<bool, Error> {
+        if pages.request.kinds == Kinds::WritesAndEvents || page.resolved.is_some() {
+            self.mark_exposed(pages, page)?;
+        }
         if !pages.request.filter.changes {
             return Ok(true);
         }
@@ -60,17 +68,42 @@ impl Changes {
         Ok(true)
     }
 
+    /// Marks the writes that came while a passed connection could reach their controller.
+    fn mark_exposed(&mut self, pages: &Pages, page: &mut Page) -> Result<(), Error> {
+        let records = page.run.range();
+        let mut open = match self.passages.take() {
+            Some((len, open)) if len == records.start => open,
+            _ => Passages::before(&pages.resolver.chain, records.start)?,
+        };
+        let (mut entries, mut apart) = (page.entries.iter_mut().peekable(), BTreeMap::new());
+        for linked in page.run.iter() {
+            let entry = entries.next_if(|it| it.index == linked.index);
+            if open.is_empty() && Category::of(linked.body) != Category::Event {
+                continue;
+            }
+            let record = linked.record();
+            if let (Some(entry), Record::Write(Write { controller, .. })) = (entry, record) {
+                let apart =
+                    apart.entry(controller).or_insert_with(|| pages.wiring.apart_from(controller));
+                entry.is_exposed = open.reach_beyond(apart);
+            }
+            open.apply(linked.index, &record);
+        }
+        self.passages = Some((records.end, open));
+        Ok(())
+    }
+
     fn take_in(
         &mut self,
-        Pages { request, resolver, budget, .. }: &Pages,
+        Pages { request, resolver, budget, wiring, .. }: &Pages,
         resolved: &Resolved,
         entries: &mut [Entry],
     ) -> Result<(), Error> {
         let records = resolved.run.range();
         if self.len.replace(records.end) != Some(records.start) {
-            self.earlier = Earlier::after(0..records.start, &resolver.chain, *budget);
+            self.earlier = Earlier::after(0..records.start, &resolver.chain, (*budget, wiring));
             self.has_met_end = false;
-            self.since = Values::within(*budget);
+            self.since = Values::within(*budget, wiring);
         }
         let spans = entries.iter().filter_map(|entry| span_of(&entry.write()?));
         let addresses: usize = spans.map(|span| span.count() as usize).sum();
@@ -83,13 +116,13 @@ impl Changes {
         for linked in resolved.run.iter() {
             let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
             let record = linked.record();
-            if ends_old_values(&record) {
-                (self.since, self.has_met_end) = (Values::within(*budget), true);
+            if outdates_writes(&record) {
+                (self.since, self.has_met_end) = (Values::within(*budget, wiring), true);
             }
             let Record::Write(write) = record else { continue };
             if let Some(((place, entry), span)) = entry.and_then(|it| Some((it, span_of(&write)?)))
             {
-                let is_unsure = resolved.is_out_of_order(linked.index);
+                let is_unsure = entry.is_exposed || resolved.is_out_of_order(linked.index);
                 let old_value = |address| {
                     let found = self.since.get(&write, span.table, address);
                     // Function 23 can match by its read, and write anywhere.
@@ -101,7 +134,7 @@ impl Changes {
                 };
                 entry.old_values = Some((span.start..=span.last).map(old_value).collect());
             }
-            if request.filter.needs_values_of(&write) {
+            if request.filter.needs_values_of(&write, wiring) {
                 self.since.add_later(&write, resolved.of(linked.index));
             }
         }

@@ -14,10 +14,11 @@ use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
 use super::request::Filter;
 use super::room::Budget;
-use super::values::{Value, Values, ends_old_values};
+use super::values::{Value, Values, outdates_writes};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::outline::{Contents, Writer, chapter_of};
+use crate::state::Wiring;
 
 /// Each step reads twice as many runs as the one before, up to this many.
 const STEP_RUNS_MAX: u64 = 128;
@@ -40,10 +41,18 @@ pub(super) struct Earlier {
 
 impl Earlier {
     /// The values that `records` leave.
-    pub(super) fn after(records: Range<u64>, chain: &Chain, budget: Budget) -> Self {
+    pub(super) fn after(
+        records: Range<u64>,
+        chain: &Chain,
+        (budget, wiring): (Budget, &Wiring),
+    ) -> Self {
         let unread = records.start.max(chain.range().start)..records.end;
-        let mut earlier =
-            Self { values: Values::within(budget), unread, step_runs: 1, ..Self::default() };
+        let mut earlier = Self {
+            values: Values::within(budget, wiring),
+            unread,
+            step_runs: 1,
+            ..Self::default()
+        };
         earlier.notice_start_of(chain);
         earlier
     }
@@ -123,8 +132,10 @@ impl Earlier {
         run: u64,
     ) -> Result<Option<Resolved>, Error> {
         let is_needed = |record: &Record<'_>| match record {
-            Record::Write(write) => filter.needs_values_of(write) && !self.values.outdates(write),
-            _ => ends_old_values(record),
+            Record::Write(write) => {
+                filter.needs_values_of(write, self.values.wiring()) && !self.values.outdates(write)
+            }
+            _ => outdates_writes(record),
         };
         if self.can_pass_over(filter, run) || !resolver.chain.may_have(run, is_needed)? {
             return Ok(None);
@@ -143,20 +154,22 @@ impl Earlier {
             let write = writer.sample(0);
             let spans = writer.spans_in(run).filter(is_followed).map(Some);
             let mut spans = spans.chain(writer.has_unknown_effect.then_some(None));
-            filter.follows_unit_of(&write) && spans.any(|it| !self.values.outdates_at(&write, it))
+            filter.follows_unit_of(&write, self.values.wiring())
+                && spans.any(|it| !self.values.outdates_at(&write, it))
         };
-        !contents.breaks.has(run) && !contents.writers_in(run).any(adds)
+        let may_have_poll = contents.observed_since.is_some() && contents.events.has(run);
+        !may_have_poll && !contents.breaks.has(run) && !contents.writers_in(run).any(adds)
     }
 
     fn take_in(&mut self, filter: &Filter, resolved: &Resolved) {
         let indexes = resolved.run.range().rev().filter(|index| self.unread.contains(index));
         for linked in indexes.filter_map(|index| resolved.run.get(index)) {
             let record = linked.record();
-            if ends_old_values(&record) {
+            if outdates_writes(&record) {
                 return self.has_met_end = true;
             }
             if let Record::Write(write) = record
-                && filter.needs_values_of(&write)
+                && filter.needs_values_of(&write, self.values.wiring())
             {
                 self.values.add_earlier(&write, resolved.of(linked.index));
             }

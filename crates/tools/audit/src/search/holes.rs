@@ -27,7 +27,7 @@ pub(super) fn is_released_in(chain: &Chain, times: &Range<WallTime>, first: u64)
 
 /// Whether the copy's node has had the cell released since before `end`, though the chain may not
 /// say so yet. A node that was away may only have missed the end of that release.
-pub(super) fn is_still_released(chain: &Chain, end: Option<WallTime>) -> bool {
+pub(crate) fn is_still_released(chain: &Chain, end: Option<WallTime>) -> bool {
     chain.released_since.is_some_and(|since| {
         end.is_none_or(|end| since < end) && releases_from(chain, 0).ended_at() < Some(since)
     })
@@ -57,9 +57,15 @@ pub(super) fn is_released_at(
         let may_have = chain.may_have(index, Releases::heeds);
         let run = chain.run(may_have.ok()?.then_some(index)?).ok()?;
         let read = run.iter().filter(|linked| linked.index >= records.start);
+        // One that is dated later came before that time too, if a clock then stepped back to it.
+        let mut latest = None;
         let notes = read.filter_map(|linked| match linked.record() {
             Record::Note { topic: topic @ (Topic::Released | Topic::Resumed), time, .. } => {
-                (time < start).then_some(topic)
+                latest = Some(topic);
+                latest.filter(|_| time < start)
+            }
+            Record::Note { topic: Topic::ClockStep, time, .. } => {
+                latest.filter(|&it| it == Topic::Released && time < start)
             }
             _ => None,
         });

@@ -55,6 +55,9 @@ pub struct Entry {
     pub retry_of: Option<u64>,
     /// In a search for changes, the last forwarded value of each address that a write sets.
     pub old_values: Option<Vec<Option<u32>>>,
+    /// In such a search or a feed, a passed connection could reach its controller when it came.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_exposed: bool,
     /// In a record of outcomes, the writes that had been in doubt.
     pub amended: Vec<u64>,
     /// In a poll's record, what earlier records say that it should have shown, if it doesn't say so.
@@ -99,7 +102,7 @@ pub enum Gap {
     FormerController { count: u64 },
     /// A controller's name may mean one device in part of the search, and another in the rest.
     Renamed,
-    /// Writes passed the other filters, and went to unit 0, which may be a broadcast.
+    /// Writes passed the other filters, and went to another unit id or name that may be this device.
     Broadcast { count: u64 },
     /// Writes passed the other filters, and their records name no station, not all, or perhaps
     /// the one asked about by a former name.
@@ -114,6 +117,10 @@ pub enum Gap {
     Excerpt { from: WallTime, until: WallTime },
     /// The same, where no record shows a time that the copy covers.
     Untimed,
+    /// The copy is a node's folder, for which no quorum has spoken. It knows of no later time.
+    Ends { until: WallTime },
+    /// The copy is an export, and the note of a release or a loss in its time may lie outside it.
+    Exported,
     /// Some matches lie at or after this index, from which the records, or what became of their
     /// writes, lack two nodes' heads in the copy.
     Unsigned { from: u64 },
@@ -183,15 +190,30 @@ impl Item {
 impl Gap {
     /// Whether an answer with this gap is not whole. A hint or a mark leaves it so.
     pub(crate) fn is_omission(self) -> bool {
-        use Gap::{Extras, Numbering, Passed, StatedRevision, TagsMissing, Unsigned};
+        use Gap::{Exported, Extras, Numbering, Passed, StatedRevision, TagsMissing, Unsigned};
         !matches!(
             self,
             Numbering { .. }
                 | Unsigned { .. }
                 | Extras
+                | Exported
                 | Passed
                 | TagsMissing
                 | StatedRevision { .. }
+        )
+    }
+
+    /// Whether it counts the writes of one block, so that a note adds it to others.
+    pub(super) fn is_count(self) -> bool {
+        use Gap::{Broadcast, Counted, FormerController, UnknownEffect, Unnamed, Untagged};
+        matches!(
+            self,
+            Counted { .. }
+                | UnknownEffect { .. }
+                | FormerController { .. }
+                | Broadcast { .. }
+                | Unnamed { .. }
+                | Untagged { .. }
         )
     }
 
@@ -215,6 +237,7 @@ impl Entry {
             resolution: Resolution::default(),
             retry_of: None,
             old_values: None,
+            is_exposed: false,
             amended: Vec::new(),
             expected: None,
         }

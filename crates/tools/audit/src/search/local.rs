@@ -24,6 +24,7 @@ use crate::chain::Chain;
 use crate::error::Error;
 use crate::signers::Signers;
 use crate::source::{FLUSH_WAIT, Source};
+use crate::state::{Calendar, Wiring};
 
 /// Searches the chains in one place.
 pub struct Local<'a> {
@@ -88,11 +89,8 @@ impl<'a> Local<'a> {
     ) -> impl FnOnce() -> Result<Scan, Error> + Send + use<> {
         let signers = self.plant.zip(self.keys.as_ref());
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
-        let present = self.plant.and_then(|plant| plant.cell(cell));
-        // A removed cell has no controllers, and so no present names.
-        let present = present.filter(|cell| !cell.controllers.is_empty());
-        let controllers =
-            present.map(|it| it.controllers.iter().map(|it| it.name.clone()).collect());
+        let wiring =
+            self.plant.and_then(|plant| plant.cell(cell)).map(Wiring::of).unwrap_or_default();
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
         let batch_len = (4 * threads / request.cells.len()).max(1);
         let (budget, is_on_node) = (self.budget(request), self.is_on_node);
@@ -104,11 +102,15 @@ impl<'a> Local<'a> {
             let open = |chain| {
                 let signers = signers.clone().filter(|_| request.signed);
                 let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
-                (pages.controllers, pages.budget) = (Option::clone(&controllers), budget);
+                (pages.wiring, pages.budget) = (wiring.clone(), budget);
                 if !is_on_node && source.export().is_none() {
                     pages.first_unsigned = Some(first_unsigned(&pages.resolver.chain));
                 }
-                scan(&source, pages, &request, bounds)
+                let end = (!is_on_node && source.is_node_folder())
+                    .then(|| end_within(&pages.resolver.chain, &request));
+                let mut scan = scan(&source, pages, &request, bounds)?;
+                end.flatten().into_iter().for_each(|gap| scan.begin_with(gap));
+                Ok(scan)
             };
             // An archive may be slow, and the newest matches seldom reach it.
             if let Some(archive) = archive
@@ -189,8 +191,19 @@ fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Re
         return Ok(Scan::declined(pages, gap));
     }
     let mut scan = Scan::new(pages, records, request.last, archived, damage)?;
-    excerpt.into_iter().chain(behind).for_each(|gap| scan.begin_with(gap));
+    let exported =
+        (source.export().is_some() && request.kinds == Kinds::Writes).then_some(Gap::Exported);
+    excerpt.into_iter().chain(behind).chain(exported).for_each(|gap| scan.begin_with(gap));
     Ok(scan)
+}
+
+/// Says where a folder ends, if a search names a later time.
+fn end_within(chain: &Chain, request: &Request) -> Option<Gap> {
+    let times = request.times.as_ref().filter(|_| !request.settled)?;
+    let named = if times.end.0 == i64::MAX { times.start } else { times.end };
+    // Damage is an error only for a search that reads it.
+    let until = Calendar::of_last_segments(chain).ok()?.last_time().ok()?;
+    (until < named).then_some(Gap::Ends { until })
 }
 
 /// Whether a search for the newest matches finds too few in its copy, which it says before any entry.

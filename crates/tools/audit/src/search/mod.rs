@@ -30,21 +30,21 @@ mod unsigned;
 mod values;
 
 pub(crate) use changes::is_repeat;
-pub(crate) use holes::releases_from;
+pub(crate) use holes::{is_still_released, releases_from};
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::{damage, excerpt_of, reaches_archive};
 pub(crate) use outcomes::{Resolved, Resolver};
 pub use remote::Remote;
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request, TagPlace};
-pub(crate) use room::{Budget, Room, no_room};
+pub(crate) use room::{Budget, Room, is_no_room, no_room};
 pub use running::RunningTallies;
 pub(crate) use scan::{extent, holes_in, holes_noted};
 pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};
 pub use timeline::{InForce, Timeline};
-pub(crate) use values::{Values, ends_old_values, span_of};
+pub(crate) use values::{Values, ends_old_values, outdates_writes, span_of};
 
 use crate::error::Error;
 

@@ -20,7 +20,9 @@ use super::tally::Tallies;
 use super::timeline::Timeline;
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::guard::Passages;
 use crate::signers::Signers;
+use crate::state::Wiring;
 
 /// A count of refused writes is logged behind the refused writes that were kept in full, and its
 /// block's scope omits when the count ended. That backlog is shorter than this many runs.
@@ -32,8 +34,8 @@ pub(super) struct Pages {
     pub(super) resolver: Resolver,
     pub(super) request: Arc<Request>,
     signers: Option<Signers>,
-    /// The names that the cell's controllers have now, if those are known.
-    pub(super) controllers: Option<Vec<String>>,
+    /// The controllers that the cell has now, if those are known.
+    pub(super) wiring: Wiring,
     /// Where lines may begin to rest on unsigned records, if the entries won't say so themselves.
     pub(super) first_unsigned: Option<u64>,
     /// Bounds the old values that it keeps.
@@ -77,7 +79,7 @@ impl Pages {
             resolver,
             request,
             signers,
-            controllers: None,
+            wiring: Wiring::default(),
             first_unsigned: None,
             budget: Budget::default(),
             batch_len,
@@ -121,14 +123,15 @@ impl Pages {
         Ok(self.sift(runs, &scopes))
     }
 
-    /// The holes that a search for writes reaches, though their notes lie outside its times.
+    /// The holes that a search for writes or events reaches, though their notes lie outside its times.
     pub(super) fn holes_around(&self, records: &Range<u64>) -> Vec<Gap> {
         let chain = &self.resolver.chain;
         let mut gaps = chain.stated_holes().to_vec();
         let end = self.request.times.as_ref().map(|times| times.end);
-        let reaches_now = self.request.kinds == Kinds::Writes && records.end >= chain.range().end;
+        let is_concerned = matches!(self.request.kinds, Kinds::Writes | Kinds::Events);
+        let reaches_now = is_concerned && records.end >= chain.range().end;
         gaps.extend((reaches_now && holes::is_still_released(chain, end)).then_some(Gap::Released));
-        let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
+        let (true, Some(times)) = (is_concerned, &self.request.times) else {
             return gaps;
         };
         gaps.extend(holes::noted_after(chain, &self.lead_out, records, times.end));
@@ -137,6 +140,24 @@ impl Pages {
         gaps.extend(is_released.then_some(Gap::Released));
         chain.forget_runs();
         gaps
+    }
+
+    /// Whether a passed connection was open as a search for writes begins. It may have no record in
+    /// the search's times.
+    pub(super) fn begins_in_passage(&self, runs: &[u64], records: &Range<u64>) -> bool {
+        let (Kinds::Writes, Some(times)) = (self.request.kinds, &self.request.times) else {
+            return false;
+        };
+        let chain = &self.resolver.chain;
+        let mut start = None;
+        for &run in &self.lead_in {
+            // Damage out here is an error only for a search that covers it.
+            _ = chain.skim(run..run + BLOCK_RECORDS, |index, record| {
+                start = start.max(record.time().filter(|&it| it < times.start).map(|_| index + 1));
+            });
+        }
+        let start = start.or(runs.first().copied()).unwrap_or(0).max(records.start);
+        Passages::before(chain, start.min(chain.range().end)).is_ok_and(|it| !it.is_empty())
     }
 
     /// The pages of `runs`, cut to `records`, without old values.
@@ -284,11 +305,11 @@ impl Pages {
         if filter.reported && !write.version.is_denied() {
             return [Some(false); 3];
         }
-        let is_former = |names: &Vec<String>| !names.iter().any(|name| name == write.controller);
-        let may_be_renamed = || self.controllers.as_ref().is_some_and(is_former);
-        let controller =
-            Some(filter.admits_controller(write)).filter(|&it| it || !may_be_renamed());
-        [controller, filter.admits_unit(write), filter.admits_station(write)]
+        let is_twin = filter.admits_twin_of(write, &self.wiring);
+        let controller = Some(is_twin || filter.admits_controller(write))
+            .filter(|&it| it || !self.wiring.lacks(write.controller));
+        let unit = filter.admits_unit(write, &self.wiring).filter(|&it| !(it && is_twin));
+        [controller, unit, filter.admits_station(write)]
     }
 }
 

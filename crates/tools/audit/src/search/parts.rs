@@ -2,6 +2,7 @@
 //! lacks records, on the next from where the first left off.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
@@ -28,6 +29,10 @@ pub(super) struct Choices {
     declined: Vec<(Gap, String)>,
     /// In a search for the newest matches, how many have come.
     found: u64,
+    /// The gaps of a block whose end hasn't come. They cover the part that the next node sends too.
+    told: Vec<Gap>,
+    /// The node that is asked now goes on within that block.
+    is_resuming: bool,
 }
 
 impl Choices {
@@ -67,6 +72,7 @@ pub(super) fn gather(
     let mut unanswered = Vec::new();
     for (cell, bounds) in &request.cells {
         let choices = choices.entry(cell.clone()).or_default();
+        choices.is_resuming = !choices.told.is_empty();
         // The chain has grown meanwhile, so its newest matches are no longer those that have begun.
         let last = request.last.filter(|_| choices.found == 0);
         let load = |node: &str| by_node.get(&(node.to_owned(), last)).map_or(0, Vec::len);
@@ -173,13 +179,21 @@ impl Part {
             }
             Item::Position(position) if position.is_last => _ = self.request.cells.remove(&**cell),
             Item::Position(position) | Item::Tallies(position, _) => {
+                (choices.told, choices.is_resuming) = Default::default();
                 self.request.resume_at(position)
             }
             Item::Declined(_, gap) => {
                 choices.declined.push((*gap, self.node.clone()));
                 return [None, None];
             }
-            Item::Gap(..) | Item::Timeline(..) | Item::Progress => {}
+            Item::Gap(_, gap) => {
+                let is_alike = |it: &Gap| discriminant(it) == discriminant(gap);
+                if choices.is_resuming && gap.is_count() && choices.told.iter().any(is_alike) {
+                    return [None, None];
+                }
+                choices.told.extend(gap.is_count().then_some(*gap));
+            }
+            Item::Timeline(..) | Item::Progress => {}
         }
         [Some(item), end]
     }

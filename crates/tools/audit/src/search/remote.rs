@@ -56,7 +56,7 @@ impl Remote {
                 accounts.into_iter().filter(|(_, it)| matches!(it, Account::Keeps(_)))
             });
             let mut asked = last.clone().into_iter().chain(awake.map(|(node, _)| node));
-            asked.find_map(|node| nodes.revision(&node, id).inspect(|_| *last = Some(node)))
+            Ok(asked.find_map(|node| nodes.revision(&node, id).inspect(|_| *last = Some(node))))
         })
     }
 

@@ -9,13 +9,14 @@ use std::sync::LazyLock;
 use clap::builder::PossibleValue;
 use qgate_chain::{DropReason, Outcome, Record, WallTime, Write};
 use qgate_config::{NAME_LEN_MAX, Subnet};
-use qgate_modbus::{Span, Table, may_be_one_unit};
+use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::item::{Position, period};
 use crate::error::Error;
 use crate::signers::Hex;
+use crate::state::Wiring;
 
 /// What a search is asked for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -265,25 +266,37 @@ impl Filter {
     }
 
     /// Whether a search for changes must remember what a write left.
-    pub(super) fn needs_values_of(&self, write: &Write<'_>) -> bool {
+    pub(super) fn needs_values_of(&self, write: &Write<'_>, wiring: &Wiring) -> bool {
         let is_near = |followed: Span| {
             let overlaps = |span: Span| span.overlaps(&followed);
             Span::changed_by(write.pdu).is_none_or(overlaps)
                 || Span::read_after_write(write.pdu).is_some_and(overlaps)
         };
-        self.follows_unit_of(write) && self.followed().is_none_or(is_near)
+        self.follows_unit_of(write, wiring) && self.followed().is_none_or(is_near)
     }
 
     /// The same, whichever addresses it wrote.
-    pub(super) fn follows_unit_of(&self, write: &Write<'_>) -> bool {
-        self.admits_controller(write)
-            && self.unit.is_none_or(|unit| may_be_one_unit(unit, write.unit))
+    pub(super) fn follows_unit_of(&self, write: &Write<'_>, wiring: &Wiring) -> bool {
+        (self.admits_controller(write) || self.admits_twin_of(write, wiring))
+            && self.admits_unit(write, wiring) != Some(false)
     }
 
-    /// Whether the write went to the unit asked about, unless it may have been a broadcast.
-    pub(super) fn admits_unit(&self, write: &Write<'_>) -> Option<bool> {
-        let is_named = self.unit.is_none_or(|unit| unit == write.unit);
-        (is_named || write.unit != 0).then_some(is_named)
+    /// Whether the write went to another name of the device asked about.
+    pub(super) fn admits_twin_of(&self, write: &Write<'_>, wiring: &Wiring) -> bool {
+        let has = |name: &String| {
+            wiring.twins(write.controller).iter().any(|it| name.eq_ignore_ascii_case(it))
+        };
+        self.controller.as_ref().is_some_and(has)
+    }
+
+    /// Whether the write went to the unit asked about, unless its own id may stand for that too.
+    pub(super) fn admits_unit(&self, write: &Write<'_>, wiring: &Wiring) -> Option<bool> {
+        match self.unit.filter(|&unit| unit != write.unit) {
+            Some(unit) => {
+                (!wiring.may_be_one_unit(write.controller, [unit, write.unit])).then_some(false)
+            }
+            None => Some(true),
+        }
     }
 
     /// Whether the write came from the station asked about, unless its record may not name all,

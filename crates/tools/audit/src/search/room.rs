@@ -24,7 +24,7 @@ pub(crate) struct Room {
 }
 
 impl Budget {
-    /// That of a node's searches and exports.
+    /// That of a node's searches, states, reports and exports.
     pub(crate) fn of_searches() -> Self {
         Self(Some(&HELD_BY_SEARCHES))
     }
@@ -49,6 +49,16 @@ impl Room {
         fits
     }
 
+    /// The same, with a refusal if there is none.
+    pub(crate) fn take(&mut self, bytes: usize) -> Result<(), Error> {
+        self.grow(bytes).then_some(()).ok_or_else(no_room)
+    }
+
+    /// Holds `bytes` in all, unless it holds more.
+    pub(crate) fn reach(&mut self, bytes: usize) -> Result<(), Error> {
+        if bytes > self.held { self.take(bytes - self.held) } else { Ok(()) }
+    }
+
     /// Gives back some of what it holds.
     pub(crate) fn shrink(&mut self, bytes: usize) {
         let held = bytes.min(self.held);
@@ -69,7 +79,14 @@ impl Drop for Room {
     }
 }
 
+const NO_ROOM: &str = "this node has no room for so wide a search now";
+
 pub(crate) fn no_room() -> Error {
-    let cure = "search fewer cells, controllers or addresses, or search its folder";
-    Error::Refused(format!("this node has no room for so wide a search now; {cure}"))
+    let cure = "ask about less time or fewer cells, controllers or addresses, or name its folder";
+    Error::Refused(format!("{NO_ROOM}; {cure}"))
+}
+
+/// Whether a node's refusal says that the question is too large, as it would be for the next node.
+pub(crate) fn is_no_room(refusal: &str) -> bool {
+    refusal.contains(NO_ROOM)
 }

@@ -13,6 +13,7 @@ use super::pass::Pass;
 use super::request::{Kinds, Request};
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::guard::Passages;
 use crate::signers::Hex;
 
 /// The most runs that a search for the newest matches reads in one pass.
@@ -60,7 +61,8 @@ impl Scan {
         damage: Option<Error>,
     ) -> Result<Self, Error> {
         let runs = pages.plan(&records)?;
-        let holes = pages.holes_around(&records);
+        let mut holes = pages.holes_around(&records);
+        holes.extend(pages.begins_in_passage(&runs, &records).then_some(Gap::Passed));
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
@@ -177,8 +179,9 @@ impl Scan {
                 let head = run.head_at(len).map(|hash| Hex(hash.0));
                 Position { cell: cell.clone(), len, head, is_last: false }
             };
-            self.ready.extend(entries.into_iter().map(Item::Entry).map(Ok));
+            // A search that is cut off goes on after its last entry, so the gaps must have come by then.
             self.ready.extend(gaps.into_iter().map(|gap| Ok(Item::Gap(cell.clone(), gap))));
+            self.ready.extend(entries.into_iter().map(Item::Entry).map(Ok));
             let tallies = tallies.into_iter().map(|(len, part)| Item::Tallies(position(len), part));
             self.ready.extend(tallies.map(Ok));
             self.ready.push_back(Ok(Item::Position(position(end.min(self.records.end)))));
@@ -241,6 +244,7 @@ pub(crate) fn holes_in(
     let Some(times) = times else { return Ok(Vec::new()) };
     let mut at_start = holes_noted(chain, times.start..WallTime(times.start.0 + 1), &chain.range());
     at_start.retain(|&hole| hole == Gap::Released);
+    at_start.extend((!Passages::before(chain, records.start)?.is_empty()).then_some(Gap::Passed));
     Ok([at_start, holes_noted(chain, times, &(records.end..chain.range().end))].concat())
 }
 

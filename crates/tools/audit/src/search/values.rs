@@ -4,11 +4,12 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use qgate_chain::{Names, Record, Write, may_set_values};
-use qgate_modbus::{Span, Table, is_usual_answer, is_wildcard_unit, may_be_one_unit};
+use qgate_modbus::{Span, Table, is_usual_answer, is_wildcard_unit};
 
 use super::holes::hole_in;
 use super::item::Resolution;
 use super::room::{Budget, Room};
+use crate::state::Wiring;
 
 /// What the last write left at an address. It is `None` if the log doesn't say for certain.
 pub(crate) type Value = Option<u32>;
@@ -21,19 +22,30 @@ const UNIT_BYTES: usize = size_of::<Unit>() + 160;
 /// The value of each address that some writes have set. A [`Write`] names the device.
 #[derive(Default)]
 pub(crate) struct Values {
+    wiring: Wiring,
+    /// By the first of each device's names.
     controllers: HashMap<String, HashMap<(Table, u16), Group>>,
     /// By controller, the unit ids that have had a command of unknown effect. It counts as having
     /// set every address to an unknown value.
-    unsettled: HashMap<String, Vec<u8>>,
+    unsettled: HashMap<String, Vec<Way>>,
     room: Room,
     /// Set once it has had no room for some address, after which nothing that it says can be used.
     has_overflowed: bool,
 }
 
+/// One of a device's names, by its place among them, and a unit id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Way {
+    name: u16,
+    unit: u8,
+    /// It may reach the registers of every other.
+    is_wildcard: bool,
+}
+
 /// Some neighbouring addresses, in all units of a controller. Each mask has a bit for each address.
 #[derive(Default)]
 struct Group {
-    units: Vec<(u8, Box<Unit>)>,
+    units: Vec<(Way, Box<Unit>)>,
     /// The addresses that were set under any unit id,
     set_by_any: u64,
     /// and under one that may stand for every unit.
@@ -47,8 +59,21 @@ struct Unit {
 }
 
 impl Values {
-    pub(crate) fn within(budget: Budget) -> Self {
-        Self { room: Room::new(budget), ..Self::default() }
+    pub(crate) fn within(budget: Budget, wiring: &Wiring) -> Self {
+        Self { room: Room::new(budget), wiring: wiring.clone(), ..Self::default() }
+    }
+
+    fn way_of(&self, write: &Write<'_>) -> Way {
+        let (twins, unit) = (self.wiring.twins(write.controller), write.unit);
+        let is_wildcard = is_wildcard_unit(unit)
+            || !twins.is_empty()
+            || !self.wiring.is_gateway(write.controller);
+        let name = twins.iter().filter(|it| ***it < *write.controller).count() as u16;
+        Way { name, unit, is_wildcard }
+    }
+
+    pub(super) fn wiring(&self) -> &Wiring {
+        &self.wiring
     }
 
     pub(crate) fn has_overflowed(&self) -> bool {
@@ -61,23 +86,28 @@ impl Values {
     }
 
     fn is_unsettled(&self, write: &Write<'_>) -> bool {
-        self.unsettled_beside(write).iter().any(|&unit| may_be_one_unit(unit, write.unit))
+        self.unsettled_beside(write).iter().any(|it| it.may_be(self.way_of(write)))
     }
 
-    fn unsettled_beside(&self, write: &Write<'_>) -> &[u8] {
-        self.unsettled.get(write.controller).map_or(&[], Vec::as_slice)
+    fn unsettled_beside(&self, write: &Write<'_>) -> &[Way] {
+        self.unsettled.get(self.wiring.first_name(write.controller)).map_or(&[], Vec::as_slice)
     }
 
     fn get_named(&self, write: &Write<'_>, table: Table, address: u16) -> Option<Value> {
-        let group = self.controllers.get(write.controller)?.get(&(table, address / GROUP_LEN))?;
+        let group = self
+            .controllers
+            .get(self.wiring.first_name(write.controller))?
+            .get(&(table, address / GROUP_LEN))?;
         let place = usize::from(address % GROUP_LEN);
-        let unit = group.unit(write.unit).filter(|unit| unit.is_certain >> place & 1 == 1);
-        (group.set_for(write.unit) >> place & 1 == 1).then(|| unit.map(|unit| unit.values[place]))
+        let unit = group.unit(self.way_of(write)).filter(|unit| unit.is_certain >> place & 1 == 1);
+        (group.set_for(self.way_of(write)) >> place & 1 == 1)
+            .then(|| unit.map(|unit| unit.values[place]))
     }
 
     /// Whether every address in `span` was set.
     pub(crate) fn covers(&self, write: &Write<'_>, span: Span) -> bool {
-        self.is_unsettled(write) || self.has_all(write, span, |group| group.set_for(write.unit))
+        self.is_unsettled(write)
+            || self.has_all(write, span, |group| group.set_for(self.way_of(write)))
     }
 
     /// Whether an earlier `write` would tell nothing more, of any unit that it may reach.
@@ -88,18 +118,18 @@ impl Values {
 
     /// The same, of any write to that unit which touches only `span`, or else any address.
     pub(super) fn outdates_at(&self, write: &Write<'_>, span: Option<Span>) -> bool {
-        let mask = |group: &Group| match is_wildcard_unit(write.unit) {
+        let mask = |group: &Group| match self.way_of(write).is_wildcard {
             true => group.set_by_wildcard,
-            false => group.set_for(write.unit),
+            false => group.set_for(self.way_of(write)),
         };
-        self.unsettled_beside(write)
-            .iter()
-            .any(|&unit| unit == write.unit || is_wildcard_unit(unit))
+        self.unsettled_beside(write).iter().any(|&it| it == self.way_of(write) || it.is_wildcard)
             || span.is_some_and(|span| self.has_all(write, span, mask))
     }
 
     fn has_all(&self, write: &Write<'_>, span: Span, mask: impl Fn(&Group) -> u64) -> bool {
-        let Some(groups) = self.controllers.get(write.controller) else { return false };
+        let Some(groups) = self.controllers.get(self.wiring.first_name(write.controller)) else {
+            return false;
+        };
         parts(span).all(|(number, part)| {
             let group = groups.get(&(span.table, number));
             group.is_some_and(|group| mask_of(part) & !mask(group) == 0)
@@ -121,15 +151,24 @@ impl Values {
             return read.into_iter().for_each(|read| self.update(write, read, true, |_| None));
         }
         self.unsettle(write);
-        let groups = self.controllers.get_mut(write.controller).into_iter().flatten();
+        let way = self.way_of(write);
+        let groups = self
+            .controllers
+            .get_mut(self.wiring.first_name(write.controller))
+            .into_iter()
+            .flatten();
         let units = groups.flat_map(|(_, group)| &mut group.units);
-        let reached = units.filter(|(id, _)| may_be_one_unit(*id, write.unit));
+        let reached = units.filter(|(id, _)| id.may_be(way));
         reached.for_each(|(_, unit)| unit.is_certain = 0);
     }
 
     fn unsettle(&mut self, write: &Write<'_>) {
-        if !self.unsettled_beside(write).contains(&write.unit) {
-            self.unsettled.entry(write.controller.to_owned()).or_default().push(write.unit);
+        let way = self.way_of(write);
+        if !self.unsettled_beside(write).contains(&way) {
+            self.unsettled
+                .entry(self.wiring.first_name(write.controller).to_owned())
+                .or_default()
+                .push(way);
         }
     }
 
@@ -172,39 +211,49 @@ impl Values {
         replaces: bool,
         value_at: impl Fn(u16) -> Value,
     ) {
-        if !self.controllers.contains_key(write.controller) {
-            self.controllers.insert(write.controller.to_owned(), HashMap::default());
+        let way = self.way_of(write);
+        if !self.controllers.contains_key(self.wiring.first_name(write.controller)) {
+            self.controllers
+                .insert(self.wiring.first_name(write.controller).to_owned(), HashMap::default());
         }
-        let groups = self.controllers.get_mut(write.controller).expect("it is there by now");
+        let groups = self
+            .controllers
+            .get_mut(self.wiring.first_name(write.controller))
+            .expect("it is there by now");
         for (number, part) in parts(span) {
             let place = groups.entry((span.table, number));
-            let has_unit =
-                matches!(&place, Entry::Occupied(it) if it.get().unit(write.unit).is_some());
+            let has_unit = matches!(&place, Entry::Occupied(it) if it.get().unit(way).is_some());
             if !has_unit && !self.room.grow(UNIT_BYTES) {
                 return self.has_overflowed = true;
             }
             let group = place.or_default();
             if !has_unit {
                 let unit = Unit { is_set: 0, is_certain: 0, values: [0; _] };
-                group.units.push((write.unit, Box::new(unit)));
+                group.units.push((way, Box::new(unit)));
             }
-            group.update(write.unit, part, replaces, &value_at);
+            group.update(way, part, replaces, &value_at);
         }
     }
 }
 
+impl Way {
+    fn may_be(self, other: Self) -> bool {
+        self == other || self.is_wildcard || other.is_wildcard
+    }
+}
+
 impl Group {
-    fn unit(&self, id: u8) -> Option<&Unit> {
+    fn unit(&self, id: Way) -> Option<&Unit> {
         self.units.iter().find(|(other, _)| *other == id).map(|(_, unit)| &**unit)
     }
 
     /// The addresses that were set in this unit, or may have been.
-    fn set_for(&self, id: u8) -> u64 {
-        let by_others = if is_wildcard_unit(id) { self.set_by_any } else { self.set_by_wildcard };
+    fn set_for(&self, id: Way) -> u64 {
+        let by_others = if id.is_wildcard { self.set_by_any } else { self.set_by_wildcard };
         by_others | self.unit(id).map_or(0, |unit| unit.is_set)
     }
 
-    fn update(&mut self, id: u8, part: Span, replaces: bool, value_at: impl Fn(u16) -> Value) {
+    fn update(&mut self, id: Way, part: Span, replaces: bool, value_at: impl Fn(u16) -> Value) {
         let mask = mask_of(part);
         let news = if replaces { mask } else { mask & !self.set_for(id) };
         for (other, unit) in &mut self.units {
@@ -217,12 +266,12 @@ impl Group {
                             (unit.is_certain | 1 << place, value);
                     }
                 }
-            } else if replaces && may_be_one_unit(*other, id) {
+            } else if replaces && other.may_be(id) {
                 unit.is_certain &= !mask;
             }
         }
         self.set_by_any |= mask;
-        self.set_by_wildcard |= if is_wildcard_unit(id) { mask } else { 0 };
+        self.set_by_wildcard |= if id.is_wildcard { mask } else { 0 };
     }
 }
 
@@ -241,6 +290,12 @@ pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
         Record::Closed(it) => it.may_set_values,
         _ => hole_in(record).is_some(),
     }
+}
+
+/// The same, or it is a poll, which may show another value than the last write's even where the log
+/// explains that. Outlines mark only the former.
+pub(crate) fn outdates_writes(record: &Record<'_>) -> bool {
+    matches!(record, Record::Observed(_)) || ends_old_values(record)
 }
 
 /// The addresses that a write names, if its function says.

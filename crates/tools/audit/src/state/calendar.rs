@@ -3,11 +3,12 @@
 //! Controllers receive writes in chain order, but the records' times come from three clocks, which
 //! may differ or step. So a time lies in a stretch of the chain, which is usually empty.
 
+use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_chain::{Outcome, Record, WallTime};
+use qgate_chain::{Outcome, Record, Topic, WallTime};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 
 use super::ledger::Ledger;
@@ -20,6 +21,9 @@ use crate::search::{Resolved, Resolver, ends_old_values};
 const NEAR: [Duration; 3] =
     [Duration::from_hours(24), Duration::from_hours(24 * 32), Duration::MAX];
 
+/// Sound clocks differ by less than this.
+const SKEW_US: i64 = 1_000_000;
+
 /// A chain, with the scopes of all its runs.
 pub(crate) struct Calendar {
     resolver: Resolver,
@@ -28,9 +32,18 @@ pub(crate) struct Calendar {
 
 impl Calendar {
     pub(crate) fn of(chain: &Chain) -> Result<Self, Error> {
+        Self::from_index(chain, 0)
+    }
+
+    /// One that can speak only of the chain's end.
+    pub(crate) fn of_last_segments(chain: &Chain) -> Result<Self, Error> {
+        Self::from_index(chain, chain.range().end.saturating_sub(BLOCK_RECORDS))
+    }
+
+    fn from_index(chain: &Chain, start: u64) -> Result<Self, Error> {
         const RUNS_KEPT: usize = 8;
         let (mut resolver, mut scopes) = (Resolver::new(chain.clone(), RUNS_KEPT), Vec::new());
-        for first in chain.segments(0..u64::MAX) {
+        for first in chain.segments(start..u64::MAX) {
             scopes.extend(chain.scopes(first)?);
         }
         scopes.iter().for_each(|(run, scope)| resolver.note(*run, scope));
@@ -47,7 +60,7 @@ impl Calendar {
         let shifted = |micros: i64| WallTime(time.0.saturating_add(micros));
         for span in NEAR.map(|span| i64::try_from(span.as_micros()).unwrap_or(i64::MAX)) {
             let after = self.first_in(0, shifted(1)..=shifted(span), is_change)?;
-            match (self.last_write_in(shifted(-span)..=time)?, after) {
+            match (self.last_mark_in(shifted(-span)..=time)?, after) {
                 (None, None) => {}
                 (None, Some(after)) => return Ok(after..after),
                 (Some(last), _) => {
@@ -55,7 +68,8 @@ impl Calendar {
                     let until = after.or(next).unwrap_or(end);
                     let misdated =
                         self.first_in(last + 1, WallTime(i64::MIN)..=shifted(-span), is_write)?;
-                    let start = [next, misdated].into_iter().flatten().fold(until, u64::min);
+                    let slow = self.first_slow_write(shifted(-span)..=time)?;
+                    let start = [next, misdated, slow].into_iter().flatten().fold(until, u64::min);
                     return Ok(start..until.max(last + 1));
                 }
             }
@@ -79,6 +93,7 @@ impl Calendar {
             }
         }
         ledger.finish();
+        ledger.charge(self.chain().budget)?;
         Ok(ledger)
     }
 
@@ -105,8 +120,76 @@ impl Calendar {
         Ok(self.scopes.first().map_or(WallTime::default(), |(_, scope)| scope.earliest))
     }
 
-    fn last_write_in(&self, times: RangeInclusive<WallTime>) -> Result<Option<u64>, Error> {
-        let is_wanted = |it: &Record<'_>| matches!(it, Record::Write(write) if times.contains(&write.earliest()));
+    /// A time by which the copy had all that was logged. Its last record may have been logged late.
+    pub(crate) fn last_time(&self) -> Result<WallTime, Error> {
+        let end = self.chain().range().end;
+        let mark = self.last_mark_in(WallTime(i64::MIN)..=WallTime(i64::MAX))?;
+        let mut latest = None;
+        self.chain()
+            .skim(mark.unwrap_or(0)..end, |_, record| latest = latest.max(record.time()))?;
+        Ok(latest.unwrap_or_default())
+    }
+
+    /// Whether a node noted a step of its clock among `records`.
+    pub(crate) fn has_step_in(&self, records: Range<u64>) -> Result<bool, Error> {
+        let mut has_one = false;
+        self.chain().skim_events(records, |_, record| has_one |= is_step(record))?;
+        Ok(has_one)
+    }
+
+    /// The time of the first record that has one.
+    pub(crate) fn first_time(&self) -> Result<Option<WallTime>, Error> {
+        let Some(&(first, _)) = self.scopes.first() else { return Ok(None) };
+        Ok(self.chain().run(first)?.iter().find_map(|linked| linked.record().time()))
+    }
+
+    /// The index and time of the last write before index `len` that wasn't dropped.
+    pub(crate) fn last_sent_before(&self, len: u64) -> Result<Option<(u64, WallTime)>, Error> {
+        for &(run, _) in self.scopes.iter().rev().filter(|(run, _)| *run < len) {
+            self.forget_runs();
+            if let Some(&index) = self.undropped(run, is_write)?.iter().rfind(|&&it| it < len) {
+                return Ok(Some((index, self.time_before(index + 1)?)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A write that is dated long before an earlier record came through a slow clock, or after a
+    /// fast one. This is the first such after the latest record of `times`, so it may be of any later time.
+    fn first_slow_write(&self, times: RangeInclusive<WallTime>) -> Result<Option<u64>, Error> {
+        let mut runs =
+            Vec::from_iter(self.scopes.iter().filter(|it| it.1.earliest <= *times.end()));
+        runs.sort_by_key(|it| Reverse((it.1.latest.min(*times.end()), it.0)));
+        let mut peak = None;
+        for (run, scope) in runs {
+            if scope.latest < *times.start() || peak.is_some_and(|(time, _)| scope.latest <= time) {
+                break;
+            }
+            let (run, resolved) = self.resolved(*run)?;
+            let kept = run
+                .iter()
+                .filter(|it| !matches!(resolved.of(it.index).outcome, Some(Outcome::Dropped(_))));
+            let marks = kept.filter_map(|it| Some((mark_of(&it.record())?, it.index)));
+            peak = peak.max(marks.filter(|it| times.contains(&it.0)).max());
+        }
+        let Some((latest, at)) = peak else { return Ok(None) };
+        let earlier = *times.start()..=WallTime(latest.0.saturating_sub(SKEW_US));
+        for run in self.runs_in(&earlier).filter(|run| run + BLOCK_RECORDS > at) {
+            let (run, resolved) = self.resolved(run)?;
+            for linked in run.iter().filter(|it| it.index > at) {
+                if let (Record::Write(write), Some(Outcome::Forwarded { waited_us, .. })) =
+                    (linked.record(), &resolved.of(linked.index).outcome)
+                    && earlier.contains(&WallTime(write.time.0.saturating_add((*waited_us).into())))
+                {
+                    return Ok(Some(linked.index));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn last_mark_in(&self, times: RangeInclusive<WallTime>) -> Result<Option<u64>, Error> {
+        let is_wanted = |it: &Record<'_>| mark_of(it).is_some_and(|time| times.contains(&time));
         for run in self.runs_in(&times).rev() {
             if let Some(&last) = self.undropped(run, is_wanted)?.last() {
                 return Ok(Some(last));
@@ -155,6 +238,22 @@ impl Calendar {
 
 fn is_write(record: &Record<'_>) -> bool {
     matches!(record, Record::Write(_))
+}
+
+/// The time of a record that is logged as it happens, and so shows what a clock said at its place.
+fn mark_of(record: &Record<'_>) -> Option<WallTime> {
+    use Record::{Layout, Observed, Opened, Renewed, Revision, Term, Write};
+    match record {
+        Write(write) => Some(write.earliest()),
+        Term { .. } | Layout { .. } | Revision(_) | Opened(_) | Renewed(_) | Observed(_) => {
+            record.time()
+        }
+        _ => record.time().filter(|_| is_step(record)),
+    }
+}
+
+fn is_step(record: &Record<'_>) -> bool {
+    matches!(record, Record::Note { topic: Topic::ClockStep, .. })
 }
 
 /// Whether a state may differ before and after a record.

@@ -86,6 +86,11 @@ impl Deed {
         Self::Seen(Poll::of(seen).into())
     }
 
+    /// Whether its registers have 32 bits.
+    pub(crate) fn is_wide(&self) -> bool {
+        matches!(self, Self::Write(pdu, _) if qgate_modbus::Write::decode(pdu).is_some_and(|it| it.is_wide()))
+    }
+
     pub(crate) fn is_pending(&self) -> bool {
         matches!(self, Self::Write(_, None))
     }

@@ -7,8 +7,9 @@ use qgate_chain::WallTime;
 use qgate_modbus::{Span, Table, may_be_one_unit};
 use serde::{Deserialize, Serialize};
 
+use super::addendum::Reads;
 use super::doubt::Doubt;
-use super::slot::{Cause, Rival, Slot};
+use super::slot::{Cause, Held, Rival, Slot};
 
 /// Stations write neighbouring addresses together, so one look-up serves this many.
 const PAGE_LEN: u16 = 16;
@@ -23,7 +24,7 @@ pub(crate) struct Address {
     pub(crate) number: u16,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Device {
     pub(crate) name: String,
     /// By unit, whether they are coils, and their first address over [`PAGE_LEN`].
@@ -34,6 +35,8 @@ pub(crate) struct Device {
     pub(super) breaks: Vec<Break>,
     /// When each of its passed connections that is still open began, by the index of its record.
     pub(crate) passages: BTreeMap<u64, WallTime>,
+    #[serde(skip)]
+    pub(super) reads: Reads,
 }
 
 /// A record after which the earlier writes no longer say what an address holds.
@@ -64,14 +67,22 @@ impl Device {
 
     /// The newest break for a unit, among its own and those `of_cell`.
     pub(crate) fn last_break(&self, of_cell: &[Break], unit: u8) -> Option<Break> {
-        let all = self.breaks.iter().chain(of_cell);
-        let reaching = all.filter(|it| it.unit.is_none_or(|own| may_be_one_unit(own, unit)));
-        reaching.max_by_key(|it| it.index).copied()
+        self.breaks_of(unit).chain(of_cell).max_by_key(|it| it.index).copied()
+    }
+
+    /// Its own breaks that concern a unit.
+    pub(crate) fn breaks_of(&self, unit: u8) -> impl Iterator<Item = &Break> {
+        self.breaks.iter().filter(move |it| it.unit.is_none_or(|own| may_be_one_unit(own, unit)))
     }
 
     pub(crate) fn slot(&self, Address { unit, table, number }: Address) -> Option<&Slot> {
         let page = self.pages.get(&(unit, table == Table::Coils, number / PAGE_LEN))?;
         Some(&page[usize::from(number % PAGE_LEN)]).filter(|slot| !slot.is_empty())
+    }
+
+    /// What confirmed writes have left at an address.
+    pub(crate) fn held(&self, at: Address) -> Option<&Held> {
+        self.slot(at)?.held.as_ref()
     }
 
     /// Each address that a command may have set, in order.
@@ -118,6 +129,7 @@ impl Device {
         if !matches!(span.table, Table::Coils | Table::HoldingRegisters) {
             return;
         }
+        self.reads.add(unit, span, cause);
         for unit in Vec::from_iter(self.units().filter(|&it| may_be_one_unit(it, unit))) {
             let key = |number| (unit, span.table == Table::Coils, number / PAGE_LEN);
             for (&(.., page), slots) in self.pages.range_mut(key(span.start)..=key(span.last)) {

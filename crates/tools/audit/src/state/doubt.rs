@@ -24,6 +24,8 @@ pub enum Doubt {
     Passed,
     Changing,
     Partial,
+    Removed,
+    Unvouched,
 }
 
 impl Doubt {
@@ -47,6 +49,8 @@ impl Doubt {
             Self::Passed => "a passed connection reached the controller",
             Self::Changing => "a later poll showed another value",
             Self::Partial => "only some of its registers were written or polled",
+            Self::Removed => "the cell was not in the plant file",
+            Self::Unvouched => "no quorum confirms that this copy has the newest records",
         }
     }
 }

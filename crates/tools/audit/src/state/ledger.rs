@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::command::{Command, Deed, Verdict};
 use super::device::{Break, Device};
 use super::doubt::Doubt;
-use super::slot::{Author, Cause, Rival, Station};
+use super::slot::{Author, Cause, Rival, Slot, Station};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::outline::{CHAPTER_RECORDS, is_same};
+use crate::search::{Budget, Room};
 
 /// More writes than a cell can have under way. Beyond this, the oldest counts as in doubt.
 const WAITING_MAX: usize = 1 << 16;
@@ -27,7 +28,7 @@ const OLD_TRANSIT_US: u32 = 1_000_000;
 const STATIONS_KEPT: usize = 4096;
 
 /// What a chain's first [`len`](Self::len) records say of each address.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// It knows nothing of the records before this index.
     pub(crate) known_from: u64,
@@ -42,7 +43,13 @@ pub(crate) struct Ledger {
     doubtful: BTreeMap<u64, Command>,
     #[serde(skip)]
     stations: Stations,
+    #[serde(skip)]
+    charge: Charge,
 }
+
+/// The memory that is set aside for a ledger. A copy has none yet.
+#[derive(Default)]
+struct Charge(Option<Room>);
 
 /// Lets the writes of one connection share their station. It is no part of what a ledger says.
 #[derive(Clone, Debug, Default)]
@@ -62,12 +69,42 @@ impl Ledger {
         let mut ledger =
             earlier.filter(|it| (stored.len..=len).contains(&it.len)).unwrap_or(stored);
         let missing = ledger.len..len;
+        ledger.charge(chain.budget)?;
         for run in chain.walk(missing.clone()) {
-            let run = run?;
-            let records = run.iter().filter(|it| missing.contains(&it.index));
-            records.for_each(|it| ledger.apply(&it.record()));
+            for linked in run?.iter().filter(|it| missing.contains(&it.index)) {
+                ledger.apply(&linked.record());
+                ledger.charge_if_due(chain.budget)?;
+            }
         }
         Ok(ledger)
+    }
+
+    /// Takes room for all that it holds, or refuses.
+    pub(crate) fn charge(&mut self, budget: Budget) -> Result<(), Error> {
+        let bytes = self.addresses() * (size_of::<Slot>() + size_of::<Cause>());
+        self.charge.0.get_or_insert_with(|| Room::new(budget)).reach(bytes)
+    }
+
+    /// The same after every so many records, which can add only some megabytes.
+    pub(crate) fn charge_if_due(&mut self, budget: Budget) -> Result<(), Error> {
+        if self.len.is_multiple_of(64) { self.charge(budget) } else { Ok(()) }
+    }
+
+    /// Whether its last layout has no controller, and so no deadline.
+    pub(crate) fn is_removed(&self) -> bool {
+        self.deadline_us == Some(0)
+    }
+
+    /// Whether a passed connection has been open at any place after the record at `index`.
+    pub(crate) fn has_passage_after(&self, index: u64) -> bool {
+        let is_later = |it: &Break| it.doubt == Doubt::Passed && it.index > index;
+        self.devices.iter().any(|it| !it.passages.is_empty() || it.breaks.iter().any(is_later))
+    }
+
+    /// The index of the earliest record on which one of its values rests.
+    pub(crate) fn oldest_basis(&self) -> Option<u64> {
+        let slots = self.devices.iter().flat_map(Device::slots);
+        slots.filter_map(|(_, slot)| Some(slot.held.as_ref()?.basis().index)).min()
     }
 
     /// How many addresses it has made room for.
@@ -188,6 +225,13 @@ impl Ledger {
         }
     }
 
+    /// The devices with their places, in the order of their names.
+    pub(crate) fn by_name(&self) -> Vec<(usize, &Device)> {
+        let mut devices = Vec::from_iter(self.devices.iter().enumerate());
+        devices.sort_by_key(|it| &it.1.name);
+        devices
+    }
+
     /// The place of a controller among the devices, to which it is added if need be.
     pub(crate) fn place_of(&mut self, controller: &str) -> usize {
         self.devices.iter().position(|it| it.name == controller).unwrap_or_else(|| {
@@ -278,7 +322,11 @@ impl Ledger {
                         let is_stale =
                             slot.held.as_ref().is_some_and(|it| it.basis().index < stale_before);
                         let stranger = stranger.as_ref().filter(|it| it.1.contains(&address));
-                        slot.confirm(stranger.map_or(cause, |it| &it.0), bits, is_stale);
+                        slot.confirm(
+                            stranger.map_or(cause, |it| &it.0),
+                            (bits, span.table),
+                            is_stale,
+                        );
                     }
                     (Verdict::Done, None) => slot.add_rival(rival(Doubt::UnknownEffect, None)),
                     (Verdict::Perhaps(Doubt::OddAnswer), _) => {
@@ -327,6 +375,18 @@ impl Stations {
 }
 
 impl PartialEq for Stations {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Clone for Charge {
+    fn clone(&self) -> Self {
+        Self(None)
+    }
+}
+
+impl PartialEq for Charge {
     fn eq(&self, _: &Self) -> bool {
         true
     }

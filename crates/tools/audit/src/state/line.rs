@@ -3,17 +3,14 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 
-use qgate_tags::Tags;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_with::skip_serializing_none;
 
-use super::device::Device;
 use super::doubt::Doubt;
-use super::moment::{Moment, Reason};
-use super::point::{Point, PointId};
+use super::point::Point;
+use super::sight::{self, Sight};
 use super::slot::{Author, Cause};
-use super::wiring::Wiring;
 use crate::log::{Utc, csv_row, printable, spreadsheet_text};
 
 /// What `qgate state` says of a [`Point`]. `docs/internals/states.md` explains the fields.
@@ -51,39 +48,17 @@ pub(crate) struct Line {
 impl Line {
     pub(super) const COLUMNS: &'static str = "cell,controller,unit,table,address,tag,value,units,since,index,by,uncertain,last_confirmed";
 
-    /// One for each point that a command may have set, by controller and address.
-    pub(crate) fn all(cell: &str, moment: &Moment, (tags, wiring): (&Tags, &Wiring)) -> Vec<Self> {
-        let mut devices = Vec::from_iter(&moment.ledger.devices);
-        devices.sort_by_key(|device| &device.name);
-        let lines_of = |device: &Device| {
-            let points = Point::all(tags, cell, device);
-            Vec::from_iter(points.iter().map(|it| Self::of(cell, (moment, wiring), device, it)))
-        };
-        devices.into_iter().flat_map(lines_of).collect()
-    }
+    /// About how much memory one takes, with its texts.
+    pub(crate) const BYTES: usize = size_of::<Self>() + 384;
 
-    fn of(
-        cell: &str,
-        (moment, wiring): (&Moment, &Wiring),
-        device: &Device,
-        point: &Point<'_>,
-    ) -> Self {
-        let found = Vec::from_iter(
-            point.addresses().map(|at| moment.find((device, wiring), at, point.mask())),
-        );
-        let held = || found.iter().filter_map(|it| it.as_ref()?.held);
-        let reading = point.read(|at| Some(found[usize::from(at - point.span.start)]?.held?.0));
-        let reading = reading.filter(|_| !point.is_torn(device));
-        let since = held().map(|it| it.1).max_by_key(|it| it.rank());
-        let last = held().map(|it| it.2).max_by_key(|it| it.index);
-        let reason = found.iter().find_map(|it| it.as_ref()?.reason);
-        let reason = reason.or(reading.is_none().then_some(Reason(Doubt::Partial, None)));
+    pub(crate) fn of(cell: &str, sight: &Sight<'_>, point: &Point<'_>) -> Self {
+        let sight::Value { reading, since, last, reason } = sight.value(point);
         let (station, record) = (since.and_then(Cause::station), reason.and_then(|it| it.1));
         let text = |text: &String| Some(text.clone()).filter(|text| !text.is_empty());
         let certain = reading.as_ref().filter(|_| reason.is_none());
         Self {
             cell: cell.to_owned(),
-            controller: device.name.clone(),
+            controller: sight.device.name.clone(),
             unit: point.unit,
             table: point.span.table.name().to_owned(),
             address: point.span.start,
@@ -107,17 +82,6 @@ impl Line {
             why_index: record.map(|it| it.0),
             why_time: record.map(|it| Utc(it.1).to_string()),
         }
-    }
-
-    pub(crate) fn id(&self) -> PointId {
-        (
-            self.controller.clone(),
-            self.unit,
-            self.table.clone(),
-            self.address,
-            self.bit,
-            self.tag.clone(),
-        )
     }
 
     /// Reads `holding 40-41`.

@@ -3,6 +3,7 @@
 //! A `Ledger` folds a chain into values, and outlines store one every so often. A `Moment` goes
 //! on from the nearest, and then decides which values are certain.
 
+mod addendum;
 mod calendar;
 mod command;
 mod device;
@@ -12,14 +13,15 @@ mod line;
 mod moment;
 mod point;
 mod polls;
+mod sight;
 mod slot;
 mod wiring;
 
 use std::io::{self, Read, Write};
 
 pub(crate) use calendar::Calendar;
-pub(crate) use command::{Deed, Poll, Verdict};
-pub(crate) use device::Device;
+pub(crate) use command::{Deed, Verdict};
+pub(crate) use device::{Address, Device};
 pub use doubt::Doubt;
 use jiff::Timestamp;
 pub(crate) use ledger::Ledger;
@@ -28,11 +30,12 @@ pub(crate) use moment::Moment;
 pub(crate) use point::{Point, PointId};
 pub(crate) use polls::judge_polls;
 use qgate_chain::WallTime;
-pub(crate) use qgate_chain::may_set_values;
+
 use qgate_config::Plant;
 use qgate_history::BLOCK_RECORDS;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+pub(crate) use sight::{Sight, View};
 pub(crate) use slot::{Author, Bits, Cause};
 pub(crate) use wiring::Wiring;
 
@@ -40,7 +43,7 @@ use crate::error::{Error, unknown_name};
 use crate::inquiry::{self, Chains, Inquiry, Owed};
 use crate::jsonl;
 use crate::log::{Note, OnNote, Time, fields};
-use crate::search::{Gap, Remote, Standing};
+use crate::search::{Budget, Gap, Remote, Room, Standing, is_no_room};
 use crate::source::Source;
 
 /// How many cells' nodes are asked at once. A node runs at most sixteen queries.
@@ -90,10 +93,13 @@ pub enum Format {
 }
 
 /// One cell's state, as a node sends it.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Answer {
     lines: Vec<Line>,
     gaps: Vec<Gap>,
+    /// For the lines.
+    #[serde(skip)]
+    room: Room,
 }
 
 /// Prints the answer to `question`. Of several cells, it prints those that it can, and then fails.
@@ -105,7 +111,7 @@ pub fn print(
     out: &mut dyn Write,
     on_note: &mut OnNote<'_>,
 ) -> Result<(), Error> {
-    let (lines, notes, failure) = gather(chains, plant, question)?;
+    let (lines, notes, failure, _rooms) = gather(chains, plant, question, Budget::default())?;
     notes.iter().for_each(on_note);
     question.print(&lines, out)?;
     failure.map_or(Ok(()), Err)
@@ -118,7 +124,8 @@ pub fn serve(
     question: &Question,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
-    let (lines, notes, _) = gather(&Chains::OnNodes(remote), plant, question)?;
+    let (lines, notes, _, _rooms) =
+        gather(&Chains::OnNodes(remote), plant, question, Budget::of_searches())?;
     question.print(&lines, out)?;
     notes.iter().try_for_each(|note| match question.format {
         Format::Jsonl => note.write_json(out),
@@ -142,10 +149,15 @@ pub(crate) fn answer(
     Ok(jsonl::write(out, &answer)?)
 }
 
-/// The lines and notes of all the cells, and why the first that has none failed.
-type Gathered = (Vec<Line>, Vec<Note>, Option<Error>);
+/// The lines and notes of all the cells, why the first that has none failed, and the lines' room.
+type Gathered = (Vec<Line>, Vec<Note>, Option<Error>, Vec<Room>);
 
-fn gather(chains: &Chains<'_>, plant: &Plant, question: &Question) -> Result<Gathered, Error> {
+fn gather(
+    chains: &Chains<'_>,
+    plant: &Plant,
+    question: &Question,
+    budget: Budget,
+) -> Result<Gathered, Error> {
     let cells = question.cells(chains, plant)?;
     let answers: Vec<_> = match *chains {
         Chains::Here(source, labels) => {
@@ -154,19 +166,23 @@ fn gather(chains: &Chains<'_>, plant: &Plant, question: &Question) -> Result<Gat
             };
             cells.par_iter().map(answer).collect()
         }
-        Chains::OnNodes(remote) => ask_all(remote, question, &cells)?,
+        Chains::OnNodes(remote) => ask_all(remote, question, &cells, budget)?,
     };
     let (mut all, mut notes, mut failure) = (Vec::new(), Vec::<Note>::new(), None);
-    let has_any = answers.iter().any(Result::is_ok);
+    // A cell that has too much to say isn't down, and the note on an unanswered one would call it so.
+    let is_too_large =
+        answers.iter().any(|it| it.as_ref().is_err_and(|it| is_no_room(&it.to_string())));
+    let (has_any, mut rooms) = (answers.iter().any(Result::is_ok) && !is_too_large, Vec::new());
     for (cell, answer) in cells.iter().zip(answers) {
-        let Answer { lines, gaps } = match answer {
+        let Answer { lines, gaps, room } = match answer {
             Err(error) if has_any => {
                 failure.get_or_insert(error);
-                Answer { lines: Vec::new(), gaps: vec![Gap::Unanswered] }
+                Answer { gaps: vec![Gap::Unanswered], ..Answer::default() }
             }
             other => other?,
         };
         all.extend(lines);
+        rooms.push(room);
         for gap in gaps {
             if !notes.iter_mut().any(|note| note.absorb(cell, gap)) {
                 notes.push(Note::new(cell, gap));
@@ -182,13 +198,14 @@ fn gather(chains: &Chains<'_>, plant: &Plant, question: &Question) -> Result<Gat
             return Err(Error::Refused(unknown_name("the plant", "controller", name, known)));
         }
     }
-    Ok((all, notes, failure))
+    Ok((all, notes, failure, rooms))
 }
 
 fn ask_all(
     remote: &Remote,
     question: &Question,
     cells: &[String],
+    budget: Budget,
 ) -> Result<Vec<Result<Answer, Error>>, Error> {
     let standings = remote.standings(&Vec::from_iter(cells.iter().map(String::as_str)));
     let ask = |(number, cell): (usize, &String)| {
@@ -196,7 +213,7 @@ fn ask_all(
         let fit = standing.candidates.iter().take_while(|it| it.is_fit).count();
         standing.candidates[..fit].rotate_left(number % fit.max(1));
         let question = Question { cell: Some(cell.clone()), hall: None, ..question.clone() };
-        inquiry::ask(remote, (cell, &standing), ("state", &question), Answer::read)
+        inquiry::ask(remote, (cell, &standing), ("state", &question), |it| Answer::read(it, budget))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS_MAX.min(cells.len())).build();
     let pool = pool.map_err(|error| Error::Refused(error.to_string()))?;
@@ -238,35 +255,37 @@ impl Question {
         let now = WallTime(Timestamp::now().as_microsecond());
         let time = self.at.map(|it| WallTime(it.0.as_microsecond()));
         let moment = match (time, self.before) {
-            (Some(time), _) => Moment::at(&calendar, time)?,
+            (Some(time), _) => Moment::at(inquiry, &calendar, time)?,
             (_, Some(len)) if len > end => {
                 return Err(Error::Refused(format!("the chain has only {end} records")));
             }
-            (_, Some(len)) => Moment::before(&calendar, len, calendar.time_before(len)?)?,
-            (None, None) => Moment::before(&calendar, end, now)?,
+            (_, Some(len)) => Moment::before(inquiry, &calendar, len, calendar.time_before(len)?)?,
+            (None, None) => Moment::before(inquiry, &calendar, end, now)?,
         };
         let mut gaps = moment.gaps();
         gaps.extend(inquiry.doubt);
         if moment.ledger.len == end {
-            match inquiry.gap_at_end()? {
-                Some(gap @ Gap::Excerpt { until, .. }) if Some(until) < time => {
-                    return Err(Error::Refused(Note::new(inquiry.chain.cell(), gap).to_string()));
-                }
-                gap => gaps.extend(gap),
+            gaps.extend(inquiry.gaps_at_end(&calendar, time)?);
+        }
+        gaps.extend(inquiry.chain.is_export().then_some(Gap::Exported));
+        let tags = inquiry.tags_before(moment.ledger.len)?;
+        gaps.extend(tags.is_none().then_some(Gap::TagsMissing));
+        let (cell, tags) = (inquiry.chain.cell(), tags.unwrap_or_default());
+        let (mut lines, mut room) = (Vec::new(), Room::new(inquiry.chain.budget));
+        let is_asked = |name: &str| {
+            self.controller.as_ref().is_none_or(|it| it.trim().eq_ignore_ascii_case(name))
+        };
+        for (place, device) in moment.ledger.by_name().into_iter().filter(|it| is_asked(&it.1.name))
+        {
+            let mut points = Point::all(&tags, cell, device);
+            points.retain(|it| !self.tagged || it.tag.is_some());
+            room.take(points.len() * Line::BYTES)?;
+            for points in points.chunk_by(|one, other| one.unit == other.unit) {
+                let sight = moment.view().sight(place, points[0].unit);
+                lines.extend(points.iter().map(|it| Line::of(cell, &sight, it)));
             }
         }
-        let len = moment.ledger.len;
-        let tags = inquiry.lists_in(len.saturating_sub(1)..len).pop().and_then(|(_, tags)| tags);
-        gaps.extend(tags.is_none().then_some(Gap::TagsMissing));
-        let day = (&*tags.unwrap_or_default(), &inquiry.wiring_before(len));
-        let mut lines = Line::all(inquiry.chain.cell(), &moment, day);
-        lines.retain(|line| {
-            self.controller
-                .as_ref()
-                .is_none_or(|it| it.trim().eq_ignore_ascii_case(&line.controller))
-                && (!self.tagged || line.tag.is_some())
-        });
-        Ok(Answer { lines, gaps })
+        Ok(Answer { lines, gaps, room })
     }
 
     fn print(&self, lines: &[Line], out: &mut dyn Write) -> io::Result<()> {
@@ -299,10 +318,14 @@ impl Moment {
 
 impl Answer {
     /// A node that joined after the first records were archived may know less than another.
-    fn read(body: &mut dyn Read) -> io::Result<(Self, bool)> {
-        let mut text = Vec::new();
-        body.read_to_end(&mut text)?;
-        let answer: Self = serde_json::from_slice(&text)?;
+    fn read(body: &mut dyn Read, budget: Budget) -> io::Result<(Self, bool)> {
+        /// A line takes at most so many times the bytes of its text, which is held beside it.
+        const GROWTH: usize = 5;
+        let (mut text, mut room) = (Vec::new(), Room::new(budget));
+        while let bytes @ 1.. = body.take(1 << 16).read_to_end(&mut text)? {
+            room.take(bytes * GROWTH).map_err(io::Error::other)?;
+        }
+        let answer = Self { room, ..serde_json::from_slice(&text)? };
         let is_whole = !answer.gaps.iter().any(|gap| matches!(gap, Gap::Forgotten { .. }));
         Ok((answer, is_whole))
     }

@@ -3,21 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use qgate_chain::{Releases, WallTime};
+use qgate_chain::WallTime;
 use qgate_history::SEGMENT_RECORDS;
-use qgate_modbus::may_be_one_unit;
 
 use super::calendar::Calendar;
-use super::device::{Address, Device};
-use super::doubt::Doubt;
 use super::ledger::Ledger;
 use super::polls::{Place, changing};
-use super::slot::{Bits, Cause, Slot};
+use super::sight::{Reason, View};
 use super::wiring::Wiring;
-use crate::chain::Chain;
 use crate::error::Error;
+use crate::guard::{Guard, Period};
+use crate::inquiry::Inquiry;
 use crate::log::Utc;
-use crate::search::{Gap, holes_noted, reaches_archive, releases_from};
+use crate::search::reaches_archive;
 
 /// A stretch of doubt that is longer than this would take long to read, and show little.
 const STRETCH_MAX: u64 = 4 * SEGMENT_RECORDS;
@@ -25,35 +23,22 @@ const STRETCH_MAX: u64 = 4 * SEGMENT_RECORDS;
 /// What the chain says of one moment.
 pub(crate) struct Moment {
     pub(crate) ledger: Ledger,
+    wiring: Wiring,
+    guard: Guard,
     time: WallTime,
-    /// It is given by its time, and not by its place, so writes may have been on their way.
-    is_timed: bool,
-    /// The ledger's records from this index on may have come after the moment.
-    sure_len: u64,
-    /// Why the controllers may have had writes just then that the chain lacks.
-    hole: Option<Doubt>,
-    releases: Releases,
-    /// The addresses that a later poll found changed, perhaps by then.
+    /// If it is given by its time, and not by its place, the first record that may have come after it.
+    sure_len: Option<u64>,
     changing: BTreeMap<Place, Reason>,
 }
 
-/// What is known of one address.
-#[derive(Clone, Copy)]
-pub(crate) struct Finding<'a> {
-    /// What confirmed writes last left there, the first write that did, and the last.
-    pub(crate) held: Option<(Bits, &'a Cause, &'a Cause)>,
-    /// Why the bits that were asked about may have been others.
-    pub(crate) reason: Option<Reason>,
-}
-
-/// A doubt, and the record behind it if there is a single one.
-#[derive(Clone, Copy)]
-pub(crate) struct Reason(pub(crate) Doubt, pub(crate) Option<(u64, WallTime)>);
-
 impl Moment {
-    pub(crate) fn at(calendar: &Calendar, time: WallTime) -> Result<Self, Error> {
+    pub(crate) fn at(
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        time: WallTime,
+    ) -> Result<Self, Error> {
         let Range { start, end } = Self::place(calendar, time)?;
-        Ok(Self { is_timed: true, sure_len: start, ..Self::before(calendar, end, time)? })
+        Ok(Self::before(inquiry, calendar, end, time)?.unsure_from(Some(start)))
     }
 
     /// Where `time` lies, if the copy can say.
@@ -77,99 +62,43 @@ impl Moment {
     }
 
     /// The moment just before the record at `len`, which is at about `time`.
-    pub(crate) fn before(calendar: &Calendar, len: u64, time: WallTime) -> Result<Self, Error> {
-        let ledger = calendar.concluded(calendar.ledger_before(len)?)?;
-        Self::of_ledger(calendar.chain(), ledger, time)
+    pub(crate) fn before(
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        len: u64,
+        time: WallTime,
+    ) -> Result<Self, Error> {
+        Self::of_ledger(inquiry, calendar, calendar.ledger_before(len)?, time)
     }
 
-    /// The moment at the end of a [concluded](Calendar::concluded) ledger, which is at about `time`.
-    pub(crate) fn of_ledger(chain: &Chain, ledger: Ledger, time: WallTime) -> Result<Self, Error> {
-        let holes = holes_noted(chain, time..WallTime(time.0.saturating_add(1)), &chain.range());
-        let hole =
-            holes.first().map(|&it| if it == Gap::Lost { Doubt::Lost } else { Doubt::Released });
-        let (releases, changing) = (releases_from(chain, 0), changing(chain, &ledger, time)?);
-        Ok(Self { time, is_timed: false, sure_len: ledger.len, hole, releases, changing, ledger })
+    /// The moment at the end of a ledger, which is at about `time`.
+    pub(crate) fn of_ledger(
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        ledger: Ledger,
+        time: WallTime,
+    ) -> Result<Self, Error> {
+        let ledger = calendar.concluded(ledger)?;
+        let period = Period { records: ledger.len..ledger.len, times: time..time };
+        let guard = Guard::of(inquiry, calendar, &ledger, period)?;
+        let (wiring, changing) =
+            (inquiry.wiring_before(ledger.len)?, changing(calendar.chain(), &ledger, time)?);
+        Ok(Self { ledger, wiring, guard, time, sure_len: None, changing })
+    }
+
+    /// Makes it the moment of its time, whose [place](Self::place) begins at `sure_len`.
+    pub(crate) fn unsure_from(self, sure_len: Option<u64>) -> Self {
+        Self { sure_len, ..self }
     }
 
     /// Those of the ledger's records that may have come after the moment.
     pub(crate) fn stretch(&self) -> Range<u64> {
-        self.sure_len..self.ledger.len
+        self.sure_len.unwrap_or(u64::MAX).min(self.ledger.len)..self.ledger.len
     }
 
-    /// Whether the moment may lie before a write reached its controller.
-    fn may_precede(&self, cause: &Cause) -> bool {
-        cause.index >= self.sure_len || self.is_timed && self.time < cause.arrived_by()
+    pub(crate) fn view(&self) -> View<'_> {
+        let view = View::of(&self.ledger, &self.wiring, &self.guard, self.time);
+        let (is_timed, sure_len) = (self.sure_len.is_some(), self.stretch().start);
+        View { is_timed, sure_len, changing: Some(&self.changing), ..view }
     }
-
-    /// What is known of the bits in `mask` at an address, unless no command may have set it.
-    pub(crate) fn find<'a>(
-        &'a self,
-        (device, wiring): (&'a Device, &Wiring),
-        at: Address,
-        mask: u32,
-    ) -> Option<Finding<'a>> {
-        let slot = device.slot(at)?;
-        let of = |doubt, cause: &Cause| Reason(doubt, Some((cause.index, cause.time)));
-        let Some(held) = &slot.held else {
-            let reason = slot.rivals.last().map(|it| of(it.doubt, &it.cause));
-            return Some(Finding { held: None, reason });
-        };
-        let (basis, mut since) = (held.basis(), &*held.since);
-        let changes = |bits| held.bits.are_changed_by(bits, mask);
-        let rival = slot.rival_for(mask);
-
-        let (devices, mut alias) = (&self.ledger.devices, None);
-        for (place, unit) in wiring.aliases(devices, (&device.name, at.unit)) {
-            let other = &devices[place];
-            for (cause, bits) in other.slot(Address { unit, ..at }).into_iter().flat_map(deeds) {
-                // Only the writes to one controller arrive in chain order.
-                let may_follow = cause.index > basis.index
-                    || other.name != device.name && cause.arrived_by() > basis.time;
-                if may_follow && (changes(bits) || self.may_precede(cause)) {
-                    alias = Some(of(Doubt::OtherUnit, cause));
-                } else if cause.index > since.index && changes(bits) {
-                    since = &held.last;
-                }
-            }
-        }
-
-        let on_host = || devices.iter().filter(|it| wiring.share_host(&device.name, &it.name));
-        let breaks = on_host().filter_map(|it| match wiring.share_device(&device.name, &it.name) {
-            true => it.last_break(&self.ledger.breaks, at.unit),
-            false => it.breaks.iter().find(|it| it.doubt == Doubt::Passed).copied(),
-        });
-        let last_break = breaks.max_by_key(|it| it.index);
-        let passage = on_host().filter_map(|it| it.passages.first_key_value()).min();
-        let passage = passage.map(|(&index, &time)| (index, time));
-        let changing = self.changing.iter().find(|((place, other), _)| {
-            Address { unit: at.unit, ..*other } == at
-                && may_be_one_unit(other.unit, at.unit)
-                && devices[*place].name == device.name
-        });
-        // A release needs no quorum, so its note may come any time later.
-        let was_released = self.releases.overlap(basis.time, self.time, self.ledger.len);
-        let reasons = [
-            self.hole.map(|doubt| Reason(doubt, None)),
-            was_released.then_some(Reason(Doubt::Released, None)),
-            last_break
-                .filter(|it| it.index > basis.index)
-                .map(|it| Reason(it.doubt, Some((it.index, it.time)))),
-            passage.map(|_| Reason(Doubt::Passed, passage)),
-            rival.map(|it| of(it.doubt, &it.cause)),
-            self.may_precede(since).then(|| of(Doubt::UnderWay, since)),
-            alias,
-            changing.map(|it| *it.1),
-            (held.bits.mask & mask != mask).then(|| of(Doubt::Masked, &held.last)),
-        ];
-        let reason = reasons.into_iter().flatten().next();
-        Some(Finding { held: Some((held.bits, since, &held.last)), reason })
-    }
-}
-
-/// The commands that a slot still knows of, and what each may have left. One that has set only some
-/// bits stands for the earlier ones too.
-fn deeds(slot: &Slot) -> impl Iterator<Item = (&Cause, Option<Bits>)> {
-    let held =
-        slot.held.iter().map(|it| (&*it.last, Some(it.bits).filter(|it| it.mask == u32::MAX)));
-    held.chain(slot.rivals.iter().map(|it| (&*it.cause, it.bits)))
 }

@@ -6,8 +6,8 @@ use qgate_tags::{Reading, Tag, Tags};
 use super::device::{Address, Device};
 use super::slot::Bits;
 
-/// A point's controller, unit, table, first address, bit and name, by which it is known in any list.
-pub(crate) type PointId = (String, u8, String, u16, Option<u8>, Option<String>);
+/// A point's unit, table, first address, bits and name, by which it is known in any list.
+pub(crate) type PointId<'a> = ((u8, Table, u16, u32), Option<&'a str>);
 
 /// Something in a controller that has a value of its own.
 #[derive(Clone, Copy)]
@@ -55,16 +55,8 @@ impl<'a> Point<'a> {
         points
     }
 
-    pub(crate) fn id(&self, controller: &str) -> PointId {
-        let (table, name) = (self.span.table.name().to_owned(), self.tag.map(|it| it.name.clone()));
-        (
-            controller.to_owned(),
-            self.unit,
-            table,
-            self.span.start,
-            self.tag.and_then(|it| it.bit),
-            name,
-        )
+    pub(crate) fn id(&self) -> PointId<'a> {
+        (self.key(), self.tag.map(|it| &*it.name))
     }
 
     pub(crate) fn name(&self) -> String {

@@ -13,7 +13,7 @@ use super::command::Poll;
 use super::device::Address;
 use super::doubt::Doubt;
 use super::ledger::Ledger;
-use super::moment::Reason;
+use super::sight::Reason;
 use super::slot::{Bits, Held, Slot};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -37,6 +37,7 @@ impl Cursor {
                 let folded = Ledger::before(chain, index, earlier.map(|it| it.0))?;
                 let mut finished = folded.clone();
                 finished.finish();
+                finished.charge(chain.budget)?;
                 (folded, finished)
             }
         };

@@ -5,8 +5,10 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use qgate_chain::WallTime;
+use qgate_modbus::Table;
 use serde::{Deserialize, Serialize};
 
+use super::addendum::OlderBits;
 use super::doubt::Doubt;
 
 /// Beyond this many, a slot's oldest rivals count as one that may have left anything.
@@ -49,7 +51,7 @@ pub(crate) struct Bits {
     pub(crate) mask: u32,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Slot {
     pub(crate) held: Option<Held>,
     /// In chain order, and all after `held`.
@@ -57,7 +59,7 @@ pub(crate) struct Slot {
 }
 
 /// What confirmed writes have left at an address.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Held {
     pub(crate) bits: Bits,
     /// The first of the last writes and polls that all left this value,
@@ -66,6 +68,8 @@ pub(crate) struct Held {
     pub(crate) last: Rc<Cause>,
     /// Some of its bits are from a write before that last one.
     pub(crate) oldest: Option<Rc<Cause>>,
+    #[serde(skip)]
+    pub(super) older: OlderBits,
 }
 
 /// A command that may have changed an address.
@@ -131,12 +135,21 @@ impl Slot {
 
     /// Takes in a write that is known to have left `bits`. If the slot `is_stale`, something else
     /// may have changed it since its last write.
-    pub(super) fn confirm(&mut self, cause: &Rc<Cause>, bits: Bits, is_stale: bool) {
+    pub(super) fn confirm(
+        &mut self,
+        cause: &Rc<Cause>,
+        (bits, table): (Bits, Table),
+        is_stale: bool,
+    ) {
+        // A coil has no bits that could be older than itself.
+        let kept =
+            |old: Bits| if table == Table::Coils { 0 } else { old.kept_by(Some(bits)).mask as u16 };
         // Nearly every write is a whole one, after which no doubt is left to end.
         if let (Some(held @ Held { oldest: None, .. }), [], u32::MAX) =
             (&mut self.held, &self.rivals[..], bits.mask)
         {
             if is_stale || held.bits != bits {
+                held.older.outlast(if is_stale { 0 } else { kept(held.bits) }, &held.since);
                 (held.bits, held.since) = (bits, Rc::clone(cause));
             }
             return held.last = Rc::clone(cause);
@@ -148,14 +161,22 @@ impl Slot {
             old = earlier.fold(old, |old, rival| old.kept_by(rival.bits));
         }
         let (new, last) = (bits.over(old), Rc::clone(cause));
-        let (since, oldest) = match held {
-            Some(Held { since, last: before, oldest, .. }) => (
-                if new == old { since } else { Rc::clone(cause) },
-                (new != bits).then(|| oldest.unwrap_or(before)),
-            ),
-            None => (Rc::clone(cause), None),
-        };
-        self.held = Some(Held { bits: new, since, last, oldest });
+        self.held = Some(match held {
+            Some(Held { mut since, last: before, oldest, mut older, .. }) => {
+                if new != old {
+                    older.outlast(kept(old), &std::mem::replace(&mut since, Rc::clone(cause)));
+                }
+                let oldest = (new != bits).then(|| oldest.unwrap_or(before));
+                Held { bits: new, since, last, oldest, older }
+            }
+            None => Held {
+                bits: new,
+                since: Rc::clone(cause),
+                last,
+                oldest: None,
+                older: OlderBits::default(),
+            },
+        });
     }
 
     pub(super) fn add_rival(&mut self, rival: Rival) {
@@ -182,6 +203,12 @@ impl Slot {
 }
 
 impl Held {
+    /// The first write that left the whole value, or the one bit in `mask`, if that is known.
+    pub(crate) fn since_for(&self, mask: u32) -> Option<&Cause> {
+        let Ok(bit) = u16::try_from(mask) else { return Some(&self.since) };
+        Some(self.older.cause_of(bit)?.unwrap_or(&self.since))
+    }
+
     /// The earliest write on which its value rests.
     pub(crate) fn basis(&self) -> &Cause {
         self.oldest.as_ref().unwrap_or(&self.last)

@@ -1,50 +1,92 @@
-//! Which of a cell's controllers reach one device. Records have only their names.
+//! Which of a cell's controllers and unit ids reach one device. Records have only their names.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use qgate_config::{Address, Cell};
+use qgate_config::{Address, Cell, Protocol};
 use qgate_modbus::may_be_one_unit;
 
-use super::device::Device;
+/// The controllers of one cell, by name.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Wiring(Arc<BTreeMap<String, Wire>>);
 
-/// The address of each controller of one cell.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Wiring(BTreeMap<String, Address>);
+#[derive(Debug, PartialEq)]
+struct Wire {
+    address: Address,
+    /// Its unit ids name separate devices.
+    is_gateway: bool,
+    /// The other controllers that have its address.
+    twins: Vec<String>,
+}
 
 impl Wiring {
     pub(crate) fn of(cell: &Cell) -> Self {
-        Self(cell.controllers.iter().map(|it| (it.name.clone(), it.address.canonical())).collect())
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for it in &cell.controllers {
+            names.entry(it.address.canonical().to_string()).or_default().push(&it.name);
+        }
+        let wires = cell.controllers.iter().map(|it| {
+            let address = it.address.canonical();
+            let twins = names[&address.to_string()].iter().filter(|&&name| *name != it.name);
+            let twins = twins.map(|&name| name.clone()).collect();
+            let is_gateway = it.gateway || it.protocol == Protocol::RtuOverTcp;
+            (it.name.clone(), Wire { address, is_gateway, twins })
+        });
+        Self(Arc::new(wires.collect()))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Each controller's name and address.
+    pub(crate) fn devices(&self) -> impl Iterator<Item = (&str, &Address)> {
+        self.0.iter().map(|(name, wire)| (&**name, &wire.address))
+    }
+
+    /// Whether a controller has this name, or this address.
+    pub(crate) fn has(&self, name: &str, address: &Address) -> bool {
+        self.0.contains_key(name) || self.devices().any(|it| it.1 == address)
+    }
+
+    /// Whether the cell has controllers, and none of this name.
+    pub(crate) fn lacks(&self, controller: &str) -> bool {
+        !self.is_empty() && !self.0.contains_key(controller)
     }
 
     /// Lists of tags may spell a controller in any case.
-    pub(crate) fn address_of(&self, controller: &str) -> Option<&Address> {
-        self.0.iter().find(|it| it.0.eq_ignore_ascii_case(controller)).map(|it| it.1)
+    pub(crate) fn find(&self, controller: &str) -> Option<(&str, &Address)> {
+        self.devices().find(|it| it.0.eq_ignore_ascii_case(controller))
     }
 
-    /// Whether writes to both reach the same registers.
-    pub(crate) fn share_device(&self, one: &str, other: &str) -> bool {
-        one == other || self.0.get(one).is_some_and(|it| self.0.get(other) == Some(it))
+    /// The other controllers whose writes reach the same registers.
+    pub(crate) fn twins(&self, controller: &str) -> &[String] {
+        self.0.get(controller).map_or(&[], |it| &it.twins)
     }
 
-    /// Whether a connection that is passed to one, on whichever port, reaches the other too.
-    pub(crate) fn share_host(&self, one: &str, other: &str) -> bool {
-        let host = |name| self.0.get(name).map(|it| &it.host);
-        one == other || host(one).is_some_and(|it| host(other) == Some(it))
+    /// The one name by which all of a device's controllers are known.
+    pub(crate) fn first_name<'a>(&'a self, controller: &'a str) -> &'a str {
+        self.twins(controller).iter().map(String::as_str).fold(controller, Ord::min)
     }
 
-    /// The other places among `devices`, each with a unit id, under which writes may have reached
-    /// a controller's `unit`.
-    pub(crate) fn aliases<'a>(
-        &'a self,
-        devices: &'a [Device],
-        (controller, unit): (&'a str, u8),
-    ) -> impl Iterator<Item = (usize, u8)> {
-        let same =
-            devices.iter().enumerate().filter(|it| self.share_device(controller, &it.1.name));
-        same.flat_map(move |(place, device)| {
-            let is_own = move |other| other == unit && device.name == controller;
-            let units = device.units().filter(move |&it| may_be_one_unit(it, unit) && !is_own(it));
-            units.map(move |unit| (place, unit))
-        })
+    /// The controllers whose passed connections can't reach this one.
+    pub(crate) fn apart_from(&self, controller: &str) -> Vec<String> {
+        self.0.keys().filter(|it| !self.may_share_host(controller, it)).cloned().collect()
+    }
+
+    /// Whether a connection that was passed to `other`, on whichever port, may reach `one`. A name
+    /// that the cell no longer has may have meant any device.
+    pub(crate) fn may_share_host(&self, one: &str, other: &str) -> bool {
+        let host = |name| self.0.get(name).map(|it| &it.address.host);
+        host(one).zip(host(other)).is_none_or(|(one, other)| one == other)
+    }
+
+    pub(crate) fn is_gateway(&self, controller: &str) -> bool {
+        self.0.get(controller).is_some_and(|it| it.is_gateway)
+    }
+
+    /// Whether two unit ids of a controller may reach the same registers.
+    pub(crate) fn may_be_one_unit(&self, controller: &str, [one, other]: [u8; 2]) -> bool {
+        may_be_one_unit(one, other) || !self.is_gateway(controller)
     }
 }

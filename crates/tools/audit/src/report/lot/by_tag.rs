@@ -1,152 +1,88 @@
 //! Finds a lot by the tags that hold its id.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 
-use qgate_chain::{Record, WallTime, Write};
-use qgate_config::Address;
+use qgate_chain::{Record, Write};
 use qgate_history::BLOCK_RECORDS;
-use qgate_modbus::{is_wildcard_unit, may_be_one_unit};
-use qgate_tags::{Reading, Tag, Tags, Units};
+use qgate_tags::{Reading, Tag};
 
-use super::{Extent, Search};
+use super::holder::{Holder, Reach, Stretch};
+use super::{Extent, Mark, Search};
 use crate::error::Error;
-use crate::inquiry::Inquiry;
 use crate::outline::Contents;
-use crate::state::{Deed, Ledger};
+use crate::state::{Address, Deed, Doubt, Verdict};
 
 /// What each of a tag's addresses holds, where that is known.
 type Words = Vec<Option<u32>>;
 
-/// Addresses of one controller that hold a lot's id, whatever each revision calls the two.
-#[derive(Default)]
-struct Holder<'a> {
-    address: Option<Address>,
-    stretches: Vec<Stretch<'a>>,
+/// What a ledger has of a lot's tag.
+pub(super) struct Past {
+    pub(super) words: Words,
+    /// The record that gave it those,
+    pub(super) since: Option<Mark>,
+    /// and the last that repeated them.
+    pub(super) last: Option<Mark>,
+    /// Something that the guard doesn't date may have changed it since.
+    pub(super) is_obscured: bool,
+    /// The ledger knows the chain from its beginning.
+    pub(super) is_whole: bool,
 }
 
-/// Some records, and the tag that they are read with.
-#[derive(Clone)]
-struct Stretch<'a>(Range<u64>, &'a Tags, &'a Tag);
-
-impl<'a> Holder<'a> {
-    /// `lists` has the tags of `records` from each index on.
-    fn all(
-        inquiry: &Inquiry<'_>,
-        lists: &'a [(u64, Option<Arc<Tags>>)],
-        records: &Range<u64>,
-    ) -> Result<Vec<Self>, Error> {
-        let mut all = Vec::<Self>::new();
-        let ends = lists.iter().skip(1).map(|(from, _)| *from).chain([records.end]);
-        for ((from, tags), end) in lists.iter().zip(ends) {
-            let records = records.start.max(*from)..end;
-            let tags = tags.as_deref().ok_or_else(|| {
-                Error::Refused(format!(
-                    "the tags of records {from} to {end} of {} can't be had, and one may hold the \
-                     lot; give times that leave those out, or times alone",
-                    inquiry.chain.cell()
-                ))
-            })?;
-            // A tag that a revision renames or removes still ends the lot that it began.
-            for Self { stretches, .. } in &mut all {
-                stretches.extend(stretches.last().map(|it| Stretch(records.clone(), it.1, it.2)));
-            }
-            for tag in tags.iter().filter(|it| it.is_lot && it.is_in(inquiry.chain.cell())) {
-                let wiring = inquiry.wiring_before(records.start + 1);
-                let address = wiring.address_of(&tag.controller);
-                let is_same = |it: &Self| {
-                    let old = it.tag();
-                    let is_renamed = wiring.address_of(&old.controller).is_none()
-                        && address.is_some_and(|new| it.address.as_ref() == Some(new));
-                    (old.unit, old.span.table, old.span.start)
-                        == (tag.unit, tag.span.table, tag.span.start)
-                        && (is_renamed || old.controller.eq_ignore_ascii_case(&tag.controller))
-                };
-                let place = all.iter().position(is_same);
-                let mut holder = place.map(|it| all.swap_remove(it)).unwrap_or_default();
-                holder.stretches.pop();
-                holder.stretches.push(Stretch(records.clone(), tags, tag));
-                all.push(Self { address: address.cloned(), ..holder });
-            }
-        }
-        Ok(all)
-    }
-
-    fn tag(&self) -> &'a Tag {
-        self.stretches.last().expect("it is made with a stretch").2
-    }
-
-    /// The units that each have a lot of their own, or only `None` if all may be one device.
-    fn units(&self, ledger: &Ledger) -> Vec<Option<u8>> {
-        let mut units = BTreeSet::new();
-        for device in &ledger.devices {
-            let is_named = |it: &&Stretch<'_>| device.name.eq_ignore_ascii_case(&it.2.controller);
-            let Some(Stretch(.., tag)) = self.stretches.iter().rfind(is_named) else { continue };
-            let addresses = device.slots().map(|(at, _)| at);
-            let own =
-                addresses.filter(|at| at.table == tag.span.table && tag.span.contains(at.number));
-            units.extend(own.map(|at| at.unit).filter(|&it| !is_wildcard_unit(it)));
-        }
-        match self.tag().unit {
-            None if units.len() > 1 => units.into_iter().map(Some).collect(),
-            unit => vec![unit],
-        }
-    }
+/// How far one unit's tag has been followed.
+#[derive(Default)]
+struct Trail {
+    extent: Option<Extent>,
+    /// Those of a lot that runs on, for a controller that gets a new name.
+    kept: Words,
+    /// The other name or unit id under which the id was given, if it came under no further one.
+    given_by: Option<(String, u8)>,
 }
 
 impl Search<'_> {
     /// Where each device that has a lot's tag held the lot within `records`.
-    pub(super) fn by_tags(
-        &mut self,
-        inquiry: &Inquiry<'_>,
-        records: &Range<u64>,
-    ) -> Result<Vec<Extent>, Error> {
-        let lists = inquiry.lists_in(records.clone());
-        let (holders, mut extents) = (Holder::all(inquiry, &lists, records)?, Vec::new());
+    pub(super) fn by_tags(&mut self, records: &Range<u64>) -> Result<Vec<Extent>, Error> {
+        let (holders, mut extents) = (Holder::all(self.inquiry, records)?, Vec::new());
         if holders.is_empty() {
             return Ok(extents);
         }
         let ledger = self.calendar.concluded(self.calendar.ledger_before(records.end)?)?;
-        for holder in holders {
-            for unit in holder.units(&ledger) {
-                let (mut words, mut extent) = (Words::new(), None);
-                for stretch in &holder.stretches {
-                    words = self.by_tag(stretch.clone(), unit, &words, &mut extent)?;
+        let units = Vec::from_iter(holders.iter().map(|it| it.units(&ledger)));
+        drop(ledger);
+        for (Holder(stretches), units) in holders.iter().zip(units) {
+            for unit in units {
+                let (mut trail, mut span) = (Trail::default(), None);
+                for stretch in stretches {
+                    if span.replace(stretch.tag.span) != Some(stretch.tag.span) {
+                        trail.kept.clear();
+                    }
+                    self.by_tag(Reach::of(stretch, unit), records.start, &mut trail)?;
                 }
-                extents.extend(extent);
+                extents.extend(trail.extent);
             }
         }
         Ok(extents)
     }
 
     /// A lot runs from the write or poll that gives a tag its id to the last that gives it another.
-    /// If it runs on, this returns its words, to be `kept` by a controller that gets a new name.
-    fn by_tag(
-        &mut self,
-        Stretch(records, tags, tag): Stretch<'_>,
-        own: Option<u8>,
-        kept: &Words,
-        extent: &mut Option<Extent>,
-    ) -> Result<Words, Error> {
-        let chain = self.calendar.chain();
-        let units = tags.of(chain.cell(), &tag.controller).units_with(tag);
-        let is_own = |unit| units.includes(Units::one(unit)) && own.is_none_or(|it| it == unit);
-        let is_alias = |unit| own.is_some_and(|own| is_own(own) && may_be_one_unit(own, unit));
-        let may_reach = |unit| is_own(unit) || is_alias(unit);
-        let reaches =
-            |name: &str, unit| name.eq_ignore_ascii_case(&tag.controller) && may_reach(unit);
-        let mut words = self.words_before(records.start, tag, may_reach)?.0;
-        words.iter_mut().zip(kept).for_each(|(word, kept)| *word = kept.or(*word));
-        if self.holds_lot(tag, &words) {
-            extent.get_or_insert(Extent(
-                (records.start, self.calendar.time_before(records.start)?),
-                None,
-            ));
+    fn by_tag(&mut self, reach: Reach<'_>, floor: u64, trail: &mut Trail) -> Result<(), Error> {
+        let (chain, Trail { extent, kept, given_by }) = (self.calendar.chain(), trail);
+        let Stretch { ref records, ref tag, is_former, .. } = *reach.stretch;
+        let is_outside = |extent: &Option<Extent>| extent.is_none_or(|it| it.end.is_some());
+        let reaches = |name: &str, unit| reach.is_possible(name, unit);
+        let mut words = self.past(records.start, reach)?.words;
+        words.iter_mut().zip(&*kept).for_each(|(word, kept)| *word = kept.or(*word));
+        if !is_former && self.holds_lot(tag, &words) && is_outside(extent) {
+            let mark = (records.start, self.calendar.time_before(records.start)?);
+            let begun = self.begin(reach, mark, None, floor)?;
+            let resumed = self.past(records.start, reach)?.since.unwrap_or(mark);
+            *extent = Some(Extent { resumed, end: None, ..extent.unwrap_or(begun) });
         }
         // The `words` are stale once it has passed over a write.
         let (mut is_stale, mut has_parts) = (false, false);
         for (run, contents) in chain.runs_with_contents(records.clone()) {
+            if is_former && is_outside(extent) {
+                break;
+            }
             let mut writers = contents.iter().flat_map(|it| it.writers_in(run));
             let has_poll = |it: &Contents| it.observed_since.is_some() && it.events.has(run);
             let may_have = contents.as_deref().is_none_or(has_poll)
@@ -164,73 +100,87 @@ impl Search<'_> {
             })?;
             news.dedup();
             has_parts |= news.iter().any(|it| it.contains(&None));
-            let is_outside = extent.is_none_or(|it| it.1.is_some());
-            if news.iter().all(|it| !is_stale && over(it, &words) == words) {
+            // A tag that has moved ends its lot even with the id that its new place had.
+            let is_settled = !is_stale && self.holds_lot(tag, &words) != is_outside(extent);
+            if news.iter().all(|it| is_settled && given_by.is_none() && over(it, &words) == words) {
                 continue;
             }
             // Outside the lot, it doesn't matter what became of a write of some other whole id.
-            if is_outside && !has_parts && !news.iter().any(|it| self.holds_lot(tag, it)) {
+            if is_outside(extent) && !has_parts && !news.iter().any(|it| self.holds_lot(tag, it)) {
                 is_stale = true;
                 continue;
             } else if std::mem::take(&mut is_stale) {
-                words = self.words_before(run, tag, may_reach)?.0;
+                words = self.past(run.max(records.start), reach)?.words;
             }
             let (run, resolved) = self.calendar.resolved(run)?;
             for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
                 let (record, resolution) = (linked.record(), resolved.of(linked.index));
-                let Some((unit, put)) = put_by(&record, tag, reaches) else { continue };
-                let (new, is_confirmed) = match record {
-                    Record::Write(write) if resolution.had_no_effect(write.pdu) => continue,
-                    Record::Write(write) => {
-                        (over(&put, &words), resolution.is_confirmed(write.pdu))
-                    }
-                    _ => (over(&put, &words), true),
+                let Some(((name, unit), put)) = put_by(&record, tag, reaches) else { continue };
+                let (verdict, seen_until) = match record {
+                    Record::Write(write) => (Verdict::of(write.pdu, resolution), None),
+                    Record::Observed(seen) => (Verdict::Done, Some(seen.since)),
+                    _ => continue,
                 };
-                // A doubtful write may begin a lot, but only one that surely reached the tag ends it.
-                let is_on = self.holds_lot(tag, &new);
-                if new == words || !(is_on || is_confirmed && is_own(unit)) {
+                if verdict == Verdict::Nothing {
                     continue;
                 }
-                let mut mark = (linked.index, record.time().unwrap_or_default());
-                if let (Record::Observed(seen), None, true) = (record, *extent, is_on) {
-                    mark.1 = self.words_before(linked.index, tag, may_reach)?.1.max(seen.since);
-                }
-                words = new;
-                *extent = match *extent {
-                    Some(Extent(start, end)) => {
-                        Some(Extent(start, end.or(Some(mark)).filter(|_| !is_on)))
+                let (new, mark) =
+                    (over(&put, &words), (linked.index, record.time().unwrap_or_default()));
+                let is_giver = given_by.as_ref().is_some_and(|it| (&*it.0, it.1) == (name, unit));
+                if self.holds_lot(tag, &new) {
+                    if !is_outside(extent) {
+                        given_by.take_if(|_| !is_giver);
+                    } else if is_former {
+                        break;
+                    } else {
+                        let begun = extent
+                            .map_or_else(|| self.begin(reach, mark, seen_until, floor), Ok)?;
+                        *extent = Some(Extent { resumed: mark, end: None, ..begun });
+                        *given_by = (!reach.is_sure(name, unit)).then(|| (name.to_owned(), unit));
                     }
-                    None => is_on.then_some(Extent(mark, None)),
-                };
+                    words = new;
+                // A doubtful write may begin a lot, but only one that surely replaced its id ends it.
+                } else if verdict == Verdict::Done
+                    && resolution.late.is_none()
+                    && (is_giver || reach.is_sure(name, unit))
+                {
+                    extent.iter_mut().for_each(|it| _ = it.end.get_or_insert(mark));
+                    (words, *given_by) = (new, None);
+                }
             }
         }
-        Ok(if extent.is_some_and(|it| it.1.is_none()) { words } else { Words::new() })
+        *kept = if is_outside(extent) { Words::new() } else { words };
+        Ok(())
     }
 
-    /// What the tag's addresses last held before the record at `index`, and when they last got it.
-    fn words_before(
-        &self,
-        index: u64,
-        tag: &Tag,
-        may_reach: impl Fn(u8) -> bool,
-    ) -> Result<(Words, WallTime), Error> {
+    /// What the ledger before the record at `index` has of a tag.
+    pub(super) fn past(&self, index: u64, reach: Reach<'_>) -> Result<Past, Error> {
         let ledger = self.calendar.concluded(self.calendar.ledger_before(index)?)?;
         self.calendar.forget_runs();
-        let devices =
-            ledger.devices.iter().filter(|it| it.name.eq_ignore_ascii_case(&tag.controller));
-        let mut words = vec![None; tag.span.count() as usize];
-        let mut time = self.calendar.time_before(0)?;
-        for (at, slot) in devices.flat_map(|device| device.slots()) {
-            if at.table == tag.span.table && tag.span.contains(at.number) && may_reach(at.unit) {
-                let word = &mut words[usize::from(at.number - tag.span.start)];
-                *word = slot.held.as_ref().map(|it| (it.last.index, it.bits.value)).max(*word);
-                time = slot.held.iter().map(|it| it.last.time).fold(time, WallTime::max);
-            }
-        }
-        Ok((words.into_iter().map(|word| Some(word?.1)).collect(), time))
+        let span = reach.stretch.tag.span;
+        let ways = ledger.devices.iter().flat_map(|it| it.units().map(move |unit| (it, unit)));
+        let ways = Vec::from_iter(ways.filter(|(it, unit)| reach.is_possible(&it.name, *unit)));
+        let held = Vec::from_iter((span.start..=span.last).map(|number| {
+            let all = ways
+                .iter()
+                .filter_map(|&(it, unit)| it.held(Address { unit, table: span.table, number }));
+            all.max_by_key(|it| it.last.index)
+        }));
+        let since = held.iter().flatten().map(|it| (it.since.index, it.since.time)).max();
+        let last = held.iter().flatten().map(|it| (it.last.index, it.last.time)).max();
+        // The guard can date only the lapses whose records the copy still has.
+        let first = self.calendar.chain().range().start;
+        let mut breaks =
+            ways.iter().flat_map(|(it, unit)| it.breaks_of(*unit)).chain(&ledger.breaks);
+        let is_obscured = last.is_some_and(|(last, _)| {
+            breaks
+                .any(|it| it.index > last && (it.doubt == Doubt::UnknownEffect || it.index < first))
+        });
+        let words = held.iter().map(|it| Some(it.as_ref()?.bits.value)).collect();
+        Ok(Past { words, since, last, is_obscured, is_whole: ledger.known_from == 0 })
     }
 
-    fn holds_lot(&mut self, tag: &Tag, words: &[Option<u32>]) -> bool {
+    pub(super) fn holds_lot(&mut self, tag: &Tag, words: &[Option<u32>]) -> bool {
         // A station may write only as much of a string as it needs.
         let word_at = |at: u16| words[usize::from(at - tag.span.start)].or(words[0].map(|_| 0));
         let Some(Reading::Text(id) | Reading::Number(id) | Reading::State(_, id)) =
@@ -238,34 +188,34 @@ impl Search<'_> {
         else {
             return false;
         };
-        let is_it = id.eq_ignore_ascii_case(self.lot);
-        self.known.extend(Some(id).filter(|id| !id.is_empty()));
-        is_it
+        self.meet(&id);
+        self.is_lot(&id)
     }
 }
 
-/// The unit of a write or a poll that `reaches` the tag, and what it gives each of its addresses.
-fn put_by(
-    record: &Record<'_>,
+/// The controller and unit of a write or a poll that `reaches` the tag, and what it gives each of
+/// its addresses.
+fn put_by<'a>(
+    record: &Record<'a>,
     tag: &Tag,
     reaches: impl Fn(&str, u8) -> bool,
-) -> Option<(u8, Words)> {
+) -> Option<((&'a str, u8), Words)> {
     let addresses = tag.span.start..=tag.span.last;
-    let (unit, words) = match record {
+    let (way, words) = match record {
         Record::Write(write) if reaches(write.controller, write.unit) => {
             let effect =
                 qgate_modbus::Write::decode(write.pdu).filter(|it| it.span.overlaps(&tag.span))?;
-            (write.unit, Vec::from_iter(addresses.map(|at| effect.left_at(at))))
+            ((write.controller, write.unit), Vec::from_iter(addresses.map(|at| effect.left_at(at))))
         }
         Record::Observed(seen) if reaches(seen.controller, seen.unit) => {
             let deed = Deed::seen(seen);
             let (span, bits_at) = deed.effect().filter(|it| it.0.overlaps(&tag.span))?;
             let word_at = |at| Some(span.contains(at).then(|| bits_at(at))??.value);
-            (seen.unit, addresses.map(word_at).collect())
+            ((seen.controller, seen.unit), addresses.map(word_at).collect())
         }
         _ => return None,
     };
-    Some((unit, words))
+    Some((way, words))
 }
 
 fn over(new: &[Option<u32>], old: &[Option<u32>]) -> Words {

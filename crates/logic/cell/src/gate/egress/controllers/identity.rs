@@ -146,13 +146,14 @@ impl Controllers {
 
     /// Logs a new list without waiting for a write, since a reader must see when a name came to
     /// mean another device. A chain of an earlier release gets its first layout for the same reason.
+    /// An empty list has no deadline, which tells a reader that the cell was removed.
     pub(crate) fn log_due_layout(&self, host: &mut Host, consensus: &mut Consensus) {
         let is_due = |tip: &Summary| {
             tip.layout_at(tip.len()).map_or(tip.lacks_first_layout(), |it| it.digest != self.digest)
         };
         if consensus.tip().is_some_and(is_due)
             && consensus.is_open_in(consensus.term())
-            && self.slots.iter().any(|known| known.place.is_some())
+            && !self.lists.is_empty()
         {
             self.log_layout(host, consensus);
         }

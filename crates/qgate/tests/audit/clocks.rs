@@ -1,0 +1,62 @@
+//! The chain's order is the truth, and a time is a claim.
+
+use qgate_chain::Purpose::{Begin, End};
+use qgate_chain::Topic;
+
+use crate::guard::at;
+use crate::modelled::{closed, opened};
+use crate::records::SECOND;
+use crate::report::{assert_says, between, event, remark, site_with, words};
+use crate::revised::begun;
+use crate::site::Site;
+use crate::state::set;
+
+fn step_back(second: i64) -> Vec<u8> {
+    event(second, Topic::ClockStep, "the wall clock stepped by -600.000 s")
+}
+
+#[test]
+fn a_write_under_a_fast_or_a_slow_clock_leaves_the_time_around_it_in_doubt() {
+    for (second, is_noted) in [(615, true), (-575, false)] {
+        let mut bodies = begun();
+        set(&mut bodies, 10, 40, 1);
+        set(&mut bodies, second, 40, 2);
+        bodies.extend(is_noted.then(|| step_back(18)));
+        set(&mut bodies, 30, 41, 3);
+        let state = Site::honest(&["a"], &bodies)
+            .qgate(&format!("state plant a --cell paint --at {}", at(20)));
+        state.expect(0, "holding 40  uncertain");
+    }
+}
+
+#[test]
+fn a_lapse_that_began_under_a_fast_clock_covers_the_time_after_the_step() {
+    let text = &format!("released since {}", at(615));
+    let lapses = [
+        ([event(615, Topic::Released, text), event(30, Topic::Resumed, text)], "was released"),
+        ([opened(615 * SECOND).to_body(), closed(4, 30 * SECOND).to_body()], "passed"),
+    ];
+    for ([start, end], note) in lapses {
+        let mut bodies = begun();
+        set(&mut bodies, 10, 40, 1);
+        bodies.extend([start, step_back(18), end]);
+        set(&mut bodies, 40, 41, 3);
+        let site = site_with(&bodies);
+        assert_says(&between(&site, [20, 22]), &["Not guarded throughout.", note]);
+        site.qgate(&format!("log a --from {} --to {}", at(20), at(22))).expect(0, note);
+    }
+}
+
+#[test]
+fn notes_keep_their_order_across_a_step_of_the_clocks() {
+    for (next, has_it) in [("B", false), ("A", true)] {
+        let mut bodies = begun();
+        bodies.push(remark(610, "A", Begin, ""));
+        set(&mut bodies, 611, 41, 1111);
+        bodies.extend(has_it.then(|| remark(612, "A", End, "")));
+        bodies.extend([step_back(15), remark(20, next, Begin, "")]);
+        set(&mut bodies, 21, 41, 2222);
+        bodies.push(remark(30, next, End, ""));
+        assert_eq!(words(&site_with(&bodies), "--lot A").contains("2222"), has_it);
+    }
+}

@@ -1,0 +1,156 @@
+//! Time counts as guarded only where the copy shows it.
+
+use std::fs;
+
+use qgate_audit::log::Utc;
+use qgate_chain::{Names, Record, Renewed};
+
+use crate::modelled::{closed, opened};
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
+use crate::report::{TAGS, assert_says, between, site_with};
+use crate::revised::{Revised, begun};
+use crate::site::Site;
+use crate::state::{set, values};
+
+pub(crate) fn at(second: i64) -> Utc {
+    Utc(after(second * SECOND))
+}
+
+pub(crate) fn layout(second: i64, deadline_us: u32, names: Names) -> Vec<u8> {
+    Record::Layout { time: after(second * SECOND), digest: second as u64, deadline_us, names }
+        .to_body()
+}
+
+#[test]
+fn the_time_before_the_chain_is_not_guarded() {
+    let mut bodies = begun();
+    set(&mut bodies, 10, 40, 1);
+    let page = between(&site_with(&bodies), [-3600, 5]);
+    assert_says(
+        &page,
+        &["Not guarded throughout.", "08:00:00 08:59:59 the cell's log had not begun"],
+    );
+}
+
+#[test]
+fn a_folder_vouches_for_no_time_after_its_last_record() {
+    let mut bodies = begun();
+    set(&mut bodies, 10, 40, 1);
+    let (site, note) = (site_with(&bodies), "covers only the time up to 2027-01-01T00:00:10");
+    site.qgate(&format!("state plant a --cell paint --at {}", at(20))).expect(2, note);
+    site.qgate(&format!("report plant a --cell paint --from {}", at(20))).expect(2, note);
+    site.qgate("state plant a --cell paint").expect(0, note);
+    site.qgate(&format!("log a --from {}", at(20))).expect(0, note);
+    assert_says(&between(&site, [5, 20]), &["to 2027-01-01 09:00:10 JST", note]);
+}
+
+#[test]
+fn a_node_vouches_for_the_present_only_with_a_quorum_and_names_those_who_are_away() {
+    let mut bodies = begun();
+    set(&mut bodies, 10, 40, 1);
+    let site = site_with(&bodies);
+    let report = |more| site.serve("report", &format!("cell=paint&from={}&{more}", at(5))).unwrap();
+    assert_says(&report("owed_absent=c"), &["Guarded throughout.", "quorum now lacks c."]);
+    assert_says(&report("owed_doubt=0"), &["Not guarded throughout.", "no quorum confirms"]);
+    assert_says(&site.serve("state", "cell=paint&owed_doubt=0").unwrap(), &["\"unvouched\""]);
+}
+
+#[test]
+fn a_removed_cell_is_not_guarded_whether_a_layout_or_a_revision_shows_that() {
+    for has_layouts in [true, false] {
+        let mut chain = Revised::new();
+        let plants = [chain.plant.replace("paint", "wash"), chain.plant.clone()];
+        set(&mut chain.bodies, 5, 41, 1);
+        for (second, plant, deadline_us) in [(10, &plants[0], 0), (20, &plants[1], 50_000)] {
+            match has_layouts {
+                true => chain.bodies.push(layout(second, deadline_us, Names::Changed)),
+                false => chain.apply(second, plant, TAGS),
+            }
+        }
+        set(&mut chain.bodies, 30, 42, 2);
+        let site = chain.site();
+        let cause = "the cell was not in the plant file";
+        assert_says(
+            &between(&site, [1, 25]),
+            &["at 1 time.", &format!("09:00:10 09:00:20 {cause}")],
+        );
+        assert_says(&between(&site, [12, 15]), &[&format!("09:00:12 09:00:15 {cause}")]);
+        assert_says(&between(&site, [21, 29]), &["Guarded throughout."]);
+        assert_eq!(values(&site, 40), if has_layouts { "renamed 2" } else { "removed 2" });
+    }
+}
+
+#[test]
+fn a_controller_that_left_and_returned_was_not_guarded_meanwhile() {
+    let mut chain = Revised::new();
+    let whole = chain.plant.clone();
+    chain.apply(1, &whole, TAGS);
+    set(&mut chain.bodies, 5, 40, 1);
+    chain.apply(10, &whole.replace("oven", "belt").replace("9:5020", "8:5020"), TAGS);
+    chain.apply(20, &whole, TAGS);
+    set(&mut chain.bodies, 30, 40, 1);
+    let site = chain.site();
+    assert_says(&between(&site, [2, 25]), &["09:00:10 09:00:20 oven was not among"]);
+    assert_says(&between(&site, [12, 15]), &["09:00:12 09:00:15 oven was not among"]);
+}
+
+#[test]
+fn an_export_shows_a_connection_from_before_it_by_its_renewal_or_its_end() {
+    let renewed = Renewed { origin: ORIGIN, time: after(22 * SECOND), lease_ms: 60_000 };
+    for sign in [Record::Renewed(renewed), closed(2, 30 * SECOND)] {
+        let mut bodies = begun();
+        bodies.push(opened(SECOND).to_body());
+        let first = set(&mut bodies, 10, 41, 1);
+        set(&mut bodies, 20, 40, 1800);
+        bodies.push(sign.to_body());
+        set(&mut bodies, 40, 41, 1);
+        let site = site_with(&bodies);
+        let export = site.qgate(&format!("export plant a --cell paint --start {first}")).out;
+        fs::write(site.path("part"), export.replacen(",\"passed\":true", "", 1)).unwrap();
+        let ask = |words: String| site.qgate(&format!("{words} plant part --cell paint"));
+        ask(format!("report --from {}", at(15))).expect(0, "Not guarded throughout.");
+        ask(format!("state --at {}", at(35))).expect(0, "controller; last confirmed 180.0");
+    }
+}
+
+#[test]
+fn a_connection_that_outlasts_a_change_of_names_may_reach_any_device() {
+    // Its controller is renamed, or gives its name to another device.
+    for other in ["belt", "oven"] {
+        let mut bodies = begun();
+        bodies.extend([opened(SECOND).to_body(), layout(10, 50_000, Names::Changed)]);
+        settle(&mut bodies, command("kiln", 20 * SECOND, &[6, 0, 40, 0, 5]), CONFIRMED);
+        bodies.push(closed(2, 30 * SECOND).to_body());
+        settle(&mut bodies, command("kiln", 40 * SECOND, &[6, 0, 40, 0, 5]), CONFIRMED);
+        let site = Site::honest(&["a"], &bodies);
+        let plant = fs::read_to_string(site.path("plant")).unwrap();
+        fs::write(site.path("plant"), plant.replace("oven", other)).unwrap();
+        let site = site.with_controller("kiln", "127.0.0.8:502");
+        site.qgate(&format!("state plant a --cell paint --at {}", at(35))).expect(0, "uncertain");
+        assert_eq!([25, 35, 45].map(|it| values(&site, it)), ["passed", "passed", "5"]);
+    }
+}
+
+#[test]
+fn a_search_knows_of_a_connection_that_has_no_record_in_its_times() {
+    let mut bodies = begun();
+    bodies.push(opened(SECOND).to_body());
+    pad(&mut bodies, 5 * 4096);
+    for (second, controller) in [(10, "oven"), (11, "belt"), (20, "oven"), (21, "belt")] {
+        settle(&mut bodies, command(controller, second * SECOND, &[6, 0, 40, 0, 5]), CONFIRMED);
+    }
+    bodies.push(closed(2, 30 * SECOND).to_body());
+    set(&mut bodies, 50, 41, 1);
+    let site = Site::honest(&["a"], &bodies).with_controller("belt", "127.0.0.8:502");
+    let log = |from, to| {
+        site.qgate(&format!(
+            "log a --plant plant --changes --format jsonl --from {} --to {}",
+            at(from),
+            at(to)
+        ))
+    };
+    // The oven's repeat may undo what the tool did, and the belt's can't.
+    let lines = log(15, 25).expect(0, "were passed during this time").json();
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["controller"])), ["oven"]);
+    assert_eq!(log(35, 45).err, "");
+}

@@ -1,0 +1,148 @@
+//! Reports and searches for changes are certain of no more than a state is.
+
+use std::fs;
+
+use qgate_chain::{Answer, Observed, Outcome, Record, Write};
+
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
+use crate::report::{TAGS, assert_says, between, site_with};
+use crate::revised::{Revised, begun};
+use crate::site::{Bodies, Site};
+use crate::state::set;
+
+const READ_41: &[u8] = &[3, 0, 41, 0, 1];
+const READ: Outcome<&[u8]> =
+    Outcome::Forwarded { waited_us: 5, answer: Answer::Pdu(&[3, 2, 0, 5]) };
+const UNANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 5, answer: Answer::Unknown };
+
+/// A poll whose value the leader could explain.
+fn polled(bodies: &mut Bodies, second: i64, address: u16, value: u16) {
+    let (origin, time, seen) = (ORIGIN, after(second * SECOND), &[value.to_be_bytes()]);
+    let (since, controller, unit, are_coils, expected) = (time, "oven", 1, false, seen);
+    let poll =
+        Observed { origin, time, since, controller, unit, are_coils, address, expected, seen };
+    bodies.push(Record::Observed(poll).to_body());
+}
+
+#[test]
+fn a_report_gives_no_old_value_that_a_record_has_put_in_doubt() {
+    for (pdu, end) in [(&[6, 0, 41, 0, 9][..], UNANSWERED), (READ_41, READ)] {
+        for (value, count) in [(5, "0 or 1 or more"), (7, "1 or more")] {
+            let mut bodies = begun();
+            set(&mut bodies, 5, 41, 5);
+            settle(&mut bodies, command("oven", 20 * SECOND, pdu), end);
+            set(&mut bodies, 30, 41, value);
+            let page = between(&site_with(&bodies), [10, 40]);
+            assert_says(&page, &[&format!("speed oven ? → {value}"), count]);
+            assert!(!page.contains("No confirmed write changed"), "{page}");
+        }
+    }
+}
+
+#[test]
+fn a_report_lists_a_toggle_and_a_write_to_a_tag_that_a_poll_has_shown_in_part() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 0, 0x4141);
+    polled(&mut bodies, 5, 2, 0);
+    set(&mut bodies, 20, 0, 0x4242);
+    settle(&mut bodies, command("oven", 30 * SECOND, &[5, 0, 7, 0x55, 0]), CONFIRMED);
+    assert_says(&between(&site_with(&bodies), [10, 40]), &["? → partly written", "Doubtful: 1."]);
+}
+
+#[test]
+fn a_report_follows_a_value_whatever_the_lists_call_it() {
+    let mut chain = Revised::new();
+    let lists = [TAGS, &TAGS.replace("setpoint", "zone"), TAGS];
+    for ((second, value), list) in [(10, 1800), (20, 2600), (30, 1800)].into_iter().zip(lists) {
+        chain.apply_tags(second, list);
+        set(&mut chain.bodies, second + 1, 40, value);
+    }
+    let site = chain.site();
+    assert_says(&between(&site, [15, 40]), &["setpoint oven 260.0 °C → 180.0 °C"]);
+    assert!(!between(&site, [15, 25]).contains("none in the log"));
+}
+
+#[test]
+fn a_report_is_unsure_of_a_value_that_may_have_come_after_its_end() {
+    let mut bodies = begun();
+    // A paused node held the third write.
+    for (second, register, value) in [(5, 40, 1800), (23, 40, 2600), (19, 60, 1)] {
+        set(&mut bodies, second, register, value);
+    }
+    set(&mut bodies, 30, 60, 1);
+    assert_says(
+        &between(&site_with(&bodies), [10, 20]),
+        &["under way (record 4); last confirmed 260.0"],
+    );
+}
+
+#[test]
+fn a_poll_of_another_value_ends_an_old_value_even_if_the_log_explains_it() {
+    let mut bodies = begun();
+    set(&mut bodies, 5, 40, 1800);
+    polled(&mut bodies, 10, 40, 2000);
+    pad(&mut bodies, 100_000);
+    let last = set(&mut bodies, 20, 40, 1800);
+    let site = Site::honest(&["a"], &bodies);
+    site.outline("a");
+    for start in [3, last] {
+        assert_eq!(
+            site.qgate(&format!("log a --cell paint --changes --format jsonl --start {start}"))
+                .json()
+                .len(),
+            1
+        );
+    }
+}
+
+#[test]
+fn all_unit_ids_and_names_are_one_device_unless_it_is_a_gateway() {
+    let cases = [
+        ("oven", 2, false, true),
+        ("oven", 2, true, false),
+        ("oven", 255, true, true),
+        ("twin", 1, true, true),
+    ];
+    for (controller, unit, is_gateway, is_one) in cases {
+        for (pdu, end) in [(&[6, 0, 41, 0, 9][..], CONFIRMED), (READ_41, READ)] {
+            let mut bodies = begun();
+            set(&mut bodies, 10, 41, 5);
+            settle(&mut bodies, Write { unit, ..command(controller, 20 * SECOND, pdu) }, end);
+            let last = set(&mut bodies, 30, 41, 5);
+            let mut site = Site::honest(&["a"], &bodies);
+            if is_gateway {
+                site = site.with_gateway();
+            }
+            if controller == "twin" {
+                site = site.with_controller("twin", "127.0.0.9:5020").with_gateway();
+            }
+            let state =
+                site.qgate(&format!("state plant a --cell paint --format jsonl --before {last}"));
+            let log = site
+                .qgate("log a --plant plant --controller oven --unit 1 --changes --format jsonl");
+            let is_noted = log.err.contains("1 write went to another unit id or controller name");
+            let found = [state.json()[0]["value"].is_null(), is_noted, log.json().len() == 2];
+            assert_eq!(found, [is_one; 3], "{pdu:?} to unit {unit} of {controller}");
+        }
+    }
+}
+
+#[test]
+fn a_bit_is_given_to_the_write_that_changed_it() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 10, 0);
+    let bypass =
+        settle(&mut bodies, command("oven", 2 * SECOND, &[22, 0, 10, 255, 254, 0, 1]), CONFIRMED);
+    let lamp = set(&mut bodies, 3, 10, 3);
+    pad(&mut bodies, 140_000);
+    set(&mut bodies, 4, 10, 7);
+    let site = site_with(&bodies);
+    let list = "name,controller,address,type\nbypass,oven,10 bit 0,bool\nlamp,oven,10 bit 1,bool\n";
+    fs::write(site.path("tags.csv"), list).unwrap();
+    for _ in 0..2 {
+        let lines = site.qgate("state plant a --cell paint --tagged --format jsonl").json();
+        assert_eq!([&lines[0]["index"], &lines[1]["index"]], [bypass, lamp]);
+        site.outline("a");
+    }
+    site.qgate("verify plant a").expect(0, "intact");
+}

@@ -1,0 +1,82 @@
+//! The times in which a cell, or one of its controllers, was not in the plant file.
+
+use qgate_chain::Record;
+
+use super::{FOR_EVER, Guard, Lapse, REMOVED};
+use crate::error::Error;
+use crate::inquiry::Inquiry;
+use crate::state::{Calendar, Doubt, Ledger, Wiring};
+
+impl Guard {
+    pub(super) fn add_removals(
+        &mut self,
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        ledger: &Ledger,
+    ) -> Result<(), Error> {
+        let records = self.period.records.clone();
+        // Every value from before a change of names is in doubt already.
+        let renamed = ledger.breaks.iter().find(|it| it.doubt == Doubt::Renamed).map(|it| it.index);
+        let oldest = ledger.oldest_basis().unwrap_or(records.start.saturating_sub(1));
+
+        // Only a layout shows a removal where the nodes run their own files, and before format 6
+        // only a revision does.
+        let mut layouts = vec![(renamed.unwrap_or(0), ledger.is_removed())];
+        inquiry.chain.skim_events(records.clone(), |index, record| {
+            if let Record::Layout { deadline_us, .. } = *record {
+                layouts.push((index, deadline_us == 0));
+            }
+        })?;
+        let removals = inquiry.removals_in(oldest.max(renamed.unwrap_or(0))..records.end)?;
+        let mut all = Vec::from_iter(spans(&layouts).into_iter().chain(spans(&removals)));
+        all.sort_by_key(|it| it.0);
+        all.dedup_by(|next, it| (next.0 <= it.1).then(|| it.1 = it.1.max(next.1)).is_some());
+        for span in all {
+            self.add_absence(calendar, span, None, REMOVED.into())?;
+        }
+        if self.period.times.is_empty() && records.is_empty() {
+            return Ok(());
+        }
+
+        // A controller that has left for good was no part of the cell in a later period.
+        let wirings = inquiry.wirings_in(records.start.saturating_sub(1)..records.end)?;
+        let newest = inquiry.wiring_before(inquiry.chain.range().end)?;
+        let returned =
+            newest.devices().filter(|it| ledger.devices.iter().any(|own| own.name == it.0));
+        let mut devices =
+            Vec::from_iter(wirings.iter().flat_map(|it| it.1.devices()).chain(returned));
+        devices.sort_by_key(|it| it.0);
+        devices.dedup_by_key(|it| it.0);
+        for (name, address) in devices {
+            let lacks = |it: &Wiring| !it.is_empty() && !it.has(name, address);
+            for span in spans(&Vec::from_iter(wirings.iter().map(|(from, it)| (*from, lacks(it)))))
+            {
+                let cause = format!("{name} was not among the cell's controllers");
+                self.add_absence(calendar, span, Some(name.into()), cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_absence(
+        &mut self,
+        calendar: &Calendar,
+        (first, last): (u64, u64),
+        controller: Option<String>,
+        cause: String,
+    ) -> Result<(), Error> {
+        let until = last.checked_add(1).map_or(Ok(FOR_EVER), |len| calendar.time_before(len))?;
+        let (times, records) =
+            (calendar.time_before(first + 1)?..until, Some(first..last.saturating_add(1)));
+        self.lapses.push(Lapse { doubt: Doubt::Removed, times, records, controller, cause });
+        Ok(())
+    }
+}
+
+/// From each index at which something begins to hold, to the next at which it doesn't.
+fn spans(steps: &[(u64, bool)]) -> Vec<(u64, u64)> {
+    let mut turns = steps.to_vec();
+    turns.dedup_by_key(|it| it.1);
+    let ends = turns.iter().skip(1).map(|it| it.0).chain([u64::MAX]);
+    turns.iter().zip(ends).filter(|(it, _)| it.1).map(|(it, end)| (it.0, end)).collect()
+}
