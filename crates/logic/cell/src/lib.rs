@@ -42,7 +42,7 @@ mod request;
 mod slab;
 mod wire;
 
-pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, RepeatRules};
+pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, Meaning, RepeatRules};
 pub use engine::{Engine, Visit};
 pub use gate::revisions::{CellRevision, RevisionRef, Rulebook, Verdict};
 pub use leases::Leases;

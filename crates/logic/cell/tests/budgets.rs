@@ -46,5 +46,5 @@ fn a_write_keeps_to_its_budget() {
 /// The passes that remain are each cell's four reviews a second, which no request causes.
 #[test]
 fn a_poll_keeps_to_its_budget() {
-    check(false, 33, [1.4, 0.01, 0.0, 0.0, 0.0, 0.1, 40.0]);
+    check(false, 33, [1.4, 0.01, 0.0, 0.0, 0.0, 0.1, 46.0]);
 }

@@ -1,12 +1,14 @@
 //! Which revision a node starts on, and what its cells make of one.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use qgate_cell::{CellId, CellRevision, DeviceId, Now, RevisionRef, Rulebook, Verdict};
+use qgate_cell::{CellId, CellRevision, DeviceId, Meaning, Now, RevisionRef, Rulebook, Verdict};
 use qgate_chain::{Hash, WallTime, Write};
 use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId, Shelf};
 use qgate_config::{Attempt, CellRules, Controller, Pedigrees, Plant, PlantId, Refusal, Rules};
+use qgate_modbus::Access;
 
 use crate::loops::Loops;
 use crate::setup::Setup;
@@ -17,6 +19,8 @@ struct ForCell<Origin> {
     origin: Origin,
     rules: CellRules,
     trust: Arc<Pedigrees>,
+    /// The place of each of the cell's controllers.
+    places: BTreeMap<Meaning, usize>,
 }
 
 struct Signed {
@@ -87,7 +91,7 @@ pub(crate) fn run(engine: &mut Engine, now: Now, setup: &Setup, cell: &str) {
         setup.station_tls.as_ref().map(|it| it.trust.pedigrees().clone()).unwrap_or_default();
     match &setup.revision {
         Some(revision) => engine.run_revision(now, id, signed(revision, rules, trust)),
-        None => engine.run_files(now, id, Box::new(ForCell { origin: (), rules, trust })),
+        None => engine.run_files(now, id, Box::new(ForCell::new((), rules, trust))),
     }
 }
 
@@ -110,13 +114,33 @@ pub(crate) fn device_id(controller: &Controller) -> DeviceId {
     DeviceId::new(&controller.address.canonical().to_string(), controller.port)
 }
 
+pub(crate) fn meaning(controller: &Controller) -> Meaning {
+    let Controller { port, tls_port, floating_address, floating_port, .. } = *controller;
+    let (tls_port, floating_port) = (tls_port.unwrap_or(0), floating_port.map_or(0, u16::from));
+    let mut facts =
+        vec![format!("{} {port} {tls_port} {floating_port}", controller.address.canonical())];
+    facts.extend(floating_address.map(|it| it.to_string()));
+    Hash::ZERO.link(facts.join(",").as_bytes()).tag()
+}
+
 fn signed(
     revision: &Arc<Revision>,
     rules: CellRules,
     trust: Arc<Pedigrees>,
 ) -> Box<dyn CellRevision> {
     let origin = Signed { revision: revision.clone(), heading: revision.heading() };
-    Box::new(ForCell { origin, rules, trust })
+    Box::new(ForCell::new(origin, rules, trust))
+}
+
+impl<Origin> ForCell<Origin> {
+    fn controller(&self, meaning: Meaning) -> Option<&Controller> {
+        Some(&self.rules.controllers()[*self.places.get(&meaning)?])
+    }
+
+    fn new(origin: Origin, rules: CellRules, trust: Arc<Pedigrees>) -> Self {
+        let places = rules.controllers().iter().map(meaning).zip(0..).collect();
+        Self { origin, rules, trust, places }
+    }
 }
 
 impl CellRevision for ForCell<Signed> {
@@ -136,12 +160,12 @@ impl<Origin: Send> Rulebook for ForCell<Origin> {
         self.trust.admit(pedigree)
     }
 
-    fn device(&self, controller: &str) -> Option<DeviceId> {
-        self.rules.controller(controller).map(device_id)
+    fn lists(&self, meaning: Meaning, controller: &str) -> bool {
+        self.controller(meaning).is_some_and(|it| it.name == controller)
     }
 
-    fn logs_read(&self, controller: &str, pdu: &[u8]) -> bool {
-        self.rules.is_write(controller, pdu)
+    fn passes_poll(&self, meaning: Meaning, pdu: &[u8]) -> bool {
+        self.controller(meaning).is_some_and(|it| it.classify(pdu) == Ok(Access::Read))
     }
 
     fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict) {

@@ -1,6 +1,6 @@
 //! Revisions of the plant, whose rules follow from their numbers.
 
-use qgate_cell::{CellRevision, DeviceId, RevisionRef, Rulebook, Verdict};
+use qgate_cell::{CellRevision, Meaning, RevisionRef, Rulebook, Verdict};
 use qgate_chain::{Hash, WallTime, Write};
 
 use crate::process::Input;
@@ -45,12 +45,12 @@ impl Rulebook for Revision {
         false
     }
 
-    fn device(&self, controller: &str) -> Option<DeviceId> {
-        Some(DeviceId::new(controller, 0))
+    fn lists(&self, _: Meaning, _controller: &str) -> bool {
+        true
     }
 
-    fn logs_read(&self, _controller: &str, _pdu: &[u8]) -> bool {
-        false
+    fn passes_poll(&self, _: Meaning, _pdu: &[u8]) -> bool {
+        true
     }
 
     fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict) {

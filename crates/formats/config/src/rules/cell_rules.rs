@@ -56,14 +56,9 @@ impl CellRules {
         Self { rules, cell: cell.to_owned(), place, mode, is_open, hosts, roles }
     }
 
-    /// The cell's controller of this name.
-    pub fn controller(&self, name: &str) -> Option<&Controller> {
-        self.rules.plant.cells[self.place?].controller(name)
-    }
-
-    /// Whether a request to that controller must be logged.
-    pub fn is_write(&self, controller: &str, pdu: &[u8]) -> bool {
-        self.controller(controller).is_some_and(|it| it.classify(pdu) == Ok(Access::Write))
+    /// The cell's controllers.
+    pub fn controllers(&self) -> &[Controller] {
+        self.place.map_or(&[], |place| &self.rules.plant.cells[place].controllers)
     }
 
     /// Allocates only for a caller's first write to a controller.

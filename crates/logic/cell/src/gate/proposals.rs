@@ -29,12 +29,15 @@ impl Gate {
             delay_max,
             slot,
             device,
+            meaning,
             pedigree,
             body,
         } = proposal;
         let record = Record::decode(body)?;
         let corrected = match &record {
-            Record::Write(write) => self.revisions.judge(consensus, write, pedigree, &mut deadline),
+            Record::Write(write) => {
+                self.revisions.judge(consensus, write, (meaning, pedigree), &mut deadline)
+            }
             _ => None,
         };
         let (record, body) = match &corrected {

@@ -3,6 +3,8 @@
 //! A node judges a request as it arrives, by the revision that it runs. The three nodes change over
 //! at different moments, so the leader judges each write again as it appends it. It logs a revision
 //! once two nodes run it, so that the loss of any one leaves a node that has its rules.
+//! Each request also carries its [`Meaning`] on the node that took it, and goes no further unless the
+//! chain's revision has the same.
 //! From when any node runs the first one until that is logged, the leader's plant file stands in for
 //! it. Before then, each node's own file has the last word.
 
@@ -10,7 +12,7 @@ use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, 
 use qgate_consensus::{Consensus, Instant, PeerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::config::DeviceId;
+use crate::config::{ControllerConfig, Meaning};
 use crate::host::Host;
 
 /// What a plant file says of one cell's requests.
@@ -19,10 +21,10 @@ pub trait Rulebook: Send {
     fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict);
     /// Whether it lets in the certificate that has this pedigree.
     fn admits(&self, pedigree: &[u8]) -> bool;
-    /// The device that it means by this name.
-    fn device(&self, controller: &str) -> Option<DeviceId>;
-    /// Whether it counts this read as a write.
-    fn logs_read(&self, controller: &str, pdu: &[u8]) -> bool;
+    /// Whether its controller of this name has this meaning.
+    fn lists(&self, meaning: Meaning, controller: &str) -> bool;
+    /// Whether it has a controller of this meaning, for which this read isn't logged.
+    fn passes_poll(&self, meaning: Meaning, pdu: &[u8]) -> bool;
 }
 
 /// One revision of the plant, as far as it concerns one cell.
@@ -67,8 +69,6 @@ pub(crate) struct Revisions {
     held: Vec<(RevisionRef, Box<dyn CellRevision>)>,
     /// The plant file that this process ran before any revision.
     files: Option<Box<dyn Rulebook>>,
-    /// Some node may run another revision than the chain's.
-    is_changing: bool,
 }
 
 impl Revisions {
@@ -78,12 +78,10 @@ impl Revisions {
 
     pub(crate) fn hear(&mut self, peer: PeerIndex, runs: Option<RevisionRef>) {
         self.peers[peer] = runs;
-        self.is_changing = true;
     }
 
     pub(crate) fn hold_files(&mut self, files: Box<dyn Rulebook>) {
         self.files = Some(files);
-        self.is_changing = true;
     }
 
     /// Takes the rules of a revision, and forgets those that the chain has left behind.
@@ -94,7 +92,6 @@ impl Revisions {
         let oldest = last_in(consensus.log().applied()).map_or(0, |it| it.number);
         self.held.retain(|&(it, _)| it != id && (it.number >= oldest || Some(it) == self.own));
         self.held.push((id, new));
-        self.is_changing = true;
     }
 
     /// As the leader, changes the cell to a later revision that two nodes run.
@@ -106,8 +103,6 @@ impl Revisions {
             let record = Record::Revision(next.record(host.now.wall));
             consensus.propose_record(host, &record);
         }
-        let present = in_force(consensus);
-        self.is_changing = self.own != present || self.peers != [present; 2];
     }
 
     /// A revision whose rules this node would need in order to lead.
@@ -139,17 +134,13 @@ impl Revisions {
         &mut self,
         consensus: &Consensus,
         write: &Write<'_>,
-        pedigree: &[u8],
+        (meaning, pedigree): (Meaning, &[u8]),
         fate: &mut Fate,
     ) -> Option<Vec<u8>> {
         let present = in_force(consensus);
-        if present.is_none() && self.own.is_none() && self.peers == [None; 2] {
+        if self.go_by_files(present) {
             return None;
         }
-        // The write would go to the device that this node's own files mean by its name.
-        let device = |id| Some(self.rulebook(id)?.device(write.controller).map(|it| it.address));
-        let is_astray =
-            self.own != present && device(self.own).is_some_and(|it| Some(it) != device(present));
         // Its station has been refused already, so it can't be let through.
         let was_denied = matches!(fate, Err(DropReason::Denied | DropReason::OutOfRange));
         let Some(rules) = self.rulebook_mut(present) else {
@@ -158,6 +149,7 @@ impl Revisions {
             }
             return None;
         };
+        let is_astray = !rules.lists(meaning, write.controller);
         let is_shut_out = !pedigree.is_empty() && !rules.admits(pedigree);
         let (station_name, verdict) = rules.judge(write);
         if verdict == Verdict::Denied {
@@ -175,13 +167,30 @@ impl Revisions {
         differs.then(|| Record::Write(Write { station_name, version, ..*write }).to_body())
     }
 
-    /// Whether a request that its node took for a poll may be a write by the chain's revision.
-    /// Without that revision's rules, any may.
-    pub(super) fn may_log_read(&self, consensus: &Consensus, controller: &str, pdu: &[u8]) -> bool {
-        self.is_changing && {
-            let present = in_force(consensus);
-            self.rulebook(present).map_or(present.is_some(), |it| it.logs_read(controller, pdu))
-        }
+    /// Whether the chain's revision is known to have this meaning, and not to log this read.
+    pub(crate) fn passes_poll(&self, consensus: &Consensus, meaning: Meaning, pdu: &[u8]) -> bool {
+        let present = in_force(consensus);
+        let passes = |id: Option<_>| {
+            self.rulebook(id).map_or(id.is_none(), |it| it.passes_poll(meaning, pdu))
+        };
+        // A node that doesn't lead may lack the record of what its peers have changed to.
+        let is_later = |it: &RevisionRef| {
+            !consensus.is_leader() && present.is_none_or(|present| present.number < it.number)
+        };
+        self.go_by_files(present)
+            || passes(present)
+                && self.peers.into_iter().flatten().filter(is_later).all(|it| passes(Some(it)))
+    }
+
+    /// Whether the chain has a later revision than this node, which changes one of its controllers.
+    pub(super) fn has_outdated(&self, consensus: &Consensus, own: &ControllerConfig) -> bool {
+        let present = in_force(consensus);
+        self.own.map(|it| it.number) < present.map(|it| it.number)
+            && self.rulebook(present).is_none_or(|it| !it.lists(own.meaning, &own.name))
+    }
+
+    fn go_by_files(&self, present: Option<RevisionRef>) -> bool {
+        present.is_none() && self.own.is_none() && self.peers == [None; 2]
     }
 
     fn rulebook(&self, id: Option<RevisionRef>) -> Option<&dyn Rulebook> {

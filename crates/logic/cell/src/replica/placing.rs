@@ -29,7 +29,7 @@ impl Replica {
         }
         let situation = self.situation(host);
         self.gate.controllers_mut().are_winding_down = situation.must_wind_down();
-        let must_yield = self.gate.revisions.lacks_rules(&self.consensus);
+        let must_yield = self.gate.lacks_revision(&self.consensus);
         let any = || PEERS.into_iter().find(|&it| must_yield && situation.followers[it].is_some());
         if let Some(successor) = situation.needed_leader().or_else(any) {
             self.hand_over(host, successor);

@@ -310,6 +310,23 @@ fn over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once() {
     }
 }
 
+/// Bug 1323.
+#[test]
+fn a_distant_station_has_its_round_trip_to_acknowledge_an_answer() {
+    for (runs_once, ms, delivery) in
+        [(false, 600, Delivered), (true, 400, Delivered), (true, 600, Undelivered)]
+    {
+        let mut rig = cut_off();
+        rig.wire.state.round_trip_min = ms * MS;
+        let write = rig.ask(&command(1, 1));
+        answer(&mut rig, &write, runs_once);
+        rig.wait(ms);
+        assert_eq!(sweep(&mut rig), []);
+        rig.wire.state.bytes_acknowledged = 12;
+        assert_eq!(sweep(&mut rig), [delivery]);
+    }
+}
+
 fn answer(rig: &mut Rig, write: &Seen, runs_once: bool) {
     let (due, echo) = (Due { runs_once, ..rig.due() }, Reply::Answer(write.pdu[..].into()));
     rig.session.handle_reply(due, write.arrived.ticket, echo);

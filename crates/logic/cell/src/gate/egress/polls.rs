@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_chain::Origin;
 use qgate_consensus::{CellKey, Consensus, PeerId, micros};
-use qgate_controller::{Asker, Poll, ReadPdu, RequestId, Requester};
+use qgate_controller::{Asker, Meaning, Poll, ReadPdu, RequestId, Requester};
 
 use super::Egress;
 use crate::gate::revisions::Revisions;
@@ -69,7 +69,7 @@ impl Egress {
         match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(consensus.term()) => {}
             None => reply_to_poll(host, self.cell, asker, None),
-            Some(slot) => self.queue_poll(host, chain, slot, unit, pdu, asker),
+            Some(slot) => self.queue_poll(host, chain, (slot, poll.meaning), unit, pdu, asker),
         }
     }
 
@@ -77,12 +77,12 @@ impl Egress {
         &mut self,
         host: &mut Host,
         (consensus, revisions): (&Consensus, &Revisions),
-        slot: usize,
+        (slot, meaning): (usize, Meaning),
         unit: u8,
         pdu: impl AsRef<[u8]>,
         asker: Asker,
     ) {
-        if revisions.may_log_read(consensus, &self.controllers[slot].config.name, pdu.as_ref()) {
+        if !revisions.passes_poll(consensus, meaning, pdu.as_ref()) {
             return reply_to_poll(host, self.cell, asker, None);
         }
         let poll = Poll { turn: host.next_turn(), unit, pdu: ReadPdu::from_slice(pdu.as_ref()) };

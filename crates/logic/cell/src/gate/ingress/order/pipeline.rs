@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use qgate_consensus::{Fifo, Instant};
-use qgate_controller::StationKey;
+use qgate_controller::{Meaning, StationKey};
 use qgate_modbus::Span;
 use qgate_types::Ticket;
 use smallvec::SmallVec;
@@ -57,11 +57,15 @@ pub(in crate::gate) struct Pipeline {
 pub(in crate::gate) struct OpenPoll {
     pub(in crate::gate) turn: Turn,
     pub(in crate::gate) ticket: Ticket,
+    /// That of its controller when it came.
+    pub(in crate::gate) meaning: Meaning,
     pub(in crate::gate) pdu: SmallVec<[u8; 16]>,
     pub(in crate::gate) late_at: LateAt,
     reply_by: Instant,
     /// No other poll of its connection was open when it came.
     came_alone: bool,
+    /// A later poll has gone down a route while it was the oldest.
+    is_followed: bool,
     /// Its answer might show a later write's effect.
     is_spoilt: bool,
 }
@@ -138,10 +142,12 @@ impl Pipeline {
         self.polls.push_back(OpenPoll {
             turn,
             ticket: request.ticket,
+            meaning: controller.meaning,
             pdu: SmallVec::from_slice(request.pdu),
             late_at: LateAt::of(request, &controller.timing()),
             reply_by,
             came_alone: self.polls.is_empty(),
+            is_followed: false,
             is_spoilt: false,
         });
         reply_by
@@ -217,9 +223,12 @@ impl Pipeline {
     }
 
     /// Whether a poll may take its answer from a route that it has left. The answer of the `same_server`
-    /// to an earlier copy must not pass the polls ahead of it.
+    /// to an earlier copy must not pass the polls ahead of it. Another's may be newer than what the new
+    /// route has read for a later poll.
     pub(in crate::gate) fn takes_old_answer(&self, turn: Turn, same_server: bool) -> bool {
-        self.place_of(turn).is_some_and(|it| same_server && it == 0 || self.polls[it].came_alone)
+        self.place_of(turn).is_some_and(|it| {
+            same_server && it == 0 || self.polls[it].came_alone && !self.polls[it].is_followed
+        })
     }
 
     /// Notes that the requests which it holds back have waited so long for their controller.
@@ -267,6 +276,7 @@ impl Pipeline {
             if self.is_passed(poll) {
                 return self.give_up(self.polls_released);
             }
+            self.polls[0].is_followed |= self.polls_released > 0;
             self.polls_released += 1;
             return Some(Release::Poll);
         }
