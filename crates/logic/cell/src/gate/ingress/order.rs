@@ -96,7 +96,12 @@ impl ConnectionOrder {
     pub(super) fn set_commit_wait(&mut self, now: Instant, wait: Duration, timing: &Timing) {
         let delay = wait.saturating_sub(timing.fair_chance()).min(timing.cutoff());
         let delay = delay.max(std::mem::replace(&mut self.commit_delay, delay));
-        self.spared.until = self.spared.until.max(now + delay);
+        self.spare_polls_until(now + delay);
+    }
+
+    /// Has no write pass a poll of its registers before this time.
+    pub(super) fn spare_polls_until(&mut self, until: Instant) {
+        self.spared.until = self.spared.until.max(until);
     }
 
     /// Takes a poll, and says whether there was room.
