@@ -40,7 +40,7 @@ pub use overview::{
 };
 pub use qgate_paths::Path;
 pub use report::{Activity, Leg, Recent, Report};
-pub use server::{NodeKeys, Reload, Server, StartError};
+pub use server::{CONNECTIONS_MAX, NodeKeys, Reload, Server, StartError};
 pub use snapshot::{
     CellSnapshot, ControllerSnapshot, Disk, FenceMode, LineState, Packets, PeerSnapshot, Snapshot,
 };

@@ -3,7 +3,6 @@
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
@@ -21,6 +20,7 @@ use super::NICE_QUERY;
 use super::access::Caller;
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
+use super::unread::READER_STALL_MAX;
 use crate::BackendError;
 use crate::client::SEARCH_TIME_MAX;
 
@@ -30,8 +30,6 @@ const SEARCHES_MAX: usize = 16;
 const ROUTINE_QUERIES_MAX: usize = 4;
 /// The most notes that wait for their commits, which is enough for a hall's cells at once.
 const REMARKS_MAX: usize = 64;
-/// A caller that takes nothing of its answer for this long loses its place.
-const READER_STALL_MAX: Duration = Duration::from_secs(60);
 /// A search names each of its cells, and so does a cursor.
 pub(super) const QUERY_BYTES_MAX: usize = 1 << 20;
 /// Each connection may hold this much of an answer to HTTP/1.0.

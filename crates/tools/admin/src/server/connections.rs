@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use tokio::task::AbortHandle;
 
 /// The most connections that the admin port holds.
-pub(super) const CONNECTIONS_MAX: usize = 256;
+pub const CONNECTIONS_MAX: usize = 256;
 
 /// The tasks that serve connections, by the caller's address and oldest first.
 ///

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::map_response_with_state;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -18,8 +19,8 @@ use tokio_rustls::server::TlsStream;
 use super::access::Presented;
 use super::connections::Connections;
 use super::identity::Identity;
-use super::routes;
 use super::shared::{Channel, Shared};
+use super::{routes, unread};
 use crate::tls::alpn;
 
 /// How long a caller may take over its handshake, or over its next request.
@@ -28,7 +29,8 @@ const HEAD_BYTES_MAX: usize = 16 << 10;
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 
 pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
-    let router = routes::router(shared.clone());
+    let router = routes::router(shared.clone())
+        .layer(map_response_with_state(unread::room(), unread::charge));
     let mut connections = Connections::default();
     loop {
         match socket.accept().await {
@@ -53,6 +55,7 @@ pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
 
 async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(unread::READER_STALL_MAX))?;
     let mut presented = Presented::new(stream.peer_addr()?.ip().to_canonical());
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, stream.peek(&mut first)).await??;

@@ -20,6 +20,7 @@ mod search;
 mod shared;
 mod sign_ins;
 mod survey;
+mod unread;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -30,6 +31,7 @@ use qgate_config::Plant;
 use tokio::sync::watch;
 
 use crate::Backend;
+pub use connections::CONNECTIONS_MAX;
 use identity::Identity;
 pub use identity::{NodeKeys, StartError};
 use monitor::Monitor;
