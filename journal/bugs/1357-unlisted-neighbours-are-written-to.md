@@ -21,3 +21,5 @@ One routing rule for each pair of neighbours and port.
 ## Attempts
 The case's first control failed, since its switch didn't isolate the controllers' ports.
 Having the gate deny such a sender was weighed. It would also deny a controller whose cable hasn't been moved yet.
+
+Another model found that the wide rule stays if 0.5.0 was killed, and not stopped, before the upgrade. The changelog says to reboot such a machine.

@@ -393,6 +393,9 @@ fn the_last_node_takes_no_address_and_answers_polls_at_its_own() {
     std::thread::sleep(Duration::from_secs(6));
     let dial = || std::net::TcpStream::connect_timeout(&GATE, Duration::from_secs(2));
     assert!(rig.lan().floor.run(dial).is_err());
+    let mac = rig.lan().nodes[(first + 2) % 3]
+        .sh(&format!("ip -br link show {} | awk '{{print $3}}'", Lan::INTERFACE));
+    assert!(!rig.lan().floor.sh(&format!("ip neigh show {FLOATING}")).contains(mac.trim()));
     let mut stream = rig.lan().floor.run(|| connect(rig.gate((first + 2) % 3, crate::rig::PORT)));
     send(&mut stream, &(7, 1, vec![3, 0, 0, 0, 1])).unwrap();
     assert_eq!(receive(&mut stream).unwrap().0, 7);

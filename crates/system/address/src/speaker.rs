@@ -379,6 +379,10 @@ impl Speaker {
         } else if let Some(holding) = self.holding.as_mut().filter(|_| !may_be_cut_off) {
             holding.remind(now);
             self.reminded_at = now;
+            // A controller whose cable has been moved back may ignore announcements.
+            if self.isolation.is_some() {
+                self.probe(0);
+            }
         }
     }
 

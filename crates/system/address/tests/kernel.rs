@@ -162,6 +162,11 @@ fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_networ
     let rest =
         "(ip rule; ip -4 route show table all; ip -4 addr) | grep -Ev '^184:|^blackhole .* 184 '";
     assert_eq!(node.host.sh(rest), before);
+    let blocks =
+        node.host.sh("ip rule show pref 184 | cut -f2; ip route show table 184 | cut -d' ' -f1,2");
+    let blocks = Vec::from_iter(blocks.lines().map(|it| it.replace(" proto kernel", "")));
+    let rules = ["from all iif isolated lookup 184 blackhole", "not from all iif lo lookup 184"];
+    assert_eq!(blocks, [rules[0], rules[1], "blackhole 10.0.0.10"]);
 }
 
 #[test]
