@@ -22,3 +22,4 @@ The case `bypassed_controller_passes_for_guarded`, and a test of the alert rules
 An alert on every unmoved cable was weighed. It would fire all through commissioning, and be silenced.
 
 Another model then found that running nodes said only "Controller unreachable": our case had restarted them, as the first script did. A holder never asked the stations' network for the address. It now probes with each reminder, every 10 s, as the case `running_nodes_miss_a_bypass` checks.
+An older test waited for the words "Retrofit in progress" after just such a bypass, and now waits for the true ones.

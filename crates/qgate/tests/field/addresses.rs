@@ -194,11 +194,11 @@ fn a_retrofit_needs_no_new_address_and_can_be_undone() {
 #[ignore = "needs root"]
 fn a_station_that_remembers_a_node_is_refused_while_its_controller_is_in_direct_reach() {
     let (mut rig, _device, plc, isolated) = retrofit();
-    let assert_refused_by_all = |rig: &Rig| {
-        eventually("every node is up, and the retrofit has yet to happen", || {
+    let assert_refused_by_all = |rig: &Rig, problem: &str| {
+        eventually("every node is up, and the controller is in direct reach", || {
             let status = status(rig);
             let are_up = status["nodes"].as_array()?.iter().all(|node| node["state"] == "up");
-            (are_up && status["problems"].to_string().contains("Retrofit")).then_some(())
+            (are_up && status["problems"].to_string().contains(problem)).then_some(())
         });
         for node in &rig.lan().nodes {
             let mac = node.sh(&format!("ip -br link show {} | awk '{{print $3}}'", Lan::INTERFACE));
@@ -210,7 +210,7 @@ fn a_station_that_remembers_a_node_is_refused_while_its_controller_is_in_direct_
     };
     rig.init();
     (0..3).for_each(|node| rig.start(node));
-    assert_refused_by_all(&rig);
+    assert_refused_by_all(&rig, "Retrofit");
 
     plc.sh("ip link del wire");
     attach(&plc, &isolated);
@@ -219,7 +219,7 @@ fn a_station_that_remembers_a_node_is_refused_while_its_controller_is_in_direct_
     plc.sh("ip link del wire");
     attach(&plc, &rig.lan().floor);
     (0..3).for_each(|node| rig.start(node));
-    assert_refused_by_all(&rig);
+    assert_refused_by_all(&rig, "past the gate");
 }
 
 #[test]
