@@ -35,8 +35,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let archiver = Archiver::open(&plant, &args.data, &args.to)?;
     let kept = args.keep_days.map(|days| SignedDuration::from_hours(24 * i64::from(days)));
     let release_before = kept.map(|kept| Timestamp::now() - kept);
-    archiver.archive_revisions()?;
     let mut code = ExitCode::SUCCESS;
+    for file in archiver.archive_revisions()? {
+        eprintln!("error: the revision {file} is damaged; move it away, and run this again");
+        code = ExitCode::FAILURE;
+    }
     for cell in archiver.cells() {
         match archiver.archive(cell, release_before) {
             Ok(Archived { copied, recent, released, kept }) => {

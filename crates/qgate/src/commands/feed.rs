@@ -118,6 +118,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             Err(error) => return Err(error.into()),
         };
         failures.extend(unusable.take());
+        match feed.awaits_archive() {
+            Some(_) if args.once && failures.is_empty() => continue,
+            Some(cell) => failures.push(Error::Refused(format!("{cell}: its archive is slow"))),
+            None => {}
+        }
         if let Some(cell) = feed.lagging(&ends).filter(|_| failures.is_empty()) {
             let problem = "a write has no outcome yet, and holds back the lines after it";
             ensure!(waited < OUTCOME_TIME_MAX, "{cell}: {problem}");

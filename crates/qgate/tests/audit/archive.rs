@@ -435,6 +435,19 @@ fn only_a_whole_share_that_is_mounted_on_a_folder_shows_that_it_is_the_archive()
     assert!(output.contains("bare mount point") && output.ends_with("released: 1\n"), "{output}");
 }
 
+#[test]
+#[ignore = "needs root, to mount"]
+fn a_bound_share_that_is_away_for_a_run_loses_nothing() {
+    let output = with_own_mounts(
+        &sealed(),
+        "mkdir share shelf && touch share/qgate-archive && mount --bind share shelf && \
+         $0 archive plant a --to shelf --keep-days 60000 && umount shelf && \
+         ! $0 archive plant a --to shelf --keep-days 0 && mount --bind share shelf && \
+         $0 archive plant a --to shelf --keep-days 0 && $0 verify plant a --archive shelf",
+    );
+    assert!(output.contains("released: 1") && output.contains("Intact"), "{output}");
+}
+
 /// Runs a script in which `$0` is the program, and returns what it printed.
 fn with_own_mounts(site: &Site, script: &str) -> String {
     let mut shell = Command::new("unshare");

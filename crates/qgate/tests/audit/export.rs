@@ -147,3 +147,9 @@ fn an_export_names_a_format_that_readers_of_older_records_refuse() {
     let export = Site::honest(&["a"], &traffic(1)).qgate("export plant a --cell paint");
     export.expect(0, "{\"format\":\"qgate export 6\"");
 }
+
+#[test]
+fn a_report_on_a_sound_export_is_intact() {
+    let page = exported().qgate(&format!("report plant export {}", WINDOW.replace(":07Z", ":08Z"))).expect(0, "Intact");
+    assert!(!page.out.contains("NOT PROVED"));
+}

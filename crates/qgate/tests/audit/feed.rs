@@ -264,3 +264,105 @@ fn a_note_stays_text_in_cef_and_a_long_one_is_cut() {
     assert!(forged.contains(" msg=x src\\=1.2.3.4\\nCEF:0|\\\\ \u{fffd} cs1=paint "), "{forged}");
     assert!(long.contains(&format!(" msg={}... ", "é".repeat(510))), "{long}");
 }
+
+#[test]
+fn a_cell_that_is_down_at_the_start_skips_only_what_was_logged_before() {
+    let mut bodies = traffic(0);
+    // Whatever today's date is, the first two records lie long before it.
+    bodies[1] = Record::Term { term: 1, time: WallTime(0), leader: "a", seed: None }.to_body();
+    let folders = folders(&bodies);
+    let down = FolderNodes::of(&folders.site);
+    NODES.iter().for_each(|node| down.say(node, Account::Failed));
+    let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
+    feed.skip_history(&mut down.remote()).unwrap();
+    assert!(!feed.round(&mut down.remote(), &Labels::default()).unwrap().failures.is_empty());
+    drop(feed);
+
+    let time = WallTime(jiff::Timestamp::now().as_microsecond());
+    let write = qgate_chain::Write { time, ..command("oven", 0, &[6, 0, 1, 0, 1]) };
+    let index = settle(&mut bodies, write, CONFIRMED);
+    NODES.iter().for_each(|node| folders.site.fill(node, &bodies, &[]));
+    assert_eq!(Vec::from_iter(run_once(&folders).1.iter().map(|it| it["index"].clone())), [index]);
+}
+
+#[test]
+fn an_accepted_loss_is_a_gap_under_any_filter() {
+    let (mut bodies, origin) = (traffic(0), crate::records::ORIGIN);
+    let topic = qgate_chain::Topic::LossAccepted;
+    bodies.push(Record::Note { origin, time: WallTime(0), topic, node: "a", text: "" }.to_body());
+    let text = fed(&folders(&bodies), Format::Jsonl, |feed| feed.keep_to(vec![Kind::Writes]));
+    assert!(text.contains(r#""kind":"gap""#), "{text}");
+}
+
+/// Nodes that read their first segment from an archive. Its first write is dropped, and so are its
+/// last, whose outcome begins the next segment, and one more.
+fn offloaded() -> Arc<Folders> {
+    let mut bodies = traffic(0);
+    for len in [2, qgate_history::SEGMENT_RECORDS as usize - 1, 0] {
+        let len = len.max(bodies.len());
+        crate::records::pad(&mut bodies, len);
+        settle(&mut bodies, command("oven", 0, &[6, 0, 1, 0, 1]), DROPPED);
+    }
+    let mut site = Site::honest(&NODES, &bodies);
+    site.offload("a");
+    for node in ["b", "c"] {
+        site.qgate(&format!("archive plant {node} --to archive --keep-days 0")).expect(0, "");
+    }
+    assert!(!site.qgate("log a --events").expect(0, "").out.contains("amended"));
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    Arc::new(Folders { nodes: FolderNodes::of(&site), site })
+}
+
+/// Makes rounds until no archive is awaited, and gives the kinds of all the lines so far.
+fn kinds_once_caught_up(feed: &mut Feed, remote: &mut Remote, site: &Site) -> Vec<Value> {
+    let mut is_caught_up = |_| {
+        assert!(feed.round(remote, &Labels::default()).unwrap().failures.is_empty());
+        feed.awaits_archive().is_none()
+    };
+    assert!((0..40).any(&mut is_caught_up));
+    let text = fs::read_to_string(site.path("out")).unwrap();
+    text.lines().map(|line| line.parse::<Value>().unwrap()["kind"].clone()).collect()
+}
+
+#[test]
+fn damage_in_the_archive_is_a_gap_and_the_feed_goes_on_behind_it() {
+    let folders = offloaded();
+    folders.site.flip("archive/paint/0000000000000000.seg", 500_000);
+    let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
+    feed.keep_to(vec![Kind::Dropped]);
+    let kinds = kinds_once_caught_up(&mut feed, &mut folders.nodes.remote(), &folders.site);
+    assert_eq!(kinds, ["write", "gap", "write", "write"]);
+}
+
+#[test]
+fn no_round_waits_for_an_archive_that_hangs_and_nothing_of_it_is_skipped() {
+    struct Hung(Arc<FolderNodes>, Arc<std::sync::Mutex<()>>);
+    impl Nodes for Hung {
+        fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
+            self.0.accounts(nodes)
+        }
+
+        fn ask(
+            &self,
+            node: &str,
+            route: &str,
+            query: &str,
+        ) -> Result<Box<dyn Read + Send>, String> {
+            let answer = io::read_to_string(self.0.ask(node, route, query)?).unwrap();
+            if !answer.contains("archived_before") {
+                drop(self.1.lock());
+            }
+            Ok(Box::new(io::Cursor::new(answer)))
+        }
+    }
+    let (folders, archive) = (offloaded(), Arc::new(std::sync::Mutex::new(())));
+    let nodes = Arc::new(Hung(folders.nodes.clone(), archive.clone()));
+    let mut remote = Remote::new(folders.site.plant(), nodes).unwrap();
+    let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
+    feed.keep_to(vec![Kind::Dropped]);
+    let hang = archive.lock();
+    assert_eq!(feed.round(&mut remote, &Labels::default()).unwrap().lines, 0);
+    assert_eq!(feed.awaits_archive(), Some("paint"));
+    drop(hang);
+    assert_eq!(kinds_once_caught_up(&mut feed, &mut remote, &folders.site), ["write"; 3]);
+}

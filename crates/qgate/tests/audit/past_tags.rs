@@ -84,3 +84,22 @@ fn a_restored_node_takes_older_tags_from_the_archive() {
     site.add_setting(&format!("archive={:?}", site.path("archive")));
     assert!(report(&site).contains("setpoint"));
 }
+
+#[test]
+fn a_revision_that_is_damaged_or_missing_in_the_archive_is_reported_and_copied_again() {
+    let (revision, mut bodies) = (revisions(1).remove(0), traffic(0));
+    let (hash, time, parent) = (Hash(revision.id().hash), after(0), Hash::ZERO);
+    let record = qgate_chain::Revision { time, number: 1, hash, parent, person: "a", reason: "" };
+    bodies.push(Record::Revision(record).to_body());
+    let site = Site::honest(&["a"], &bodies);
+    Shelf::of(&site.path("a")).keep(&revision).unwrap();
+    site.offload("a");
+    let file = format!("archive/.revisions/000001-{hash}.zst");
+    site.flip(&file, 100);
+    site.qgate("verify plant archive").expect(1, "isn't the revision");
+    site.qgate("archive plant a --to archive").expect(1, "is damaged; move it away");
+    std::fs::remove_file(site.path(&file)).unwrap();
+    site.qgate("verify plant archive").expect(2, "lacks revision 1");
+    site.qgate("archive plant a --to archive").expect(0, "");
+    site.qgate("verify plant archive").expect(0, "Intact");
+}

@@ -117,6 +117,11 @@ fn a_node_that_still_has_pruned_records_does_not_archive_them_again() {
     site.fill("c", early, &site.sign(&["a", "b"], early));
     site.qgate("archive plant c --to archive --keep-days 0").expect(2, "has begun afresh");
 
+    // One whose only full segment has been pruned has nothing more to read of it.
+    let later = &chain()[..SEGMENT + 5000];
+    site.fill("c", later, &site.sign(&["a", "b"], later));
+    site.qgate("archive plant c --to archive --keep-days 0").expect(0, "released: 1");
+
     site.qgate("archive plant b --to archive --keep-days 0").expect(0, "released: 2");
     for folder in ["archive/paint", "b/history/paint"] {
         assert!(!has_first_segments_files(&site, folder), "{folder}");

@@ -27,6 +27,7 @@ use crate::location::Location;
 use crate::log::Utc;
 use crate::mounts::{self, ARCHIVE_MARK, Share};
 use crate::prune::Start;
+use crate::revisions::StoredRevisions;
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
 
@@ -254,9 +255,15 @@ impl<'a> Archiver<'a> {
         self.source.cells()
     }
 
-    /// Copies the plant's revisions, whose keys and tags a reader of the archive needs.
-    pub fn archive_revisions(&self) -> Result<(), Error> {
-        self.source.revisions().copy_to(self.archive)
+    /// Copies the plant's revisions, whose keys and tags a reader of the archive needs. It reads a few
+    /// again, and names those that are damaged there.
+    pub fn archive_revisions(&self) -> Result<Vec<String>, Error> {
+        let own = self.source.revisions();
+        own.copy_to(self.archive)?;
+        match own.ids()?.is_empty() {
+            true => Ok(Vec::new()),
+            false => StoredRevisions::of([self.archive]).damaged(RECHECKED_SEGMENTS),
+        }
     }
 
     /// Copies the cell's sealed segments that two nodes have signed, and a slow segment's new
@@ -328,7 +335,7 @@ impl<'a> Archiver<'a> {
         names: &[FileName],
         release_before: Option<Timestamp>,
     ) -> Result<Archived, Failure> {
-        let (chain, storage) = (self.chain(cell)?, self.archive.storage(cell));
+        let (mut chain, storage) = (self.chain(cell)?, self.archive.storage(cell));
         let folder = Folder(source::histories(self.data).join(cell));
         let signers = Signers::of(self.plant, &self.keys, cell);
         storage.remove_drafts(DRAFT_AGE_MAX)?;
@@ -364,6 +371,7 @@ impl<'a> Archiver<'a> {
             (archived_len, kept) =
                 self.release_pruned((&chain, &folder), (start, pruned_len), release_before)?;
             released += (archived_len - chain.range().start) / SEGMENT_RECORDS;
+            chain = self.chain(cell)?;
         }
         for first in chain.segments(pruned_len..archivable_len(&chain)?) {
             let end = first + SEGMENT_RECORDS;
@@ -615,10 +623,7 @@ fn recheck(
         let (cell, place) = (chain.cell().to_owned(), storage.to_string());
         return Err(Error::Damaged { cell, place, damage: Flaw::Missing.at(first) });
     }
-    let hour = (Timestamp::now().as_second() / 3600) as usize;
-    let start = (hour * RECHECKED_SEGMENTS).checked_rem(segments.len()).unwrap_or(0);
-    let turn = segments.iter().cycle().skip(start).take(RECHECKED_SEGMENTS.min(segments.len()));
-    let turn = Vec::from_iter(turn.copied());
+    let turn = turn_among(&segments, RECHECKED_SEGMENTS);
     for &first in &turn {
         // The node may have released this segment, or not have reached its end.
         let end = first + SEGMENT_RECORDS;
@@ -674,6 +679,13 @@ fn keep_values(
         }
         None => Ok(()),
     }
+}
+
+/// So many of `all` that hourly runs take each in turn.
+pub(crate) fn turn_among<T: Copy>(all: &[T], count_max: usize) -> Vec<T> {
+    let (hour, count) = ((Timestamp::now().as_second() / 3600) as usize, count_max.min(all.len()));
+    let start = (hour * count).checked_rem(all.len()).unwrap_or(0);
+    all.iter().copied().cycle().skip(start).take(count).collect()
 }
 
 /// Passes over a second reading of files that have gone to cold storage since the first.

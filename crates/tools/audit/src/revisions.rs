@@ -8,6 +8,7 @@ use qgate_config::revision::{BYTES_MAX, Revision, RevisionId, Shelf};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{FileName, Storage};
 
+use crate::archive::turn_among;
 use crate::error::Error;
 use crate::location::Location;
 use crate::source::is_node_folder;
@@ -69,7 +70,24 @@ impl StoredRevisions {
         Ok(())
     }
 
-    fn ids(&self) -> Result<BTreeSet<RevisionId>, Error> {
+    /// The files that aren't the revisions that their names say, among so many of each place's, which
+    /// hourly runs take in turn. One in cold storage can't be checked.
+    pub(crate) fn damaged(&self, count_max: usize) -> Result<Vec<String>, Error> {
+        let mut damaged = Vec::new();
+        for storage in &self.0 {
+            let one = Self(vec![storage.clone()]);
+            for id in turn_among(&Vec::from_iter(one.ids()?), count_max) {
+                match one.read(id) {
+                    Ok(None) => damaged.push(format!("{} in {storage}", file_of(id))),
+                    Err(error) if !error.is_cold() => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(damaged)
+    }
+
+    pub(crate) fn ids(&self) -> Result<BTreeSet<RevisionId>, Error> {
         let mut ids = BTreeSet::new();
         for storage in &self.0 {
             ids.extend(storage.list()?.into_iter().filter_map(|name| match name {

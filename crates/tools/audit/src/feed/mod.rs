@@ -5,6 +5,7 @@
 //! that batch again with each line marked as a repeat, so nothing is lost and nothing is sent twice
 //! without the mark.
 
+mod backlog;
 mod cef;
 mod destination;
 mod last_values;
@@ -24,11 +25,13 @@ use std::time::{Duration, Instant};
 
 pub use destination::Destination;
 pub use line::Format;
+use qgate_chain::{Record, Topic, WallTime};
 use qgate_config::Plant;
 use qgate_history::SEGMENT_RECORDS;
 pub use selection::{Kind, check_halls};
 pub use stream::TlsReceiver;
 
+use self::backlog::{Backlog, Detached};
 use self::last_values::LastValues;
 use self::line::Layout;
 use self::pace::Pace;
@@ -40,6 +43,8 @@ use crate::search::{Bounds, Entry, Gap, InForce, Item, Kinds, Position, Request,
 
 /// How far back the feed starts again in a chain that has lost records.
 const REWIND_RECORDS: u64 = SEGMENT_RECORDS;
+/// How far a node's clock may be behind the feed's, for a cell that is placed by time.
+const CLOCK_MARGIN: Duration = Duration::from_mins(1);
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A feed and its place in every chain.
@@ -55,6 +60,7 @@ pub struct Feed {
     last_values: Option<LastValues>,
     /// The revisions of which a round has said that their tags are missing.
     untagged: HashSet<InForce>,
+    backlog: Backlog,
 }
 
 /// What one round did.
@@ -95,6 +101,7 @@ impl Feed {
             halls: None,
             last_values: None,
             untagged: HashSet::new(),
+            backlog: Backlog::default(),
         })
     }
 
@@ -129,8 +136,12 @@ impl Feed {
             return Ok(());
         }
         let mut batch = Batch::default();
-        for item in searcher.search(&Request { last: Some(0), ..self.request(searcher) })? {
-            match item? {
+        let (began, request) = (jiff::Timestamp::now() - CLOCK_MARGIN, self.request(searcher));
+        let cells = Vec::from_iter(request.cells.keys().map(|cell| Arc::from(&**cell)));
+        self.state.update(cells.iter(), |_, cursor| cursor.begins_at = Some(began))?;
+        // A round places the cells that can't be read now, and reports them until then.
+        for item in searcher.search(&Request { last: Some(0), ..request })?.flatten() {
+            match item {
                 Item::Position(position) => {
                     batch.reached.insert(position.cell.clone(), position);
                 }
@@ -139,6 +150,38 @@ impl Feed {
             }
         }
         self.deliver(batch).map(drop)
+    }
+
+    /// Has each cell that was out of reach at the feed's start begin with its first line since then.
+    fn place_late_cells(&mut self, searcher: &mut dyn Searcher) -> Result<Vec<Error>, Error> {
+        let mut request = self.request(searcher);
+        request.cells.retain(|cell, _| self.state.cursor(cell).begins_at.is_some());
+        let times = request.cells.keys().filter_map(|cell| self.state.cursor(cell).begins_at);
+        let Some(began) = times.min() else { return Ok(Vec::new()) };
+        request.times = Some(WallTime(began.as_microsecond())..WallTime(i64::MAX));
+        let (mut batch, mut failures) = (Batch::default(), Vec::new());
+        for item in searcher.search(&request)? {
+            let (cell, len) = match item.map_err(|error| failures.push(error)) {
+                Ok(Item::Entry(entry)) => (entry.cell, entry.index),
+                Ok(Item::Position(end)) if end.is_last => (end.cell, end.len),
+                // The next round then finds that gap, and reports it.
+                Ok(Item::Gap(cell, Gap::Archived { archived_before })) => {
+                    (cell, archived_before - 1)
+                }
+                _ => continue,
+            };
+            let place = Position { cell: cell.clone(), len, head: None, is_last: false };
+            batch.reached.entry(cell).or_insert(place);
+            if batch.reached.len() == request.cells.len() {
+                break;
+            }
+        }
+        self.deliver(batch).map(|_| failures)
+    }
+
+    /// A cell whose offloaded records are still being read.
+    pub fn awaits_archive(&self) -> Option<&str> {
+        self.backlog.cells.front().map(String::as_str)
     }
 
     /// Where each chain ends at present, for [`Self::lagging`]. A round reports any cell that it can't read.
@@ -189,12 +232,59 @@ impl Feed {
         labels: &Labels<'_>,
         may_repeat: bool,
     ) -> Result<Round, Error> {
-        let (mut round, mut batch) = (Round::default(), Batch::default());
+        let mut round = Round { failures: self.place_late_cells(searcher)?, ..Round::default() };
+        let mut request = Request { stops_at_archive: true, ..self.request(searcher) };
+        request.cells.retain(|cell, _| self.state.cursor(cell).begins_at.is_none());
+        self.backlog.cells.iter().for_each(|cell| _ = request.cells.remove(cell));
+        let mut offloaded = Vec::new();
+        let items = searcher.search(&request)?.filter(|item| {
+            let Ok(Item::Gap(cell, Gap::Archived { .. })) = item else { return true };
+            offloaded.push(cell.to_string());
+            false
+        });
+        let mut has_gone_back = self.pass_on(items, labels, &mut round)?;
+        self.backlog.cells.extend(offloaded);
+        while let Some(cell) = self.backlog.cells.front() {
+            // If a delivery fails, the search is dropped, and the next begins at the cursor.
+            let mut search = match self.backlog.search.take() {
+                Some(search) => search,
+                None => {
+                    let mut request = self.request(searcher);
+                    request.cells.retain(|other, _| other == cell);
+                    Detached::of(searcher.search(&request)?)
+                }
+            };
+            has_gone_back |= self.pass_on(&mut search, labels, &mut round)?;
+            if !search.has_ended {
+                self.backlog.search = Some(search);
+                break;
+            }
+            self.backlog.cells.pop_front();
+        }
+        if has_gone_back && may_repeat {
+            let again = self.try_round(searcher, labels, false)?;
+            return Ok(Round { lines: round.lines + again.lines, ..again });
+        }
+        Ok(round)
+    }
+
+    /// Delivers what a search finds, and says whether it has gone back in some chain.
+    fn pass_on(
+        &mut self,
+        items: impl Iterator<Item = Result<Item, Error>>,
+        labels: &Labels<'_>,
+        round: &mut Round,
+    ) -> Result<bool, Error> {
+        let mut batch = Batch::default();
         let (mut diverged, mut doubted) = (BTreeSet::new(), BTreeSet::new());
         let mut days = Days::default();
-        for item in searcher.search(&self.request(searcher))? {
+        for item in items {
             match item {
                 Ok(Item::Entry(mut entry)) => {
+                    // Those records may have gone before the feed had read them.
+                    if let Record::Note { topic: Topic::LossAccepted, .. } = entry.record() {
+                        self.report(&entry.cell, Gap::Lost, &mut batch)?;
+                    }
                     if self.selects(&mut entry, labels) {
                         let is_repeat = entry.index < self.state.cursor(&entry.cell).attempted;
                         days.trim();
@@ -230,11 +320,7 @@ impl Feed {
             }
         }
         round.lines += self.deliver(batch)?;
-        if !diverged.is_empty() && may_repeat {
-            let again = self.try_round(searcher, labels, false)?;
-            return Ok(Round { lines: round.lines + again.lines, ..again });
-        }
-        Ok(round)
+        Ok(!diverged.is_empty())
     }
 
     fn selects(&mut self, entry: &mut Entry, labels: &Labels<'_>) -> bool {
@@ -298,7 +384,7 @@ impl Feed {
             self.pace.note_success(text.len(), began.elapsed());
         }
         self.state.update(reached.keys().chain(&abandoned), |cell, cursor| {
-            cursor.is_abandoned = abandoned.contains(cell);
+            (cursor.is_abandoned, cursor.begins_at) = (abandoned.contains(cell), None);
             if let Some(position) = reached.get(cell) {
                 (cursor.delivered, cursor.head) = (position.len, position.head);
             }

@@ -39,6 +39,9 @@ pub(super) struct Cursor {
     /// It has been told that no node is left to read the cell from.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_abandoned: bool,
+    /// It has no place yet, and is to skip what was logged before this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) begins_at: Option<jiff::Timestamp>,
 }
 
 impl State {

@@ -54,6 +54,7 @@ pub(super) fn resolve(
         settled: query.follow && query.kinds() == Kinds::Writes,
         signed: query.format == Format::Jsonl,
         gaps_only: query.notes_only,
+        stops_at_archive: false,
     };
     // Nothing but a search of every record could show that it is a former name.
     if window.from.is_none() && window.start.is_none() {

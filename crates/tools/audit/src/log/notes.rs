@@ -34,6 +34,10 @@ const UNANSWERED: &str = "no node answered to the end, so any of its records may
     once they are back";
 const FORGOTTEN: &str = "addresses that were last written before this copy's first record are missing. \
     To find them, read a whole copy with its archive";
+const UNREADABLE: &str = "the archive is damaged, as `qgate verify` will show, so nothing was sent of \
+    the records from";
+const EXTRAS: &str = "nobody has signed the tags and old values in this export, so they are ignored. For \
+    tags, add --tags or --plant";
 const PASSED: &str = "connections in other protocols were passed during this time, and the log doesn't \
     show what they changed. The events `opened` and `closed` say when, and to which controller";
 const CROWDED: &str = "a controller has had writes to more addresses than a state has room for, and \
@@ -144,6 +148,7 @@ impl fmt::Display for Note {
                 write!(f, "the records before {pruned_before} were pruned from the archive")
             }
             Gap::Pruned { .. } => write!(f, "older records were pruned from the archive"),
+            Gap::Unreadable { from, before } => write!(f, "{UNREADABLE} {from} to before {before}"),
             Gap::Counted { count, from, until } => write!(
                 f,
                 "the gate refused {} more between {} and {}, and only counted them. None was \
@@ -174,11 +179,7 @@ impl fmt::Display for Note {
                 "the export has {count} more outside the range that it was made for. To search \
                  those too, give a wider --from and --to"
             ),
-            Gap::Extras => write!(
-                f,
-                "nobody has signed the tags and old values in this export, so they are ignored. For \
-                 tags, add --tags or --plant"
-            ),
+            Gap::Extras => f.write_str(EXTRAS),
             Gap::Unsigned { .. } => {
                 write!(f, "in these copies, two nodes haven't signed the newest records yet")
             }

@@ -17,6 +17,10 @@ pub(super) fn signatures(
 ) -> Result<Vec<SignedHead>, Error> {
     let Inquiry { source, chain, .. } = inquiry;
     let signers = chain.outliners.as_ref().expect("an inquiry has the plant's keys");
+    // A reader gets only an export's signed records, which end before the longer of its heads.
+    if let Some(export) = source.export() {
+        return Ok(if export.is_signed_by(signers) { export.heads.clone() } else { Vec::new() });
+    }
     let is_whole = |heads: &[SignedHead]| heads.first().is_some_and(|head| head.len >= len);
     let heads = signers.prove(chain, len)?;
     if is_whole(&heads) || is_open {

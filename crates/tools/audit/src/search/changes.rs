@@ -39,7 +39,13 @@ impl Changes {
     /// step back in the chain instead, it returns false, and must get the same page again.
     pub(super) fn complete(&mut self, pages: &mut Pages, page: &mut Page) -> Result<bool, Error> {
         if pages.request.kinds == Kinds::WritesAndEvents || page.resolved.is_some() {
-            self.mark_exposed(pages, page)?;
+            match self.mark_exposed(pages, page) {
+                // Damage that a feed has got past may hide a connection.
+                Err(Error::Damaged { .. }) if pages.request.kinds == Kinds::WritesAndEvents => {
+                    page.entries.iter_mut().for_each(|entry| entry.is_exposed = true);
+                }
+                marked => marked?,
+            }
         }
         if !pages.request.filter.changes {
             return Ok(true);

@@ -94,6 +94,8 @@ pub enum Gap {
     Archived { archived_before: u64 },
     /// The records before this index were deleted from the archive on purpose.
     Pruned { pruned_before: u64 },
+    /// These records are damaged or missing in the archive.
+    Unreadable { from: u64, before: u64 },
     /// Writes were refused in this time, and the chain has only their count.
     Counted { count: u64, from: WallTime, until: WallTime },
     /// Writes passed the other filters, and their functions don't say which addresses they touch.

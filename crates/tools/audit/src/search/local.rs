@@ -112,6 +112,11 @@ impl<'a> Local<'a> {
                 end.flatten().into_iter().for_each(|gap| scan.begin_with(gap));
                 Ok(scan)
             };
+            if request.stops_at_archive && bounds.records.start < chain.range().start {
+                let (gap, pages) =
+                    (chain.gap_at_start(), Pages::new(chain, request.clone(), None, 1));
+                return Ok(Scan::stopped(pages, gap, bounds.records.start));
+            }
             // An archive may be slow, and the newest matches seldom reach it.
             if let Some(archive) = archive
                 && reaches_archive(&chain, bounds.records.start, request.times.as_ref())?

@@ -113,11 +113,16 @@ impl Resolver {
             let settled = statements.outcomes.iter().filter(|(.., outcome)| outcome.is_final());
             self.doubts(&settled.map(|&(_, write, _)| block_of(write)).collect(), block_of(first))
         });
+        // A write that still lacked an outcome at the copy's start was in no doubt before it.
+        let start = self.chain.range().start;
+        let reaches_back = statements.outcomes.iter().any(|(_, write, _)| *write < start);
+        let summary = reaches_back.then(|| self.chain.snapshot().summary_at(start).ok()).flatten();
+        let open = BTreeSet::from_iter(summary.iter().flat_map(|it| it.open()).map(|it| it.index));
         let mut entries = Vec::<Entry>::new();
         for (at, write, outcome) in &statements.outcomes {
             if !outcome.is_final() {
                 doubted.insert(*write);
-            } else if (doubted.remove(write) || *write < read_from)
+            } else if (doubted.remove(write) || *write < read_from && !open.contains(write))
                 && let Some(linked) = run.get(*at)
             {
                 if entries.last().is_none_or(|entry| entry.index != *at) {

@@ -38,6 +38,9 @@ pub struct Request {
     pub signed: bool,
     /// Yield the gaps, and no entry.
     pub gaps_only: bool,
+    /// Of a cell whose records have partly been offloaded, say only that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stops_at_archive: bool,
 }
 
 /// The part of one chain to search.

@@ -30,6 +30,8 @@ pub(super) struct Scan {
     seek: Option<Seek>,
     /// The length and hash of the chain after the last page.
     reached: Option<(u64, Hash)>,
+    /// The damaged runs of an archive that a feed has been taken past, and has yet to hear of.
+    unreadable: Option<Range<u64>>,
     ready: VecDeque<Result<Item, Error>>,
     /// The last item, until it is ready.
     end: Option<Result<Item, Error>>,
@@ -89,9 +91,14 @@ impl Scan {
     /// Says only that the chain isn't the one that an earlier search read.
     pub(super) fn diverged(pages: Pages) -> Self {
         let len = pages.resolver.chain.range().end;
+        Self::stopped(pages, Gap::Diverged, len)
+    }
+
+    /// Says only `gap`, and ends at `len`.
+    pub(super) fn stopped(pages: Pages, gap: Gap, len: u64) -> Self {
         let end = Position { cell: pages.cell.clone(), len, head: None, is_last: true };
         let mut scan = Self::empty(pages, Ok(Item::Position(end)));
-        scan.begin_with(Gap::Diverged);
+        scan.begin_with(gap);
         scan
     }
 
@@ -103,7 +110,17 @@ impl Scan {
 
     fn empty(pages: Pages, end: Result<Item, Error>) -> Self {
         let (pages_read, records, pass, seek, reached, ready) = Default::default();
-        Self { pages, pages_read, records, pass, seek, reached, ready, end: Some(end) }
+        Self {
+            pages,
+            pages_read,
+            records,
+            pass,
+            seek,
+            reached,
+            unreadable: None,
+            ready,
+            end: Some(end),
+        }
     }
 
     /// Has `gap` be the first item.
@@ -164,7 +181,23 @@ impl Scan {
     }
 
     fn step_forward(&mut self) -> Result<(), Error> {
-        let pages = self.pass.step(&mut self.pages, &self.records);
+        let next = self.pass.runs.front().copied();
+        let mut pages = self.pass.step(&mut self.pages, &self.records);
+        // Every node reads the same archive, so a feed would never get past its damage.
+        let is_shared = |run: &u64| {
+            self.pages.request.kinds == Kinds::WritesAndEvents
+                && *run < self.pages.resolver.chain.snapshot().archived_len()
+        };
+        if let (Some(run), [Err(Error::Damaged { .. })]) = (next.filter(is_shared), &pages[..]) {
+            let start = run.max(self.records.start);
+            self.unreadable.get_or_insert(start..start).end = run + BLOCK_RECORDS;
+            pages.clear();
+        } else if let Some(Range { start: from, end: before }) = self.unreadable.take() {
+            let cell = self.pages.cell.clone();
+            self.ready.push_back(Ok(Item::Gap(cell.clone(), Gap::Unreadable { from, before })));
+            let past = Position { cell, len: before, head: None, is_last: false };
+            self.ready.push_back(Ok(Item::Position(past)));
+        }
         self.pages_read += pages.len().max(1);
         self.ready.extend(pages.is_empty().then_some(Ok(Item::Progress)));
         for page in pages {

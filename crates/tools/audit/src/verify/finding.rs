@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use qgate_chain::WallTime;
+use qgate_config::revision::RevisionId;
 use qgate_history::{Damage, FileName, Flaw};
 
 use crate::error::abridged;
@@ -18,6 +19,8 @@ pub struct Report {
     pub copies: Vec<Verdict>,
     /// Write-ahead logs that are damaged, with their folder.
     pub damaged_logs: Vec<(String, qgate_store::LogDamage)>,
+    /// The files of revisions that are damaged.
+    pub damaged_revisions: Vec<String>,
     /// The folders whose write-ahead logs only lack a file, or the end of one.
     pub partial_logs: Vec<String>,
     /// The cells of which a witness has seen more than any of the copies holds.
@@ -62,6 +65,8 @@ pub struct Verdict {
     pub start: Option<Start>,
     /// Where an operator accepted that committed records may have been lost.
     pub losses: Vec<AcceptedLoss>,
+    /// The revisions that its records name, each with the index of its record.
+    pub revisions: Vec<(u64, RevisionId)>,
     /// The longest run of records whose own heads are missing, though later heads cover them.
     pub heads_gap: Option<Range<u64>>,
     /// Nothing says which nodes held the cell, so the signatures of any two have counted.
@@ -146,6 +151,10 @@ pub enum Problem {
         "the archive's {0} is missing or damaged, and only that has the values that the pruned records left; restore it, or move it away and run `qgate archive`"
     )]
     NoFirstValues(FileName),
+    #[error(
+        "the archive lacks revision {0}, with whose tags those records are read; restore its folder .revisions, or run `qgate archive` on a node that has it"
+    )]
+    NoRevision(u64),
 }
 
 impl Report {
@@ -161,7 +170,9 @@ impl Report {
 
     fn contradictions(&self) -> usize {
         let findings = self.copies.iter().filter_map(|copy| copy.finding.as_ref());
-        findings.filter(|it| !it.is_lack()).count() + self.damaged_logs.len()
+        findings.filter(|it| !it.is_lack()).count()
+            + self.damaged_logs.len()
+            + self.damaged_revisions.len()
     }
 
     fn has_lacking_copy(&self) -> bool {
@@ -184,6 +195,9 @@ impl fmt::Display for Report {
         good.iter().chain(&bad).try_for_each(|copy| writeln!(f, "{copy}"))?;
         for (place, damage) in &self.damaged_logs {
             writeln!(f, "{place}: NOT INTACT after the records above: {damage}")?;
+        }
+        for file in &self.damaged_revisions {
+            writeln!(f, "{file}: NOT INTACT: it isn't the revision that its name says")?;
         }
         for place in &self.partial_logs {
             writeln!(
@@ -311,8 +325,8 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Departed, NoFirstValues, OpenEnd, Short, SignedAfterLeaving, Stored, UnfoundedOutline,
-            UnknownKey, Unsigned, Unvouched,
+            Departed, NoFirstValues, NoRevision, OpenEnd, Short, SignedAfterLeaving, Stored,
+            UnfoundedOutline, UnknownKey, Unsigned, Unvouched,
         };
         matches!(
             self.problem,
@@ -321,6 +335,7 @@ impl Finding {
                 | Unsigned
                 | Unvouched
                 | OpenEnd
+                | NoRevision(_)
                 | NoFirstValues(_)
                 | UnfoundedOutline(_)
                 | UnknownKey(_)

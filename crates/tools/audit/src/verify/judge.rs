@@ -87,6 +87,7 @@ impl Judge<'_> {
             signed_period: copy.chain.period(signed)?,
             start,
             losses: whole.losses.clone(),
+            revisions: whole.revisions.clone(),
             heads_gap,
             has_any_signers: self.cell.signers.is_open,
             is_export: copy.source.export().is_some(),

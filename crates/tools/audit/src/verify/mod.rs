@@ -112,6 +112,16 @@ fn verify_with(
     if report.copies.iter().filter(|it| it.finding.is_some()).any(was_pruned) {
         return verify_with(plant, keys, locations, options, progress);
     }
+    let stored = StoredRevisions::of(locations.iter().chain(&options.archive));
+    report.damaged_revisions = stored.damaged(usize::MAX)?;
+    let present = stored.ids()?;
+    let archives = places.iter().filter(|it| it.source.is_archive());
+    let archives = Vec::from_iter(archives.map(|it| it.source.to_string()));
+    for copy in report.copies.iter_mut().filter(|it| archives.contains(&it.place)) {
+        let missing = copy.revisions.iter().find(|(_, id)| !present.contains(id));
+        let lack = missing.map(|(index, id)| Problem::NoRevision(id.number).at(*index));
+        copy.finding = copy.finding.take().or(lack);
+    }
     for Place { source, .. } in &places {
         match source.log().and_then(|log| Some((log.damage?, log.is_partial))) {
             Some((_, true)) => report.partial_logs.push(source.to_string()),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qgate_chain::{Category, Hash, Record, Topic};
+use qgate_config::revision::RevisionId;
 use qgate_history::{BLOCK_RECORDS, Block, Flaw, Linked, Records, SEGMENT_RECORDS, SignedHead};
 use rayon::prelude::*;
 
@@ -19,6 +20,7 @@ pub(super) struct Stretch {
     ends: Option<(u64, Hash, Hash)>,
     pub(super) writes: u64,
     pub(super) losses: Vec<AcceptedLoss>,
+    pub(super) revisions: Vec<(u64, RevisionId)>,
     /// The first record that is wrong in itself or in its link.
     pub(super) finding: Option<Finding>,
     /// A head whose key is unknown says nothing against the records, so the check goes on.
@@ -50,6 +52,7 @@ impl Stretch {
         }
         self.writes += next.writes;
         self.losses.extend(next.losses);
+        self.revisions.extend(next.revisions);
         self.finding = next.finding;
         self.unknown_key = self.unknown_key.take().or(next.unknown_key);
         if self.contradiction.is_none() {
@@ -160,6 +163,7 @@ fn check_block<'a>(
             part.stretch.ends = Some((range.start, run.prev(), run.head()));
             part.stretch.writes = run.writes();
             part.stretch.losses = losses(run);
+            part.stretch.revisions = revisions(run);
             part.stretch.finding = check_beginning(&cell.signers.cell, run);
             progress.advance(range.end - range.start);
         }
@@ -197,10 +201,21 @@ fn losses(run: &Records) -> Vec<AcceptedLoss> {
         }
         _ => None,
     };
-    run.iter()
-        .filter(|linked| Category::of(linked.body) == Category::Event)
-        .filter_map(loss)
-        .collect()
+    events(run).filter_map(loss).collect()
+}
+
+fn revisions(run: &Records) -> Vec<(u64, RevisionId)> {
+    let named = |linked: Linked<'_>| match linked.record() {
+        Record::Revision(it) => {
+            Some((linked.index, RevisionId { number: it.number, hash: it.hash.0 }))
+        }
+        _ => None,
+    };
+    events(run).filter_map(named).collect()
+}
+
+fn events(run: &Records) -> impl Iterator<Item = Linked<'_>> {
+    run.iter().filter(|linked| Category::of(linked.body) == Category::Event)
 }
 
 fn check_beginning(name: &str, run: &Records) -> Option<Finding> {
