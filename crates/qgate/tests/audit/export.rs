@@ -150,6 +150,8 @@ fn an_export_names_a_format_that_readers_of_older_records_refuse() {
 
 #[test]
 fn a_report_on_a_sound_export_is_intact() {
-    let page = exported().qgate(&format!("report plant export {}", WINDOW.replace(":07Z", ":08Z"))).expect(0, "Intact");
+    let page = exported()
+        .qgate(&format!("report plant export {}", WINDOW.replace(":07Z", ":08Z")))
+        .expect(0, "Intact");
     assert!(!page.out.contains("NOT PROVED"));
 }
