@@ -20,6 +20,7 @@
 
 #![forbid(unsafe_code)]
 
+mod distance;
 mod pacing;
 mod proof;
 mod rounds;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 use qgate_types::Instant;
 
+pub use self::distance::Distance;
 pub use self::pacing::Pacing;
 pub use self::proof::{Missing, Proof, ProofStep, Stream};
 pub use self::rounds::{Counts, Echoes, Round, Rounds, Sign};

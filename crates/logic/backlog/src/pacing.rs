@@ -27,6 +27,11 @@ impl Pacing {
         Self { round_trip, rests: (connections.saturating_sub(1) as u128 / room) as u32 }
     }
 
+    /// The same turns, for one of the machine's connections that has a longer `round_trip`.
+    pub fn at(self, round_trip: Duration) -> Self {
+        Self { round_trip, ..self }
+    }
+
     /// How long a round lasts.
     pub fn round(&self) -> Duration {
         (UNSEEN_MAX + self.round_trip) / ROUNDS_TO_DOUBT

@@ -46,7 +46,7 @@ impl Counts {
         self.duplicates.wrapping_sub(then.duplicates).saturating_sub(repeats)
     }
 
-    fn idle_segments_since(&self, then: &Self) -> u32 {
+    pub(crate) fn idle_segments_since(&self, then: &Self) -> u32 {
         let was_idle =
             !(then.is_busy || self.is_busy) && then.echoes.bytes_acked == self.echoes.bytes_acked;
         if was_idle { self.echoes.bare_segments.wrapping_sub(then.echoes.bare_segments) } else { 0 }
@@ -107,6 +107,8 @@ pub struct Rounds {
     for_life: Wait,
     for_report: Wait,
     idle_answers: u32,
+    /// It has lately reported a duplicate, and sent no segment since that said nothing new.
+    has_reported: bool,
     /// The rounds since it last showed life.
     quiet: u32,
 }
@@ -121,6 +123,7 @@ impl Rounds {
             for_life: wait,
             for_report: wait,
             idle_answers: 0,
+            has_reported: false,
             quiet: 0,
         }
     }
@@ -139,7 +142,15 @@ impl Rounds {
 
     /// Ends a round.
     pub fn look(&mut self, now: Instant, counts: Counts) -> Round {
-        let is_alive = counts.echoes != self.last.echoes;
+        let mut is_alive = counts.echoes != self.last.echoes;
+        if is_alive {
+            // From a station that reports each probe, a segment that says nothing new may be an old copy.
+            let has_report = self.has_report(counts);
+            let is_new = has_report || counts.echoes.bytes_acked != self.last.echoes.bytes_acked;
+            is_alive = is_new || !self.has_reported;
+            self.has_reported =
+                has_report || self.has_reported && is_new && self.for_report.1 < LAPSE_ROUNDS;
+        }
         let is_idle_answer = counts.idle_segments_since(&self.last) > 0;
         let was_probed = counts.probes != self.last.probes;
         self.idle_answers = match is_idle_answer {
@@ -195,6 +206,12 @@ mod tests {
     #[test]
     fn a_connection_that_takes_turns_is_silent_only_when_its_answer_is_due() {
         assert_eq!(signs("d---d-------d", 100), [Answer, Answer, Silence, Answer]);
+    }
+
+    #[test]
+    fn an_old_copy_is_no_answer_from_a_station_that_reports_its_probes() {
+        assert_eq!(signs("d---a---d", 100), [Answer, Silence, Answer]);
+        assert_eq!(signs("d---a---a", 100), [Answer, Silence, Answer], "it may stop reporting");
     }
 
     #[test]

@@ -35,6 +35,8 @@ pub enum Barrier {
     Expiry,
     /// A read whose answer was lost must go again first.
     Repeat,
+    /// The device may not know where the last request ends, so nothing follows until it has answered.
+    Unfamiliar,
     /// As many broadcasts as a device may hold unread are awaiting their acknowledgement.
     Broadcasts,
     /// An earlier write may lie unread on another connection, and even a poll must not pass it.
@@ -49,7 +51,12 @@ impl Barrier {
     /// What still passes of what is `offered`.
     pub(crate) fn narrow(self, offered: Accepts) -> Option<Accepts> {
         match self {
-            Self::Pause | Self::Expiry | Self::Repeat | Self::Broadcasts | Self::Unread => None,
+            Self::Pause
+            | Self::Expiry
+            | Self::Repeat
+            | Self::Unfamiliar
+            | Self::Broadcasts
+            | Self::Unread => None,
             _ if offered.writes() => Some(Accepts::Polls(offered.connection())),
             _ => Some(offered),
         }

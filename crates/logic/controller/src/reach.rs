@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use qgate_consensus::{CONNECT_TIME, FAILED_LEAD_PAUSE, Instant, MEMORY, RETRY_GAP};
 
+/// A connection that stays up for this long counts as served, even if nothing was asked.
+const LASTING: Duration = Duration::from_secs(5);
+
 /// This node's path to one controller.
 #[derive(Default)]
 pub struct Reach {
@@ -20,8 +23,15 @@ pub struct Reach {
     failed_at: Option<Instant>,
     /// For how long it had then been without it.
     failed_for: Duration,
-    /// How often it has led without reaching the controller, since it last led and did.
+    /// How often it has led without reaching the controller, since it last led and was served.
     failed_leads: u32,
+    /// Its last report was of a leader's connection for writes.
+    is_for_writes: bool,
+    /// When this node last led on the strength of a trial, and when it then failed all the same.
+    trusted_at: Option<Instant>,
+    misled_at: Option<Instant>,
+    /// It has been served as the leader since its last trial.
+    was_served: bool,
     /// The node's own check of the path has failed.
     is_path_cut: bool,
     /// A connection has been made all the same, so a firewall must be blocking the check.
@@ -52,11 +62,18 @@ impl Reach {
             self.changed_at = now;
         }
         self.is_check_refuted |= is_connected && self.is_path_cut;
-        if is_connected && is_for_writes {
-            self.failed_leads = 0;
-        }
+        self.is_for_writes = is_for_writes;
         let back_off = RETRY_GAP * ((1 << self.failed_leads.saturating_sub(1).min(6)) - 1);
         self.failed_at.take_if(|at| is_connected && now.since(*at) >= back_off);
+    }
+
+    /// Notes an answer. A handshake alone shows too little, since a faulty device accepts each one.
+    pub(crate) fn note_served(&mut self) {
+        if self.is_for_writes && self.is_up() {
+            (self.failed_leads, self.failed_at, self.trusted_at, self.misled_at) =
+                Default::default();
+            self.was_served = true;
+        }
     }
 
     /// Takes the result of the check that makes no connection.
@@ -89,8 +106,17 @@ impl Reach {
     /// Notes that this node leads and has a peer. One that is cut off from everything learns
     /// nothing about its path to a controller.
     pub fn lead(&mut self, now: Instant) {
+        if now.since(self.changed_at) >= LASTING {
+            self.note_served();
+        }
+        if self.has_passed_trial() {
+            self.trusted_at = Some(now);
+        }
         if !self.is_down() {
             return;
+        }
+        if self.trusted_at.take().is_some_and(|at| now.since(at) < LASTING) && !self.was_served {
+            self.misled_at = Some(now);
         }
         self.failed_for = now.since(self.changed_at);
         if self.failed_at.replace(now).is_none() {
@@ -123,6 +149,11 @@ impl Reach {
         matches!(self.trial, Trial::Resting { succeeded: true, .. })
     }
 
+    /// Whether its own trial has lately proved nothing, so that another node's would prove no more.
+    pub fn distrusts_trials(&self, now: Instant) -> bool {
+        !self.fails_check() && self.misled_at.is_some_and(|at| now.since(at) < MEMORY)
+    }
+
     /// Whether trials pass, while both this node and its leader have failed to connect as leaders.
     pub fn refuses_leaders(&self) -> bool {
         let passes = self.has_passed_trial()
@@ -143,13 +174,32 @@ impl Reach {
                 succeeded_before: self.has_passed_trial(),
             },
         };
-        matches!(self.trial, Trial::Trying { .. })
+        let is_trying = matches!(self.trial, Trial::Trying { .. });
+        self.was_served &= !is_trying;
+        is_trying
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_device_that_accepts_each_connection_and_serves_none_stops_drawing_the_lead() {
+        for is_served in [false, true] {
+            let (mut reach, now) = (Reach::default(), Instant(1));
+            for _ in 0..2 {
+                reach.report(now, true, true);
+                if is_served {
+                    reach.note_served();
+                }
+                reach.report(now, false, true);
+                reach.lead(now);
+            }
+            reach.report(now, true, false);
+            assert_eq!(reach.has_failed(now), !is_served);
+        }
+    }
 
     #[test]
     fn a_connection_outweighs_a_check_that_a_firewall_blocks() {

@@ -4,7 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use qgate_backlog::{
-    Counts, Missing, Pacing, PathWatch, Proof, ProofStep, Round, Rounds, Sign, Stream, UNSEEN_MAX,
+    Counts, Distance, Missing, Pacing, PathWatch, Proof, ProofStep, Round, Rounds, Sign, Stream,
+    UNSEEN_MAX,
 };
 use qgate_types::Instant;
 
@@ -18,6 +19,7 @@ pub struct Freshness {
     proof: Option<Box<Proof>>,
     missing: Missing,
     probes: u32,
+    pub(crate) distance: Box<Distance>,
     /// Set while it has probes of its own.
     own: Option<Box<(Rounds, PathWatch)>>,
 }
@@ -26,7 +28,14 @@ impl Freshness {
     /// For a connection that has yet to be sent anything. It may have waited long to be accepted.
     pub(crate) fn new(now: Instant, state: &TcpState) -> Self {
         let clear_at = now - state.since_sent;
-        Self { clear_at, proof: None, missing: Missing::default(), probes: 0, own: None }
+        Self {
+            clear_at,
+            proof: None,
+            missing: Missing::default(),
+            probes: 0,
+            distance: Box::default(),
+            own: None,
+        }
     }
 
     /// When the station's TCP was last known to hold nothing back.
@@ -37,6 +46,11 @@ impl Freshness {
     /// Takes it for clear as it comes to be watched, long after it was accepted.
     pub fn begin_at(&mut self, now: Instant) {
         self.clear_at = now;
+    }
+
+    /// The shortest round trip to its station that is known, or zero.
+    pub fn round_trip(&self, state: &TcpState) -> Duration {
+        self.distance.round_trip(state.round_trip_min)
     }
 
     /// Whether its writes must be dropped.
@@ -109,8 +123,10 @@ impl Freshness {
         state: &TcpState,
         pacing: Pacing,
     ) -> io::Result<bool> {
+        self.distance.handle_probe(now, counts(now, state, self.probes));
+        let round_trip = self.round_trip(state);
         let own = self.own.get_or_insert_with(|| {
-            let watch = PathWatch::default().begin(now, state.round_trip_min);
+            let watch = PathWatch::default().begin(now, round_trip);
             Box::new((Rounds::new(now, counts(now, state, self.probes)), watch))
         });
         own.1.set_pacing(pacing);

@@ -40,11 +40,11 @@ mod ways;
 
 pub use blocked::{Attempt, Blocked, BlockedCounts, Obstacle};
 pub use forwarding::{ForwardingError, check_forwarding};
-pub use repair::{Position, bind_beside_listeners, silence};
+pub use repair::{Position, bind_beside_listeners, sequence_after_syn, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;
 pub use tap::Tap;
-pub use tickle::{Header, tickle};
+pub use tickle::{Header, reset, tickle};
 pub use transfer::{adopt, inject, park, unpark, while_unparked};
 pub use trial::{TrialError, try_takeover};
 pub use trouble::Trouble;

@@ -38,6 +38,13 @@ pub fn bind_beside_listeners(socket: &Socket, address: SocketAddr) -> io::Result
     end_repair(socket)
 }
 
+/// The number that follows a connecting socket's SYN. This needs `CAP_NET_ADMIN`, and
+/// [silences](silence) the socket.
+pub fn sequence_after_syn(socket: impl AsFd) -> io::Result<u32> {
+    silence(&socket)?;
+    sequences(&socket).map(|[_, to_send]| to_send)
+}
+
 /// Where a live connection stands, and the means to ask its other end the same.
 pub struct Position {
     /// The number of the next byte to receive.

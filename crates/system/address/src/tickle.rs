@@ -26,7 +26,7 @@ pub fn tickle(from: SocketAddrV4, to: SocketAddrV4) -> io::Result<()> {
 }
 
 /// Resets a connection on which `to` expects `sequence` next.
-pub(crate) fn reset(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> io::Result<()> {
+pub fn reset(from: SocketAddrV4, to: SocketAddrV4, sequence: u32) -> io::Result<()> {
     send((*to.ip()).into(), &[encode(segment(from, to, sequence).rst())])
 }
 
@@ -76,13 +76,20 @@ impl Header {
 /// Sends such a segment. One that a firewall refuses, or that has no route, is merely lost.
 pub(crate) fn interject(header: Header, data: &[u8]) -> io::Result<()> {
     let Header { from, to, .. } = header;
-    let (bytes, host) = (header.packet(data)?, SocketAddr::new(to.ip().to_canonical(), 0));
+    let (bytes, host) = (header.packet(data)?, host_of(to));
     // Routing rules may go by the source. A floating address is on no interface, and needs none.
-    let (bound, source) = (raw_socket(host)?, SocketAddr::new(from.ip().to_canonical(), 0));
+    let (bound, source) = (raw_socket(host)?, host_of(from));
     if bound.bind(&source.into()).and_then(|()| bound.send_to(&bytes, &host.into())).is_err() {
         _ = raw_socket(host)?.send_to(&bytes, &host.into());
     }
     Ok(())
+}
+
+/// A raw socket's address has no port. A link-local one means nothing without its scope.
+fn host_of(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address.set_port(0);
+    address
 }
 
 /// A tickle, with its IP header.
@@ -110,4 +117,16 @@ fn send(to: IpAddr, packets: &[Vec<u8>]) -> io::Result<()> {
 fn raw_socket(host: SocketAddr) -> io::Result<Socket> {
     let protocol = Protocol::from(libc::IPPROTO_RAW);
     Socket::new(Domain::for_address(host), Type::RAW.nonblocking(), Some(protocol))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_probe_to_a_link_local_station_keeps_its_link() {
+        for (end, host) in
+            [("[fe80::2%7]:502", "[fe80::2%7]:0"), ("[::ffff:10.0.0.2]:502", "10.0.0.2:0")]
+        {
+            assert_eq!(super::host_of(end.parse().unwrap()).to_string(), host);
+        }
+    }
 }

@@ -45,6 +45,8 @@ pub struct TcpSockets {
     ways: Ways,
     /// The last handshake from the cell's source address has had no answer.
     is_shared_unanswered: bool,
+    /// What would reset the first handshake of that run.
+    first_abandoned: Option<u32>,
 }
 
 struct Open {
@@ -58,6 +60,7 @@ struct Open {
     /// [`sys::busy_time`] before the last send that was timed.
     busy_before: Duration,
     route: Route,
+    to: SocketAddr,
     is_shared: bool,
     is_established: bool,
     is_silenced: bool,
@@ -90,6 +93,7 @@ impl TcpSockets {
             interface: None,
             ways: Ways::default(),
             is_shared_unanswered: false,
+            first_abandoned: None,
         }
     }
 
@@ -198,11 +202,26 @@ impl TcpSockets {
             is_repairing: false,
             busy_before: Duration::ZERO,
             route,
+            to: address,
             is_shared: dial.is_shared,
             is_established: false,
             is_silenced: false,
         });
         Ok(SocketPath { source, guard, retransmit_after })
+    }
+
+    /// Resets a handshake from the shared port, as Linux doesn't. lwIP would keep its half, and
+    /// ignore every later SYN. The reset of the first in an outage may be all that was lost.
+    fn abandon(&mut self, open: &Open) -> io::Result<()> {
+        if let (SocketAddr::V4(from), SocketAddr::V4(to)) = (open.stream.local_addr()?, open.to) {
+            let sequence = qgate_address::sequence_after_syn(&open.stream)?;
+            let first = self.first_abandoned.replace(self.first_abandoned.unwrap_or(sequence));
+            first
+                .into_iter()
+                .chain([sequence])
+                .try_for_each(|it| qgate_address::reset(from, to, it))?;
+        }
+        Ok(())
     }
 
     fn set_options(&self, socket: &Socket) -> io::Result<()> {
@@ -261,7 +280,7 @@ impl Sockets for TcpSockets {
         open.is_established = open.stream.peer_addr().is_ok();
         let (is_established, error) = (open.is_established, open.stream.take_error()?);
         if open.is_shared && (is_established || error.is_some()) {
-            self.is_shared_unanswered = false;
+            (self.is_shared_unanswered, self.first_abandoned) = (false, None);
         }
         if is_established {
             self.resolver.note_success();
@@ -380,6 +399,10 @@ impl Sockets for TcpSockets {
         if open.is_silenced {
             // This fails only without the privilege that a source address needs anyway.
             _ = qgate_address::silence(&open.stream);
+        }
+        if open.is_shared && !open.is_established && self.is_shared_unanswered {
+            // Without this the next handshake only takes longer.
+            _ = self.abandon(&open);
         }
         if !open.is_established {
             self.resolver.note_failure();

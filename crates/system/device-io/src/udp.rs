@@ -59,7 +59,7 @@ impl UdpLink {
                 Ok(_) if count == DATAGRAMS_MAX => {
                     return Err(io::Error::other("it floods this node"));
                 }
-                Ok(len) => self.unread.extend_from_slice(frame_in(&buffer[..len])?),
+                Ok(len) => frame_in(&buffer[..len])?.encode(&mut self.unread),
             }
         }
         let len = self.unread.len().min(input.capacity() - input.len());
@@ -72,15 +72,22 @@ impl UdpLink {
 }
 
 /// A datagram's frame, without any padding. Part of one would join up with the next datagram.
-fn frame_in(datagram: &[u8]) -> io::Result<&[u8]> {
-    let is_whole = |it: &Frame<'_>| match Length::of_reply(it.pdu) {
-        Length::Known(len) => len <= it.pdu.len(),
-        Length::Open => true,
-        Length::Incomplete => false,
+///
+/// Devices misstate the length in the header, so that counts only if the datagram bears it out.
+fn frame_in(datagram: &[u8]) -> io::Result<Frame<'_>> {
+    let find = || {
+        let (&[high, low, 0, 0, _, _, unit], rest) = datagram.split_first_chunk()? else {
+            return None;
+        };
+        let stated = Frame::parse_long(datagram).ok().flatten().map(|it| it.pdu);
+        let pdu = match Length::of_reply(rest) {
+            Length::Known(len) => stated.filter(|it| it.len() >= len).or(rest.get(..len))?,
+            Length::Open => stated?,
+            Length::Incomplete => return None,
+        };
+        Some(Frame { transaction: u16::from_be_bytes([high, low]), unit, pdu })
     };
-    let frame = Frame::parse_long(datagram).ok().flatten().filter(is_whole);
-    let why = "it sent a datagram that is no whole Modbus TCP frame";
-    Ok(&datagram[..frame.ok_or_else(|| io::Error::other(why))?.wire_len()])
+    find().ok_or_else(|| io::Error::other("it sent a datagram that is no whole Modbus TCP frame"))
 }
 
 fn explain(error: io::Error) -> io::Error {
@@ -89,5 +96,21 @@ fn explain(error: io::Error) -> io::Error {
             io::Error::other("nothing listens on its UDP port; check address and protocol")
         }
         _ => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_reply_passes_whatever_length_it_states_and_a_part_of_one_never() {
+        for pdu in [&[3, 4, 0, 1, 0, 2][..], &[6, 0, 1, 0, 2], &[0x86, 2]] {
+            for stated in 0..12 {
+                let datagram = [&[0, 9, 0, 0, 0, stated, 1], pdu].concat();
+                assert_eq!(frame_in(&datagram).unwrap(), Frame { transaction: 9, unit: 1, pdu });
+                assert!(frame_in(&datagram[..datagram.len() - 1]).is_err());
+            }
+        }
     }
 }

@@ -48,7 +48,7 @@ impl Situation {
         } else if theirs.unreached.count() > ours.unreached.count() {
             None
         } else if theirs.unreached.count() < ours.unreached.count()
-            && theirs.reached.intersects(ours.unreached)
+            && theirs.reached.intersects(self.worth_a_move)
             && !would_return
         {
             Some(Need::ReachesMoreControllers)

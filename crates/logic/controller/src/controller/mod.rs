@@ -196,6 +196,7 @@ impl Controller {
             WriteResult::Answered { sent_at, pdu } => {
                 let way = (RequestId::Write(permit.write), sent.requester, sent.station);
                 self.expect_sequel(clock, way, pdu);
+                self.reach.note_served();
                 clock.held_up_by_cut(sent_at)
             }
             WriteResult::NotSent(_) => None,
@@ -222,6 +223,7 @@ impl Controller {
         });
         let worked = self.discount(clock, in_vain);
         self.queue.handle_poll_ended(clock.now, poll);
+        answer.inspect(|_| self.reach.note_served());
         std::iter::from_fn(move || {
             let asker = self.queue.pop_served(poll)?;
             let way = (RequestId::Poll(poll.turn), asker.requester, asker.station);

@@ -176,6 +176,8 @@ pub(crate) struct Diagnostics {
     pub(crate) answered_at: Option<Instant>,
     /// Whether a request has timed out since then.
     pub(crate) has_timed_out: bool,
+    /// How many requests it has hung up on since then.
+    cut_offs: u32,
     /// Its last run of timely answers, and the stations' requests that it has ignored since.
     answers_in_row: u32,
     silences_in_row: u32,
@@ -222,9 +224,20 @@ impl Diagnostics {
         self.silences_in_row = self.silences_in_row.saturating_add(is_owed.into());
     }
 
+    /// Notes that the device has closed a connection under a request.
+    pub(crate) fn note_cut_off(&mut self) {
+        self.cut_offs = self.cut_offs.saturating_add(1);
+    }
+
+    /// Whether the device itself has left requests unanswered since its last answer.
+    pub(crate) fn is_failing(&self) -> bool {
+        self.has_timed_out || self.cut_offs >= FAILURES_MIN
+    }
+
     /// Notes an answer. Any write that gets through ends a gateway's failure, and so does a read of
     /// the same unit.
     pub(crate) fn note_answer(&mut self, now: Instant, unit: u8, is_write: bool, pdu: &[u8]) {
+        self.cut_offs = 0;
         let is_first = std::mem::take(&mut self.silences_in_row) > 0;
         self.answers_in_row = if is_first { 1 } else { self.answers_in_row.saturating_add(1) };
         if let Some((trouble, _)) = &mut self.latest

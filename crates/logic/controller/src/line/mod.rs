@@ -46,7 +46,7 @@ use self::device::Device;
 use self::dialer::Dialer;
 use self::health::{LineState, Report, Trouble};
 use self::onlookers::Onlookers;
-use self::pollers::{Pollers, allows_further_connections};
+use self::pollers::Pollers;
 use self::sockets::{SocketId, Sockets};
 use self::source::RequestSource;
 use self::step::Step;
@@ -253,9 +253,8 @@ impl Connections {
     fn follow_traffic(&mut self, step: &mut Step<'_>, mode: ChannelMode) -> Instant {
         // A request that was lost or cut short says nothing about the device.
         let health = &mut step.device.health;
-        health
-            .silent_since
-            .take_if(|_| !health.has_timed_out && self.open().all(DeviceConnection::is_idle));
+        let is_failing = health.is_failing();
+        health.silent_since.take_if(|_| !is_failing && self.open().all(DeviceConnection::is_idle));
         if health.fails_successor() && self.source == WriteSource::Own {
             step.note(Trouble::FailsSuccessor);
         }
@@ -297,7 +296,8 @@ impl Connections {
             each: step.device.speed.answer_time() + settings.gap,
             at_once: settings.max_in_flight as u32,
             waits_out_polls: !matches!(mode, ChannelMode::Serve(Accepts::Writes, _)),
-            may_connect: settings.max_connections.is_none() && allows_further_connections(settings),
+            may_connect: settings.max_connections.is_none()
+                && step.device.takes_further_connections(),
         };
         let timing = step.timing();
         let (sample, wait_max) =

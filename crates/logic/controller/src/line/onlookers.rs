@@ -9,7 +9,7 @@ use qgate_types::Instant;
 use crate::Accepts;
 use crate::line::channel::{Channel, ChannelMode};
 use crate::line::device::Device;
-use crate::line::pollers::{self, allows_further_connections};
+use crate::line::pollers;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, RETEST_AFTER};
@@ -110,7 +110,7 @@ impl Onlookers {
 fn is_allowed(step: &Step<'_>) -> bool {
     let settings = step.settings();
     settings.max_connections.is_some_and(|limit| limit > 1)
-        && allows_further_connections(settings)
+        && step.device.takes_further_connections()
         && step.device.can_vet_connections()
         && pollers::limit(step) == 0
 }

@@ -165,7 +165,7 @@ pub(crate) fn limit(step: &Step<'_>) -> usize {
     let further = step.settings().max_connections.unwrap_or(1) - 1;
     let could_help = further > 0
         && step.device.speed.is_slow()
-        && allows_further_connections(step.settings())
+        && step.device.takes_further_connections()
         && step.authority.leads;
     if could_help { further.min(SocketId::COUNT_MAX - SocketId::POLLS.0) } else { 0 }
 }

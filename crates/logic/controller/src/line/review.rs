@@ -256,6 +256,7 @@ fn unreachable_after(step: &Step<'_>) -> Duration {
 /// One that is short of connections must show that it serves ours. An RTU gateway must show
 /// whether it echoes, since the echo of a write looks just like its confirmation.
 fn meet(device: &mut Device) {
+    device.adapter.forget_proof();
     if device.must_answer_first() || device.codec() == Codec::Rtu {
         device.probe.demand();
     }

@@ -50,6 +50,8 @@ pub(crate) struct Input {
     partial_since: Instant,
     /// Set while `partial` may hold a whole frame, which mustn't be dated by a later read.
     kept: Option<Box<Kept>>,
+    /// The size of the last piece that ended in the middle of a frame, and the gap behind it.
+    last_cut: (usize, Duration),
     padding: Padding,
     /// Set around a move between nodes.
     passage: Option<Box<Passage>>,
@@ -105,6 +107,7 @@ impl Input {
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             kept: None,
+            last_cut: Default::default(),
             padding: Padding::default(),
             passage: None,
         }
@@ -274,8 +277,16 @@ impl Input {
         let came_at = piece.received.time.instant;
         let since_last = |it: &Kept| came_at.since(it.piece.received.time.instant);
         let gap = self.kept.as_deref().map_or(Duration::ZERO, |it| it.gap.max(since_last(it)));
-        let pause = (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
-        let pause_ends = came_at + pause.min(Timing::new(settings.deadline).cutoff() / 2);
+        if let Some(kept) = self.kept.as_ref().filter(|it| it.whole_at == Instant::NEVER) {
+            self.last_cut = (kept.piece.received.len, gap);
+        }
+        let pause = |gap: Duration| (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
+        // Behind a full piece, a last zero is as likely as ever. Better late than a byte short.
+        let pause_ends = came_at
+            + match self.last_cut {
+                (len, gap) if len == piece.received.len => pause(gap),
+                _ => pause(gap).min(Timing::new(settings.deadline).cutoff() / 2),
+            };
         let may_go_on = self.held_since().unwrap_or(now) < pause_ends;
         let mut rest =
             self.take_frames(socket, settings.dialect, (stream, piece), may_go_on, take)?;

@@ -46,6 +46,36 @@ fn a_vendor_command_in_slow_pieces_does_not_spend_its_deadline_on_the_pause() {
     assert_eq!(rig.session.pauses_until(), rig.wire.now + rig.session.timing().cutoff() / 2);
 }
 
+/// What is taken of a vendor's command whose last byte, a zero, follows the rest after 40 ms.
+fn with_a_late_zero(rig: &mut Rig, piece_len: usize) -> Vec<Vec<u8>> {
+    let mut taken = Vec::new();
+    for piece in rtu(1, &[65, 1, 0, 0x50]).chunks(piece_len).chain([&[][..]; 3]) {
+        taken.extend(rig.feed(piece));
+        rig.pause(40);
+        taken.extend(rig.feed(&[]));
+    }
+    taken
+}
+
+#[test]
+fn a_vendor_command_in_slow_pieces_of_one_size_keeps_its_last_byte() {
+    for piece_len in 1..=3 {
+        assert_eq!(with_a_late_zero(&mut Rig::rtu(), piece_len), [[65, 1, 0, 0x50]]);
+    }
+    let (mut rig, earlier) = (Rig::rtu(), rtu(1, &WRITE));
+    rig.feed(&earlier[..6]);
+    rig.wait(40);
+    rig.feed(&earlier[6..]);
+    assert_eq!(with_a_late_zero(&mut rig, 6), [[65, 1, 0, 0x50]]);
+}
+
+#[test]
+// Open bug 1320.
+#[should_panic(expected = "it is a byte short")]
+fn so_it_does_if_nothing_has_shown_that_its_station_sends_pieces() {
+    assert_ne!(with_a_late_zero(&mut Rig::rtu(), 6), [[65, 1, 0]], "it is a byte short");
+}
+
 #[test]
 fn a_stray_byte_behind_an_rtu_request_is_no_newer_request_unlike_one_that_comes_later() {
     for (ms, is_stray, is_read) in

@@ -76,6 +76,8 @@ impl<N: Network> Connection<N> {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let greeted_at = N::greeted_at(&socket);
+        let mut session = Session::new(now, id, settings, &state, greeted_at.unwrap_or(empty_at));
+        session.freshness.begin_at(session.freshness.clear_at().max(N::seen_until(&socket)));
         Ok(Self {
             id,
             port,
@@ -90,7 +92,7 @@ impl<N: Network> Connection<N> {
             is_reset: false,
             is_lost: false,
             admission: Admission::default(),
-            session: Session::new(now, id, settings, &state, greeted_at.unwrap_or(empty_at)),
+            session,
             flow: Flow::Open,
             sheds_polls: false,
             socket,
@@ -106,16 +108,13 @@ impl<N: Network> Connection<N> {
         self.session.is_finished() && !self.is_parked()
     }
 
-    /// Ends the session of a UDP station that has gone quiet, since no close ever will.
-    pub(super) fn end_if_idle(&mut self, now: Instant) {
-        if self.socket.carrier().is_udp()
+    /// Whether it's the session of a UDP station that has gone quiet, which no close will ever end.
+    pub(super) fn is_idle(&self, now: Instant) -> bool {
+        self.socket.carrier().is_udp()
             && now.since(self.session.active_at()) > UDP_IDLE_MAX
             && self.session.is_quiet()
             && self.session.held_since().is_none()
-            && self.socket.peek(&mut [0]) == 0
-        {
-            self.session.end_input();
-        }
+            && !self.is_parked()
     }
 
     pub(super) fn is_parked(&self) -> bool {

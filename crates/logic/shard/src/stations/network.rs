@@ -55,6 +55,17 @@ pub trait Network {
         None
     }
 
+    /// Until when its station answered probes during that handshake.
+    fn seen_until(_: &Self::Socket) -> Instant {
+        Instant::default()
+    }
+
+    /// Has a UDP station's next datagram begin a new session, unless one lies unread. Says whether it
+    /// will. The socket must then be closed before its port is next asked.
+    fn detach(socket: &mut Self::Socket) -> bool {
+        socket.peek(&mut [0]) == 0
+    }
+
     /// Has the socket's news come as [`Ready::Station`](crate::Ready::Station). The tickets of its
     /// requests will name it as `id`.
     fn add_socket(&mut self, socket: &mut Self::Socket, slot: usize, id: u64) -> io::Result<()>;

@@ -52,8 +52,9 @@ struct Path {
     of_closed: Option<Round>,
     /// When it began.
     round_at: Instant,
-    /// The shortest that the last connection to be probed has measured.
+    /// The shortest that any of its connections has measured, and that connection.
     round_trip: Duration,
+    nearest: u64,
 }
 
 impl Path {
@@ -149,7 +150,7 @@ impl<N: Network> Stations<N> {
         }
         let path = *by_host.entry(host).or_insert_with(|| {
             let known = past.remove(&host).unwrap_or_default();
-            let round_trip = connection.socket.state().round_trip_min;
+            let round_trip = connection.session.freshness.round_trip(&connection.socket.state());
             let watch = known.begin(clear_at, round_trip);
             rounds.insert((now + PROBE_INTERVAL, all.vacant_key()));
             let (connections, probed, of_closed, turns) = Default::default();
@@ -162,6 +163,7 @@ impl<N: Network> Stations<N> {
                 round_at: now,
                 turns,
                 round_trip,
+                nearest: connection.id,
             })
         });
         connection.path = Some(path);
@@ -299,10 +301,20 @@ impl<N: Network> Stations<N> {
         }
         let state = connection.socket.state();
         let (path, Connection { session, socket, .. }) = (&mut self.paths.all[path], connection);
-        path.round_trip = state.round_trip_min;
+        let round_trip = session.freshness.round_trip(&state);
+        if round_trip < path.round_trip
+            || id == path.nearest
+            || !path.probed.contains(&path.nearest)
+        {
+            (path.round_trip, path.nearest) = (round_trip, id);
+        }
         path.watch.set_pacing(Pacing::new(path.round_trip, 1));
         // A node without privileges gets no answer, and so concludes nothing.
-        if session.freshness.probe(now, socket, &state, path.pacing()).unwrap_or(false) {
+        if session
+            .freshness
+            .probe(now, socket, &state, path.pacing().at(round_trip))
+            .unwrap_or(false)
+        {
             self.paths.proofs.insert((now, id));
         }
     }

@@ -104,6 +104,14 @@ impl Network for StationSockets {
         if let StationSocket::Tls(it) = socket { Some(it.greeted_at) } else { None }
     }
 
+    fn seen_until(socket: &StationSocket) -> Instant {
+        if let StationSocket::Tls(it) = socket { it.seen_until } else { Instant::default() }
+    }
+
+    fn detach(socket: &mut StationSocket) -> bool {
+        if let StationSocket::Udp(it) = socket { it.detach() } else { false }
+    }
+
     fn add_socket(&mut self, socket: &mut StationSocket, slot: usize, _: u64) -> io::Result<()> {
         let stream = match socket {
             StationSocket::Tcp(it) => it.stream.as_raw_fd(),

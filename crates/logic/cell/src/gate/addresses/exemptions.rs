@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::{Exemption, Summary};
-use qgate_consensus::{Consensus, Instant};
+use qgate_chain::{Exemption, Outcome, Outcomes, Summary};
+use qgate_consensus::{Consensus, Instant, Log};
 use qgate_types::WriteSource;
 
 use crate::gate::Controllers;
@@ -34,7 +34,11 @@ impl Exemptions {
             (latest(tip, device).is_some_and(|it| it.is_exempt) != is_wanted)
                 .then_some((device, is_wanted))
         };
-        controllers.slots().filter_map(differs).collect()
+        controllers
+            .slots()
+            .filter(|&slot| controllers[slot].place.is_some())
+            .filter_map(differs)
+            .collect()
     }
 
     /// Follows the committed chain, and says whether any line must look at its source again.
@@ -50,7 +54,13 @@ impl Exemptions {
                 Some(host.instant() + controllers.deadline_max(host) + controllers.transit_max())
             };
             let until = self.waits.get(&exemption.since).copied().unwrap_or_else(from_now);
-            (exemption.since, until.filter(|&until| !host.has_come(until)))
+            (
+                exemption.since,
+                until.filter(|&until| {
+                    !host.has_come(until)
+                        && !has_taken_effect(consensus.log(), controllers, exemption)
+                }),
+            )
         };
         let waits = committed.map(wait).collect();
         std::mem::replace(&mut self.waits, waits) != self.waits
@@ -62,6 +72,25 @@ impl Exemptions {
             _ => WriteSource::Pending,
         }
     }
+}
+
+/// Whether a leader is seen to have forwarded a write under it. A process that starts long after the
+/// record need then not wait again.
+fn has_taken_effect(log: &Log, controllers: &Controllers, exemption: &Exemption) -> bool {
+    const LOOKED_AT_MAX: u64 = 256;
+    let is_its = |index| {
+        let ((_, write), layout) = log.write_at(index).zip(log.applied().layout_at(index))?;
+        Some(
+            controllers[controllers.slot_under(layout, write.controller)?].config.device
+                == exemption.device,
+        )
+    };
+    let latest = log.since(log.len().saturating_sub(LOOKED_AT_MAX).max(log.base()));
+    latest.filter_map(|entry| Outcomes::of_valid(entry.body)).flatten().any(|(index, outcome)| {
+        matches!(outcome, Outcome::Forwarded { .. })
+            && index > exemption.since
+            && is_its(index) == Some(true)
+    })
 }
 
 /// What `chain` last said of `device`.

@@ -41,6 +41,10 @@ impl Channel {
             }
             Ending::Failed(trouble) if peer_closed => {
                 step.device.probe.note_hang_up(now, was_probing);
+                // A sound device may close on the probe, which matters only if writes wait for that.
+                if waiting_since.is_some() && (!was_probing || step.device.probe.is_draining()) {
+                    step.device.health.note_cut_off();
+                }
                 explain_close(step, &connection, trouble)
             }
             other => other,
@@ -95,7 +99,7 @@ impl Channel {
             _ if !peer_closed
                 && step.device.units.last_heard.is_some_and(|it| must_spare(step, it)) => {}
             _ => {
-                self.was_turned_away = true;
+                (self.was_turned_away, self.was_closed) = (true, peer_closed);
                 if !has_handshakes {
                     self.dialer.failing_since = self.dialer.failing_since.or(waiting_since);
                 }

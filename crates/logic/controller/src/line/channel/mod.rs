@@ -34,6 +34,8 @@ pub(crate) struct Channel {
     unknown_source: Option<SocketAddr>,
     /// The device ended the last connection before it had served anything.
     was_turned_away: bool,
+    /// It did so by a close, and not by silence.
+    was_closed: bool,
     batch: Vec<Job>,
 }
 
@@ -55,6 +57,7 @@ impl Channel {
             is_superseded: false,
             unknown_source: None,
             was_turned_away: false,
+            was_closed: false,
             batch: Vec::new(),
         }
     }
@@ -240,7 +243,7 @@ impl Channel {
         mode: ChannelMode,
     ) -> Option<Accepts> {
         let ChannelMode::Serve(accepts, shared) = mode else { return None };
-        if self.carries_writes() && step.device.hangs_up.is_some() {
+        if connection.may_be_shifted || self.carries_writes() && step.device.hangs_up.is_some() {
             return None;
         }
         if self.carries_writes() && step.device.must_reconnect {

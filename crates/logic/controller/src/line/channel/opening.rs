@@ -5,6 +5,7 @@ use crate::Supersedes;
 use crate::line::connection::DeviceConnection;
 use crate::line::dialer::{End, Goal, Handshake};
 use crate::line::step::Step;
+use crate::line::timing::RETEST_AFTER;
 
 impl Channel {
     pub(super) fn goal(&self, mode: ChannelMode) -> Option<Goal> {
@@ -18,6 +19,12 @@ impl Channel {
         let Some(goal) = self.goal(mode) else { return self.dialer.reset(step.sockets) };
         if self.carries_writes() && std::mem::take(&mut step.device.must_reconnect) {
             self.dialer.reset(step.sockets);
+        }
+        // After an outage, the way there may be a slower one.
+        if self.carries_writes()
+            && self.dialer.failing_since.is_some_and(|at| step.now >= at + RETEST_AFTER)
+        {
+            step.device.round_trip = None;
         }
         let wait = step.handshake_wait();
         let Handshake { began_at, path, end } =

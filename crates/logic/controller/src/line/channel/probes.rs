@@ -77,7 +77,7 @@ impl Channel {
     ) -> Option<Job> {
         while step.device.only_listens()
             && offered.writes()
-            && !self.was_turned_away
+            && !(self.was_turned_away && self.was_closed)
             && step.backlog().writes > 0
             && connection.flights().all(|flight| !flight.job.is_write())
             && connection.abandon_reads(step)

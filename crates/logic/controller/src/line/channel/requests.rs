@@ -42,8 +42,9 @@ impl Channel {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerBusy));
                 continue;
             }
+            let is_last = is_broadcast || step.device.may_misread(&job);
             self.batch.push(job);
-            if is_broadcast {
+            if is_last {
                 break;
             }
         }

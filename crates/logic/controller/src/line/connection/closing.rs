@@ -24,9 +24,7 @@ impl DeviceConnection {
     /// its TCP stack had acknowledged.
     pub(crate) fn close(mut self, step: &mut Step<'_>, peer_reset: bool) -> Closed {
         self.date_requests(step.sockets);
-        if let Some(unit) = self.doubted.as_ref().map(|it| it.job.unit()) {
-            self.end_doubt(step, unit, Verdict::Unknown);
-        }
+        self.end_any_doubt(step, Verdict::Unknown);
         self.drop_repeats(step);
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut = !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now));

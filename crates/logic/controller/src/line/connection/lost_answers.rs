@@ -231,6 +231,7 @@ impl DeviceConnection {
                 self.flights.iter_mut().for_each(|later| later.trail.goes_again = true);
                 continue;
             }
+            self.may_be_shifted |= step.device.may_misread(&flight.job);
             if flight.job.is_write() {
                 self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
             }

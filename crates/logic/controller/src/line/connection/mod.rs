@@ -104,6 +104,8 @@ pub(crate) struct DeviceConnection {
     /// A write whose only reply may be a copy of the one before. A probe is to show whether
     /// another is coming.
     doubted: Option<Box<Flight>>,
+    /// The device may take what is left of a request for the start of the next.
+    pub(crate) may_be_shifted: bool,
     can_interject: bool,
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
@@ -148,6 +150,7 @@ impl DeviceConnection {
             abandoned: VecDeque::new(),
             unanswered_write: None,
             doubted: None,
+            may_be_shifted: false,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
             repeats: Repeats::new(),
@@ -281,6 +284,11 @@ impl DeviceConnection {
         // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
         let is_trial = self.requests > 0 && device.is_single_use();
         let awaits_only_echo = job.is_probe() && device.probes_for_echo();
+        let check = device.adapter.check.take_if(|_| awaits_only_echo);
+        if check.is_some() {
+            // Those were the confirmation's padding.
+            self.stray_bytes = 0;
+        }
         let patience = match (is_trial, awaits_only_echo) {
             (true, _) => device.speed.answer_patience(),
             (_, true) => device.settings.timeout / 2,
@@ -306,6 +314,7 @@ impl DeviceConnection {
             arrived_by: Instant::NEVER,
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
+            echo_within: check,
             odd_reply: None,
             needs_proof: false,
             circumstance,
@@ -353,6 +362,8 @@ impl DeviceConnection {
             Some(Barrier::Pause)
         } else if self.flights.back()?.trail.goes_again {
             Some(Barrier::Repeat)
+        } else if device.may_misread(&self.flights.back()?.job) {
+            Some(Barrier::Unfamiliar)
         } else if self.fence_limit() <= now + ACK_POLL {
             Some(Barrier::Expiry)
         } else {

@@ -10,6 +10,7 @@ use crate::line::device::{Fit, Lead, PROMPT_PART, Withheld};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::step::Step;
+use crate::line::timing::FRAME_GAP;
 
 /// What has become known of a reply that may have been a copy.
 pub(super) enum Verdict<'a> {
@@ -82,6 +83,20 @@ impl DeviceConnection {
         if is_proof {
             device.debts.clear(asked);
             self.end_doubt(step, asked, Verdict::Own);
+            let device = &mut *step.device;
+            if device.probes_for_echo()
+                && device.adapter.is_unknown()
+                && reply.pdu == flight.job.pdu()
+            {
+                // If this was an echo, a read's comes as quickly.
+                device.adapter.check = Some(2 * now.since(flight.sent_at) + FRAME_GAP);
+                device.debts.enter(asked, reply.pdu);
+                self.note_life(step, &flight);
+                self.end_any_doubt(step, Verdict::Unknown);
+                self.doubted =
+                    Some(Box::new(Flight { odd_reply: Some(reply.pdu.to_vec()), ..flight }));
+                return true;
+            }
             self.note_answer(step, &flight, reply.pdu);
             flight.finish_arrived(step, Some(reply.pdu));
             return true;
@@ -108,6 +123,9 @@ impl DeviceConnection {
     /// Ends `flight` without `reply`, which `debtor` may have owed.
     fn withhold(&mut self, step: &mut Step<'_>, flight: Flight, debtor: u8, reply: Frame<'_>) {
         self.end_doubt(step, flight.job.unit(), Verdict::Unknown);
+        if flight.echo_within.is_some() {
+            self.end_any_doubt(step, Verdict::Unknown);
+        }
         let (device, job) = (&mut *step.device, &flight.job);
         let (now, timeout) = (step.now, device.settings.timeout);
         let withheld = Withheld {
@@ -126,6 +144,7 @@ impl DeviceConnection {
         if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
         }
+        self.may_be_shifted |= device.may_misread(job);
         self.note_life(step, &flight);
         flight.finish_arrived(step, None);
     }
@@ -157,6 +176,16 @@ impl DeviceConnection {
             }
         }
         true
+    }
+
+    /// Ends the doubted write, whichever unit it went to.
+    pub(super) fn end_any_doubt(&mut self, step: &mut Step<'_>, verdict: Verdict<'_>) {
+        if let Some(unit) = self.doubted.as_ref().map(|it| it.job.unit()) {
+            if matches!(verdict, Verdict::Own) {
+                step.device.debts.clear(unit);
+            }
+            self.end_doubt(step, unit, verdict);
+        }
     }
 
     /// Ends the write whose reply may have been a copy, if there is one to `unit`.

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::mem;
 use std::time::Duration;
 
-use qgate_modbus::{Exception, Frame, Length, may_confirm_itself, reply_length};
+use qgate_modbus::{Exception, Frame, HEADER_LEN, Length, may_confirm_itself, reply_length};
 use qgate_types::Instant;
 
 use super::DeviceConnection;
@@ -19,6 +19,8 @@ use crate::line::timing::{ACK_DELAY_USUAL, FRAME_GAP, HANDSHAKE_WAIT};
 
 /// Far more than the late answers that a device can owe.
 const STRAY_BYTES_MAX: usize = 64 << 10;
+/// More would pass for a garbled header while they stand alone.
+const PADDING_MAX: usize = 4;
 /// A gateway that gives up on a unit faster than this holds nobody up.
 const COSTLY: Duration = HANDSHAKE_WAIT;
 
@@ -92,8 +94,13 @@ impl DeviceConnection {
                 Ok(Parsed::Reply { frame, length, padding }) => {
                     // A frame that was cut short ends with the start of the next, and garbage follows.
                     let is_next_owed = self.flights.len() + self.abandoned.len() > 1;
-                    if self.codec == Codec::Ids && is_next_owed && padding == 0 {
-                        Frame::parse(&rest[length..])?;
+                    let behind = &rest[length..];
+                    if self.codec == Codec::Ids
+                        && is_next_owed
+                        && padding == 0
+                        && self.padding_before_next(behind, Some(frame.transaction)).is_none()
+                    {
+                        Frame::parse(behind)?;
                     }
                     self.padding = padding;
                     self.take_reply(step, frame, &rest[..length])
@@ -109,6 +116,9 @@ impl DeviceConnection {
                 Ok(Parsed::Echo(length)) => {
                     if self.flights.iter().any(|flight| !may_confirm_itself(flight.job.pdu())) {
                         step.device.adapter.note_echo();
+                        if step.device.probes_for_echo() {
+                            self.end_any_doubt(step, Verdict::Unknown);
+                        }
                     }
                     self.flights.iter_mut().for_each(|flight| flight.is_echoed = true);
                     length
@@ -151,8 +161,22 @@ impl DeviceConnection {
                 )
             }
             _ if self.padding > 0 && !starts_reply() => Ok(Parsed::Noise(1)),
+            (Codec::Ids, None) if let Some(length) = self.padding_before_next(input, None) => {
+                Ok(Parsed::Noise(length))
+            }
             _ => codec::parse_tcp(input, flight.map(|flight| flight.job.pdu())),
         }
+    }
+
+    /// How many bytes of `input` lie before the reply that is due next, if a few do. That is the
+    /// oldest request's, unless that has just been `answered`.
+    fn padding_before_next(&self, input: &[u8], answered: Option<u16>) -> Option<usize> {
+        let next =
+            self.flights.iter().find(|it| !it.is_broadcast && Some(it.transaction) != answered)?;
+        (1..=PADDING_MAX.min(input.len().saturating_sub(HEADER_LEN + 1))).find(|&at| {
+            codec::may_bear_id(&input[at..], next.transaction)
+                && codec::starts_reply_to(next.job.pdu(), &input[at..])
+        })
     }
 
     /// Gives the frame that came as `bytes` to its request, if it has one, and returns its length.
@@ -228,8 +252,12 @@ impl DeviceConnection {
         let (now, job, had_noise) = (step.now, &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
         self.sequels.note_answer(step, flight, pdu);
+        self.may_be_shifted |= step.device.has_misread(job, pdu);
         if job.is_probe() {
             step.device.probe.note_own_answer(pdu);
+        }
+        if flight.echo_within.is_some() {
+            self.end_any_doubt(step, if had_noise { Verdict::Unknown } else { Verdict::Own });
         }
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
         if self.stream.socket == SocketId::WRITES {
@@ -239,12 +267,12 @@ impl DeviceConnection {
         let device = &mut *step.device;
         device.health.note_answer(now, job.unit(), job.is_write(), pdu);
         device.health.note_answered_in(flight.circumstance);
-        if self.codec == Codec::Rtu
-            && !may_confirm_itself(job.pdu())
-            && !flight.is_echoed
-            && device.adapter.note_no_echo(had_noise)
-        {
-            device.probe.demand();
+        if self.codec == Codec::Rtu && !may_confirm_itself(job.pdu()) && !flight.is_echoed {
+            if device.adapter.note_no_echo(had_noise) {
+                device.probe.demand();
+            } else if !had_noise {
+                device.adapter.note_proof();
+            }
         }
         if reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual)
             || Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE)

@@ -19,6 +19,10 @@ pub(crate) struct Adapter {
     unechoed: u8,
     /// How many of those reads have been sent.
     tests: u8,
+    /// A serial line that was alive has been seen not to echo. A dead one doesn't either.
+    is_proven: bool,
+    /// How long the next such read waits, if it's to show whether a confirmation was only an echo.
+    pub(crate) check: Option<Duration>,
     /// How many zeros follow a reply, once that has been seen.
     padding: Option<usize>,
     /// When the last reply of a known length ended, and how many zeros have followed it.
@@ -27,7 +31,7 @@ pub(crate) struct Adapter {
 
 impl Adapter {
     pub(crate) fn note_echo(&mut self) {
-        (self.echoes, self.unechoed) = (true, 0);
+        (self.echoes, self.unechoed, self.check) = (true, 0, None);
     }
 
     /// Notes that an unmistakable answer came with no echo. Says whether it takes another to be
@@ -38,11 +42,26 @@ impl Adapter {
         had_noise && self.unechoed == 1 && !self.echoes
     }
 
+    /// Notes that the line has shown itself alive, and without an echo.
+    pub(crate) fn note_proof(&mut self) {
+        (self.is_proven, self.check) = (true, None);
+    }
+
+    /// Notes that another adapter may have taken its place.
+    pub(crate) fn forget_proof(&mut self) {
+        self.is_proven = false;
+    }
+
+    /// Whether a copy of a request may be an echo as well as a confirmation.
+    pub(crate) fn is_unknown(&self) -> bool {
+        !self.echoes && !self.is_proven
+    }
+
     /// Whether to send a read only to see if it is echoed.
     pub(crate) fn take_test(&mut self) -> bool {
         let is_due = !self.echoes && self.unechoed == 0 && self.tests < TESTS_MAX;
         self.tests += u8::from(is_due);
-        is_due
+        is_due || self.check.is_some()
     }
 
     pub(crate) fn padding(&self) -> usize {

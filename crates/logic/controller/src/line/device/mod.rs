@@ -14,7 +14,8 @@ mod units;
 use std::time::Duration;
 
 use qgate_config::{Controller, Protocol};
-use qgate_modbus::{Frame, rtu};
+use qgate_modbus::function::*;
+use qgate_modbus::{Exception, Frame, rtu};
 use qgate_types::Instant;
 
 pub(crate) use self::adapter::Adapter;
@@ -70,6 +71,8 @@ pub(crate) struct Device {
     pub(crate) has_unread_broadcast: bool,
     /// The unit that was told to only listen and has not answered since, and when that was.
     pub(crate) listener: Option<(u8, Instant)>,
+    /// By bit, the functions whose last request it answered, and not by calling them illegal.
+    pub(crate) familiar: u128,
     /// These five matter only without ids.
     pub(crate) debts: Debts,
     pub(crate) deferred: Deferred,
@@ -103,11 +106,42 @@ impl Device {
         self.settings.protocol == Protocol::Udp
     }
 
+    /// Whether a server that sizes requests by their function may leave the body of `job` unread.
+    pub(crate) fn may_misread(&self, job: &Job) -> bool {
+        job.is_write()
+            && !matches!(
+                job.pdu()[0],
+                WRITE_COIL
+                    | WRITE_REGISTER
+                    | WRITE_COILS
+                    | WRITE_REGISTERS
+                    | MASK_WRITE_REGISTER
+                    | WRITE_READ_REGISTERS
+            )
+            && self.settings.protocol == Protocol::Tcp
+            && self.familiar & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
+    }
+
+    /// Notes the answer to `job`, and says whether the device may have left its body unread.
+    pub(crate) fn has_misread(&mut self, job: &Job, answer: &[u8]) -> bool {
+        let function = 1 << (job.pdu()[0] % EXCEPTION_BIT);
+        match Exception::of_reply(answer) {
+            Some(Exception::ILLEGAL_FUNCTION) => self.familiar &= !function,
+            _ => self.familiar |= function,
+        }
+        self.may_misread(job)
+    }
+
     /// Whether a connection gets only one request.
     pub(crate) fn is_single_use(&self) -> bool {
         // A new connection for each request would leave a device that needs to settle unusable.
         !self.settings.reuse_connections
             || self.reuse.is_doubted() && self.settings.settle.is_zero()
+    }
+
+    /// By UDP, more sockets would only give one server several requests at once.
+    pub(crate) fn takes_further_connections(&self) -> bool {
+        crate::allows_further_connections(&self.settings) && !self.speaks_udp()
     }
 
     /// Whether a probe can show that a further connection is served, and leave it of use.

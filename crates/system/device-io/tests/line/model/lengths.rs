@@ -122,3 +122,38 @@ fn the_padding_that_one_reply_promises_does_not_swallow_the_next() {
         }
     }
 }
+
+#[test]
+fn padding_that_no_header_promises_costs_a_pipeline_no_answer() {
+    for padding in [&[0][..], &[0, 0], b"\r\n", &[0; 4]] {
+        for pause in [0, 1] {
+            let device = Device::on_request(async move |peer, request| {
+                sleep(pause * MS).await;
+                peer.send(&[&peer.frame(&request, &answer_to(&request.pdu)), padding].concat());
+            });
+            let mut rig = Rig::new(device.address, |it| it.max_in_flight = 3);
+            let writes = [(); 300].map(|()| rig.queue_write(1, AMPLE));
+            assert!(writes.iter().all(|it| rig.fate(it) == Fate::Answered), "{padding:?}");
+            assert_eq!(rig.report().connects, 1);
+        }
+    }
+}
+
+#[test]
+fn nothing_follows_a_request_whose_body_the_device_may_have_left_unread() {
+    for (pdu, is_refused) in [(&[8, 0, 0, 1, 2][..], true), (&[24, 0, 1], false), (&[65, 1], true)]
+    {
+        let device = Device::on_request(async move |peer, request| {
+            if request.pdu != pdu {
+                return peer.answer(&request);
+            }
+            if is_refused {
+                peer.answer_with(&request, &[pdu[0] | 0x80, 1]);
+            }
+            assert!(peer.request().await.is_none(), "that request would have been shifted");
+        });
+        let mut rig = Rig::new(device.address, |it| it.max_in_flight = 4);
+        let (_, write) = (rig.queue_pdu(1, pdu), rig.queue_write(1, AMPLE));
+        assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, 2));
+    }
+}

@@ -53,7 +53,7 @@ fn a_line_without_reads_finds_out_whether_its_adapter_echoes() {
         let mut rig =
             Rig::new(gateway.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
         assert_eq!([rig.write(77), rig.write(1)], [Fate::Delivered, Fate::Answered]);
-        assert_eq!((gateway.log.all().len(), rig.report().timeouts), (3, 1));
+        assert_eq!((gateway.log.all().len(), rig.report().timeouts), (3 + usize::from(!echoes), 1));
     }
 }
 

@@ -482,3 +482,14 @@ fn a_proven_device_that_hangs_and_comes_back_is_given_no_settings() {
         assert!(now() >= wakes_at.get() && !diagnosis.contains(" = "), "{diagnosis}");
     }
 }
+
+#[test]
+fn a_device_that_hangs_up_on_every_request_counts_as_silent() {
+    let device = Device::on_connection(async |mut peer| drop(peer.request().await));
+    let mut rig = Rig::new(device.address, |_| {});
+    for _ in 0..10 {
+        rig.run_for(TIMEOUT);
+        assert_eq!(rig.read(1), Fate::Silence);
+    }
+    assert!(rig.report().silent_for > Some(TIMEOUT), "{:?}", rig.report());
+}

@@ -121,3 +121,44 @@ fn a_gateway_taken_for_modbus_tcp_is_diagnosed() {
     assert_eq!(rig.read(1), Fate::Silence);
     rig.assert_advice("rtu-over-tcp");
 }
+
+#[test]
+fn a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection() {
+    let listens = std::cell::Cell::new(false);
+    let protocol = qgate_config::Protocol::RtuOverTcp;
+    let device = Device::speaking(protocol, async move |peer, request| match request.pdu[..3] {
+        [8, 0, code] => listens.set(code == 4),
+        _ if listens.get() => {}
+        _ => peer.answer(&request),
+    });
+    let mut rig = Rig::new(device.address, |it| (it.protocol, it.timeout) = (protocol, 100 * MS));
+    assert_eq!(rig.write_pdu(&[8, 0, 4, 0, 0]), Fate::Delivered);
+    rig.run_for(2000 * MS);
+    assert_eq!(rig.write_pdu(&[8, 0, 1, 0, 0]), Fate::Delivered);
+    assert_eq!(rig.write(1), Fate::Answered);
+}
+
+#[test]
+fn the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write() {
+    let protocol = qgate_config::Protocol::RtuOverTcp;
+    for reuse_connections in [true, false] {
+        let alive_from = now() + 5 * super::TIMEOUT;
+        let device = Device::speaking(protocol, async move |peer, request| {
+            if now() >= alive_from {
+                peer.answer_with(&request, &request.pdu);
+                sleep(10 * MS).await;
+            }
+            if request.pdu[0] == 6 {
+                peer.answer_with(&request, &[0x86, 3]);
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.protocol, it.answers_reads, it.reuse_connections) =
+                (protocol, false, reuse_connections)
+        });
+        rig.run_for(6 * super::TIMEOUT);
+        let fates = [(); 8].map(|()| rig.write(1));
+        assert!(!fates.contains(&Fate::Answered), "{fates:?}");
+        assert_eq!(fates[7], Fate::AnsweredWith(vec![0x86, 3]));
+    }
+}

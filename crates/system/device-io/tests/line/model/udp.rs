@@ -54,6 +54,16 @@ fn no_write_is_sent_twice_and_only_an_answer_shows_that_one_arrived() {
 }
 
 #[test]
+fn max_connections_gives_a_slow_device_no_second_socket() {
+    let mut rig = rig(0.0, 10 * MS);
+    let (protocol, max_connections) = (Protocol::Udp, Some(4));
+    rig.line.reconfigure(Controller { protocol, max_connections, ..Controller::default() });
+    let polls = [(); 30].map(|()| rig.queue_poll(1, 1));
+    assert!(polls.iter().all(|it| rig.fate(it) == Fate::Answered));
+    assert_eq!(rig.report().connects, 1);
+}
+
+#[test]
 fn a_lost_read_of_a_quick_device_costs_the_write_behind_it_nothing() {
     let mut rig = rig(0.0, MS);
     (0..3).for_each(|_| assert_eq!(rig.read(1), Fate::Answered));

@@ -20,6 +20,7 @@ use slab::Slab;
 use super::handshake::{Handshake, Stage};
 use super::peer::{Peer, Refusal};
 use super::records::Records;
+use super::vigil::Vigil;
 use super::{TlsPort, TlsStation};
 use crate::{clock, eviction, stations};
 
@@ -116,6 +117,7 @@ impl Worker {
             self.advance();
             let (now, before) = (clock::instant(), std::mem::replace(&mut used, clock::cpu_time()));
             self.handshakes.retain(|_, it| {
+                it.vigil.keep(now, &mut it.records.tcp);
                 now < it.accepted_at + HANDSHAKE_TIME_MAX || {
                     it.refuse(&Refusal::TooSlow);
                     false
@@ -196,6 +198,7 @@ impl Worker {
             tls: tls.clone(),
             accepted_at: now.instant,
             empty_at: now,
+            vigil: Vigil::new(now.instant),
             is_readable: false,
             is_refused: false,
         });
@@ -228,7 +231,7 @@ impl Worker {
     }
 
     fn finish(&self, handshake: Handshake, to: &TlsPort) -> Result<(), Refusal> {
-        let Handshake { mut records, station, port, stops, tls, empty_at, .. } = handshake;
+        let Handshake { mut records, station, port, stops, tls, empty_at, vigil, .. } = handshake;
         let chain = records.tls.peer_certificates().expect("the verifier demands one");
         let peer = Arc::new(Peer::new(station, chain, &tls.trust)?);
         peer.lapse_at(clock::now().wall).map_or(Ok(()), Err)?;
@@ -242,7 +245,11 @@ impl Worker {
             peers.reserve(peers.len());
         }
         peers.push(Arc::downgrade(&peer));
-        to.hand_in(TlsStation::new(records, peer, port, empty_at).into(), station, stops);
+        to.hand_in(
+            TlsStation::new(records, peer, port, empty_at, vigil.seen_until).into(),
+            station,
+            stops,
+        );
         Ok(())
     }
 }

@@ -22,6 +22,7 @@ pub(super) struct Handshake {
     pub(super) accepted_at: Instant,
     /// All that is unread came after this.
     pub(super) empty_at: Now,
+    pub(super) vigil: super::vigil::Vigil,
     pub(super) is_readable: bool,
     /// It has been sent an alert, which a reset could destroy. So it stays until the station closes.
     pub(super) is_refused: bool,

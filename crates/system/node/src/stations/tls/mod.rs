@@ -10,6 +10,7 @@ mod peer;
 mod port;
 mod records;
 mod station;
+mod vigil;
 
 pub(crate) use self::greeter::Greeter;
 pub(super) use self::port::{Doorbell, TlsPort};

@@ -28,6 +28,8 @@ pub(crate) struct TlsStation {
     port: Weak<TlsPort>,
     /// None of its requests came before this.
     pub(crate) greeted_at: Now,
+    /// It answered probes during its handshake until this.
+    pub(crate) seen_until: Instant,
     /// How much plain text has been encrypted, and how much of that the station has acknowledged.
     encrypted: u64,
     acknowledged: u64,
@@ -44,9 +46,21 @@ impl TlsStation {
         peer: Arc<Peer>,
         port: Weak<TlsPort>,
         greeted_at: Now,
+        seen_until: Instant,
     ) -> Self {
         let (encrypted, acknowledged, unsent, sends, is_reset) = Default::default();
-        Self { records, peer, port, greeted_at, encrypted, acknowledged, unsent, sends, is_reset }
+        Self {
+            records,
+            peer,
+            port,
+            greeted_at,
+            seen_until,
+            encrypted,
+            acknowledged,
+            unsent,
+            sends,
+            is_reset,
+        }
     }
 
     pub(crate) fn tcp(&self) -> &TcpSocket {

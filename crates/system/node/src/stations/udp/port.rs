@@ -105,6 +105,7 @@ impl UdpPort {
             return Err(io::ErrorKind::AddrInUse.into());
         }
         let socket = self.connect(ends)?;
+        state.gather(&socket);
         state.stations.insert(ends);
         state.take(ends);
         Ok(UdpStation::new(self, socket, ends, Vec::new(), None))

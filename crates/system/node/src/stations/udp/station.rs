@@ -62,6 +62,13 @@ impl UdpStation {
         Ok(())
     }
 
+    /// Has the station's datagrams go to the port again, unless one has come here. Says whether they do.
+    pub(crate) fn detach(&mut self) -> bool {
+        // Connected to itself it gets nothing, so no datagram can slip in between a look and the close.
+        _ = self.socket.local_addr().and_then(|own| self.socket.connect(&own));
+        self.peek(&mut [0]) == 0 || self.socket.connect(&self.ends.station.into()).is_err()
+    }
+
     /// Reads until it has `len` bytes, or the kernel has no more.
     fn fill(&mut self, len: usize) -> io::Result<()> {
         let (mut buffer, mut useless) = ([0; BUFFER_LEN], 0);
