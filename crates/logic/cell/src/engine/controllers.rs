@@ -9,7 +9,7 @@ use qgate_controller::{
     Accepts, Authority, Backlog, Controller, Destination, Dispatch, Permit, Poll, RequestId,
     RequestSource, Resolution, Succession, Supersedes, WriteResult,
 };
-use qgate_types::WriteSource;
+use qgate_types::{Pdu, WriteSource};
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -178,6 +178,11 @@ impl RequestSource for Visit<'_> {
         if gate.addresses.destinations.handle_resolution(present, device, resolution) {
             self.control(|_, _, _| {});
         }
+    }
+
+    fn take_acknowledged(&mut self) -> Option<(Duration, u8, Pdu)> {
+        let now = self.host.now.wall;
+        self.controller_mut().take_acknowledged(now)
     }
 
     fn backlog(&self) -> Backlog {

@@ -10,9 +10,9 @@ mod sequels;
 
 use std::time::Duration;
 
-use qgate_chain::{Hash, WriteRef};
+use qgate_chain::{Hash, WallTime, WriteRef};
 use qgate_consensus::Host;
-use qgate_types::{Instant, SOURCE_PORTS, Timing};
+use qgate_types::{Instant, Pdu, SOURCE_PORTS, Timing};
 
 pub use self::drops::Dropped;
 use self::sequels::WayBack;
@@ -56,6 +56,9 @@ pub struct Controller {
     /// Its line has yet to hear whether its past is known.
     has_new_line: bool,
     acknowledged: Acknowledged<WayBack>,
+    /// The index of the last write that its own line saw acknowledged, and those that others' did.
+    own_acknowledged: u64,
+    others_acknowledged: Vec<(WallTime, u8, Pdu)>,
 }
 
 impl Controller {
@@ -78,6 +81,8 @@ impl Controller {
 
             has_new_line: false,
             acknowledged: Acknowledged::default(),
+            own_acknowledged: 0,
+            others_acknowledged: Vec::new(),
         }
     }
 

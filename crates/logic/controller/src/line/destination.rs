@@ -11,7 +11,7 @@ use super::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 /// What the cell's chain says of such a controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
-    /// Nothing yet. Polls go by this node's own look-up, and writes wait.
+    /// Nothing that still holds. Polls go by this node's own look-up, and writes wait.
     Unnamed,
     /// All requests go here.
     At(IpAddr),
@@ -43,6 +43,8 @@ impl Aim {
         }
         let before = (self.wanted, self.holds_writes);
         (self.wanted, self.holds_writes) = match step.queue.destination() {
+            // The chain's address may be of any age.
+            _ if self.chosen.is_none() => (None, true),
             Destination::Unnamed => (self.chosen, true),
             Destination::At(address) => (Some(address), false),
             Destination::Leaving(address) => (Some(address), true),

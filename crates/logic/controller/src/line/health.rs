@@ -151,6 +151,11 @@ pub(crate) enum Trouble {
          if it speaks Enron Modbus, set enron = true"
     )]
     OddReply(u8),
+    #[error(
+        "unit {0} has put a read off with exception 5, so other reads of that size wait up to 30 s \
+         for its answer; give the slow read a size of its own"
+    )]
+    Deferred(u8),
 }
 
 /// What was special about the moment of sending. If no answer comes, this hints at why.

@@ -79,6 +79,11 @@ impl Connections {
     /// The device may only just have answered an earlier leader. Without ids, this one may also get
     /// the replies that are still owed.
     fn watch_for_takeover(&mut self, step: &mut Step<'_>) {
+        while step.device.codec() != Codec::Ids
+            && let Some((age, unit, pdu)) = step.queue.take_acknowledged()
+        {
+            step.device.deferred.inherit(step.now - age, unit, pdu);
+        }
         let is_alone = self.is_wanted && step.authority.leads;
         if !std::mem::replace(&mut self.is_alone, is_alone)
             && is_alone

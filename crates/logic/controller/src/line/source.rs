@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_types::Instant;
+use qgate_types::{Instant, Pdu};
 
 use crate::dispatch::{
     Accepts, Authority, Backlog, Dispatch, Permit, Poll, RequestId, Succession, Supersedes,
@@ -28,6 +28,11 @@ pub trait RequestSource {
 
     /// Reports what that name stands for on this node.
     fn handle_resolution(&mut self, _: Resolution) {}
+
+    /// The age, unit and PDU of a write to which an earlier leader had exception 5.
+    fn take_acknowledged(&mut self) -> Option<(Duration, u8, Pdu)> {
+        None
+    }
 
     /// What waits for it.
     fn backlog(&self) -> Backlog;

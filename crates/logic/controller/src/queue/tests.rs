@@ -367,10 +367,21 @@ fn a_writer_is_there_only_while_its_node_says_so() {
     let mut rig = Rig::new(Duration::ZERO);
     rig.send_write(1);
     for _ in 0..3 * CALLS_MAX {
-        rig.queue.call_roll(rig.now);
+        (1..CALLS_MAX).for_each(|_| rig.queue.call_roll(rig.now));
         rig.queue.handle_station_stays(address_of(1));
         assert!(!rig.hangs_up_after(100 * GRACE));
     }
     (0..CALLS_MAX).for_each(|_| rig.queue.call_roll(rig.now));
     assert!(rig.hangs_up_after(GRACE));
+}
+
+#[test]
+// Open bug 1311.
+#[should_panic(expected = "the drive runs on")]
+fn a_station_s_loss_is_shown_while_a_screen_that_wrote_later_stays() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.send_write(1);
+    rig.send_write(2);
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
 }

@@ -368,6 +368,7 @@ impl Input {
             let early_ms = if early < UNCERTAINTY_MIN { 0 } else { early.as_millis() + 1 };
             let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
             self.padding.handle_request(came_at);
+            self.padding.unit = frame.unit;
             take(socket, Dated { frame, framing, at, came_at, early_ms });
             self.partial_since = Instant::NEVER;
         }

@@ -4,7 +4,7 @@
 //! the next request. A checksum can pass by chance at a false start, so the start is chosen by what
 //! the connection has shown, and given up only once no request can begin there.
 
-use qgate_modbus::function::EXCEPTION_BIT;
+use qgate_modbus::function::*;
 use qgate_modbus::{Dialect, rtu};
 use qgate_types::{Instant, TIMEOUT_MIN};
 
@@ -32,6 +32,8 @@ pub(super) struct Padding {
     follows_request: bool,
     /// What stood between the last two requests.
     habit: Option<Vec<u8>>,
+    /// That of the last request.
+    pub(super) unit: u8,
 }
 
 impl Padding {
@@ -109,16 +111,23 @@ impl Padding {
             self.early = 0;
         }
         let last = self.doubtful.min(stream.len());
-        let likely = self.likely_len(&stream[..last]);
+        let likely = self.likely_len(stream).min(last);
         let parse = |start| rtu::Frame::parse_first_request(dialect, &stream[start..]);
         // With no more than its checksum to speak for it, a request must also be all that has come.
         let is_whole = |&start: &usize| {
             let Ok(Some(frame)) = parse(start) else { return false };
-            start == likely || self.is_all(&stream[..start], &stream[start + frame.wire_len()..])
+            let end = start + frame.wire_len();
+            let is_plain = stream.len() - end <= PADDING_MAX || matches!(parse(end), Ok(Some(_)));
+            start == likely && is_plain || self.is_all(&stream[..start], &stream[end..])
         };
         let may_begin = |&start: &usize| {
             let function = stream.get(start + 1);
-            parse(start).is_ok() && function.is_none_or(|it| (1..EXCEPTION_BIT).contains(it))
+            // What follows such a frame is more likely the middle of a longer one.
+            let is_suspect =
+                start < last && matches!((parse(start), parse(last)), (Ok(Some(_)), Ok(None)));
+            parse(start).is_ok()
+                && !(is_suspect && start == likely)
+                && function.is_none_or(|it| (1..EXCEPTION_BIT).contains(it))
         };
         let mut starts = (likely..=last).chain((0..likely).rev());
         let start = [likely, last].into_iter().find(is_whole).or_else(|| starts.find(may_begin));
@@ -127,10 +136,12 @@ impl Padding {
         request
     }
 
-    /// How many of the `kept` bytes there is reason to take for padding.
+    /// How many of the first bytes there is reason to take for padding.
     fn likely_len(&self, kept: &[u8]) -> usize {
         let len_if_kept = |habit: &[u8]| if kept.starts_with(habit) { habit.len() } else { 0 };
-        let usual = || USUAL.into_iter().map(len_if_kept).fold(0, usize::max);
+        let is_broadcast = matches!(*kept, [0, function, ..] if matches!(function, WRITE_COIL | WRITE_REGISTER | WRITE_COILS | WRITE_REGISTERS) && function != self.unit);
+        let usual =
+            || USUAL.into_iter().filter(|_| !is_broadcast).map(len_if_kept).fold(0, usize::max);
         self.habit.as_deref().map_or_else(usual, len_if_kept).max(self.early.min(kept.len()))
     }
 
@@ -211,7 +222,13 @@ mod tests {
         assert!(matches!(rtu::Frame::parse_request(&[&[0], &next[..7]].concat()), Ok(Some(_))));
         for reply_ms in [Some(20), Some(5), None] {
             for size in 1..=next.len() {
-                let taken = first_taken(&mut Padding::default(), reply_ms, &[0], &next, size);
+                let taken = first_taken(
+                    &mut Padding { unit: 6, ..Padding::default() },
+                    reply_ms,
+                    &[0],
+                    &next,
+                    size,
+                );
                 assert_eq!(taken, next, "{reply_ms:?}, {size}");
             }
         }
@@ -221,9 +238,27 @@ mod tests {
     fn a_station_that_adds_nothing_may_send_any_broadcast_byte_by_byte() {
         for (high, reply_ms) in (0..=255).flat_map(|it| [(it, Some(5)), (it, None)]) {
             let (mut padding, next) = (Padding::default(), request(0, &[6, high, 3, 0, 1]));
-            padding.handle_request(Instant::default());
             assert_eq!(first_taken(&mut padding, reply_ms, &next[..2], &next[2..], 1), next);
         }
+    }
+
+    fn unit_after_a_rare_zero(size: usize) -> u8 {
+        let next = request(6, &[&[16, 6, 0x80, 0, 13, 26][..], &[7; 26]].concat());
+        let mut padding = Padding::default();
+        padding.handle_request(Instant::default());
+        first_taken(&mut padding, Some(5), &[0], &next, size)[0]
+    }
+
+    #[test]
+    fn a_rare_zero_makes_no_broadcast_that_ends_amid_a_piece() {
+        assert!((10..=35).all(|size| unit_after_a_rare_zero(size) == 6));
+    }
+
+    #[test]
+    // Open bug 1308.
+    #[should_panic(expected = "it made a broadcast")]
+    fn nor_one_that_ends_with_a_piece() {
+        assert_eq!(unit_after_a_rare_zero(7), 6, "it made a broadcast");
     }
 
     #[test]

@@ -64,6 +64,7 @@ pub(crate) struct Script {
     /// When the latest write that was answered had left.
     pub(crate) sent_at: Instant,
     last_unit: Option<u8>,
+    address: Option<std::net::IpAddr>,
     /// Stands in for a pause of the process just after it has taken a write from the queue.
     pub(crate) pause_on_write: Option<fn()>,
     fates: HashMap<Order, Fate>,
@@ -231,6 +232,14 @@ impl RequestSource for Script {
     fn succession(&self) -> Succession {
         let Self { has_predecessor, is_deposed, lease_ends_at, .. } = *self;
         Succession { has_predecessor, is_deposed, lease_ends_at, ..Succession::default() }
+    }
+
+    fn destination(&self) -> real::Destination {
+        self.address.map_or(real::Destination::Unnamed, real::Destination::At)
+    }
+
+    fn handle_resolution(&mut self, resolution: real::Resolution) {
+        self.address = Some(resolution.chosen);
     }
 
     fn backlog(&self) -> Backlog {

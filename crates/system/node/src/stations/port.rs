@@ -76,7 +76,7 @@ impl StationPort {
     pub(super) fn listen(&self) -> io::Result<()> {
         SockRef::from(&*self.tcp).listen(BACKLOG)?;
         self.udp.iter().for_each(|it| it.listen());
-        self.tls.iter().try_for_each(|(port, bell)| port.listen(bell))
+        self.tls.iter().try_for_each(|(port, bell)| port.listen(self.entrance.address.port(), bell))
     }
 
     pub(super) fn stop_listening(&self) {

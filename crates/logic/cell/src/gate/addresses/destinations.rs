@@ -26,6 +26,8 @@ struct Name {
     seen: Option<(u64, Instant)>,
     /// An unanswered write whose connection a handshake from the source address has ended.
     superseded: Option<WriteRef>,
+    /// The name no longer lists the chain's address.
+    is_outdated: bool,
     /// This leader sends it no more writes at the chain's address.
     is_leaving: bool,
     /// What its line was last told to go by.
@@ -50,11 +52,13 @@ impl Destinations {
                 asked_at,
                 seen: None,
                 superseded: None,
+                is_outdated: false,
                 is_leaving: false,
                 told: Destination::Unnamed,
             },
         };
-        self.0.entry(slot).or_insert(name).is_leaving || is_news
+        let name = self.0.entry(slot).or_insert(name);
+        is_news || name.is_leaving || name.is_outdated
     }
 
     pub(super) fn handle_handshake(&mut self, slot: usize, controller: &Controller) {
@@ -64,7 +68,7 @@ impl Destinations {
     }
 
     pub(crate) fn of(&self, consensus: &Consensus, slot: usize, device: &str) -> Destination {
-        destination(consensus, device, self.0.get(&slot).is_some_and(|it| it.is_leaving))
+        destination(consensus, device, self.0.get(&slot))
     }
 
     /// Follows the chain, and gives the records that a leader should append.
@@ -90,7 +94,7 @@ impl Destinations {
             } else if name.is_leaving {
                 due.push((controller.config.device.as_str(), name.resolution.chosen));
             }
-            let present = destination(consensus, &name.device, name.is_leaving);
+            let present = destination(consensus, &name.device, Some(name));
             if std::mem::replace(&mut name.told, present) != present {
                 controllers.attend_all(host);
             }
@@ -106,6 +110,7 @@ impl Name {
         let (_, seen_at) = *self.seen.get_or_insert((present.since, now));
         // An older answer may be all that this node has had since its name server failed.
         let is_fresher = self.asked_at > seen_at || present.since < controller.same_port_from;
+        self.is_outdated = is_fresher && !self.resolution.listed.contains(&present.address);
         if !is_fresher || self.resolution.chosen == present.address {
             return false;
         }
@@ -115,19 +120,23 @@ impl Name {
                 && self.superseded != Some(write)
                 && Source::in_use_since(chain, &self.device).is_some()
         };
-        !self.resolution.listed.contains(&present.address)
+        self.is_outdated
             || controller.reach.is_down()
                 && !controller.is_held()
                 && !controller.holds.unanswered().is_some_and(may_be_stalled)
     }
 }
 
-fn destination(consensus: &Consensus, device: &str, is_leaving: bool) -> Destination {
+fn destination(consensus: &Consensus, device: &str, name: Option<&Name>) -> Destination {
     let Some(committed) = consensus.log().applied().destination(device) else {
         return Destination::Unnamed;
     };
     let is_replaced = consensus.tip().is_some_and(|it| it.destination(device) != Some(committed));
-    match is_leaving || is_replaced {
+    match name.is_some_and(|it| it.is_leaving) || is_replaced {
+        // Without a quorum no record will come, and polls go on.
+        _ if name.is_some_and(|it| it.is_outdated) && !consensus.is_leader() => {
+            Destination::Unnamed
+        }
         true => Destination::Leaving(committed.address),
         false => Destination::At(committed.address),
     }

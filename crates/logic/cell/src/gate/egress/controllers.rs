@@ -7,9 +7,10 @@ mod placing;
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Outcome};
+use qgate_chain::{Answer, DropReason, Outcome};
 use qgate_consensus::{CellKey, InlineFifo, Instant, Log, Timing};
 use qgate_controller::{Controller, QueuedWrite, Transit, is_unanswered};
+use qgate_modbus::Exception;
 
 use self::identity::{FormerName, List};
 use self::listings::Listings;
@@ -178,6 +179,13 @@ impl Controllers {
 
     /// Takes the outcome of the log's write at `index`.
     pub(super) fn resolve(&mut self, log: &Log, index: u64, outcome: &Outcome<&[u8]>) {
+        if let Outcome::Forwarded { answer: Answer::Pdu(pdu), .. } = outcome
+            && Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE)
+            && let Some((_, write)) = log.write_at(index)
+            && let Some(slot) = self.slot_of_logged(index, write.controller)
+        {
+            self.slots[slot].note_acknowledged(index, &write);
+        }
         if !self.may_resolve(outcome) {
             return;
         }

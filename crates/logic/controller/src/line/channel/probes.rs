@@ -170,7 +170,8 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     let [written, polled, last] = [written_unit, polled_unit, last_unit]
         .map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
     let unit = step.device.debts.take_probe([written, polled, last], polled)?;
-    (!must_spare(step, unit)).then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
+    (!must_spare(step, unit) || step.device.units.take_last_probe(unit))
+        .then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
 /// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.

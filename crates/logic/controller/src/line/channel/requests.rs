@@ -9,6 +9,7 @@ use crate::line::codec::Codec;
 use crate::line::connection::DeviceConnection;
 use crate::line::device::Device;
 use crate::line::flight::Job;
+use crate::line::health::Trouble;
 use crate::line::step::Step;
 use crate::{Accepts, Demand, Dispatch, WriteResult};
 
@@ -27,9 +28,13 @@ impl Channel {
             let is_broadcast = step.device.is_broadcast(job.unit());
             let (units, now) = (&step.device.units, step.now);
             let backs_off = units.backs_off(job.unit(), job.is_write(), now)
-                || units.ignores(job.unit(), job.pdu(), now)
-                || step.device.deferred.shadows(now, &job, step.device.codec() == Codec::Rtu);
-            if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
+                || units.ignores(job.unit(), job.pdu(), now);
+            let is_shadowed =
+                step.device.deferred.shadows(now, &job, step.device.codec() == Codec::Rtu);
+            if is_shadowed {
+                step.note(Trouble::Deferred(job.unit()));
+            }
+            if is_shadowed || backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
                 continue;
             }

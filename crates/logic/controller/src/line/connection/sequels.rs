@@ -43,8 +43,11 @@ impl Sequels {
             flight.job.id().inspect(|&id| self.requests.note(answer, || (flight.transaction, id)));
         } else if is_acknowledgement(answer) {
             step.device.deferred.enter(step.now, flight, flight.job.id());
-        } else if Exception::of_reply(answer).is_none() {
-            step.device.deferred.note_answer(&flight.job);
+        } else if Exception::of_reply(answer).is_none()
+            && step.device.deferred.note_answer(step.now, &flight.job)
+        {
+            step.device.debts.enter(flight.job.unit(), flight.job.pdu());
+            step.device.debts.probe_next(flight.job.unit());
         }
     }
 

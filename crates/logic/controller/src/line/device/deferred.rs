@@ -23,39 +23,52 @@ pub(crate) struct Request {
     /// Who gets its sequel. Nobody does once another request's reply could pass for that.
     id: Option<RequestId>,
     owed_until: Instant,
-    /// A reply that may have been its sequel has gone to nobody.
+    /// A reply has come that may have been its sequel.
     may_be_answered: bool,
-    /// The same read has since been answered, which is how some devices deliver a slow value.
-    was_fetched: bool,
 }
 
 impl Deferred {
     /// Notes exception 5 as the answer to `flight`, whose sequel is for `id`.
     pub(crate) fn enter(&mut self, now: Instant, flight: &Flight, id: Option<RequestId>) {
         let &Flight { ref job, transaction, .. } = flight;
+        let has_shown = |it: &Request| it.is(job) && now >= it.owed_until && !it.may_be_answered;
         let mut owed_until = now + SEQUEL_WAIT;
-        // Otherwise a screen that keeps fetching one value would shut out all reads of its size.
-        for former in self.0.extract_if(.., |it| it.was_fetched && it.is(job)) {
-            owed_until = former.owed_until;
+        // A read that has once been waited for in vain must not shut out all others of its size for good.
+        if !job.is_write() && self.0.iter().any(has_shown) {
+            self.0.retain(|it| !it.is(job));
+            owed_until = now;
         }
         let (unit, pdu) = (job.unit(), job.pdu().into());
-        self.0.drain(..(self.0.len() + 1).saturating_sub(REQUESTS_MAX));
-        self.0.push(Request {
+        self.push(Request { unit, pdu, transaction, id, owed_until, may_be_answered: false });
+    }
+
+    /// Notes a write that another leader had acknowledged `at` that time.
+    pub(crate) fn inherit(&mut self, at: Instant, unit: u8, pdu: Pdu) {
+        let owed_until = at + SEQUEL_WAIT;
+        self.push(Request {
             unit,
             pdu,
-            transaction,
-            id,
+            transaction: 0,
+            id: None,
             owed_until,
             may_be_answered: false,
-            was_fetched: false,
         });
     }
 
-    /// Notes any other answer to `job`.
-    pub(crate) fn note_answer(&mut self, job: &Job) {
+    fn push(&mut self, request: Request) {
+        self.0.drain(..(self.0.len() + 1).saturating_sub(REQUESTS_MAX));
+        self.0.push(request);
+    }
+
+    /// Notes any other answer to `job`. If that read was owed, the unit is now done with it, and
+    /// this says that the reply may have been its sequel.
+    pub(crate) fn note_answer(&mut self, now: Instant, job: &Job) -> bool {
+        let mut was_owed = false;
         for same in self.0.iter_mut().filter(|it| it.is(job) && !job.is_write()) {
-            (same.was_fetched, same.id) = (true, None);
+            was_owed |= now < same.owed_until;
+            (same.owed_until, same.may_be_answered, same.id) = (now, true, None);
         }
+        was_owed
     }
 
     /// Notes that `job` is sent. Only if replies `are_signed` does its unit set it apart.
@@ -112,7 +125,7 @@ impl Deferred {
         let is_sure = !may_be_late && !self.0[first + 1..].iter().any(|it| rank(it) == best);
         for request in self.0.iter_mut().filter(|it| rank(it) == best) {
             if !is_last {
-                (request.owed_until, request.was_fetched) = (now + SEQUEL_WAIT, false);
+                request.owed_until = now + SEQUEL_WAIT;
             }
             request.id.take_if(|_| is_last && !is_sure);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use qgate_types::Instant;
 use smallvec::SmallVec;
 
-/// For how long after a station's request the line's own reads may follow it to a commanded unit.
+/// For how long after a station's request the line's own reads may follow it to its unit.
 const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
 
@@ -21,8 +21,9 @@ pub(crate) struct Units {
     /// The polls that have not been answered since they timed out, oldest first.
     ignored: Vec<Ignored>,
     answers: u64,
-    /// The units that have been sent a write, and when each was last sent any station's request.
-    commanded: SmallVec<[(u8, Instant); 1]>,
+    /// When each unit was last sent a station's request. Its writes may have gone by an earlier leader.
+    /// After a poll, one probe may still bring another unit into step.
+    asked: SmallVec<[(u8, Instant, bool); 1]>,
     /// The unit that answered most recently.
     pub(crate) last_heard: Option<u8>,
 }
@@ -48,15 +49,20 @@ struct Ignored {
 impl Units {
     /// Notes that a station's request is sent.
     pub(crate) fn note_request(&mut self, unit: u8, is_write: bool, now: Instant) {
-        match self.commanded.iter_mut().find(|it| it.0 == unit) {
-            Some(known) => known.1 = now,
-            None => self.commanded.extend(is_write.then_some((unit, now))),
+        match self.asked.iter_mut().find(|it| it.0 == unit) {
+            Some(known) => *known = (unit, now, !is_write),
+            None => self.asked.push((unit, now, !is_write)),
         }
+    }
+
+    /// Uses up that probe, and says whether there was one.
+    pub(crate) fn take_last_probe(&mut self, unit: u8) -> bool {
+        self.asked.iter_mut().any(|it| it.0 == unit && std::mem::take(&mut it.2))
     }
 
     /// Whether `unit` may have a watchdog that is waiting for silence.
     pub(crate) fn is_left_alone(&self, unit: u8, now: Instant) -> bool {
-        self.commanded.iter().any(|&(its, asked_at)| its == unit && now >= asked_at + ESCORT)
+        self.asked.iter().any(|&(its, asked_at, _)| its == unit && now >= asked_at + ESCORT)
     }
 
     /// Whether a request for `unit` should be given back unsent.

@@ -158,10 +158,27 @@ fn a_value_that_is_ready_for_the_next_read_does_not_shut_other_reads_out_for_goo
             }
         });
         let mut rig = rig_on(&device, line);
-        for second in 0..40 {
+        for _ in 0..3 {
+            assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
+            assert_eq!(
+                [poll_of_address_9(&mut rig), rig.read(1)],
+                [Fate::Answered, Fate::Answered]
+            );
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_read_that_never_gets_more_than_exception_5() {
+    for line in LINES {
+        let device = Device::speaking(line.0, async |peer, request| match request.pdu[1..3] {
+            [0, 9] => peer.answer_with(&request, &[0x83, 5]),
+            _ => peer.answer(&request),
+        });
+        let mut rig = rig_on(&device, line);
+        for second in 0..90 {
             assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
             assert!(rig.read(1) == Fate::Answered || second <= 30, "{line:?}");
-            assert_eq!(poll_of_address_9(&mut rig), Fate::Answered);
             rig.run_for(1000 * MS);
         }
     }
@@ -182,4 +199,16 @@ fn a_sequel_outlasts_a_whole_round_of_the_line_s_ids() {
     assert!((0..=u16::MAX).all(|_| poll_of_address_9(&mut rig) == Fate::Answered));
     rig.run_for(TIMEOUT);
     assert_eq!(rig.queue.sequels, [(write.id(), write.pdu)]);
+}
+
+#[test]
+// Open bug 1309.
+#[should_panic(expected = "the rejected write was confirmed")]
+fn a_confirmation_that_takes_over_30_s_confirms_no_other_write() {
+    let device = slow_at_address_9(Protocol::RtuOverTcp, true);
+    let mut rig = rig_on(&device, LINES[2]);
+    rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 1]);
+    rig.run_for(31_000 * MS);
+    let fate = rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 99]);
+    assert_ne!(fate, Fate::Answered, "the rejected write was confirmed");
 }

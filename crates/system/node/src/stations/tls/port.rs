@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::{fmt, io};
 
 use qgate_cell::Instant;
@@ -22,6 +23,8 @@ const READY_MAX: usize = 256;
 
 pub(crate) struct TlsPort {
     pub(super) listener: TcpListener,
+    /// The plain port of the controller that it leads to.
+    owner: AtomicU16,
     state: Mutex<State>,
 }
 
@@ -44,10 +47,11 @@ pub(crate) struct Doorbell(Arc<OwnedFd>);
 impl TlsPort {
     pub(super) fn new(listener: TcpListener) -> Self {
         port::stop_listening(&listener);
-        Self { listener, state: Mutex::default() }
+        Self { listener, owner: AtomicU16::new(0), state: Mutex::default() }
     }
 
-    pub(crate) fn listen(&self, bell: &Doorbell) -> io::Result<()> {
+    pub(crate) fn listen(&self, owner: u16, bell: &Doorbell) -> io::Result<()> {
+        self.owner.store(owner, Ordering::Relaxed);
         self.state.lock().bell = Some(bell.clone());
         // Some may wait from before a reload.
         bell.ring();
@@ -62,7 +66,14 @@ impl TlsPort {
     }
 
     pub(crate) fn accept(&self) -> io::Result<(Box<TlsStation>, SocketAddr)> {
-        self.state.lock().ready.pop_front().ok_or(io::ErrorKind::WouldBlock.into())
+        let (mut socket, station) =
+            self.state.lock().ready.pop_front().ok_or(io::ErrorKind::WouldBlock)?;
+        socket.owner = self.owner();
+        Ok((socket, station))
+    }
+
+    pub(super) fn owner(&self) -> u16 {
+        self.owner.load(Ordering::Relaxed)
     }
 
     /// Which station it last refused and why, and when.

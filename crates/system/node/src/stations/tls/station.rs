@@ -26,6 +26,8 @@ pub(crate) struct TlsStation {
     peer: Arc<Peer>,
     /// Gone once the plant file takes no more TLS there.
     port: Weak<TlsPort>,
+    /// Whose that was when this was accepted.
+    pub(super) owner: u16,
     /// None of its requests came before this.
     pub(crate) greeted_at: Now,
     /// It answered probes during its handshake until this.
@@ -53,6 +55,7 @@ impl TlsStation {
             records,
             peer,
             port,
+            owner: 0,
             greeted_at,
             seen_until,
             encrypted,
@@ -111,7 +114,7 @@ impl Socket for TlsStation {
         let read = Stamped { len, stamp, may_be_fin: has_tail };
         let received = arrival::STAMPS
             .with_borrow_mut(|it| arrival::date(it, read, buffer.len(), empty_at, now));
-        if self.port.strong_count() == 0 {
+        if self.port.upgrade().is_none_or(|port| port.owner() != self.owner) {
             return Err(ErrorKind::ConnectionAborted.into());
         }
         if let Some(why) = self.peer.lapse_at(received.time.wall).filter(|_| len > 0) {
