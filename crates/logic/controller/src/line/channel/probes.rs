@@ -170,7 +170,8 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     let [written, polled, last] = [written_unit, polled_unit, last_unit]
         .map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
     let unit = step.device.debts.take_probe([written, polled, last], polled)?;
-    (!must_spare(step, unit) || step.device.units.take_last_probe(unit))
+    // Without this probe, other units lose answers.
+    (!must_spare(step, unit) || !step.device.units.was_written(unit))
         .then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 

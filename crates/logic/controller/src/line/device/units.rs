@@ -21,8 +21,7 @@ pub(crate) struct Units {
     /// The polls that have not been answered since they timed out, oldest first.
     ignored: Vec<Ignored>,
     answers: u64,
-    /// When each unit was last sent a station's request. Its writes may have gone by an earlier leader.
-    /// After a poll, one probe may still bring another unit into step.
+    /// When each unit was last sent a station's request, and whether any was a write.
     asked: SmallVec<[(u8, Instant, bool); 1]>,
     /// The unit that answered most recently.
     pub(crate) last_heard: Option<u8>,
@@ -50,14 +49,13 @@ impl Units {
     /// Notes that a station's request is sent.
     pub(crate) fn note_request(&mut self, unit: u8, is_write: bool, now: Instant) {
         match self.asked.iter_mut().find(|it| it.0 == unit) {
-            Some(known) => *known = (unit, now, !is_write),
-            None => self.asked.push((unit, now, !is_write)),
+            Some(known) => *known = (unit, now, known.2 || is_write),
+            None => self.asked.push((unit, now, is_write)),
         }
     }
 
-    /// Uses up that probe, and says whether there was one.
-    pub(crate) fn take_last_probe(&mut self, unit: u8) -> bool {
-        self.asked.iter_mut().any(|it| it.0 == unit && std::mem::take(&mut it.2))
+    pub(crate) fn was_written(&self, unit: u8) -> bool {
+        self.asked.iter().any(|it| it.0 == unit && it.2)
     }
 
     /// Whether `unit` may have a watchdog that is waiting for silence.
