@@ -4,16 +4,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::assignments::{ADDRESSES_MAX, Destination};
 use crate::record::Record;
+use crate::steps::StepsBack;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Facts {
     /// In chain order.
     pub(crate) destinations: Vec<Destination>,
+    pub(crate) steps_back: StepsBack,
 }
 
 impl Facts {
     /// Folds in the record at `index`.
     pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
+        self.steps_back.apply(record);
         if let Record::Destination { address, device, .. } = *record {
             self.destinations.retain(|earlier| earlier.device != device);
             self.destinations.push(Destination { device: device.into(), address, since: index });

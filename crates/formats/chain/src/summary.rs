@@ -10,7 +10,7 @@ use crate::assignments::{
     ADDRESSES_MAX, Assignments, Destination, Exemption, Holder, Layout, Members,
 };
 use crate::facts::Facts;
-use crate::fields::Origin;
+use crate::fields::{Origin, WallTime};
 use crate::gap::Gap;
 use crate::leaf::SaltPool;
 use crate::link::{Hash, WriteRef};
@@ -206,6 +206,11 @@ impl Summary {
     /// What the notes since the first record of format 4 say of releases.
     pub fn releases(&self) -> Option<&Releases> {
         self.releases.as_deref()
+    }
+
+    /// Whether a clock had shown some of the time from `start` to before `end`, and then stepped back.
+    pub fn has_stepped_back_over(&self, start: WallTime, end: WallTime) -> bool {
+        self.facts.as_ref().is_some_and(|it| it.steps_back.overlap(start, end))
     }
 
     /// The revision of the plant that the cell runs, if any record has named one.

@@ -6,7 +6,7 @@ use qgate_text::sheet::title_words;
 
 use crate::reading::Reading;
 
-/// The most decimals that a scaled value is shown with.
+/// The most decimals that a scaled value is shown with, beyond the leading zeros of its scale.
 const DECIMALS_MAX: usize = 9;
 
 /// The value is the stored number times `scale`, plus `offset`.
@@ -130,7 +130,9 @@ impl Encoding {
 }
 
 fn decimals(number: f64) -> usize {
-    number.to_string().split_once('.').map_or(0, |(_, digits)| digits.len().min(DECIMALS_MAX))
+    let text = number.abs().to_string();
+    let zeros = text.strip_prefix("0.").map_or(0, |it| it.len() - it.trim_start_matches('0').len());
+    text.split_once('.').map_or(0, |(_, digits)| digits.len().min(zeros + DECIMALS_MAX))
 }
 
 impl fmt::Display for Type {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { appendFileSync, readFileSync } from "node:fs";
 import { browse, download, log, send, setting, signIn } from "./session.mjs";
 
 /** @import { Page } from "playwright-core" */
@@ -28,6 +28,9 @@ await browse(async (page) => {
   await theStateIsShownAtAnyTime(page);
   await aLotsReportCanBeReadAndSaved(page);
   await aQuestionWithoutAnAnswerSaysWhy(page);
+  await aDownloadHasNoWriteThatItsPageLacks(page);
+  await anOpenPageNoticesItsNewCell(page);
+  await aPausedNodeLeavesTheBanner(page);
 });
 
 /** @param {string[]} words */
@@ -64,7 +67,8 @@ async function theStateIsShownAtAnyTime(page) {
   assert.match(await row("total"), /uncertain[^]*only some of its registers/);
   assert.match(await row("recipe"), /"<b>x<\/b>"/);
   assert.equal(await page.locator(":focus").getAttribute("name"), "cell");
-  assert.match(readFileSync(await download(page), "utf8"), /,setpoint,99\.9,/);
+  await send(["0600290000"]);
+  assert.match(readFileSync(await download(page), "utf8"), /,setpoint,99\.9,[^]*,mode,1,/);
   await fitsAnyWidth(page, "html, .writes");
 
   const first = writes().find((it) => it.values[0] === 1800);
@@ -74,6 +78,9 @@ async function theStateIsShownAtAnyTime(page) {
   await page.getByLabel("Asia/Tokyo").fill(inTokyo.slice(0, 16));
   await page.getByRole("button", { name: "Show", exact: true }).click();
   await page.getByText("The log has no such write up to that time.").waitFor();
+  assert.match(page.url(), /time_zone=Asia%2FTokyo/);
+  await page.goto(page.url().replace("Asia%2FTokyo", "UTC"));
+  await page.getByRole("alert").getByText("still to come").waitFor();
 }
 
 /** @param {Page} page */
@@ -111,5 +118,37 @@ async function aQuestionWithoutAnAnswerSaysWhy(page) {
   for (const [path, words] of cases) {
     await page.goto(`${url}#/${path}`);
     await page.getByRole("alert").getByText(words).waitFor();
+  }
+}
+
+/** @param {Page} page */
+async function aDownloadHasNoWriteThatItsPageLacks(page) {
+  await page.goto(`${url}#/audit?cell=${cell}&register=200-201`);
+  await page.getByText("found, newest first").waitFor();
+  await send(["0600c9d431"]);
+  const rows = readFileSync(await download(page), "utf8");
+  assert.deepEqual([rows.includes(",200,"), rows.includes(",201,")], [true, false], rows);
+}
+
+/** @param {Page} page */
+async function anOpenPageNoticesItsNewCell(page) {
+  await page.goto(`${url}#/cell/dry`);
+  await page.getByText("knows no cell of that name").waitFor();
+  const nodes = /^nodes = \[[^\]]*\]/m.exec(readFileSync(plant, "utf8"))?.[0];
+  const controller = `name = "fan"\naddress = "${setting.gateHost}:1"\nport = ${setting.gatePort + 1}`;
+  appendFileSync(plant, `\n[[cell]]\nname = "dry"\n${nodes}\n[[cell.controller]]\n${controller}\n`);
+  qgate("apply", plant, "--reason", "a new cell");
+  await page.getByRole("heading", { name: "dry", exact: true }).waitFor();
+}
+
+/** @param {Page} page */
+async function aPausedNodeLeavesTheBanner(page) {
+  process.kill(setting.servingPid, "SIGSTOP");
+  try {
+    await page.getByRole("link", { name: "State" }).click();
+    await page.locator("#to-state[aria-current]").waitFor();
+    await page.getByText("Not live (this node isn't answering)").waitFor();
+  } finally {
+    process.kill(setting.servingPid, "SIGCONT");
   }
 }

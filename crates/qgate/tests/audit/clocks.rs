@@ -60,3 +60,11 @@ fn notes_keep_their_order_across_a_step_of_the_clocks() {
         assert_eq!(words(&site_with(&bodies), "--lot A").contains("2222"), has_it);
     }
 }
+
+#[test]
+fn a_local_time_is_refused_in_a_zone_that_cant_be_read() {
+    let mut site = Site::honest(&["a"], &begun());
+    site.environment.push(("TZ", "AST4ADT".into()));
+    site.qgate("log a --from 2027-01-01T00:00").expect(2, "TZ=AST4ADT is unknown");
+    site.qgate("log a --from 2027-01-01T00:00Z").expect(0, "");
+}

@@ -146,3 +146,13 @@ fn a_bit_is_given_to_the_write_that_changed_it() {
     }
     site.qgate("verify plant a").expect(0, "intact");
 }
+
+#[test]
+fn a_tiny_scale_keeps_its_digits() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 40, 4);
+    let site = site_with(&bodies);
+    fs::write(site.path("tags.csv"), "name,controller,address,scale\nvacuum,oven,40,1e-10\n")
+        .unwrap();
+    site.qgate("state plant a --cell paint").expect(0, "0.0000000004");
+}

@@ -42,7 +42,7 @@ export class Unauthorised extends Error {}
 /** The message is a sentence for the user. Any other error has the browser's own words. */
 export class Explained extends Error {}
 
-/** The node has no such page, so there is no use in asking again. */
+/** The node has no such page. */
 export class Missing extends Explained {}
 
 /**

@@ -39,6 +39,8 @@ export async function auditPage(main, search, names, signal) {
 async function results(search, names, status, signal) {
   const matches = new Matches(search, await names, signal);
   const began = clock(nodeTime());
+  // The node's time is known only to the second, so the newest row may be later.
+  let until = nodeTime();
   const notes = new Notes(() => matches.allNotes());
   const hall = (await names)?.caller.hall;
   if (hall && !search.get("cell")) notes.add([{ note: `Your token covers only hall ${hall}, so no other was searched` }], false);
@@ -46,7 +48,8 @@ async function results(search, names, status, signal) {
   const tableOf = (found) => (toQuery(search).get("events") === "true" ? eventTable(found) : writeTable(found, search));
   const table = tableOf([]);
   table.classList.add("writes");
-  const [list, actions] = [panel("", table), h("div", { class: "actions" }, download(search, signal))];
+  const name = search.get("cell") || (hall ? `hall-${hall}` : "plant");
+  const [list, actions] = [panel("", table), h("div", { class: "actions" }, download(search, name, () => until, signal))];
   let rows = 0;
   const addPage = async (size = PAGE_ROWS) => {
     for (const wanted = rows + size; rows < wanted && matches.hasMore(); ) {
@@ -56,6 +59,7 @@ async function results(search, names, status, signal) {
       const page = await matches.next(wanted - rows).finally(() => (status.hidden = true));
       notes.add(page.notes, page.isPart);
       rows += page.found.length;
+      until = Math.max(until, ...page.found.map((it) => Date.parse(it.time) + 1 || 0));
       table.querySelector("tbody")?.append(...tableOf(page.found).querySelectorAll("tbody tr"));
       const count = matches.hasMore() ? `The newest ${whole(rows)}` : `${whole(rows)} found, newest first`;
       list.querySelector("h2")?.replaceChildren(`${count}, as of ${began}`);
@@ -84,12 +88,18 @@ async function results(search, names, status, signal) {
 
 /**
  * @param {URLSearchParams} search
+ * @param {string} name
+ * @param {() => number} until The page has no later write, so the file gets none either.
  * @param {AbortSignal} signal
  */
-function download(search, signal) {
+function download(search, name, until, signal) {
   return action("Download all as CSV", async () => {
-    const response = await get(`/api/log?${toQuery(search)}&format=csv&partial=true`, signal);
-    saveCsv(await gather(response), `qgate-${search.get("cell") || "plant"}`, signal);
+    const query = toQuery(search);
+    const to = Math.min(until(), Date.parse(query.get("to") ?? "") || Infinity);
+    // Some events have no time, and a bound would leave those out.
+    if (!query.has("events") && !(to <= Date.parse(query.get("from") ?? ""))) query.set("to", new Date(to).toJSON());
+    const response = await get(`/api/log?${query}&format=csv&partial=true`, signal);
+    saveCsv(await gather(response), `qgate-${name}`, signal);
   });
 }
 

@@ -59,15 +59,24 @@ export function form(page, names, ...fields) {
 export class Zone {
   #format;
 
-  /** @param {?Names} names Without a zone of the plant's, it is the browser's. */
-  constructor(names) {
-    const timeZone = names?.time_zone ?? undefined;
+  /**
+   * A link's times are in the zone that it names. Otherwise that is the plant's, or the browser's.
+   * @param {URLSearchParams} search
+   * @param {?Names} names
+   */
+  constructor(search, names) {
+    const timeZone = search.get("time_zone") ?? names?.time_zone ?? undefined;
     try {
       this.#format = new Intl.DateTimeFormat("sv", { timeZone, dateStyle: "short", timeStyle: "medium" });
     } catch {
-      throw new Explained(`the plant file's time_zone "${timeZone}" is unknown`);
+      throw new Explained(`the ${search.has("time_zone") ? "link" : "plant file"}'s time_zone "${timeZone}" is unknown`);
     }
     this.name = timeZone ?? this.#format.resolvedOptions().timeZone;
+  }
+
+  /** The field that puts its name in a form's link. */
+  field() {
+    return h("input", { type: "hidden", name: "time_zone", value: this.name });
   }
 
   /** @param {string | number} time In RFC 3339, or in milliseconds of Unix time. */

@@ -15,6 +15,7 @@ const REFRESH_MS = 1000;
 /** A node gives its own silent peers 1.5 s, so an answer that takes longer than this is overdue. */
 const OVERDUE_MS = 2000;
 const TIMEOUT_MS = 8000;
+const UNSHOWN = "This page can't be shown";
 /** The pages that answer a question. Each shows its form, and gives what then gets the answer. */
 const QUESTIONS = new Map(Object.entries({ audit: auditPage, state: statePage, report: reportPage }));
 
@@ -58,15 +59,22 @@ async function show() {
   try {
     if (question) {
       nameTab();
-      const answer = await question(find("main"), new URLSearchParams(query), names, signal);
-      if (focused) document.getElementById(focused)?.focus();
-      await Promise.all([answer?.(), keepLive("/api/caller", null, signal)]);
+      const ask = async () => {
+        const answer = await question(find("main"), new URLSearchParams(query), names, signal);
+        if (focused) document.getElementById(focused)?.focus();
+        await answer?.();
+      };
+      // A form may wait for a node that has stopped, and the banner must say so meanwhile.
+      await Promise.all([ask(), keepLive("/api/caller", null, signal)]);
     } else if (page === "cell") await keepLive(`/api/cell/${name}`, cellPage, signal);
     else await keepLive("/api/plant", plantPage, signal);
   } catch (error) {
     if (signal.aborted) return;
     if (error instanceof Unauthorised) signOut(`Refused: ${error.message}.`);
-    else warn(reason(error), "This page can't be shown");
+    else {
+      visit.abort();
+      warn(reason(error), UNSHOWN);
+    }
   }
 }
 
@@ -99,8 +107,10 @@ async function keepLive(path, render, signal) {
       // Without a page to refresh, nothing that is shown is live.
       find("#link").textContent = page ? `Live at ${clock(nodeTime())}` : "";
     } catch (error) {
-      if (signal.aborted || error instanceof Unauthorised || error instanceof Missing) throw error;
-      warn(reason(error), effect);
+      if (signal.aborted || error instanceof Unauthorised) throw error;
+      // A revision may add the cell, or have removed it.
+      if (error instanceof Missing) patch(find("main"), h("main", {}));
+      warn(reason(error), error instanceof Missing ? UNSHOWN : effect);
     } finally {
       clearTimeout(overdue);
     }

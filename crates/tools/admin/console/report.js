@@ -12,13 +12,14 @@ import { Zone, form, input } from "./form.js";
  * @param {AbortSignal} signal
  */
 export async function reportPage(main, search, names, signal) {
-  const zone = new Zone(await names);
+  const zone = new Zone(search, await names);
   signal.throwIfAborted();
   const fields = [
     input(search, "Cell", "cell", { list: "cells", required: true }),
     input(search, "Lot", "lot", { placeholder: "or only give times" }),
     zone.input(search, "From", "from"),
     zone.input(search, "To", "to"),
+    zone.field(),
     h("button", { id: "search" }, "Make report"),
   ];
   const status = notice(search.has("cell") ? "Reading…" : "Choose a cell, and a lot or some times.");
@@ -34,7 +35,9 @@ export async function reportPage(main, search, names, signal) {
  */
 async function results(search, zone, status, signal) {
   const fields = [...search].map(([name, text]) => [name, text && ["from", "to"].includes(name) ? zone.exact(text) : text]);
-  const response = await get(`/api/report?${new URLSearchParams([...fields, ["time_zone", zone.name]])}`, signal);
+  const query = new URLSearchParams(fields);
+  query.set("time_zone", zone.name);
+  const response = await get(`/api/report?${query}`, signal);
   const href = addressOf(await response.blob(), signal);
   // The page can run no script. It shares this one's origin only so that it can be measured and printed.
   const frame = h("iframe", { src: href, title: "The report", sandbox: "allow-same-origin allow-modals" });

@@ -22,13 +22,14 @@ const PAGE_ROWS = 500;
  * @param {AbortSignal} signal
  */
 export async function statePage(main, search, names, signal) {
-  const zone = new Zone(await names);
+  const zone = new Zone(search, await names);
   signal.throwIfAborted();
   const fields = [
     input(search, "Cell", "cell", { list: "cells", required: true }),
     input(search, "Controller", "controller", { placeholder: "all", list: "controllers" }),
     select(search, "Show", "tagged", { "": "all addresses", true: "only tags" }),
     zone.input(search, "Time, if not now", "at"),
+    zone.field(),
     h("button", { id: "search" }, "Show"),
   ];
   const status = notice(search.has("cell") ? "Reading…" : "Choose a cell.");
@@ -45,7 +46,10 @@ export async function statePage(main, search, names, signal) {
 async function results(search, zone, status, signal) {
   const [query, at] = [new URLSearchParams(search), search.get("at")];
   if (at) query.set("at", zone.exact(at));
-  const lines = await linesOf(await get(`/api/state?${query}`, signal));
+  query.delete("time_zone");
+  // The file comes with the table, since a second answer could have newer values.
+  const lines = await linesOf(await get(`/api/state?${query}&with_csv=true`, signal));
+  const { csv } = lines.pop();
   const [values, notes] = [lines.filter((line) => !line.note), new Notes(async () => [])];
   notes.add(lines, false);
   if (!values.length) return status.replaceWith(notes.element, notice("The log has no such write up to that time."));
@@ -62,10 +66,8 @@ async function results(search, zone, status, signal) {
     more.hidden = !values.length;
   });
   more.hidden = !values.length;
-  const download = action("Download as CSV", async () => {
-    const file = await (await get(`/api/state?${query}&format=csv`, signal)).blob();
-    saveCsv([file], `qgate-state-${search.get("cell")}`, signal);
-  });
+  const name = `qgate-state-${search.get("cell")}-${time}`.replace(/[^\w-]+/g, "-").replace(/-$/, "");
+  const download = action("Download as CSV", async () => saveCsv([csv], name, signal));
   status.replaceWith(notes.element, h("div", { class: "actions" }, download), panel(title, rows, h("div", { class: "more" }, more)));
 }
 
@@ -93,6 +95,6 @@ function row(value, zone) {
  */
 function reading({ text, why, why_time }, zone) {
   if (!why) return [h("mark", {}, text ?? "")];
-  const cause = why_time ? `${why}, at ${zone.show(why_time)}` : why;
+  const cause = why_time ? `${why}, by a record of ${zone.show(why_time)}` : why;
   return [badge("warning", "uncertain"), h("small", {}, cause), !!text && h("small", {}, `last confirmed ${text}`)];
 }

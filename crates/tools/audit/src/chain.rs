@@ -1,8 +1,9 @@
 //! One copy of one cell's chain, wherever its parts are stored.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use qgate_chain::{Hash, Outcome, Record, Summary, WallTime};
 use qgate_history::{
@@ -44,6 +45,8 @@ pub struct Chain {
     damage: Option<Damage>,
     open_segments: Arc<Mutex<VecDeque<Arc<Segment>>>>,
     decoded: Arc<RunCache<Records>>,
+    /// The first read that its storage failed.
+    unread: Arc<OnceLock<String>>,
 }
 
 const OPEN_SEGMENTS_MAX: usize = 4;
@@ -79,6 +82,7 @@ impl Chain {
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
             open_segments: Arc::default(),
+            unread: Arc::default(),
             decoded: Arc::new(RunCache::new(0)),
         }
     }
@@ -481,8 +485,26 @@ impl Chain {
             qgate_history::Error::Archived(first) => {
                 Error::Archived { cell: self.cell.clone(), place: self.place.clone(), first }
             }
-            other => other.into(),
+            other => {
+                // A file may have been offloaded meanwhile.
+                let has_failed = matches!(&other, qgate_history::Error::Io { cause, .. } if cause.kind() != ErrorKind::NotFound);
+                let error = Error::from(other);
+                if has_failed && !error.is_cold() {
+                    _ = self.unread.set(error.to_string());
+                }
+                error
+            }
         }
+    }
+
+    /// Fails if any read has. A reader passes over damage outside its range, but a busy store may
+    /// have kept it from a release or a revision there.
+    pub(crate) fn check_reads(&self) -> Result<(), Error> {
+        let failure = |why: &String| Error::File {
+            place: self.cell.clone(),
+            cause: io::Error::other(why.clone()),
+        };
+        self.unread.get().map(failure).map_or(Ok(()), Err)
     }
 
     fn cuts(&self, range: Range<u64>, size: u64) -> impl Iterator<Item = u64> + use<> {

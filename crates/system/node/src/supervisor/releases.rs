@@ -27,17 +27,21 @@ const COMMIT_TIME_MAX: Duration = Duration::from_secs(3);
 const ADOPTION_TIME_MAX: Duration = Duration::from_millis(500);
 /// How long a release waits for the answers that the cell owes. The command gives it 4 s in all.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
+/// A smaller step of the wall clock doesn't move a release's start.
+const STEP_MIN: Duration = Duration::from_secs(1);
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
 pub(crate) struct Releases {
     file: ReleaseFile,
     reminded_at: Option<Instant>,
+    /// When this process took each order, by a clock that doesn't step, and the time that its notes give.
+    ordered: BTreeMap<String, (Instant, WallTime)>,
 }
 
 impl Releases {
     pub(crate) fn load(data: &Path) -> io::Result<Self> {
-        Ok(Self { file: ReleaseFile::load(data)?, reminded_at: None })
+        Ok(Self { file: ReleaseFile::load(data)?, reminded_at: None, ordered: BTreeMap::new() })
     }
 
     pub(crate) fn contains(&self, cell: &str) -> bool {
@@ -46,6 +50,24 @@ impl Releases {
 
     pub(crate) fn since(&self, cell: &str) -> Option<WallTime> {
         self.file.since.get(cell).copied()
+    }
+
+    /// When the release that the nodes know by the time `since` began, by today's clock.
+    fn start(&self, cell: &str, since: WallTime) -> Utc {
+        Utc(self.ordered.get(cell).map_or(since, |it| it.1))
+    }
+
+    /// Dates each release anew after a step of the wall clock, and has the chains told at once.
+    fn follow_clock(&mut self) {
+        self.ordered.retain(|cell, _| self.file.since.contains_key(cell));
+        for (ordered_at, start) in self.ordered.values_mut() {
+            let (earliest, now, latest) =
+                (ordered_at.elapsed(), clock::now().wall, ordered_at.elapsed());
+            let back = |time: Duration| WallTime(now.0.saturating_sub(time.as_micros() as i64));
+            if back(latest).since(*start).max(start.since(back(earliest))) > STEP_MIN {
+                (*start, self.reminded_at) = (back(latest), None);
+            }
+        }
     }
 }
 
@@ -63,12 +85,17 @@ pub(crate) fn obey(
         return undo(node, cell, by);
     }
     node.attribute([cell, ""], Action::Release, by);
-    release(node, cell, clock::now().wall)
+    let now = clock::now().wall;
+    if !node.releases.contains(cell) {
+        node.releases.ordered.insert(cell.clone(), (Instant::now(), now));
+    }
+    release(node, cell, now)
 }
 
 /// Brings the releases up to date, and tells the chains of them after a start and now and again.
 pub(crate) fn remind(node: &mut Supervisor) {
     forget_departed(node);
+    node.releases.follow_clock();
     adopt_heard(node);
     follow_removals(node);
     if node.releases.reminded_at.is_none_or(|at| at.elapsed() >= REMINDER_GAP) {
@@ -97,7 +124,10 @@ fn follow_removals(node: &mut Supervisor) {
     for (cell, &since) in &node.releases.file.since {
         let was_dormant = node.releases.file.dormant.contains(cell);
         if setup.is_removed(cell) {
-            let text = format!("{ENDED_BY_REMOVAL} the release that began at {}", Utc(since));
+            let text = format!(
+                "{ENDED_BY_REMOVAL} the release that began at {}",
+                node.releases.start(cell, since)
+            );
             if was_dormant || commit_resumption(node, cell, text).is_ok() {
                 dormant.insert(cell.clone());
             }
@@ -148,7 +178,8 @@ fn undo(node: &mut Supervisor, cell: &str, by: Author) -> Result<(), BackendErro
     }
     let Some(since) = node.releases.file.since.remove(cell) else { return Ok(()) };
     node.attribute([cell, ""], Action::Resume, by);
-    let text = format!("an operator ended the release that began at {}", Utc(since));
+    let text =
+        format!("an operator ended the release that began at {}", node.releases.start(cell, since));
     let ended = commit_resumption(node, cell, text)
         .and_then(|()| node.releases.file.save().map_err(failed))
         .and_then(|()| node.follow_releases().map_err(failed));
@@ -174,7 +205,10 @@ fn note_release(node: &Supervisor, cell: &str, since: WallTime) {
     if node.setup().is_removed(cell) {
         return;
     }
-    let text = format!("released since {}, so writes may pass the gate unlogged", Utc(since));
+    let text = format!(
+        "released since {}, so writes may pass the gate unlogged",
+        node.releases.start(cell, since)
+    );
     let id = CellId::of(cell);
     node.loops().of(cell).with_engine(move |engine, now| {
         engine.handle_note(now, id, Topic::Released, &text);

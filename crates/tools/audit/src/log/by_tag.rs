@@ -25,6 +25,8 @@ pub(super) struct Round {
     pub(super) unlisted: BTreeSet<String>,
     /// Why no cell has the tag, if none does.
     pub(super) refusal: Option<Error>,
+    /// Why some cells' revisions couldn't be read. The search may get further, and find no tag there.
+    pub(super) failures: Vec<Error>,
 }
 
 /// Why a list gives a name no place.
@@ -39,6 +41,7 @@ enum Miss {
 struct Survey {
     timelines: BTreeMap<Arc<str>, Timeline>,
     ends: BTreeMap<Arc<str>, Position>,
+    failures: Vec<Error>,
 }
 
 /// Limits the `wide` search to where the tag lay at each time.
@@ -48,7 +51,7 @@ pub(super) fn plan(
     name: &str,
     labels: &Labels<'_>,
 ) -> Result<Round, Error> {
-    let survey = labels.past.as_ref().map(|_| Survey::of(searcher, wide)).transpose()?;
+    let mut survey = labels.past.as_ref().map(|_| Survey::of(searcher, wide)).transpose()?;
     let look_in = |tags: &Tags| {
         let mut narrow = wide.clone();
         narrow_to_tag(&mut narrow, name, tags).map(|()| Rc::new(narrow))
@@ -62,6 +65,7 @@ pub(super) fn plan(
         passed: Vec::new(),
         unlisted: BTreeSet::new(),
         refusal: None,
+        failures: survey.iter_mut().flat_map(|it| it.failures.drain(..)).collect(),
     };
     for (cell, bounds) in &mut round.request.cells {
         let timeline = survey.as_ref().and_then(|it| it.timelines.get(&**cell));
@@ -113,12 +117,12 @@ impl Survey {
     fn of(searcher: &mut dyn Searcher, wide: &Request) -> Result<Self, Error> {
         let (mut survey, request) =
             (Self::default(), Request { kinds: Kinds::Revisions, last: None, ..wide.clone() });
-        // The search itself tells of a cell that can't be read.
-        for item in searcher.search(&request)?.flatten() {
+        for item in searcher.search(&request)? {
             match item {
-                Item::Timeline(cell, timeline) => _ = survey.timelines.insert(cell, timeline),
-                Item::Position(end) => _ = survey.ends.insert(end.cell.clone(), end),
-                _ => {}
+                Ok(Item::Timeline(cell, timeline)) => _ = survey.timelines.insert(cell, timeline),
+                Ok(Item::Position(end)) => _ = survey.ends.insert(end.cell.clone(), end),
+                Ok(_) => {}
+                Err(error) => survey.failures.push(error),
             }
         }
         Ok(survey)

@@ -64,18 +64,19 @@ pub(crate) fn print_within(
         Printer::new(query, &request, labels, searcher.uses_all_cores(), budget, out, on_note);
     loop {
         let mut failure = None;
-        let mut round = request.clone();
+        let (mut round, mut unsurveyed) = (request.clone(), Vec::new());
         if let Some(name) = &query.writes.tag {
-            let by_tag::Round { request: narrow, passed, unlisted, refusal } =
+            let by_tag::Round { request: narrow, passed, unlisted, refusal, failures } =
                 by_tag::plan(searcher, &request, name, labels)?;
             refusal.filter(|_| !printer.has_heading()).map_or(Ok(()), Err)?;
             passed.iter().for_each(|end| request.resume_at(end));
             unlisted.iter().try_for_each(|cell| printer.note(cell, Gap::TagsMissing))?;
-            round = narrow;
+            (round, unsurveyed) = (narrow, failures);
         }
         printer.begin_round(&round);
         let found = (!round.cells.is_empty()).then(|| searcher.search(&round));
-        for item in found.transpose()?.into_iter().flatten() {
+        for item in found.transpose()?.into_iter().flatten().chain(unsurveyed.into_iter().map(Err))
+        {
             match item {
                 Ok(Item::Entry(entry)) => printer.push(entry)?,
                 Ok(Item::Gap(cell, gap) | Item::Declined(cell, gap)) => printer.note(&cell, gap)?,

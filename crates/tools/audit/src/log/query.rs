@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use jiff::fmt::temporal::DateTimeParser;
-use jiff::tz::Disambiguation;
+use jiff::tz::{Disambiguation, TimeZone};
 use jiff::{SignedDuration, Timestamp, Zoned, civil};
 use qgate_chain::WallTime;
 use serde::de::DeserializeOwned;
@@ -259,6 +259,17 @@ impl Time {
     }
 }
 
+/// This machine's zone. One that has none set is in UTC, as it is for the C library.
+fn own_zone() -> Result<TimeZone, String> {
+    TimeZone::try_system().or_else(|_| match std::env::var_os("TZ").filter(|it| !it.is_empty()) {
+        Some(name) => Err(format!(
+            "the zone TZ={} is unknown; set TZ to a name such as Europe/Berlin, or add Z or an offset",
+            name.display()
+        )),
+        None => Ok(TimeZone::UTC),
+    })
+}
+
 impl FromStr for Time {
     type Err = String;
 
@@ -267,7 +278,7 @@ impl FromStr for Time {
         if let Ok(moment) = text.parse() {
             return Ok(Self(moment));
         }
-        let now = Zoned::now();
+
         let problem = || "write a time as 2027-01-05T02:00:00Z, \"2027-01-05 02:00\" or 02:00";
         // The parsers of local times accept a zone or an offset, and ignore it.
         if text.contains('[') {
@@ -276,6 +287,7 @@ impl FromStr for Time {
                 if text.parse::<Zoned>().is_ok() { CLOCKS_CHANGED } else { problem() }.into()
             });
         }
+        let now = Timestamp::now().to_zoned(own_zone()?);
         let is_time_of_day = text.contains(':') && !text.contains(['+', '-']);
         let today = || Some(now.date().to_datetime(text.parse().ok().filter(|_| is_time_of_day)?));
         let local: civil::DateTime = text.parse().ok().or_else(today).ok_or_else(problem)?;

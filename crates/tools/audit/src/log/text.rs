@@ -27,7 +27,10 @@ pub(crate) fn spreadsheet_text(text: &str) -> String {
     let printable = printable(text);
     let parts = printable.split(';').enumerate().map(|(place, part)| {
         let is_at_risk = match place {
-            0 => printable.starts_with(|first: char| !first.is_alphabetic()) || is_date(part),
+            0 => {
+                printable.starts_with(|first: char| !first.is_alphabetic() && first != '°')
+                    || is_date(part)
+            }
             _ => is_formula(part),
         };
         format!("{}{part}", if is_at_risk { "'" } else { "" })

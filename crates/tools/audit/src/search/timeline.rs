@@ -84,7 +84,13 @@ impl Timeline {
     /// Needs no later segment, which may be damaged or in cold storage.
     fn by_records(chain: &Chain, records: Range<u64>) -> Self {
         let (mut found, first) = (Self::default(), segment_of(records.start));
-        match chain.snapshot().summary_at(first).as_ref().map(Summary::revision) {
+        match chain
+            .snapshot()
+            .summary_at(first)
+            .map_err(|it| chain.locate(it))
+            .as_ref()
+            .map(Summary::revision)
+        {
             Ok(mark) => mark.into_iter().for_each(|it| found.insert(first, it.number, it.hash)),
             Err(_) => _ = found.0.insert(first, InForce::Unknown),
         }

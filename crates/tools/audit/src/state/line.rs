@@ -135,7 +135,7 @@ impl Line {
         let text = |text: &Option<String>| text.as_deref().map(spreadsheet_text);
         let place = (spreadsheet_text(&self.cell), spreadsheet_text(&self.controller), self.unit);
         let value = match &self.value {
-            Value::Number(number) => Some(number.to_string()),
+            Value::Number(number) => Some(number.to_string().trim_end_matches(".0").to_owned()),
             Value::String(own) => Some(spreadsheet_text(own)),
             _ => text(&self.text).filter(|_| self.uncertain.is_none()),
         };

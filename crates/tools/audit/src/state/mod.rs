@@ -77,6 +77,10 @@ pub struct Question {
     #[arg(long, value_enum, default_value_t)]
     #[serde(skip_serializing, default = "Format::of_admin_port")]
     pub format: Format,
+    /// Over HTTP, a last line has the same answer as CSV.
+    #[arg(skip)]
+    #[serde(skip_serializing)]
+    pub with_csv: bool,
 }
 
 /// How to print.
@@ -126,12 +130,20 @@ pub fn serve(
 ) -> Result<(), Error> {
     let (lines, notes, _, _rooms) =
         gather(&Chains::OnNodes(remote), plant, question, Budget::of_searches())?;
-    question.print(&lines, out)?;
-    notes.iter().try_for_each(|note| match question.format {
-        Format::Jsonl => note.write_json(out),
-        Format::Csv => note.write_csv(out),
-        Format::Table => writeln!(out, "note: {note}"),
-    })?;
+    let write = |format, out: &mut dyn Write| {
+        Question { format, ..question.clone() }.print(&lines, out)?;
+        notes.iter().try_for_each(|note| match format {
+            Format::Jsonl => note.write_json(out),
+            Format::Csv => note.write_csv(out),
+            Format::Table => writeln!(out, "note: {note}"),
+        })
+    };
+    write(question.format, out)?;
+    if question.with_csv {
+        let mut csv = Vec::new();
+        write(Format::Csv, &mut csv)?;
+        jsonl::write(out, &serde_json::json!({ "csv": String::from_utf8_lossy(&csv) }))?;
+    }
     Ok(())
 }
 
@@ -285,6 +297,7 @@ impl Question {
                 lines.extend(points.iter().map(|it| Line::of(cell, &sight, it)));
             }
         }
+        inquiry.chain.check_reads()?;
         Ok(Answer { lines, gaps, room })
     }
 

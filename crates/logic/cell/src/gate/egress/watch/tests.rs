@@ -337,3 +337,12 @@ fn a_coil_that_was_never_written_is_held_to_its_first_poll() {
     assert_eq!(change.span, Span::new(Table::Coils, 9, 1));
     assert_eq!((&change.expected[..], &change.seen[..]), (&[[0, 1]][..], &[[0, 0]][..]));
 }
+
+#[test]
+// Open bug 1371.
+#[should_panic(expected = "it blames a panel")]
+fn a_value_that_the_device_rounded_accuses_nobody() {
+    let mut oven = Oven::new();
+    oven.write(1, 23, CONFIRMED);
+    assert!(!oven.alarms(20), "it blames a panel");
+}
