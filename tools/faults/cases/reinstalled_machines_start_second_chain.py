@@ -11,7 +11,7 @@ from ..chains import judge_empty, run_once
 from ..plant import FILE, NODES, Plant
 
 BUG = 15
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -6,6 +6,7 @@ mod archive;
 mod bundle;
 mod chains;
 mod completions;
+mod consent;
 mod declare_lost;
 mod demo;
 mod diff;

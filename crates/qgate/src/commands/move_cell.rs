@@ -1,6 +1,6 @@
 //! `qgate move`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
@@ -118,6 +118,7 @@ impl Move<'_> {
         let stayers: Vec<_> = stayers.cloned().collect();
         stayers.iter().try_for_each(|node| self.await_member(node))?;
         self.check_reach(&stayers, &[old.to_owned()])?;
+        self.await_revisions(old, &stayers)?;
         self.check_plant_file(new)?;
         let prepared = self.order(new, MoveStep::Prepare);
         let prepared = prepared.with_context(|| format!("{new} can't take the cell"))?;
@@ -274,6 +275,25 @@ impl Move<'_> {
             }
             thread::sleep(RETRY_AFTER);
         }
+    }
+
+    /// Waits while `old` alone has a revision, without which the chain's records lose their tags.
+    fn await_revisions(&self, old: &str, stayers: &[String]) -> anyhow::Result<()> {
+        let kept = |node: &str| self.client.revisions(node).into_iter().flatten().map(|it| it.id);
+        let mut lacking = if self.is_silent(old) { BTreeSet::new() } else { kept(old).collect() };
+        let mut hopeful_at = Instant::now();
+        while let Some(&id) = lacking.first() {
+            ensure!(
+                hopeful_at.elapsed() < PATIENCE,
+                "no other node has copied revision {id} from {old}"
+            );
+            match stayers.iter().flat_map(|node| kept(node)).filter(|id| lacking.remove(id)).count()
+            {
+                0 => thread::sleep(RETRY_AFTER),
+                _ => hopeful_at = Instant::now(),
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless each of `nodes` can do for the cell what any of the `others` can. A node finds

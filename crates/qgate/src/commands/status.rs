@@ -15,7 +15,8 @@ const HANDOVER_TIME: Duration = Duration::from_millis(300);
 /// Show how the plant is, trouble first
 ///
 /// Exits with 0 only if writes can reach every controller, and no node that answers still honours a
-/// station's right, a certificate, a key or a token that these files have revoked.
+/// station's right, a certificate, a key or a token that these files have revoked. For an
+/// administrator, it first lets any new cell begin its chain.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The plant file
@@ -29,7 +30,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = Client::new(&Plant::load(&args.plant)?)?;
+    let plant = Plant::load(&args.plant)?;
+    let client = Client::new(&plant)?;
+    super::consent::give(&plant);
     let mut overview = client.overview();
     if overview.may_show_a_handover() {
         thread::sleep(HANDOVER_TIME);

@@ -129,21 +129,21 @@ fn accepting_a_loss_does_not_take_silence_for_a_cell_that_is_not_waiting() {
 }
 
 #[test]
-fn a_cell_begins_although_its_marks_cannot_be_written() {
+fn a_cell_whose_marks_cannot_be_written_begins_once_on_an_administrators_word() {
     let rig = Rig::prepare();
     (0..3).for_each(|node| fs::create_dir(marks(&rig, node)).unwrap());
-    run_once(&rig);
-}
-
-/// This is a known issue.
-#[test]
-#[should_panic(expected = "it has begun a second chain")]
-fn three_empty_disks_do_not_begin_again_where_no_mark_can_be_written() {
-    let rig = Rig::prepare();
-    (0..3).for_each(|node| fs::create_dir(marks(&rig, node)).unwrap());
-    run_once(&rig);
+    let start_and_consent = || {
+        let running = [0, 1, 2].map(|node| start(&rig, node));
+        assert_waits(&rig, [0, 1, 2]);
+        qgate("status", &rig.plant_file()).output().unwrap();
+        running
+    };
+    let running = start_and_consent();
+    await_cell(&rig, 0, |it| it.status.writable);
+    rig.station(0, 1).set(1);
+    drop(running);
     lose_disks(&rig);
-    let _running = [0, 1, 2].map(|node| start(&rig, node));
+    let _running = start_and_consent();
     assert_waits(&rig, [0, 1, 2]);
 }
 
@@ -318,8 +318,8 @@ fn nodes_that_an_old_key_folder_did_not_know_of_do_not_take_up_a_chain_that_was_
     });
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 1330.
 #[should_panic(expected = "it has taken up its chain again")]
 fn nodes_whose_chain_was_given_up_do_not_take_it_up_out_of_reach_of_the_new_ones() {
     let rig = forget(true);

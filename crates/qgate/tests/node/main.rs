@@ -5,6 +5,7 @@ mod audit;
 mod backlogs;
 mod backup;
 mod births;
+mod consents;
 mod dialects;
 mod disks;
 mod earlier_revisions;

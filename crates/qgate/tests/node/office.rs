@@ -47,6 +47,8 @@ impl Office {
             *node.command.iter_mut().find(|word| **word == file).unwrap() = own.into();
             node.start().unwrap();
         }
+        (0..office.rig.cluster.nodes.len()).for_each(|node| office.await_health(node));
+        office.qgate("status plant.toml");
         office.rig.cluster.wait_until_ready().unwrap();
         office
     }

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use qgate_admin::Client;
+
 use crate::office::Office;
-use crate::rig::eventually;
+use crate::rig::{Running, eventually};
 
 #[test]
 fn new_peer_ports_are_open_before_the_restarts() {
@@ -67,4 +69,55 @@ fn an_order_that_a_nodes_disk_still_owes_is_not_logged_again() {
         (ran.code == 0 && owed.is_empty()).then_some(()).ok_or(format!("{ran:?} {owed}"))
     });
     office.await_events("ordered release: fire", 1);
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_asks_its_peers_before_it_takes_any_token() {
+    let mut office = Office::start(|_| {});
+    let (old, node) = (Client::new(&office.rig.plant).unwrap(), office.name(2));
+    office.run_only(0..2);
+    office.qgate("key replace-read plant.toml").succeeds();
+    office.apply("leaked").ends(1, "2 of 3");
+    office.rig.cluster.nodes[2].start().unwrap();
+    eventually(|| {
+        let mut errors = (0..200).map(|_| old.revisions(&node).expect_err("it took the token"));
+        errors.any(|it| it.is_token_refused()).then_some(()).ok_or("it doesn't answer".into())
+    });
+}
+
+#[test]
+// Open bug 1354.
+#[should_panic(expected = "it stays down")]
+fn a_node_whose_roster_is_damaged_comes_back_by_itself() {
+    let mut office = Office::start(|_| {});
+    office.run_only(0..2);
+    let node = office.name(2);
+    office.shell(&format!("echo damage > data/{node}/roster"));
+    let run = format!("run etc/{node}/plant.toml --node {node} --data data/{node}");
+    let mut running = Running(office.command(&run).spawn().unwrap());
+    let client = Client::new(&office.rig.plant).unwrap();
+    eventually(|| {
+        assert!(running.0.try_wait().unwrap().is_none(), "it stays down");
+        client.report(&node).map(drop).map_err(|error| error.to_string())
+    });
+}
+
+#[test]
+// Open bug 1336.
+#[should_panic(expected = "the note is logged twice")]
+fn a_note_that_is_sent_again_after_a_timeout_is_logged_once() {
+    let mut office = Office::start(|_| {});
+    let note =
+        |office: &Office, text| office.qgate(&format!("note plant.toml --cell h1-c01 {text}"));
+    office.run_only(0..1);
+    note(&office, "cleaned").ends(2, "no node has confirmed");
+    office.run_only(0..3);
+    office.rig.cluster.wait_until_ready().unwrap();
+    note(&office, "cleaned");
+    note(&office, "finished");
+    eventually(|| {
+        let log = office.qgate("log --plant plant.toml --events").out;
+        assert!(log.matches("cleaned").count() < 2, "the note is logged twice");
+        log.contains("finished").then_some(()).ok_or(log)
+    });
 }

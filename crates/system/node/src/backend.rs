@@ -131,6 +131,7 @@ impl Backend for AdminBackend {
         let LoopSnapshot { leaving, flushes, lost_time, peers, cells } = self.snapshot_loops()?;
         let [paused_ms, starved_ms, full_ms] = lost_time.map(|time| time.as_millis() as u64);
         let (setup, stats) = (setup.current(), store.stats());
+        let own = setup.served().cells_of(&setup.name).map(|cell| &cell.name);
         let mut snapshot = Snapshot {
             name: setup.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -158,6 +159,7 @@ impl Backend for AdminBackend {
             peers,
             cells,
             removed_cells: Vec::new(),
+            awaiting_consent: own.filter(|cell| setup.awaits_consent(cell)).cloned().collect(),
             blocked: self.surroundings.addresses.blocked().rows(std::time::Instant::now()),
         };
         for cell in &mut snapshot.cells {
@@ -209,6 +211,10 @@ impl Backend for AdminBackend {
         tracing::warn!(%cell, "an operator accepted that committed records may be lost");
         self.attribute([cell, ""], Action::AcceptLoss, by);
         Ok(())
+    }
+
+    fn consent(&self, cells: Vec<String>) -> Result<(), BackendError> {
+        self.order(ORDER_TIME_MAX, |answer| Order::Consent(cells, answer))
     }
 
     fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError> {

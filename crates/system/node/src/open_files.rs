@@ -3,8 +3,14 @@
 use std::fs::File;
 use std::io;
 
+use qgate_config::Cell;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::Error;
+use crate::setup::Setup;
+
+/// Station connections on one node, if the limit on open files allows.
+const STATION_CONNECTIONS_MAX: usize = 16_384;
 /// More than a node opens. The kernel keeps eight bytes for each.
 const TABLE_LEN_MAX: u64 = 1 << 15;
 
@@ -20,6 +26,25 @@ pub fn make_room_for_files() -> io::Result<usize> {
     let last = limit.min(TABLE_LEN_MAX) - 1;
     rustix::io::fcntl_dupfd_cloexec(File::open("/")?, last as i32)?;
     Ok(limit as usize)
+}
+
+/// How many station connections a `limit` on open files leaves room for. Stations never get them
+/// all, or they could keep the log from opening its next file.
+pub(crate) fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Error> {
+    const RESERVED: usize = 512;
+    const RESERVED_PER_CELL: usize = 4;
+    const RESERVED_PER_CONTROLLER: usize = 3;
+    const STATION_CONNECTIONS_MIN: usize = 128;
+
+    let per_cell =
+        |cell: &Cell| RESERVED_PER_CELL + RESERVED_PER_CONTROLLER * cell.controllers.len();
+    let reserved = RESERVED + setup.plant.cells_of(&setup.name).map(per_cell).sum::<usize>();
+    let reserved = reserved + qgate_pass::Passer::files_max(&setup.plant, &setup.name);
+    let needed = reserved + STATION_CONNECTIONS_MIN;
+    if limit < needed {
+        return Err(Error::OpenFiles { needed, limit });
+    }
+    Ok((limit - reserved).min(STATION_CONNECTIONS_MAX))
 }
 
 #[cfg(test)]

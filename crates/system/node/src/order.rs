@@ -15,6 +15,8 @@ pub(crate) enum Order {
     Attribute([String; 2], Action, Author, Sender<Result<(), BackendError>>),
     /// These cells have a chain, or are ready to begin one. The sender is dropped once that is noted.
     Mark(Vec<String>, Sender<()>),
+    /// An administrator lets these cells begin.
+    Consent(Vec<String>, Sender<Result<(), BackendError>>),
     /// A node that could know of an earlier chain has answered.
     Hear(String, Box<Roster>),
     Stop,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use qgate_admin::NodeKeys;
 use qgate_cell::{CellId, Past, Timing};
-use qgate_config::keys::{AccessKeys, KnownKeys, Marks, PendingMove, Roster};
+use qgate_config::keys::{AccessKeys, Consents, KnownKeys, Marks, PendingMove, Roster};
 use qgate_config::revision::{Revision, RevisionId, Shelf};
 use qgate_config::{
     Cell, Edition, Fingerprint, Honoured, Node, NodeSecret, Part, Plant, PublicKeys, Rules,
@@ -35,6 +35,9 @@ pub(crate) struct Setup {
     /// The same with those too, and with its list of tags.
     pub(crate) rules: Arc<Rules>,
     pub(crate) roster: Roster,
+    pub(crate) consents: Consents,
+    /// A node that leaves its marks in the administrator's own key folder needs none.
+    needs_consent: bool,
     /// The cells that this node has left in order to be replaced, and when. `plant` lacks them.
     pub(crate) left: BTreeMap<String, Instant>,
     /// The cells that the file wants on other nodes.
@@ -169,6 +172,8 @@ impl Setup {
         };
         let contested =
             plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
+        let marks = Marks::of(&plant, keys.plant_id(), &name).path;
+        let needs_consent = !(qgate_config::keys::is_administrators(&plant) && can_write(&marks));
         let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());
         Self {
             name,
@@ -182,6 +187,8 @@ impl Setup {
             file,
             rules: Arc::new(rules),
             roster,
+            consents: Consents::load(&options.data, keys.plant_id())?,
+            needs_consent,
             left: BTreeMap::new(),
             moves,
             contested,
@@ -253,11 +260,16 @@ impl Setup {
         // A cell that was removed before it ran must not begin a chain now.
         if self.roster.has_run(cell) || self.is_removed(cell) {
             Past::HasRun
-        } else if self.roster.is_new(cell) {
+        } else if self.roster.is_new(cell) && !self.awaits_consent(cell) {
             Past::New
         } else {
             Past::Unknown
         }
+    }
+
+    /// Whether a cell seems to be new, and no administrator has said that it is.
+    pub(crate) fn awaits_consent(&self, cell: &str) -> bool {
+        self.needs_consent && self.roster.is_new(cell) && !self.consents.has(&self.roster, cell)
     }
 
     /// The moves that the file wants of this node's cells.
@@ -328,6 +340,11 @@ impl Setup {
         ];
         changes.into_iter().find_map(|(setting, differed)| differed.then_some(setting))
     }
+}
+
+fn can_write(file: &Path) -> bool {
+    let place = if file.exists() { file } else { &file.with_file_name(".") };
+    !file.is_dir() && rustix::fs::access(place, rustix::fs::Access::WRITE_OK).is_ok()
 }
 
 impl SharedSetup {

@@ -30,6 +30,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Takes an operator's word that a cell is to go on without what its empty disks held.
     fn accept_loss(&self, cell: &str, by: Author) -> Result<(), BackendError>;
 
+    /// Takes an administrator's word that these new cells may begin their chains.
+    fn consent(&self, cells: Vec<String>) -> Result<(), BackendError>;
+
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
     fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError>;
 

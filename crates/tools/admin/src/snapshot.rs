@@ -51,6 +51,8 @@ pub struct Snapshot {
     pub cells: Vec<CellSnapshot>,
     /// The cells that have left the plant file. It still copies, signs and repairs their chains.
     pub removed_cells: Vec<CellSnapshot>,
+    /// The cells that it takes for new, and that no administrator has yet let it begin.
+    pub awaiting_consent: Vec<String>,
     /// The connections that didn't get through at its addresses.
     pub blocked: Vec<qgate_address::Blocked>,
 }

@@ -14,11 +14,13 @@
 //! | `public-keys` | in a bundle, the keys of the nodes that have no `.pub` file there | everyone |
 //! | `revision` | the newest [revision](crate::revision) that the folder has applied | every node |
 //! | `revisions/` | all that it has seen, or in a bundle those that lead to the signer | every node |
+//! | `consents` | the cells that it has let begin, or seen running | the administrator |
 //! | `edits` | what the next revision must end | the administrator |
 
 mod access;
 mod births;
 mod bundle;
+mod consents;
 mod credentials;
 mod draft;
 mod edits;
@@ -39,6 +41,7 @@ use std::time::Duration;
 
 pub use access::{AccessKeys, Role, own_token, replace_access_key};
 pub use bundle::{Bundle, BundleError};
+pub use consents::Consents;
 pub(crate) use credentials::Credential;
 pub use credentials::Credentials;
 pub use draft::Draft;
@@ -94,6 +97,11 @@ pub fn with_keyed_nodes(plant: &Plant) -> Plant {
     let has_file = |node: &str| plant.keys.join(node::public_file(node)).exists();
     keyed.nodes.retain(|node| listed.contains_key(&node.name) || has_file(&node.name));
     keyed
+}
+
+/// Whether the key folder is the administrator's own, and no bundle.
+pub fn is_administrators(plant: &Plant) -> bool {
+    own_folder(plant).join(tokens::SIGNER_FILE).exists()
 }
 
 /// The files that may hold the public keys of the plant's nodes.

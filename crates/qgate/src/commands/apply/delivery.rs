@@ -69,12 +69,16 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    /// Brings the revision to all nodes that answer, and says how that went.
-    pub(super) fn finish(mut self) -> ExitCode {
+    /// Brings the revision to all nodes that answer.
+    pub(super) fn deliver(&mut self) {
         self.offer_to(&self.awaited());
         // This finds a rival that began elsewhere, and gives a busy node a second chance.
         self.standings = self.client.standings();
         self.offer_to(&self.awaited());
+    }
+
+    /// Waits for the chains, and says how it all went.
+    pub(super) fn finish(mut self) -> ExitCode {
         self.await_chains();
         if self.report() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }

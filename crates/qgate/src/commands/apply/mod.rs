@@ -97,6 +97,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !changes.is_empty() {
         println!("Revision {} makes these changes of access:{changes}", revision.id().number);
     }
+    delivery.deliver();
+    super::consent::give(&plant);
     let code = delivery.finish();
     if let Err(error) = adopted {
         println!("The key folder lacks the revision: {error}\nPut that right, and run this again.");

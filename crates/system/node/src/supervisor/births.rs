@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qgate_admin::BackendError;
 use qgate_cell::{CellId, Past};
 use qgate_chain::Topic;
 use qgate_config::keys::Roster;
@@ -9,6 +10,20 @@ use qgate_config::keys::Roster;
 use super::Supervisor;
 
 const AFTER_FORGETTING: &str = "began this chain after `qgate init --forget`";
+
+/// Keeps an administrator's consent, and tells the engine of the `cells` that are new by it.
+pub(super) fn consent(node: &Supervisor, mut cells: Vec<String>) -> Result<(), BackendError> {
+    let mut setup = (*node.setup()).clone();
+    cells.retain(|cell| setup.awaits_consent(cell));
+    let kept = setup.consents.add(&setup.roster, || cells.clone());
+    kept.map_err(|error| BackendError::Failed(error.to_string()))?;
+    for cell in cells {
+        let (id, past) = (CellId::of(&cell), setup.past_of(&cell));
+        node.loops().of(&cell).with_engine(move |engine, now| engine.set_past(now, id, past));
+    }
+    node.surroundings.setup.replace(Arc::new(setup));
+    Ok(())
+}
 
 /// Notes on disk that `cells` have run, and then lets them begin.
 pub(super) fn mark(node: &Supervisor, cells: &[String]) {

@@ -35,6 +35,7 @@ use crate::cores::CoreWatch;
 use crate::event_loop::Surroundings;
 use crate::history::HistoryServices;
 use crate::loops::Loops;
+use crate::open_files::room_for_stations;
 use crate::order::Order;
 use crate::passing::Passing;
 use crate::rule_notes::NotedRules;
@@ -42,8 +43,6 @@ use crate::setup::{Setup, SharedSetup};
 use crate::stations::{Greeter, Listener, Room, StationPort};
 use crate::{Error, Options, outlines, path_checks, peer_port, roster};
 
-/// Station connections on one node, if the limit on open files allows.
-const STATION_CONNECTIONS_MAX: usize = 16_384;
 /// How often the wall clock is checked for steps, and the cells for moves.
 const STEP_CHECK_GAP: Duration = Duration::from_secs(1);
 /// How long a start waits for host names, so that it can refuse a fence that can't be raised.
@@ -224,6 +223,9 @@ impl Supervisor {
                     _ = done.send(Ok(()));
                 }
                 Ok(Order::Mark(cells, _done)) => births::mark(&self, &cells),
+                Ok(Order::Consent(cells, answer)) => {
+                    drop(answer.send(births::consent(&self, cells)))
+                }
                 Ok(Order::Hear(peer, roster)) => births::hear(&mut self, &peer, &roster),
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
                 Err(RecvTimeoutError::Timeout) => moves::follow_engine(&mut self),
@@ -438,23 +440,4 @@ impl Supervisor {
         tracing::info!("stopped");
         Ok(())
     }
-}
-
-/// How many station connections a `limit` on open files leaves room for. Stations never get them
-/// all, or they could keep the log from opening its next file.
-fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Error> {
-    const RESERVED: usize = 512;
-    const RESERVED_PER_CELL: usize = 4;
-    const RESERVED_PER_CONTROLLER: usize = 3;
-    const STATION_CONNECTIONS_MIN: usize = 128;
-
-    let per_cell =
-        |cell: &Cell| RESERVED_PER_CELL + RESERVED_PER_CONTROLLER * cell.controllers.len();
-    let reserved = RESERVED + setup.plant.cells_of(&setup.name).map(per_cell).sum::<usize>();
-    let reserved = reserved + qgate_pass::Passer::files_max(&setup.plant, &setup.name);
-    let needed = reserved + STATION_CONNECTIONS_MIN;
-    if limit < needed {
-        return Err(Error::OpenFiles { needed, limit });
-    }
-    Ok((limit - reserved).min(STATION_CONNECTIONS_MAX))
 }

@@ -108,6 +108,11 @@ impl Client {
         self.runtime.block_on(self.order(node, "/api/move", order))
     }
 
+    /// Tells one node that these new `cells` may begin their chains.
+    pub fn consent(&self, node: &str, cells: &[&str]) -> Result<(), ClientError> {
+        self.runtime.block_on(self.dialer.post(node, "/api/consent", &cells))
+    }
+
     /// Has one node log a note, and returns once that is committed.
     pub fn remark(&self, node: &str, remark: &NewRemark) -> Result<(), ClientError> {
         self.runtime.block_on(self.dialer.post(node, "/api/note", remark))

@@ -126,6 +126,9 @@ pub(super) async fn authorise(
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, presented)| presented.trim().to_owned());
+    if presented.is_some() {
+        _ = shared.is_starting.subscribe().wait_for(|is_starting| !is_starting).await;
+    }
     let identity = shared.identity();
     let unauthorised = |reason: &str| Err(Refusal(StatusCode::UNAUTHORIZED, reason.into()));
     let (granted, caller) = match (channel, presented.as_deref().map(|it| identity.access.find(it)))

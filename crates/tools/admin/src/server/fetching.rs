@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::earlier_revisions;
 use super::monitor::call;
-use super::revisions::id_of;
+use super::revisions::{failed, id_of};
 use super::shared::Shared;
 use crate::client::Dialer;
 use crate::{BackendError, ClientError, Offer, Snapshot, Standing};
@@ -36,6 +36,8 @@ struct Fetcher<'a> {
 
 /// Keeps the node as new as the plant, for as long as it is polled.
 pub(super) async fn keep_up(shared: &Shared) {
+    Fetcher::new(shared).ask_at_start().await;
+    shared.is_starting.send_replace(false);
     // A long history must not hold up a new revision, which may revoke something.
     let (rounds, after_each) = watch::channel(None);
     tokio::join!(
@@ -93,6 +95,25 @@ async fn make_visits(shared: &Shared) {
 impl<'a> Fetcher<'a> {
     fn new(shared: &'a Shared) -> Self {
         Self { shared, refused: HashMap::new(), trials: HashSet::new() }
+    }
+
+    /// A node that no peer answers goes by what it has, or nobody could release its cells.
+    async fn ask_at_start(&mut self) {
+        let identity = self.shared.identity();
+        let peers =
+            Vec::from_iter(identity.plant.peers_of(&identity.node.name).map(|it| &*it.name));
+        let theirs =
+            identity.dialer.get_all::<Standing>(peers.into_iter(), "/api/node/standing").await;
+        let kept = call(&self.shared.backend, |it| it.shelf()?.ids().map_err(failed)).await;
+        let mut runs = kept.unwrap_or_default().pop();
+        for (peer, standing) in theirs {
+            if standing.is_ok_and(|it| it.revision > runs)
+                && let Err(error) =
+                    self.catch_up_with(&identity.dialer, (&peer, true), &mut runs).await
+            {
+                tracing::warn!(%peer, "can't fetch its revision: {error}");
+            }
+        }
     }
 
     async fn ask_peers(&mut self, own: &Snapshot) {

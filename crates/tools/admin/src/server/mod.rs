@@ -114,6 +114,7 @@ fn spawn(
         counter: counts::Counter::default(),
         rooms: audit::Rooms::new(),
         tags: Arc::default(),
+        is_starting: watch::Sender::new(true),
         sign_ins: sign_ins::RefusedSignIns::default(),
     });
     thread::Builder::new().name("admin".into()).spawn(move || {

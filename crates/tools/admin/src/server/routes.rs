@@ -66,6 +66,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/release", post(orders::release).layer(needs(TokenRole::Operator)))
         .route("/api/accept-loss", post(orders::accept_loss).layer(needs(TokenRole::Operator)))
         .route("/api/declare-lost", post(orders::declare_lost).layer(needs(TokenRole::Operator)))
+        .route("/api/consent", post(consent).layer(large).layer(needs(TokenRole::Admin)))
         .route("/api/prune", post(remarks::take_pruning).layer(needs(TokenRole::Admin)))
         .route("/api/apply", post(revisions::offer).layer(large).layer(needs(TokenRole::Admin)))
         .merge(console::assets())
@@ -135,6 +136,10 @@ async fn trend(State(shared): Node, Path(cell): Path<String>) -> Json<Vec<Activi
 
 async fn authority(State(shared): Node) -> Json<String> {
     Json(shared.identity().web_authority.clone())
+}
+
+async fn consent(State(shared): Node, Json(cells): Json<Vec<String>>) -> Result<Json<()>, Refusal> {
+    Ok(Json(monitor::call(&shared.backend, |backend| backend.consent(cells)).await?))
 }
 
 async fn roster(State(shared): Node) -> Result<Json<Roster>, Refusal> {

@@ -25,6 +25,8 @@ pub(super) struct Shared {
     pub(super) counter: Counter,
     pub(super) rooms: Rooms,
     pub(super) tags: Arc<TagCache>,
+    /// Whether the node has yet to ask its peers for a revocation that it missed while it was down.
+    pub(super) is_starting: watch::Sender<bool>,
     pub(super) sign_ins: RefusedSignIns,
 }
 

@@ -254,6 +254,10 @@ impl Backend for Script {
         Ok(())
     }
 
+    fn consent(&self, _: Vec<String>) -> Result<(), BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
     fn accept_loss(&self, cell: &str, _: Author) -> Result<(), BackendError> {
         self.declared.lock().unwrap().push(cell.to_owned());
         Ok(())

@@ -17,7 +17,7 @@ impl Found {
     pub(super) fn unwritable(&mut self, plant: &Plant, views: &Views<'_>, reports: &Reports) {
         if let nodes @ [_, ..] = views.incomplete_disks() {
             if views.iter().all(|view| view.is_past_unknown && view.status.term == 0) {
-                return self.unproven(views);
+                return self.unproven(views, reports);
             }
             let (title, advice) = match views.iter().any(|view| view.status.waits_on_copies) {
                 true => (
@@ -90,7 +90,18 @@ impl Found {
         problem.nodes.extend(views.cell.nodes.iter().filter(|node| !answering(node)).cloned());
     }
 
-    fn unproven(&mut self, views: &Views<'_>) {
+    fn unproven(&mut self, views: &Views<'_>, reports: &Reports) {
+        let mut nodes = views.cell.nodes.iter().filter_map(|node| reports.get(node)?.as_ref().ok());
+        if nodes.any(|node| node.snapshot.awaiting_consent.contains(&views.cell.name)) {
+            let title =
+                "Writes are refused: the disks are empty, and the cell awaits an administrator";
+            let advice = "A new cell begins when an administrator runs `qgate status` or `qgate \
+                          apply`, and each key folder allows that once. If the cell has run before, \
+                          start the nodes on their old data folders, or if those are destroyed, run \
+                          `qgate accept-loss PLANT --cell NAME`.";
+            self.add(Critical, title, advice).cell(&views.cell.name);
+            return;
+        }
         if views.iter().all(|view| view.awaited.is_empty()) {
             let title =
                 "Writes are refused: the disks are empty, and nothing says that the cell is new";

@@ -1,0 +1,71 @@
+//! Lets new cells begin their chains, as part of an administrator's `status` and `apply`.
+
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use qgate_admin::{Client, Snapshot};
+use qgate_config::keys::{self, Consents, Roster, TokenSecret};
+use qgate_config::{Plant, PlantId};
+
+use super::apply::abridged;
+
+/// How long the command waits for the first elections.
+const BIRTH_TIME_MAX: Duration = Duration::from_secs(3);
+const BIRTH_CHECK_GAP: Duration = Duration::from_millis(100);
+
+/// Does nothing for any other user.
+pub(super) fn give(plant: &Plant) {
+    let signers = TokenSecret::signers(plant).unwrap_or_default();
+    if signers.iter().any(|it| it.signing_key().is_some())
+        && let Err(error) = try_to_give(&keys::with_keyed_nodes(plant))
+    {
+        eprintln!("warning: can't note which cells have begun their chains: {error:#}");
+    }
+}
+
+fn try_to_give(plant: &Plant) -> anyhow::Result<()> {
+    let roster = Roster::load(&plant.keys)?.unwrap_or_default();
+    let mut given = Consents::load(&plant.keys, PlantId::load(plant)?)?;
+    let is_open = |cell: &&str| !roster.has_run(cell) && !given.has(&roster, cell);
+    let open = Vec::from_iter(plant.cells.iter().map(|cell| &*cell.name).filter(is_open));
+    if open.is_empty() {
+        return Ok(());
+    }
+    let client = Client::signer(plant)?;
+    let nodes = Vec::from_iter(client.reports().into_values().flatten().map(|it| it.snapshot));
+    let has_chain =
+        |cell: &&str| nodes.iter().filter_map(|it| it.cell(cell)).any(|it| it.status.len > 0);
+    let (running, mut waiting): (Vec<_>, Vec<_>) = open.into_iter().partition(has_chain);
+    let awaits = |node: &Snapshot, cell: &str| node.awaiting_consent.iter().any(|it| it == cell);
+    waiting.retain(|cell| nodes.iter().any(|node| awaits(node, cell)));
+    if running.is_empty() && waiting.is_empty() {
+        return Ok(());
+    }
+    let mut begun = BTreeSet::new();
+    given.add(&roster, || {
+        for node in &nodes {
+            let cells = Vec::from_iter(waiting.iter().copied().filter(|cell| awaits(node, cell)));
+            if !cells.is_empty() && client.consent(&node.name, &cells).is_ok() {
+                begun.extend(cells);
+            }
+        }
+        running.iter().chain(&begun).map(|&cell| cell.to_owned()).collect()
+    })?;
+    if !begun.is_empty() {
+        eprintln!("These new cells may now begin their chains: {}", abridged(&begun));
+    }
+    begun.retain(|cell| nodes.iter().filter_map(|node| node.cell(cell)).count() == 3);
+    await_births(&client, begun);
+    Ok(())
+}
+
+fn await_births(client: &Client, mut cells: BTreeSet<&str>) {
+    let started = Instant::now();
+    while !cells.is_empty() && started.elapsed() < BIRTH_TIME_MAX {
+        thread::sleep(BIRTH_CHECK_GAP);
+        let reports = client.reports();
+        let views = Vec::from_iter(reports.values().flatten().flat_map(|it| &it.snapshot.cells));
+        cells.retain(|cell| views.iter().any(|it| it.name == *cell && !it.status.writable));
+    }
+}

@@ -1,0 +1,22 @@
+//! Nodes that run from bundles begin a chain once, on an administrator's word.
+
+use crate::office::Office;
+use crate::rig::eventually;
+
+#[test]
+fn machines_that_are_installed_afresh_from_their_first_bundles_wait_for_a_loss_to_be_accepted() {
+    let mut office = Office::start(|_| {});
+    office.rig.station(0, 0).set(1);
+    office.run_only(0..0);
+    office.rig.cluster.nodes.iter().for_each(|node| node.lose_memo().unwrap());
+    office.shell("rm -r data etc/*/keys/*.ran");
+    office.run_only(0..3);
+    office.apply("again");
+    eventually(|| {
+        let ran = office.qgate("status plant.toml");
+        assert_eq!((ran.code, ran.err.contains("may now begin")), (1, false), "{ran:?}");
+        ran.out.contains("awaits an administrator").then_some(()).ok_or(ran.out)
+    });
+    office.qgate("accept-loss plant.toml --all").succeeds();
+    office.rig.cluster.wait_until_ready().unwrap();
+}
