@@ -16,7 +16,7 @@ A node moves such segments to `damaged` as it opens the history. Once records ar
 **One case is open.** A whole machine that comes back brings its old `NODE.ran`, and can still lengthen the archive until its node has met its peers.
 
 ## Test
-The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. Its twin for a whole machine still is. No test covers the later blocks.
+The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. Its twin for a whole machine still is.
 
 ## Cost
 None.

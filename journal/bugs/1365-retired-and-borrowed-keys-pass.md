@@ -15,7 +15,7 @@ A proof whose keys are both retired is `NOT PROVED`, in both verifiers.
 `prove` follows every link in the archive until 65,536 records after the write's final outcome, and demands two heads over that place.
 
 ## Test
-`two_retired_keys_prove_no_record` and its twin for Python in `tests/audit/forgeries.rs`, and `old_files_verify_by_the_keys_of_later_revisions_that_their_administrator_signed`, which used to demand a pass. No test forges an archive's scopes.
+`two_retired_keys_prove_no_record` and its twin for Python in `tests/audit/forgeries.rs`, and `old_files_verify_by_the_keys_of_later_revisions_that_their_administrator_signed`, which used to demand a pass. `a_false_index_in_the_archive_hides_no_outcome_from_a_proof` forges a scope.
 
 ## Cost
 A proof must be made again once both of its keys are retired. Old key files can cost a second pass of `verify`. The proof of an offloaded write that stayed in doubt reads all later offloaded records.

@@ -13,7 +13,7 @@ The report looked for heads in a copy that ends before them. Both commands went 
 The report takes the heads that the export was checked by. Both commands start over if a failure coincides with a later start of the archive. A write that the first segment's summary lists as open was in no doubt. A starting point needs signers who held the cell at that point.
 
 ## Test
-`a_report_on_a_sound_export_is_intact`, `a_starting_point_counts_even_if_its_signers_left_before_its_note`, and the set-up `offloaded` in `tests/audit/feed.rs`.
+`a_report_on_a_sound_export_is_intact`, `a_prune_raises_no_alarm_in_a_command_that_is_reading_its_segment`, `a_starting_point_counts_even_if_its_signers_left_before_its_note`, and the set-up `offloaded` in `tests/audit/feed.rs`.
 
 ## Cost
 A `verify` that meets a prune runs twice.

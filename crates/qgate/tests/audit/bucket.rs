@@ -20,6 +20,8 @@ struct State {
     objects: BTreeMap<String, (Vec<u8>, bool)>,
     /// How many more objects may come or go before every request fails.
     changes_left: Option<usize>,
+    /// The objects whose keys start so go as soon as one of them is asked for.
+    doomed: Option<&'static str>,
 }
 
 impl Bucket {
@@ -52,6 +54,10 @@ impl Bucket {
         self.0.lock().unwrap().changes_left = changes;
     }
 
+    pub(crate) fn delete_once_read(&self, prefix: &'static str) {
+        self.0.lock().unwrap().doomed = Some(prefix);
+    }
+
     fn serve(&self, stream: TcpStream) {
         let mut reader = BufReader::new(&stream);
         let lines = reader.by_ref().lines().map(Result::unwrap);
@@ -61,7 +67,10 @@ impl Bucket {
         reader.read_exact(&mut body).unwrap();
         let (method, rest) = head[0].split_once(" /audit/").unwrap();
         let (key, query) = rest.split_once('?').unwrap();
-        let State { objects, changes_left } = &mut *self.0.lock().unwrap();
+        let State { objects, changes_left, doomed } = &mut *self.0.lock().unwrap();
+        if let Some(prefix) = doomed.take_if(|prefix| key.starts_with(*prefix)) {
+            objects.retain(|key, _| !key.starts_with(prefix));
+        }
         let count = objects.len();
         let (status, body) = match (method, objects.get(key)) {
             _ if *changes_left == Some(0) => (400, Vec::new()),

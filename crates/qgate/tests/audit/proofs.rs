@@ -185,3 +185,23 @@ fn any_changed_byte_or_missing_part_fails_the_independent_verifier() {
     assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
     assert!(String::from_utf8_lossy(&ran.stdout).matches("NOT ").count() > 2000);
 }
+
+#[test]
+fn a_false_index_in_the_archive_hides_no_outcome_from_a_proof() {
+    let mut bodies = chain(None);
+    pad(&mut bodies, SEGMENT_RECORDS as usize + 10);
+    let mut site = Site::honest(&["a"], &bodies);
+    site.offload("a");
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    half(&site, "a", 3).unwrap();
+
+    // The file ends with its index, whose entries of 36 bytes end with the first write that a block settles.
+    let path = site.path("archive/paint/0000000000000000.seg");
+    let mut file = fs::read(&path).unwrap();
+    let index = file.len() - 256 * 36;
+    file[index + 4 * 36 - 8..][..8].fill(0xff);
+    let checksum = crc32fast::hash(&file[index - 1..]).to_be_bytes();
+    file[index - 5..][..4].copy_from_slice(&checksum);
+    fs::write(path, file).unwrap();
+    assert!(half(&site, "a", 3).unwrap_err().contains("doesn't describe the records"));
+}

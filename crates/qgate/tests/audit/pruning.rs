@@ -5,7 +5,7 @@
 use std::fs;
 
 use qgate_audit::log::Utc;
-use qgate_audit::prune::NewStart;
+use qgate_audit::prune::{self, NewStart};
 use qgate_chain::{Hash, Record, Topic};
 use qgate_history::{FileName, SEGMENT_RECORDS};
 use serde_json::json;
@@ -249,6 +249,36 @@ fn damage_to_the_oldest_values_is_reported_and_a_node_puts_them_back() {
     fs::remove_file(site.path(&values)).unwrap();
     site.qgate("archive plant a --to archive").expect(0, "");
     site.qgate("verify plant archive").expect(0, "PRUNED");
+}
+
+#[test]
+fn a_new_disk_works_out_the_values_that_an_earlier_version_did_not_archive() {
+    let mut site = Site::honest(&["a"], &chain());
+    site.offload("a");
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    let (sign, mut file) = (|it: &str, len, hash| site.sign_one("a", it, len, hash), Vec::new());
+    let query = "cell=paint&first=1048576";
+    prune::answer_values(&site.source("a"), site.plant(), query, &sign, &mut file).unwrap();
+    fs::write(site.path(&START.replace(".start", ".values")), file).unwrap();
+    fs::write(site.path(START), prove(&site, ["a", "b"], 2 * SEGMENT_RECORDS + 5001)).unwrap();
+    site.qgate(PRUNE).expect(0, "segments deleted: 1");
+    site.qgate("state plant archive --cell paint").expect(0, "1800");
+}
+
+#[test]
+fn a_prune_raises_no_alarm_in_a_command_that_is_reading_its_segment() {
+    let bodies = chain();
+    let mut site = Site::honest(&["a"], &bodies);
+    site.outline("a");
+    for words in ["archive plant a --to s3://audit", "verify plant s3://audit"] {
+        let bucket = Bucket::start(&mut site);
+        site.qgate("archive plant a --to s3://audit").expect(0, "copied: 2");
+        let start = prove(&site, ["a", "b"], bodies.len() as u64 - 1);
+        bucket.put("paint/0000000001048576.start", start);
+        bucket.delete_once_read("paint/0000000000000000");
+        site.qgate(words).expect(0, "");
+        assert!(bucket.keys().iter().all(|key| !key.contains("0000000000000000")));
+    }
 }
 
 /// A restore has lost the note, and the cell has left its signers before it got as far again.

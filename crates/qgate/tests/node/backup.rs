@@ -50,8 +50,12 @@ fn an_archive_is_pruned_beside_running_nodes_and_can_still_be_restored() {
         }
     };
     offload(&rig);
-    // An earlier version archived no outlines, so the values must come from a node.
-    _ = fs::remove_file(archive.join(&cell).join(FileName::Values(SEGMENT_RECORDS).to_string()));
+    // An earlier version archived no outlines, and a new disk has none, so a node must work them out.
+    let name = FileName::Values(SEGMENT_RECORDS).to_string();
+    let histories = rig.cluster.nodes.iter().map(|node| node.data.join("history"));
+    histories
+        .chain([archive.clone()])
+        .for_each(|it| _ = fs::remove_file(it.join(&cell).join(&name)));
 
     let options = ["--keep-days", "0", "--delete", "--reason", "retention"];
     let mut said = String::new();

@@ -9,7 +9,7 @@ use crate::error::Error;
 use crate::log::{self, Labels, Query};
 use crate::search::{Budget, Item, Local, Request, Searcher};
 use crate::source::Source;
-use crate::{export, jsonl, prune, report, state, witness};
+use crate::{export, jsonl, report, state, witness};
 
 /// Well inside the time that clients and proxies wait for an answer's next bytes.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -26,7 +26,6 @@ const LAST_OF_SEVERAL_CELLS_MAX: u64 = 10_000;
 /// | `export` | a cell, a [`log::Window`], and any `owed` length | as `qgate export` |
 /// | `state` | a [`state::Question`] on one cell | its lines and gaps, for [`state::print`] |
 /// | `report` | a [`report::Question`] | its page |
-/// | `values` | a cell, and a segment's `first` index | the file of its values, for [`prune`] |
 /// | `heads` | `CELL=LEN&…` | a JSON line per cell, for a [`witness`] |
 pub fn serve(
     source: Source,
@@ -50,7 +49,6 @@ pub fn serve(
         "export" => export::answer(&source, plant, query, &mut Heartbeat::new(out, SILENCE_MAX)),
         "state" => state::answer(&source, plant, query, out),
         "report" => report::answer(&source, plant, query, out),
-        "values" => prune::answer_values(&source, query, out),
         "heads" => witness::answer(&source, plant, query, out),
         _ => Err(no_such_route(route)),
     }

@@ -177,4 +177,9 @@ fn segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up() {
     assert_eq!(machine.start().restore("oven").base.len(), 20);
     assert!(history.join("damaged/0000000001048576.seg.1").exists());
     assert!(!history.join("0000000001048576.seg").exists());
+
+    // Once the loss is known, not even the growing segment leads a salvage into the old chain.
+    History::open(&history).unwrap().0.retire_heads(&[]).unwrap();
+    fs::write(history.join("tail"), [0; 512]).unwrap();
+    assert_eq!(History::open(&history).unwrap().0.summary().len(), 0);
 }

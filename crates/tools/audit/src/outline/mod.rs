@@ -19,6 +19,7 @@ pub(crate) use contents::{Contents, Fates, Writer};
 pub use outliner::Outliner;
 use qgate_chain::{Hash, Record};
 use qgate_history::{BLOCK_RECORDS, FileName, Outline, OutlineEntry, SEGMENT_RECORDS, segment_of};
+pub(crate) use recall::recall_at;
 
 use crate::chain::Chain;
 use crate::error::Error;

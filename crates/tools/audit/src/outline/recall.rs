@@ -46,7 +46,7 @@ impl Recall {
         if start == 0 || is_waiting || own.ledger_within(start).known_from == 0 {
             return Ok(Recalled::Nothing);
         }
-        let read = read_on((own, folder), archive, so_far);
+        let read = read_on((own, folder), archive, so_far, start);
         let (head, ledger) = read.inspect_err(|_| self.failed_at = Some(Instant::now()))?;
         let (len, subject) = (ledger.len, Outline::subject(own.cell()));
         if len == start {
@@ -63,26 +63,46 @@ impl Recall {
     }
 }
 
-/// Takes a ledger, or else the last that is stored, to the end of its segment. Every link is checked.
+/// Outlines the values at an offloaded segment's start, which an earlier version didn't archive. If
+/// that takes long, it gets part of the way, and the next call goes on from there.
+pub(crate) fn recall_at(
+    (own, folder): (&Chain, &Folder),
+    archive: &str,
+    first: u64,
+    sign: Sign<'_>,
+) -> Result<(), Error> {
+    const TIME_MAX: Duration = Duration::from_secs(30);
+    let began = Instant::now();
+    let (mut head, mut ledger) = read_on((own, folder), archive, None, first)?;
+    while ledger.len < first && began.elapsed() < TIME_MAX {
+        (head, ledger) = read_on((own, folder), archive, Some((head, ledger)), first)?;
+    }
+    let sign = |len, hash| sign(&Outline::subject(own.cell()), len, hash);
+    Ok(Outline::new(FileName::Values(ledger.len)).append(folder, ledger.to_entry(head), sign)?)
+}
+
+/// Takes a ledger, or else the last that is stored before `end`, to the end of its segment. Every link
+/// is checked.
 fn read_on(
     (own, folder): (&Chain, &Folder),
     archive: &str,
     so_far: Option<(Hash, Ledger)>,
+    end: u64,
 ) -> Result<(Hash, Ledger), Error> {
     let (start, storage) = (own.range().start, archive.parse::<Location>()?.storage(own.cell()));
     let whole =
         Chain::new(own.cell(), archive.into(), Snapshot::open(&folder.0)?.with_archive(storage)?);
     let whole = whole.trusting(own.outliners.as_deref().cloned());
-    let (mut head, mut ledger) = match so_far.filter(|(_, it)| it.len < start) {
+    let (mut head, mut ledger) = match so_far.filter(|(_, it)| it.len < end) {
         Some(so_far) => so_far,
         None => {
-            let stored = whole.stored_ledger(start, |it| it.known_from == 0);
+            let stored = whole.stored_ledger(end, |it| it.known_from == 0);
             let ledger = stored.or_else(|| (whole.range().start == 0).then(Ledger::default));
             let ledger = ledger.ok_or_else(|| whole.archived())?;
             (whole.claimed_hash(ledger.len)?, ledger)
         }
     };
-    for run in whole.walk(ledger.len..start.min(segment_of(ledger.len) + SEGMENT_RECORDS)) {
+    for run in whole.walk(ledger.len..end.min(segment_of(ledger.len) + SEGMENT_RECORDS)) {
         let run = run?;
         if std::mem::replace(&mut head, run.head()) != run.prev() {
             return Err(whole.damaged(Flaw::Unlinked.at(ledger.len)));

@@ -11,9 +11,11 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use qgate_chain::{Record, WallTime};
-use qgate_config::Plant;
-use qgate_history::{FileName, Flaw, Folder, Outline, SEGMENT_RECORDS, Snapshot, Storage};
+use qgate_chain::{Hash, Record, WallTime};
+use qgate_config::{Plant, PublicKeys};
+use qgate_history::{
+    FileName, Flaw, Folder, Outline, SEGMENT_RECORDS, SignedHead, Snapshot, Storage, segment_of,
+};
 use serde::{Deserialize, Serialize};
 
 use self::age::{Steps, check_clocks, is_older};
@@ -23,6 +25,7 @@ use crate::chain::Chain;
 use crate::error::Error;
 use crate::location::Location;
 use crate::log::fields;
+use crate::outline::recall_at;
 use crate::proof;
 use crate::revisions::StoredRevisions;
 use crate::search::{Item, Kinds, Remote, Request, Searcher};
@@ -225,7 +228,7 @@ impl<'a> Pruner<'a> {
             Error::Refused(format!(
                 "neither the archive nor a running node has the values at record {first}, so \
                  `qgate state` would lose the older ones; give the nodes the setting `archive`, and \
-                 try again once they have read it"
+                 run this again, since they read more of it each time"
             ))
         })
     }
@@ -274,16 +277,28 @@ fn values_on(remote: &Remote, node: &str, start: &NewStart) -> Option<Vec<u8>> {
     Some(file)
 }
 
-/// A node's side. Its outlines stay after their segments have been offloaded.
-pub(crate) fn answer_values(
+/// Answers `GET /audit/values?cell=NAME&first=N` with the outline of the values at that segment.
+pub fn answer_values(
     source: &Source,
+    plant: &Plant,
     query: &str,
+    sign: &dyn Fn(&str, u64, Hash) -> SignedHead,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
     let ValuesQuestion { cell, first } = fields(query, |_| true)?;
+    let (cell, name) = (source.named_cell(&cell)?, FileName::Values(segment_of(first)));
     let data = source.location().path().expect("a node has a folder");
-    let folder = Folder(histories(data).join(source.named_cell(&cell)?));
-    Ok(out.write_all(&folder.read(FileName::Values(first))?.unwrap_or_default())?)
+    let folder = Folder(histories(data).join(&cell));
+    let signers = Signers::of(plant, &PublicKeys::load(plant)?, &cell);
+    let own = source.chain(&cell)?.trusting(Some(signers));
+    // A node's outlines stay after their segments have been offloaded, but a new disk never had them.
+    if let Some(archive) = &plant.archive
+        && first < own.range().start
+        && folder.open(name)?.is_none()
+    {
+        recall_at((&own, &folder), archive, segment_of(first), sign)?;
+    }
+    Ok(out.write_all(&folder.read(name)?.unwrap_or_default())?)
 }
 
 /// The index of the note on `start`, which lies at `from` or later.
