@@ -11,15 +11,15 @@ Nothing set aside the segments beyond a history's end, and a salvage begins with
 
 ## Fix
 A node moves such segments to `damaged` as it opens the history. Once records are known to be lost, it does the same with the later blocks of its growing segment.
-`archive` refuses to lengthen an archive from a folder that hasn't been through the last run in `NODE.ran`.
+`archive` refuses to lengthen an archive from a folder that hasn't been through the last run in `NODE.ran`, or that a quorum of the cell contradicts.
 
-**One case is open.** A whole machine that comes back brings its old `NODE.ran`, and can still lengthen the archive until its node has met its peers.
+**One case is open.** A whole machine that comes back brings its old `NODE.ran`, and can still lengthen the archive if it reaches that but no quorum.
 
 ## Test
-The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. Its twin for a whole machine still is.
+The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. Of its two twins for a whole machine, the one without peers still is.
 
 ## Cost
-None.
+Each run asks the node's peers how they stand, and waits some seconds for a silent one.
 
 ## Attempts
 Holding back the archive until a peer has confirmed the folder was weighed, and not built. It would withhold a last survivor's only copy by default, to keep out records that are true, if abandoned.

@@ -2,9 +2,12 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use jiff::{SignedDuration, Timestamp};
+use qgate_admin::Client;
 use qgate_audit::archive::{Archived, Archiver, Failure, WORKING_ROOM_MIB};
+use qgate_audit::search::Remote;
 use qgate_audit::{Error, Location};
 use qgate_config::Plant;
 use qgate_config::revision::Shelf;
@@ -32,7 +35,11 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Shelf::of(&args.data).plant_in_force(Plant::load(&args.plant)?);
-    let archiver = Archiver::open(&plant, &args.data, &args.to)?;
+    let mut archiver = Archiver::open(&plant, &args.data, &args.to)?;
+    // Only the node's own machine has its key.
+    if let Some(Ok(client)) = archiver.node().map(|node| Client::of_node(&plant, node)) {
+        archiver.consult(&Remote::new(&plant, Arc::new(client))?);
+    }
     let kept = args.keep_days.map(|days| SignedDuration::from_hours(24 * i64::from(days)));
     let release_before = kept.map(|kept| Timestamp::now() - kept);
     let mut code = ExitCode::SUCCESS;

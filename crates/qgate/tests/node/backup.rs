@@ -277,22 +277,37 @@ fn bring_back_lost_disk(rig: &mut Rig) -> [tempfile::TempDir; 2] {
 
 #[test]
 fn a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run() {
-    archives_nothing_of_a_lost_disk(false);
+    archives_nothing_of_a_lost_disk(|_| ());
+}
+
+#[test]
+fn a_whole_lost_machine_adds_nothing_to_an_archive_before_its_node_has_run() {
+    archives_nothing_of_a_lost_disk(|rig| {
+        forget_later_runs(rig, 0);
+        let lost = &rig.plant.nodes[0].name;
+        for node in 1..3 {
+            rig.await_snapshot(node, |it| {
+                let status = &it.cells[0].status;
+                status.writable && status.leader.as_ref() != Some(lost)
+            });
+        }
+    });
 }
 
 #[test]
 // Open bug 1332.
 #[should_panic(expected = "the archive has an abandoned write")]
-fn a_whole_lost_machine_adds_nothing_to_an_archive_before_its_node_has_run() {
-    archives_nothing_of_a_lost_disk(true);
+fn a_whole_lost_machine_that_reaches_no_peer_adds_nothing_to_an_archive() {
+    archives_nothing_of_a_lost_disk(|rig| {
+        forget_later_runs(rig, 0);
+        rig.cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    });
 }
 
-fn archives_nothing_of_a_lost_disk(has_old_key_folder: bool) {
+fn archives_nothing_of_a_lost_disk(prepare: impl FnOnce(&mut Rig)) {
     let mut rig = Rig::start();
     let [early, _] = bring_back_lost_disk(&mut rig);
-    if has_old_key_folder {
-        forget_later_runs(&rig, 0);
-    }
+    prepare(&mut rig);
     let mut archive = qgate("archive", &rig.plant_file());
     _ = run(archive.arg(&rig.cluster.nodes[0].data).arg("--to").arg(early.path()));
     let count = writes(early.path(), &rig.plant.cells[0].name).unwrap().len();

@@ -28,8 +28,10 @@ use crate::log::Utc;
 use crate::mounts::{self, ARCHIVE_MARK, Share};
 use crate::prune::Start;
 use crate::revisions::StoredRevisions;
+use crate::search::{Remote, Standing};
 use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
+use crate::witness;
 
 /// A younger draft in the archive may be one that another node is writing.
 const DRAFT_AGE_MAX: Duration = Duration::from_hours(12);
@@ -60,6 +62,8 @@ pub struct Archiver<'a> {
     roster: Roster,
     /// The last run in which the node took part, as of before `source` read the log.
     last_run: Option<u64>,
+    /// The cells whose quorum has another chain than this folder.
+    disowned: BTreeSet<String>,
 }
 
 /// What was done for one cell.
@@ -133,7 +137,7 @@ pub enum Failure {
     )]
     Halted { cell: String },
     #[error(
-        "this node has since run on another data folder, so this one may hold a chain of {cell} that was given up; start the node on it first, or archive it to an empty place"
+        "{cell} or this node has gone on without this data folder, so it may hold a chain that was given up; start the node on it first, or archive it to an empty place"
     )]
     Outdated { cell: String },
     #[error(
@@ -192,7 +196,19 @@ impl<'a> Archiver<'a> {
         let marks = source.owner().map(|owner| Marks::of(plant, keys.plant_id(), &owner.node));
         let last_run = marks.and_then(|it| it.last_run());
         let (source, roster) = (source.reopen()?, Roster::load(data)?.unwrap_or_default());
-        Ok(Self { plant, keys, data, source, heads, archive, used_mark, share, roster, last_run })
+        Ok(Self {
+            plant,
+            keys,
+            data,
+            source,
+            heads,
+            archive,
+            used_mark,
+            share,
+            roster,
+            last_run,
+            disowned: BTreeSet::new(),
+        })
     }
 
     fn is_proven(&self) -> bool {
@@ -243,6 +259,32 @@ impl<'a> Archiver<'a> {
     fn has_left(&self, cell: &str) -> bool {
         let known = self.roster.placement(cell).zip(self.source.owner());
         known.is_some_and(|(placement, owner)| !placement.has(&owner.node))
+    }
+
+    /// The name of the node whose folder this is.
+    pub fn node(&self) -> Option<&str> {
+        Some(&self.source.owner()?.node)
+    }
+
+    /// Holds the folder against each cell that has a quorum without its node. Silence objects to
+    /// nothing, since a last survivor's copy needs the archive most.
+    pub fn consult(&mut self, remote: &Remote) {
+        let cells = Vec::from_iter(self.cells().iter().map(String::as_str));
+        let differs = |cell: &str, standing: &Standing| {
+            let mut fit = standing.candidates.iter().filter(|it| it.is_fit && it.keeps);
+            if standing.doubt.is_some() || fit.clone().any(|it| Some(&*it.node) == self.node()) {
+                return None;
+            }
+            let chain = self.source.chain(cell).ok()?;
+            let len = chain.range().end.min(standing.owed);
+            Some(
+                chain.hash_at(len).ok()??
+                    != witness::hash_on(remote, &fit.next()?.node, cell, len)?,
+            )
+        };
+        let mut standings = remote.standings(&cells);
+        standings.retain(|cell, standing| differs(cell, standing) == Some(true));
+        self.disowned = standings.into_keys().collect();
     }
 
     /// Whether the marks in the key folder name a run that this data folder hasn't been through.
@@ -353,7 +395,7 @@ impl<'a> Archiver<'a> {
         present.retain(|name| name.first() >= Some(pruned_len));
         let has_left = self.has_left(cell);
         check_may_archive((&chain, &folder), has_left, &storage, &present)?;
-        if !present.is_empty() && self.is_outdated() {
+        if !present.is_empty() && (self.is_outdated() || self.disowned.contains(cell)) {
             return Err(Failure::Outdated { cell: cell.to_owned() });
         }
         // No hash can then show whether this is the archive's chain.

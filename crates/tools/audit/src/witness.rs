@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
+use qgate_chain::Hash;
 use qgate_config::{Plant, PublicKeys};
 use qgate_durable as durable;
 use qgate_history::SignedHead;
@@ -347,6 +348,13 @@ pub(crate) fn answer(
         jsonl::write(out, &CopyState { cell, len, heads, hashes })?;
     }
     Ok(out.flush()?)
+}
+
+/// The hash that `node` has for the first `len` records of a cell, if it says.
+pub(crate) fn hash_on(remote: &Remote, node: &str, cell: &str, len: u64) -> Option<Hash> {
+    let query = serde_urlencoded::to_string([(cell, len); 2]).ok()?;
+    let states = parse(remote.nodes().ask(node, "heads", &query).ok()?).ok()?;
+    Some(Hash(states.iter().find(|state| state.cell == cell)?.hashes.get(&len)?.0))
 }
 
 fn parse(answer: impl Read) -> io::Result<Vec<CopyState>> {
