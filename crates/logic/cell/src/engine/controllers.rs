@@ -6,10 +6,10 @@ use qgate_consensus::{
     CONNECT_TIME, CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros,
 };
 use qgate_controller::{
-    Accepts, Authority, Backlog, Controller, Destination, Dispatch, Permit, Poll, RequestId,
-    RequestSource, Resolution, Succession, Supersedes, WriteResult,
+    Accepts, Authority, Backlog, Controller, Destination, Dispatch, Legacy, Permit, Poll,
+    RequestId, RequestSource, Resolution, Succession, Supersedes, WriteResult,
 };
-use qgate_types::{Pdu, WriteSource};
+use qgate_types::WriteSource;
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -180,9 +180,9 @@ impl RequestSource for Visit<'_> {
         }
     }
 
-    fn take_acknowledged(&mut self) -> Option<(Duration, u8, Pdu)> {
+    fn take_legacy(&mut self) -> Option<(Duration, Legacy)> {
         let now = self.host.now.wall;
-        self.controller_mut().take_acknowledged(now)
+        self.controller_mut().take_legacy(now)
     }
 
     fn backlog(&self) -> Backlog {

@@ -6,15 +6,17 @@
 
 mod demands;
 mod drops;
+mod legacies;
 mod sequels;
 
 use std::time::Duration;
 
 use qgate_chain::{Hash, WallTime, WriteRef};
 use qgate_consensus::Host;
-use qgate_types::{Instant, Pdu, SOURCE_PORTS, Timing};
+use qgate_types::{Instant, SOURCE_PORTS, Timing};
 
 pub use self::drops::Dropped;
+pub use self::legacies::Legacy;
 use self::sequels::WayBack;
 use crate::acknowledged::Acknowledged;
 use crate::barriers::Barrier;
@@ -56,9 +58,9 @@ pub struct Controller {
     /// Its line has yet to hear whether its past is known.
     has_new_line: bool,
     acknowledged: Acknowledged<WayBack>,
-    /// The index of the last write that its own line saw acknowledged, and those that others' did.
-    own_acknowledged: u64,
-    others_acknowledged: Vec<(WallTime, u8, Pdu)>,
+    /// The index of the last write that its own line was given.
+    last_sent: u64,
+    legacies: Vec<(WallTime, Legacy)>,
 }
 
 impl Controller {
@@ -81,8 +83,8 @@ impl Controller {
 
             has_new_line: false,
             acknowledged: Acknowledged::default(),
-            own_acknowledged: 0,
-            others_acknowledged: Vec::new(),
+            last_sent: 0,
+            legacies: Vec::new(),
         }
     }
 
@@ -177,7 +179,8 @@ impl Controller {
         let at = Readiness { now, timing: self.config.timing(), committed, barrier, leased_until };
         let dispatch = self.queue.next(&at, accepts);
         self.last_barrier = barrier;
-        if let Some(Dispatch::Write(_)) = dispatch {
+        if let Some(Dispatch::Write(permit)) = &dispatch {
+            self.last_sent = permit.write.index;
             self.lag.note_start(now);
         }
         dispatch

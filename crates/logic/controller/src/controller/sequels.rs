@@ -4,11 +4,8 @@
 
 use std::time::Duration;
 
-use qgate_chain::{WallTime, Write};
-use qgate_types::Pdu;
-
 use super::Controller;
-use crate::acknowledged::{REQUESTS_MAX, is_acknowledgement};
+use crate::acknowledged::is_acknowledgement;
 use crate::dispatch::{RequestId, Requester};
 use crate::station_key::StationKey;
 use crate::work::Clock;
@@ -32,26 +29,9 @@ impl Controller {
     ) {
         if is_acknowledgement(answer) {
             self.queue.expect_sequel(clock.now, (request, station), answer);
-            if let RequestId::Write(write) = request {
-                self.own_acknowledged = write.index;
-            }
             let worked = self.worked(clock);
             self.acknowledged.note(answer, || WayBack { request, requester, worked });
         }
-    }
-
-    /// Notes that the log's write at `index` had exception 5. This node may lead before its sequel comes.
-    pub fn note_acknowledged(&mut self, index: u64, write: &Write<'_>) {
-        if index > self.own_acknowledged {
-            let others = &mut self.others_acknowledged;
-            others.drain(..(others.len() + 1).saturating_sub(REQUESTS_MAX));
-            others.push((write.time, write.unit, write.pdu.into()));
-        }
-    }
-
-    /// The next such write of another leader, with its age and its unit.
-    pub fn take_acknowledged(&mut self, now: WallTime) -> Option<(Duration, u8, Pdu)> {
-        self.others_acknowledged.pop().map(|(time, unit, pdu)| (now.since(time), unit, pdu))
     }
 
     /// Hands `pass_on` each requester of a sequel, with how long the controller has worked on it.

@@ -14,7 +14,7 @@ use super::dialer::Goal;
 use super::health::Trouble;
 use super::step::Step;
 use super::timing::{REACTION_MAX, UNREACHABLE_AFTER};
-use crate::{Accepts, Barrier, Succession};
+use crate::{Accepts, Barrier, Legacy, Succession};
 
 impl Connections {
     /// Looks at every connection that exists or should exist.
@@ -80,9 +80,12 @@ impl Connections {
     /// the replies that are still owed.
     fn watch_for_takeover(&mut self, step: &mut Step<'_>) {
         while step.device.codec() != Codec::Ids
-            && let Some((age, unit, pdu)) = step.queue.take_acknowledged()
+            && let Some((age, Legacy { unit, pdu, is_acknowledged })) = step.queue.take_legacy()
         {
-            step.device.deferred.inherit(step.now - age, unit, pdu);
+            match is_acknowledged {
+                true => step.device.deferred.inherit(step.now - age, unit, pdu),
+                false => step.device.debts.enter(unit, &pdu),
+            }
         }
         let is_alone = self.is_wanted && step.authority.leads;
         if !std::mem::replace(&mut self.is_alone, is_alone)

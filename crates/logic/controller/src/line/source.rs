@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use qgate_types::{Instant, Pdu};
+use qgate_types::Instant;
 
 use crate::dispatch::{
     Accepts, Authority, Backlog, Dispatch, Permit, Poll, RequestId, Succession, Supersedes,
     WriteResult,
 };
-use crate::{Destination, Resolution};
+use crate::{Destination, Legacy, Resolution};
 
 /// The source of a line's requests: its cell in a node, and a script in the doctor and in tests.
 /// Only a cell needs the reports that have a default.
@@ -29,8 +29,8 @@ pub trait RequestSource {
     /// Reports what that name stands for on this node.
     fn handle_resolution(&mut self, _: Resolution) {}
 
-    /// The age, unit and PDU of a write to which an earlier leader had exception 5.
-    fn take_acknowledged(&mut self) -> Option<(Duration, u8, Pdu)> {
+    /// The oldest write for which an earlier leader was still owed a reply, with its age.
+    fn take_legacy(&mut self) -> Option<(Duration, Legacy)> {
         None
     }
 
