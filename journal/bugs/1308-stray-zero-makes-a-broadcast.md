@@ -1,0 +1,27 @@
+# 1308: a stray zero turned an RTU request into a broadcast that nobody sent
+
+## Found by
+A model that had written none of the product, on real processes.
+
+## How it showed
+An adapter added a zero behind each request, and sent pieces of 16 bytes. A write of 13 registers to unit 6 ran as "unit 0, holding 4102 = 32768". About one combination of address and count in 65,536 is hit.
+
+## Cause
+The request was taken to begin at any offset where a checksum passed. While the true request was incomplete, a false one that began with the zero could win.
+
+## Fix
+The start is chosen first, by evidence: bytes that came while the station awaited a reply, or that match what stood between its last two requests, are padding. Until that habit shows, zeros and CR LF stand in for it, unless they begin a plausible broadcast.
+Another start counts only once no request can begin at the chosen one, or if it makes a request of just all that has come.
+
+**Still open:** the zero is rare on its connection, comes after the reply, and a piece ends within two bytes of the false frame's end. Up to there, those are the very bytes of a true broadcast in pieces.
+
+## Test
+The finder's script and the case `rare_stray_zero_makes_a_broadcast` show the fault on 0.5.0, and pass. `a_stray_zero_makes_no_broadcast_of_the_start_of_the_next_request` tries every size of piece, and wasn't run on the old code. `nor_one_that_ends_with_a_piece` is expected to fail.
+
+## Cost
+None was measured. It also ends what was left of bug 415.
+
+## Attempts
+- Waiting until all other readings have failed was rejected by reasoning. A vendor's function has no length, so such a reading never fails.
+- The first version took any leading zero for padding until a habit showed. A second model found that a broadcast in pieces then vanished if it was its connection's second request (`early_broadcast_loses_its_zero`).
+- It also found that after two clean requests, a false frame beat a true one that had come whole.

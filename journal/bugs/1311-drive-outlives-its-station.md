@@ -1,0 +1,33 @@
+# 1311: the gate kept a drive running after its station had died
+
+## Found by
+A model that had written none of the product, on real processes.
+
+## How it showed
+A drive's connection stayed open, or the gate's own reads fed its watchdog, in five staged ways.
+
+## Cause
+| way | cause |
+| --- | --- |
+| A last write behind polls | It reached the leader after the word of the station's leaving. |
+| A close by the node, or UDP | Nobody reported it. |
+| A screen polls a dead unit | Each timeout drew a probe to the unit that had last answered. |
+| A slow boot | One unanswered probe ruled the second connection out for good. |
+| A screen's exception 5 | Each one put the hang-up off by 30 s. |
+
+## Fix
+A writer holds a lease. Each node names its writers every second, and the leader gives one up at its fourth roll call without word. It counts calls and not time, so its own pause ends no lease. That replaces the list of reminders, and also covers a station that is lost with its node.
+Every close is still reported at once, and again when its last request has ended, so the usual delay stays 250 ms.
+Probes spare a unit that no station has asked for a second. A probe counts as ignored only if that happens twice in a row while the device answers something else. The wait for a later answer ends 30 s after the writer left.
+
+**Still open:** the cases that the manual lists, chiefly a second station that has written. Nothing in the traffic says which of two writers a drive follows. A setting that names the commanding station would tell, and wasn't built.
+
+## Test
+`lost_station_keeps_drive_running` and `successors_probes_feed_a_drive` show their faults on 0.5.0, and pass. So do `polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent` and `a_device_that_was_slow_to_start_gets_its_second_connection`. `a_station_s_loss_is_shown_while_a_screen_that_wrote_later_stays` is expected to fail.
+
+## Cost
+A follower sends one small message a second for each connection that has written. A pause of 5 s of the station's node ended its drive's connection, and one of 2 s didn't.
+
+## Attempts
+- Sparing only the units that this line had written missed a drive whose last write went by an earlier leader. A second model found that.
+- Sparing every unit also from the probe that brings another into step failed `it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes`. That probe therefore spares only the units that this line has written.

@@ -1,0 +1,22 @@
+# 1349: a short function 8, 20 or 24 could shift the device's next frame
+
+## Found by
+A model that read the journal and the manual for faults that they admit.
+
+## How it showed
+By reading. A server that sizes requests by their function refuses an unknown one, and takes its body for the start of the next frame. It may then run something other than what was logged.
+
+## Cause
+The line went on using the connection.
+
+## Fix
+Over Modbus TCP, nothing follows a logged function outside the usual writes until the device has answered it, unless it has accepted that function before. Exception 1, or a timeout of a function that it has never accepted, ends the connection. That covers vendors' functions too.
+
+## Test
+`nothing_follows_a_request_whose_body_the_device_may_have_left_unread` fails on 0.5.0's code, and passes. No real server of that kind was tried.
+
+## Cost
+Each such refusal costs a handshake, and `settle_ms` if that is set.
+
+## Attempts
+Sending every vendor's command alone broke up pipelines, and failed the simulator's test of a write that passes polls. Refusing these functions on a device with limits would have stopped diagnostics that work today.

@@ -1,0 +1,24 @@
+# 1384: a device gets no more writes until somebody acts
+
+## Found by
+A model that had written none of the product, on real processes.
+
+## How it showed
+A UDP device that was told to only listen never got its restart. The same end awaits a device that ignores reads (bug 388), and one whose only connection a paused leader holds.
+
+## Cause
+A probe's timeout on a new connection counted as being turned away, and no restart is sent to a device that does that.
+
+## Fix
+Only a close by the device keeps the restart back.
+
+**Still open:** bug 388, whose file says why no rule is safe. And a paused leader's kernel keeps its connection alive, which no other node can end without a source address.
+
+## Test
+`a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection` fails on 0.5.0's code, and passes. `paused_leader_keeps_only_connection` and `write_only_device_stays_shut` are expected to show their faults.
+
+## Cost
+None.
+
+## Attempts
+Neither open part had a new attempt.

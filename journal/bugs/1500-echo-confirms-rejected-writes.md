@@ -1,0 +1,22 @@
+# 1500: a gateway's echo confirmed writes that the unit rejected
+
+## Found by
+A model that had written none of the product, on real processes.
+
+## How it showed
+With `answers_reads = false`, and a gateway that was busy or whose serial line was dead as the leader began, five of five rejected writes were confirmed.
+
+## Cause
+A silent test, or three that never ran, passed for proof that the adapter doesn't echo.
+
+## Fix
+Silence counts only on a line that has just shown life. So the first reply that equals its write is kept back, and a read follows. The write is confirmed only if that read isn't echoed.
+
+## Test
+`busy_gateway_makes_echo_confirm`, `dark_line_makes_echo_confirm` and `the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write` fail on 0.5.0, and pass.
+
+## Cost
+On such a line, each leader's first confirmation waits for one more read, and so does the first after an outage. With `reuse_connections = false` it is lost.
+
+## Attempts
+The read's wait first ran from when it was sent, and ended before a gateway's delayed acknowledgement. The line took that for a cut, and answered no write. It now runs from the acknowledgement.

@@ -1,0 +1,22 @@
+# 1504: one faulty controller kept moving the lead, which stopped a sound neighbour
+
+## Found by
+A model that had written none of the product, on real processes.
+
+## How it showed
+With wrong checksums from one gateway, the lead moved 30 times in 30 s, and a sound gateway served no write for 27 s. A refused source address moved it 14 times.
+
+## Cause
+A follower's trial only connects, and so passes where every leader fails. Any accepted connection also ended a node's back-off.
+
+## Fix
+A node that took the lead on the strength of a trial, and then wasn't served, trusts no trial for a minute, unless its own path is cut. A back-off ends only at an answer, or after 5 s of connection.
+
+## Test
+`one_bad_controller_keeps_moving_the_lead` and `refused_source_keeps_moving_the_lead` show the fault on 0.5.0. Each now has one move, and the neighbour loses 2 of 30 s.
+
+## Cost
+If only the third node would be served, and the second's pings pass, it gets the lead a minute later.
+
+## Attempts
+A back-off that grew fourfold still left ten moves in 30 s, since each of three nodes had to learn it alone.
