@@ -62,7 +62,7 @@ impl World {
         if has_trace {
             check::print_writes(&history);
         }
-        check::all(&history).map(|()| history)
+        check::all(&history).map(|census| History { census, ..history })
     }
 
     /// The time that a cell waits for its operator doesn't count against it.

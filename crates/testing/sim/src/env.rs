@@ -103,6 +103,7 @@ impl Env {
                 transit_max: settings.transit_max,
                 timeout: settings.controller_timeout,
                 repeat_window: settings.repeat_window,
+                station_timeout: settings.load.patience,
                 link_latency: settings.links.latency,
                 ack_delay: settings.ack_delay,
                 has_prompt_devices: !settings.one_connection

@@ -11,6 +11,7 @@ use qgate_chain::{Hash, WallTime, Write, WriteRef};
 use qgate_modbus::Exception;
 
 use crate::NodeIndex;
+use crate::check::Census;
 use crate::clock::Time;
 use crate::fault::Fault;
 use crate::station::Ids;
@@ -26,6 +27,8 @@ pub struct History {
     pub timeout: Duration,
     /// The controllers' `repeat_window_ms`.
     pub repeat_window: Option<Duration>,
+    /// Their `station_timeout_ms`, which is the true one.
+    pub station_timeout: Duration,
     /// The longest that a packet takes between two nodes, when all is well.
     pub link_latency: Duration,
     /// For how long a controller keeps back an acknowledgement that no answer carries.
@@ -66,6 +69,8 @@ pub struct History {
     pub served_at: Option<Time>,
     /// When the nodes then agreed on every chain, with nothing outstanding.
     pub agreed_at: Option<Time>,
+    /// What the checkers counted, once all have passed it.
+    pub census: Census,
 }
 
 /// One request from a station.
@@ -120,6 +125,8 @@ pub struct Connection {
     pub replies: Vec<Seen>,
     /// When it closed or reset the connection, unless the node did so first.
     pub closed_at: Option<Time>,
+/// When it also stopped reading, which is later after a half close.
+pub left_at: Option<Time>,
     /// The request whose timeout made it do so.
     pub timed_out_on: Option<usize>,
     /// When the node's process closed its end.
@@ -367,7 +374,7 @@ impl Connection {
         Self {
             ids,
             replies: Vec::new(),
-            closed_at: None,
+            closed_at: None, left_at: None,
             timed_out_on: None,
             dropped_at: None,
             broken_at: None,

@@ -1,19 +1,11 @@
-//! Changes to the plant, and the people behind them.
+//! Changes to the plant.
 
-use qgate_chain::Action;
 use qgate_consensus::{CellId, Journal, Now};
 
 use super::Engine;
 use crate::{CellRevision, Rulebook};
 
 impl<J: Journal> Engine<J> {
-    /// Logs an operator's order, with its person, subject and reason, which must fit in a record.
-    pub fn handle_act(&mut self, now: Now, cell: CellId, action: Action, words: [&str; 3]) {
-        self.traffic_by_id(now, cell, |replica, host| {
-            replica.gate.ingress.act(host, action, words)
-        });
-    }
-
     /// Says that this node runs a plant file that is no revision.
     pub fn run_files(&mut self, now: Now, cell: CellId, files: Box<dyn Rulebook>) {
         self.control(now, cell, |replica, _| replica.gate.revisions.hold_files(files));

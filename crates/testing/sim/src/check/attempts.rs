@@ -109,22 +109,6 @@ impl<'a> Attempt<'a> {
             && !self.has_id()
     }
 
-    /// Whether an equal frame under a fixed id came on another connection sooner than any timeout, and
-    /// no node had broken the earlier one's connection, which would have been cause for a retry.
-    pub(super) fn is_concurrent_with(self, again: &Request) -> bool {
-        let [earlier, later] = if again.sent < self.request.sent {
-            [again, self.request]
-        } else {
-            [self.request, again]
-        };
-        let broken_at = self.history().connections[earlier.connection()].broken_at;
-        earlier.connection() != later.connection()
-            && later.arrived.abs_diff(earlier.arrived) < at_most(PROMPT)
-            && !earlier.runs_once
-            && broken_at.is_none_or(|at| later.sent < at)
-            && !self.has_id()
-    }
-
     /// Whether `other` is a try of its command that passed it or was open with it. A new command looks
     /// just like that if this has an id, and `other` came no sooner without having counted up to it.
     pub(super) fn may_be_resent_by(self, other: &Request) -> bool {
@@ -182,10 +166,7 @@ impl<'a> Attempt<'a> {
         let returned_at = self.run.and_then(|it| it.returned_at).unwrap_or(given_at);
         let queued = self.run.map(|it| it.sent.saturating_sub(self.request.arrived));
         let delay = queued.unwrap_or_default() + seen.at.saturating_sub(returned_at);
-        // A node reads its clock once in a turn, and a slow one's turn can take a deadline.
-        let turn =
-            if self.history().may_overload { self.history().deadline } else { Duration::ZERO };
-        let excess = delay.saturating_sub(at_most(DELAY_MAX) + turn);
+        let excess = delay.saturating_sub(at_most(DELAY_MAX));
         (excess.is_zero() || excess <= self.waited_for_device()).then_some(seen.at)
     }
 

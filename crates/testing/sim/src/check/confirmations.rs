@@ -3,9 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use qgate_cell::Reply;
-
-use super::attempts::{Likeness, likeness};
 use super::stations::is_shifted;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -17,32 +14,23 @@ const PIECES_MAX: Duration = ms(20);
 
 /// Whatever a station takes for a request's reply is true of that request.
 pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
-    let (history, mut runs) = (evidence.history, Runs::of(evidence));
+    let (history, mut runs) = (evidence.history, HashMap::<_, Vec<_>>::new());
+    evidence.forwarded().for_each(|(_, it, got)| runs.entry(it.command).or_default().push(got));
     let reads = history.deliveries.iter().filter(|it| it.write.is_none());
     let reads: HashSet<_> = reads.map(|it| (it.controller, &it.pdu, it.answer.as_ref())).collect();
-    for (number, request, seen) in taken_replies(history) {
+    for (number, request, seen) in taken_replies(evidence) {
         let pdu = &*seen.pdu;
         if seen.is_refusal() {
             let has_run = evidence.write_of(number).is_some_and(|it| it.delivery.is_some());
-            // The manual assumes that no retry crosses an earlier try's refusal.
-            let was_dropped = |it: &Request| {
-                (it.source, it.command, likeness(it))
-                    == (request.source, request.command, likeness(request))
-                    && matches!(it.replies[..], [(at, Reply::Dropped(_))] if at <= seen.written_at)
-                    && (has_crossed(request, seen)
-                        || was_kept(it) && seen.written_at <= request.arrived)
-            };
-            let is_excused = || history.requests[..number].iter().any(was_dropped);
-            ensure!(
-                !has_run || is_excused(),
-                "request {number} ran, and its station was told that it was dropped"
-            );
+            ensure!(!has_run, "request {number} ran, and its station was told that it was dropped");
         } else if request.is_write {
             let own = evidence.write_of(number).and_then(|it| it.delivery);
             let is_the_lines = request.answer() == Some(pdu)
                 && own.is_some_and(|(_, got)| is_shifted(evidence, request, got));
+            let gave_it =
+                |got: &&Delivery| got.ran <= seen.at && got.answer.as_deref() == Some(pdu);
             ensure!(
-                is_the_lines || runs.confirm(request, seen),
+                is_the_lines || runs.get(&request.command).is_some_and(|it| it.iter().any(gave_it)),
                 "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
             );
         } else {
@@ -56,65 +44,32 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// Gives each confirmed command a run that confirms no other. That is the run of one of its tries,
-/// or of a frame that equals one, since no gate can tell those apart.
-#[derive(Default)]
-struct Runs<'a> {
-    /// Each run is named by the number of its request.
-    by_command: HashMap<usize, Vec<(usize, &'a Delivery)>>,
-    by_frame: HashMap<Likeness<'a>, Vec<(usize, &'a Delivery)>>,
-    /// The confirmation that each run stands for so far.
-    claims: HashMap<usize, (&'a Request, &'a Seen)>,
-}
-
-impl<'a> Runs<'a> {
-    fn of(evidence: &Evidence<'a>) -> Self {
-        let mut runs = Self::default();
-        for (number, request, got) in evidence.forwarded() {
-            runs.by_command.entry(request.command).or_default().push((number, got));
-            runs.by_frame.entry(likeness(request)).or_default().push((number, got));
-        }
-        runs
-    }
-
-    fn confirm(&mut self, request: &'a Request, seen: &'a Seen) -> bool {
-        self.claim(request, seen, &mut HashSet::new())
-    }
-
-    /// Takes a free run, or else one whose confirmation can move to another that isn't `tried`.
-    fn claim(&mut self, request: &'a Request, seen: &'a Seen, tried: &mut HashSet<usize>) -> bool {
-        let runs = self
-            .by_command
-            .get(&request.command)
-            .into_iter()
-            .chain(self.by_frame.get(&likeness(request)));
-        let fits = |got: &Delivery| got.ran <= seen.at && got.answer.as_ref() == Some(&seen.pdu);
-        let runs = runs.flatten().filter(|(_, got)| fits(got)).map(|&(run, _)| run);
-        let is_free =
-            |run: &usize| self.claims.get(run).is_none_or(|it| it.0.command == request.command);
-        let run = match runs.clone().find(|run| is_free(run) && !tried.contains(run)) {
-            Some(free) => Some(free),
-            None => Vec::from_iter(runs).into_iter().find(|&run| {
-                let (other, seen) = self.claims[&run];
-                tried.insert(run) && self.claim(other, seen, tried)
-            }),
-        };
-        run.inspect(|&run| _ = self.claims.insert(run, (request, seen))).is_some()
-    }
-}
-
-/// Each reply that a station took for some request's, until its connection broke one of the manual's
-/// assumptions about stations without ids.
-pub(super) fn taken_replies(history: &History) -> impl Iterator<Item = (usize, &Request, &Seen)> {
+/// Each reply that a station took for some request's, unless it broke one of the manual's assumptions
+/// about stations without ids.
+pub(super) fn taken_replies<'a>(
+    evidence: &Evidence<'a>,
+) -> impl Iterator<Item = (usize, &'a Request, &'a Seen)> {
+    let history = evidence.history;
     let mut sent = vec![Vec::new(); history.connections.len()];
     history.requests.iter().for_each(|it| sent[it.connection()].push(it));
     history.connections.iter().zip(sent).flat_map(move |(connection, sent)| {
         let replies = connection.replies.iter();
         let taken =
             replies.filter_map(|it| Some((it.request?, &history.requests[it.request?], it)));
-        taken.take_while(move |&(_, request, seen)| {
-            !(has_reused_an_id_in_a_cut(history, &sent, request, seen)
-                || connection.ids == Ids::ByOrder && was_dropped_alone(&sent, request))
+        // A station that goes by order stays a reply behind.
+let mut is_on_a_timer = false;
+taken.filter(move |&(number, request, seen)| {
+            is_on_a_timer |= connection.ids == Ids::ByOrder
+                && !history.was_replied_by(request, Some(seen.at)) && was_dropped_alone(&sent, request);
+            !(evidence.excuses(
+                "reply: its id was reused in a cut",
+                number,
+                has_reused_an_id_in_a_cut(history, &sent, request, seen),
+            ) || evidence.excuses(
+                "reply: its station sent on a timer under one id",
+                number,
+                is_on_a_timer,
+            ))
         })
     })
 }
@@ -156,7 +111,7 @@ fn has_reused_an_id_in_a_cut(
 }
 
 /// Whether a reply left before the request that it was taken for had come, because TCP kept either.
-pub(super) fn has_crossed(request: &Request, seen: &Seen) -> bool {
+fn has_crossed(request: &Request, seen: &Seen) -> bool {
     seen.written_at < request.arrived && (seen.written_at < seen.at || was_kept(request))
 }
 

@@ -1,11 +1,13 @@
 //! A history with its requests, records and deliveries joined up.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, Receipt, Record, Statement, Write, WriteRef};
 
+use super::{Census, Remark};
 use crate::NodeIndex;
 use crate::address::Shared;
 use crate::clock::{Time, ms};
@@ -25,6 +27,8 @@ pub(super) struct Evidence<'a> {
     pub(super) writes: BTreeMap<(usize, u64), Logged<'a>>,
     /// For each request, the cell and index of every record that stands for it.
     pub(super) places: Vec<Vec<(usize, u64)>>,
+    /// Each with the number of its request.
+    remarks: RefCell<BTreeSet<(Remark, usize)>>,
 }
 
 /// A write in a chain.
@@ -63,6 +67,7 @@ impl<'a> Evidence<'a> {
             history,
             records: history.cells.iter().map(decode).collect(),
             writes: BTreeMap::new(),
+            remarks: RefCell::default(),
             places: vec![Vec::new(); history.requests.len()],
         };
         let sources = history.requests.iter().enumerate();
@@ -78,6 +83,24 @@ impl<'a> Evidence<'a> {
         evidence
     }
 
+    pub(super) fn count(&self, what: &'static str, request: usize) {
+        self.remarks.borrow_mut().insert((Remark::Count(what), request));
+    }
+
+    /// Counts an excuse for a request if it `applies`, and says whether it does.
+    pub(super) fn excuses(&self, why: &'static str, request: usize, applies: bool) -> bool {
+        if applies {
+            self.remarks.borrow_mut().insert((Remark::Excuse(why), request));
+        }
+        applies
+    }
+
+    pub(super) fn census(self) -> Census {
+        let mut census = Census::new();
+        self.remarks.take().into_iter().for_each(|(it, _)| *census.entry(it).or_default() += 1);
+        census
+    }
+
     /// The write record of a request.
     pub(super) fn write_of(&self, request: usize) -> Option<&Logged<'a>> {
         self.writes.get(self.places[request].first()?)
@@ -91,7 +114,7 @@ impl<'a> Evidence<'a> {
     /// Whether a write met a stall that the promise of order assumes away. That is one beyond
     /// `transit_max`.
     pub(super) fn defeats_order(&self, logged: &Logged<'_>) -> bool {
-        let (Some((_, request)), Some((_, got))) = (logged.request, logged.delivery) else {
+        let (Some((number, request)), Some((_, got))) = (logged.request, logged.delivery) else {
             return false;
         };
         if !got.stalled || logged.is_from_source_address {
@@ -99,8 +122,10 @@ impl<'a> Evidence<'a> {
         }
         let (history, expired) = (self.history, request.arrived + self.history.deadline);
         // The engine counts from the last moment at which the write could leave, on its own clock.
-        got.arrived + history.deadline / 5 > expired + history.transit_max.mul_f64(0.99)
-            && got.arrived - got.sent > history.transit_max
+        let is_beyond = got.arrived + history.deadline / 5
+            > expired + history.transit_max.mul_f64(0.99)
+            && got.arrived - got.sent > history.transit_max;
+        self.excuses("order: a stall outlasted transit_max_ms", number, is_beyond)
     }
 
     /// Whether a device without ids owed the answer to such a write as `got` left, or has stayed an

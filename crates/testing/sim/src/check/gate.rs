@@ -39,7 +39,13 @@ pub(super) fn flushed_first(evidence: &Evidence<'_>) -> Finding {
 pub(super) fn never_late(evidence: &Evidence<'_>) -> Finding {
     for (number, request, delivery) in evidence.forwarded() {
         // Nothing can call back a packet that lies in a stalled link.
-        let end = if delivery.stalled { delivery.sent } else { delivery.arrived };
+        let is_late = delivery.arrived - request.arrived > evidence.history.deadline;
+        let is_excused = evidence.excuses(
+            "deadline: it lay in a stalled link",
+            number,
+            is_late && delivery.stalled,
+        );
+        let end = if is_excused { delivery.sent } else { delivery.arrived };
         let took = end - request.arrived;
         ensure!(took <= evidence.history.deadline, "request {number} arrived after {took:?}");
     }

@@ -276,6 +276,11 @@ pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {
     };
     let counted: usize = evidence.records.iter().flatten().map(count).sum();
     ensure!(counted <= unlogged.len(), "{counted} refusals are counted, of {}", unlogged.len());
+    let taken = unlogged.iter().filter(|(_, it)| it.taken);
+    let crashed = taken.clone().filter(|(_, it)| !evidence.is_owed(it));
+    for (number, _) in crashed.take(taken.count().saturating_sub(counted)) {
+        evidence.excuses("unlogged refusal: its node crashed soon", *number, true);
+    }
     let mut owed = unlogged.iter().filter(|(_, request)| evidence.is_owed(request));
     let uncounted = owed.nth(counted).map(|(number, _)| number);
     ensure!(uncounted.is_none(), "request {uncounted:?} is neither logged nor counted");

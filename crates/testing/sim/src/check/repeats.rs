@@ -9,7 +9,7 @@ use qgate_commands::Series;
 use super::attempts::{
     Attempt, DELAY_MAX, LONG_WINDOW, PROMPT, at_least, at_most, command, likeness,
 };
-use super::confirmations::{has_crossed, taken_replies};
+use super::confirmations::taken_replies;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::history::{History, Request};
@@ -42,14 +42,14 @@ pub(super) fn repeats_held_back(evidence: &Evidence<'_>) -> Finding {
 /// No station gets exception 10 for the repeat of a write that ran, and whose answer it lacks, nor
 /// for its retry under another id.
 pub(super) fn true_refusals(evidence: &Evidence<'_>) -> Finding {
-    let refusals = taken_replies(evidence.history).filter(|it| it.2.is_refusal());
-    let mut refused = refusals.filter(|(_, request, seen)| !has_crossed(request, seen)).peekable();
+    let refusals = taken_replies(evidence).filter(|it| it.2.is_refusal());
+    let mut refused = refusals.peekable();
     let all = refused.peek().map(|_| evidence.series(command)).unwrap_or_default();
     for (number, request, seen) in refused {
         let series = all.get(&command(request)).map_or(&[][..], Vec::as_slice);
         for (place, &first) in series.iter().enumerate() {
             // The manual assumes that TCP keeps no try until after its retry.
-            let is_earlier = first.number < number && first.request.arrived <= request.arrived;
+            let was_kept = request.arrived < first.request.arrived && !(request.runs_once && first.request.command == request.command);
             let is_repeat = || match likeness(first.request) == likeness(request) {
                 true => holds_back(first, request),
                 false => {
@@ -58,8 +58,13 @@ pub(super) fn true_refusals(evidence: &Evidence<'_>) -> Finding {
                 }
             };
             ensure!(
-                !(first.run.is_some() && is_earlier && is_repeat())
-                    || first.may_be_satisfied_at(&series[place + 1..]) <= seen.written_at,
+                !(first.run.is_some() && first.number < number && is_repeat())
+                    || first.may_be_satisfied_at(&series[place + 1..]) <= seen.written_at
+                    || evidence.excuses(
+                        "exception 10: a cut kept a try until after its retry",
+                        number,
+                        was_kept
+                    ),
                 "request {number} got exception 10, though {} ran: {}",
                 first.number,
                 describe(evidence.history, first.request, request)
@@ -154,7 +159,6 @@ fn holds_back(first: Attempt<'_>, again: &Request) -> bool {
     again.arrived.abs_diff(first.request.arrived) + first.dated_early_by()
         < at_least(first.window())
         && !first.is_pipelined_with(again, at_most(PROMPT))
-        && !first.is_concurrent_with(again)
 }
 
 fn why_it_should_run(
@@ -191,7 +195,10 @@ fn why_it_should_run(
                 && !first.is_pipelined_with(repeat, PROMPT * 4 / 5)
                 && history.delivered(original).is_some_and(|it| repeat.sent < it.at));
     let told_within = if is_same_way { Duration::ZERO } else { TOLD_WITHIN };
-    Some(if has_crossed && (again.logged.repeats.is_none() || !first.window().is_zero()) {
+    // A relayed arrival is dated as early as it can have been.
+let error = if is_calm { 2 * history.link_latency + ms(1) } else { history.deadline };
+let has_overlapped = repeat.runs_once && !is_dropped && original.replies.first().is_none_or(|it| repeat.arrived <= it.0 + error);
+Some(if has_overlapped || has_crossed && (again.logged.repeats.is_none() || !first.window().is_zero()) {
         return None;
     } else if first.window().is_zero() {
         "though its controller has no window"
@@ -221,6 +228,7 @@ fn why_it_should_run(
 /// Only a long count of ids shows that no new command can have a frame's id and bytes.
 fn why_it_gets_no_answer(first: Attempt<'_>, again: Attempt<'_>) -> Option<&'static str> {
     let is_resend = first.request.counted >= COUNTED_MIN
+        && first.request.connection() == again.request.connection()
         && first.request.ticket.transaction == again.request.ticket.transaction;
     (!is_resend).then_some("and got an answer that may be another command's")
 }

@@ -50,7 +50,11 @@ pub(super) fn stays_in_service(evidence: &Evidence<'_>) -> Finding {
         let Some(&Outcome::Dropped(reason)) = logged.outcomes.last() else { continue };
         let cell = &history.cells[history.cell_of(number)];
         let needs_a_fault = match reason {
-            DropReason::Held => !evidence.follows_a_broadcast(request),
+            DropReason::Held => !evidence.excuses(
+                "hold: it followed a broadcast (bug 1082)",
+                number,
+                evidence.follows_a_broadcast(request),
+            ),
             DropReason::LeaderLost | DropReason::ControllerDown => true,
             DropReason::NoQuorum => {
                 cell.flushed_copies(logged.id, request.arrived + history.deadline / 2) >= 2

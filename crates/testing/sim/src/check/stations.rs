@@ -38,6 +38,7 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
             Reply::Answer(pdu) if request.is_write && own.is_none() => {
                 let is_first = |(_, first, got): (_, &Request, &Delivery)| {
                     likeness(first) == likeness(request)
+                        && first.connection() == request.connection()
                         && first.counted >= COUNTED_MIN
                         && got.answer.as_deref() == Some(pdu)
                         && got.arrived <= *at
@@ -73,7 +74,8 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
 
 /// Whether a write that ran got another's answer, in the case that the manual assumes away.
 pub(super) fn is_shifted(evidence: &Evidence<'_>, write: &Request, got: &Delivery) -> bool {
-    write.answer() != got.answer.as_deref() && evidence.is_one_behind(got)
+    let is_shifted = write.answer() != got.answer.as_deref() && evidence.is_one_behind(got);
+    evidence.excuses("answer: a line without ids was one behind", write.command, is_shifted)
 }
 
 /// Whether a line without ids met one of the cases in which, by the manual, no node can tell whose
@@ -98,7 +100,9 @@ fn may_be_one_behind(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         }
         _ => false,
     };
-    history.lacks_ids && history.faults_in(at.saturating_sub(AFTERMATH)..at).any(confuses)
+    let may_be =
+        history.lacks_ids && history.faults_in(at.saturating_sub(AFTERMATH)..at).any(confuses);
+    evidence.excuses("poll: a line without ids may have been one behind", number, may_be)
 }
 
 /// A poll gives way to a fault, to an overloaded node or controller, and to a later write of its
@@ -138,13 +142,23 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let is_deserted = poll.dated.is_none()
         && history.connections[poll.connection()].closed_at.is_some_and(|it| it <= at)
         && history.is_disturbed(poll.sent..at);
-    history.may_overload
-        || is_deserted
-        || poll.dated.is_none() && history.requests[..number].iter().any(breaks_order)
-        || is_handed_over
-        || is_crowded_out
-        || history.faults_in(poll.sent.saturating_sub(AFTERMATH)..at).next().is_some()
-        || history.requests[number..].iter().take_while(|it| it.sent <= at).any(has_passed)
+    let excuses = |why, applies| evidence.excuses(why, number, applies);
+    excuses("lost poll: overload", history.may_overload)
+        || excuses("lost poll: its station had left", is_deserted)
+        || excuses(
+            "lost poll: its id was in use",
+            poll.dated.is_none() && history.requests[..number].iter().any(breaks_order),
+        )
+        || excuses("lost poll: a line without ids changed hands", is_handed_over)
+        || excuses("lost poll: its controller was busy", is_crowded_out)
+        || excuses(
+            "lost poll: a fault",
+            history.faults_in(poll.sent.saturating_sub(AFTERMATH)..at).next().is_some(),
+        )
+        || excuses(
+            "lost poll: a write passed it",
+            history.requests[number..].iter().take_while(|it| it.sent <= at).any(has_passed),
+        )
 }
 
 /// A write takes effect when it runs, and a poll when the read that answered it does. Polls go
@@ -205,7 +219,11 @@ pub(super) fn poll_order(evidence: &Evidence<'_>) -> Finding {
         {
             ensure!(
                 other.0 <= read.0
-                    || history.is_disturbed(history.requests[earlier].arrived..other.1.ran),
+                    || evidence.excuses(
+                        "order of polls: a fault",
+                        number,
+                        history.is_disturbed(history.requests[earlier].arrived..other.1.ran)
+                    ),
                 "poll {number} was read before poll {earlier}, with no fault"
             );
         }
