@@ -16,8 +16,8 @@ pub struct Command(u64);
 /// The attempts at one command that aren't known to have been answered.
 #[derive(Debug, Default)]
 pub struct Series {
-    /// Their indexes and times, in the order of the chain.
-    attempts: Vec<(u64, WallTime)>,
+    /// The indexes and times of those that may have run, and then of the dropped ones.
+    attempts: [Vec<(u64, WallTime)>; 2],
 }
 
 impl Command {
@@ -30,17 +30,21 @@ impl Command {
 
 impl Series {
     /// The index of the attempt of which one at `time` is a retry. That is the first within the
-    /// [`RETRY_WINDOW`] since its station last had an answer.
+    /// [`RETRY_WINDOW`] since its station last had an answer, and a dropped one only if all were.
     pub fn retry_of(&self, time: WallTime) -> Option<u64> {
         // Each time is by its own node's clock, so they need not be in order.
-        self.attempts.iter().find(|it| time.since(it.1) <= RETRY_WINDOW).map(|first| first.0)
+        self.attempts
+            .iter()
+            .flatten()
+            .find(|it| time.since(it.1) <= RETRY_WINDOW)
+            .map(|first| first.0)
     }
 
     /// Adds the newest attempt. One whose station has had the answer ends the series.
-    pub fn push(&mut self, index: u64, time: WallTime, was_answered: bool) {
+    pub fn push(&mut self, index: u64, time: WallTime, was_answered: bool, was_dropped: bool) {
         match was_answered {
-            true => self.attempts.clear(),
-            false => self.attempts.push((index, time)),
+            true => self.attempts.iter_mut().for_each(Vec::clear),
+            false => self.attempts[usize::from(was_dropped)].push((index, time)),
         }
     }
 }
@@ -49,11 +53,22 @@ impl Series {
 mod tests {
     use super::*;
 
+    /// Bug 1370.
+    #[test]
+    fn dropped_try_hides_none_that_may_have_run() {
+        let mut series = Series::default();
+        let marks = [(1, true), (2, false), (3, true)].map(|(index, was_dropped)| {
+            series.push(index, WallTime(0), false, was_dropped);
+            series.retry_of(WallTime(0))
+        });
+        assert_eq!(marks, [1, 2, 2].map(Some));
+    }
+
     #[test]
     fn try_through_a_node_whose_clock_is_behind_hides_no_earlier_one() {
         let (mut series, noon) = (Series::default(), WallTime(43_200_000_000));
         for (index, time) in [(1, noon), (2, WallTime(0)), (3, WallTime(0))] {
-            series.push(index, time, false);
+            series.push(index, time, false, false);
         }
         assert_eq!(series.retry_of(noon), Some(1));
     }

@@ -125,8 +125,8 @@ pub struct Connection {
     pub replies: Vec<Seen>,
     /// When it closed or reset the connection, unless the node did so first.
     pub closed_at: Option<Time>,
-/// When it also stopped reading, which is later after a half close.
-pub left_at: Option<Time>,
+    /// When it also stopped reading, which is later after a half close.
+    pub left_at: Option<Time>,
     /// The request whose timeout made it do so.
     pub timed_out_on: Option<usize>,
     /// When the node's process closed its end.
@@ -374,7 +374,8 @@ impl Connection {
         Self {
             ids,
             replies: Vec::new(),
-            closed_at: None, left_at: None,
+            closed_at: None,
+            left_at: None,
             timed_out_on: None,
             dropped_at: None,
             broken_at: None,

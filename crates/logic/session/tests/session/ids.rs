@@ -98,3 +98,16 @@ fn a_write_that_a_refusal_under_its_id_may_have_crossed_does_not_run() {
         assert_eq!(rig.ask(&command(1, 1)).arrived.barred.is_some(), is_barred);
     }
 }
+
+/// Bug 1315.
+#[test]
+fn a_broadcast_between_two_tries_costs_the_second_nothing() {
+    let mut rig = Rig::new(qgate_session::Settings { broadcasts: true, ..SETTINGS });
+    let missed = rig.ask(&command(0, 1));
+    rig.end(&missed, Reply::Silence);
+    rig.wait(500);
+    let broadcast = rig.ask(&crate::rig::mbap(0, 0, &[6, 0, 0, 0, 2]));
+    let retry = rig.ask(&command(0, 1));
+    rig.end(&broadcast, Reply::Silence);
+    assert_eq!(rig.answer(&retry), command(0, 1));
+}

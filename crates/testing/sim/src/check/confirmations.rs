@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use super::attempts::likeness;
 use super::stations::is_shifted;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -18,6 +19,7 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
     evidence.forwarded().for_each(|(_, it, got)| runs.entry(it.command).or_default().push(got));
     let reads = history.deliveries.iter().filter(|it| it.write.is_none());
     let reads: HashSet<_> = reads.map(|it| (it.controller, &it.pdu, it.answer.as_ref())).collect();
+    let mut twins = HashSet::new();
     for (number, request, seen) in taken_replies(evidence) {
         let pdu = &*seen.pdu;
         if seen.is_refusal() {
@@ -29,8 +31,23 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
                 && own.is_some_and(|(_, got)| is_shifted(evidence, request, got));
             let gave_it =
                 |got: &&Delivery| got.ran <= seen.at && got.answer.as_deref() == Some(pdu);
+            // Two equal frames of a pipeline may share one reply. No command is then confirmed without a run.
+            let is_twin = |(twin, it, got): (usize, &Request, &Delivery)| {
+                it.connection() == request.connection()
+                    && likeness(it) == likeness(request)
+                    && !it.heard
+                    && gave_it(&got)
+                    && twins.insert(twin)
+            };
             ensure!(
-                is_the_lines || runs.get(&request.command).is_some_and(|it| it.iter().any(gave_it)),
+                is_the_lines
+                    || runs.get(&request.command).is_some_and(|it| it.iter().any(gave_it))
+                    || evidence.excuses(
+                        "reply: an equal frame of its pipeline ran instead",
+                        number,
+                        history.connections[request.connection()].ids == Ids::ByOrder
+                            && evidence.forwarded().any(is_twin)
+                    ),
                 "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
             );
         } else {
@@ -57,10 +74,11 @@ pub(super) fn taken_replies<'a>(
         let taken =
             replies.filter_map(|it| Some((it.request?, &history.requests[it.request?], it)));
         // A station that goes by order stays a reply behind.
-let mut is_on_a_timer = false;
-taken.filter(move |&(number, request, seen)| {
+        let mut is_on_a_timer = false;
+        taken.filter(move |&(number, request, seen)| {
             is_on_a_timer |= connection.ids == Ids::ByOrder
-                && !history.was_replied_by(request, Some(seen.at)) && was_dropped_alone(&sent, request);
+                && !history.was_replied_by(request, Some(seen.at))
+                && was_dropped_alone(&sent, request);
             !(evidence.excuses(
                 "reply: its id was reused in a cut",
                 number,

@@ -49,12 +49,13 @@ pub(super) fn true_refusals(evidence: &Evidence<'_>) -> Finding {
         let series = all.get(&command(request)).map_or(&[][..], Vec::as_slice);
         for (place, &first) in series.iter().enumerate() {
             // The manual assumes that TCP keeps no try until after its retry.
-            let was_kept = request.arrived < first.request.arrived && !(request.runs_once && first.request.command == request.command);
+            let was_kept = request.arrived < first.request.arrived
+                && !(request.runs_once && first.request.command == request.command);
             let is_repeat = || match likeness(first.request) == likeness(request) {
                 true => holds_back(first, request),
                 false => {
                     first.request.command == request.command
-                        && request.arrived - first.request.arrived < at_least(LONG_WINDOW)
+                        && request.arrived.abs_diff(first.request.arrived) < at_least(LONG_WINDOW)
                 }
             };
             ensure!(
@@ -88,8 +89,10 @@ pub(super) fn only_repeats_held_back(evidence: &Evidence<'_>) -> Finding {
             let is_original = |it: &&Attempt<'_>| of.is_none_or(|of| it.logged.id.index == of);
             let originals = series[..place].iter().rev().filter(is_original);
             let mut flaws = originals.map(|&first| {
-                let flaw = why_it_should_run(evidence, first, again)
-                    .or_else(|| why_it_gets_no_answer(first, again).filter(|_| is_replayed))?;
+                let flaw = match is_replayed {
+                    true => why_it_gets_no_answer(first, again),
+                    false => why_it_should_run(evidence, first, again),
+                }?;
                 Some(format!("request {number} was held back for {}, {flaw}", first.number))
             });
             let nearest = flaws.next().unwrap_or(Some(format!("request {number} is no repeat")));
@@ -144,7 +147,9 @@ pub(super) fn retries_marked(evidence: &Evidence<'_>) -> Finding {
                     first.number
                 );
             }
-            series.push(index, time, write.logged.receipts.iter().any(|it| it.1.satisfies()));
+            let was_answered = write.logged.receipts.iter().any(|it| it.1.satisfies());
+            let was_dropped = matches!(write.logged.outcomes.last(), Some(Outcome::Dropped(_)));
+            series.push(index, time, was_answered, was_dropped);
             let satisfying = [Receipt::Delivered, Receipt::Closed, Receipt::Broadcast];
             if satisfying.into_iter().any(|it| write.earned(it).is_some()) {
                 unanswered.clear();
@@ -196,33 +201,39 @@ fn why_it_should_run(
                 && history.delivered(original).is_some_and(|it| repeat.sent < it.at));
     let told_within = if is_same_way { Duration::ZERO } else { TOLD_WITHIN };
     // A relayed arrival is dated as early as it can have been.
-let error = if is_calm { 2 * history.link_latency + ms(1) } else { history.deadline };
-let has_overlapped = repeat.runs_once && !is_dropped && original.replies.first().is_none_or(|it| repeat.arrived <= it.0 + error);
-Some(if has_overlapped || has_crossed && (again.logged.repeats.is_none() || !first.window().is_zero()) {
-        return None;
-    } else if first.window().is_zero() {
-        "though its controller has no window"
-    } else if is_calm
-        && repeat.arrived > original.arrived + at_most(first.window()) + history.deadline
-    {
-        "whose window had passed"
-    } else if first.logged.receipts.iter().any(|it| it.0 < index && settles(it)) {
-        "whose receipt was in the chain"
-    } else if is_dropped && (first.logged.settled_at < Some(index) || is_calm && had_ended) {
-        "which had been dropped"
-    } else if is_calm && heard_at.is_some_and(|at| at + told_within <= repeat.sent) {
-        "whose answer its station had had"
-    } else if is_calm && first.is_pipelined_with(repeat, PROMPT * 4 / 5) {
-        "which it followed sooner than any timeout"
-    } else if is_calm
-        && had_ended
-        && original.is_broadcast
-        && first.logged.outcomes != [Outcome::InDoubt]
-    {
-        "which was a broadcast"
-    } else {
-        return None;
-    })
+    let error = if is_calm { 2 * history.link_latency + ms(1) } else { history.deadline };
+    let has_overlapped = repeat.runs_once
+        && !is_dropped
+        && original.replies.first().is_none_or(|it| repeat.arrived <= it.0 + error);
+    Some(
+        if has_overlapped
+            || has_crossed && (again.logged.repeats.is_none() || !first.window().is_zero())
+        {
+            return None;
+        } else if first.window().is_zero() {
+            "though its controller has no window"
+        } else if is_calm
+            && repeat.arrived > original.arrived + at_most(first.window()) + history.deadline
+        {
+            "whose window had passed"
+        } else if first.logged.receipts.iter().any(|it| it.0 < index && settles(it)) {
+            "whose receipt was in the chain"
+        } else if is_dropped && (first.logged.settled_at < Some(index) || is_calm && had_ended) {
+            "which had been dropped"
+        } else if is_calm && heard_at.is_some_and(|at| at + told_within <= repeat.sent) {
+            "whose answer its station had had"
+        } else if is_calm && first.is_pipelined_with(repeat, PROMPT * 4 / 5) {
+            "which it followed sooner than any timeout"
+        } else if is_calm
+            && had_ended
+            && original.is_broadcast
+            && first.logged.outcomes != [Outcome::InDoubt]
+        {
+            "which was a broadcast"
+        } else {
+            return None;
+        },
+    )
 }
 
 /// Only a long count of ids shows that no new command can have a frame's id and bytes.

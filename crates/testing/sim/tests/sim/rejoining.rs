@@ -150,20 +150,48 @@ fn node_that_has_yet_to_catch_up_refuses_no_resend() {
 #[test]
 fn a_restarted_leader_answers_polls_though_its_old_write_is_still_open() {
     for seed in 0..8 {
-        let mut world = plant(patient(Settings::default()), seed);
-        world.inject(Fault::MuteController(0), ms(30));
-        let write = world.write(B, 0).unwrap();
-        world.run_for(ms(20));
-        assert_eq!(deliveries(world.history(), write), 1);
-        world.inject(Fault::Kill(A, Moment::Now), ms(200));
-        assert!(world.run_until(ms(200), |it| it.leader(0).is_some_and(|node| node != A)));
-        assert!(world.run_until(ms(3_000), |it| it.leader(0) == Some(A)));
+        let mut world = with_a_restarted_leader(seed);
         let poll = world.poll(C, 0).unwrap();
         world.run_for(ms(100));
         assert!(world.history().requests[poll].heard, "seed {seed}");
         assert_eq!(deliveries(world.history(), poll), 1);
         // Writes are held until a deadline after the restart.
         world.run_for(ms(7_000));
+        assert!(crate::forwards(&mut world, C));
         passes(world);
     }
+}
+
+fn with_a_restarted_leader(seed: u64) -> World {
+    let mut world = plant(patient(Settings::default()), seed);
+    world.inject(Fault::MuteController(0), ms(30));
+    let write = world.write(B, 0).unwrap();
+    world.run_for(ms(20));
+    assert_eq!(deliveries(world.history(), write), 1);
+    world.inject(Fault::Kill(A, Moment::Now), ms(200));
+    assert!(world.run_until(ms(200), |it| it.leader(0).is_some_and(|node| node != A)));
+    assert!(world.run_until(ms(3_000), |it| it.leader(0) == Some(A)));
+    world
+}
+
+#[test]
+// Open bug 1280.
+#[should_panic(expected = "it was held")]
+fn a_restarted_leader_holds_writes_no_longer_than_its_old_one_could_arrive() {
+    let mut world = with_a_restarted_leader(0);
+    let history = world.history();
+    let old = history.requests.iter().rfind(|it| it.is_write).unwrap();
+    let over_at = old.arrived + history.deadline + history.transit_max;
+    world.run_for(ms(3_000));
+    let write = world.write(B, 0).unwrap();
+    world.run_for(over_at + ms(100) - world.now());
+    assert_eq!(deliveries(world.history(), write), 1, "it was held");
+}
+
+/// The node's own time between the writes ahead counts as the device's, which adds a few ms.
+#[test]
+// Open bug 1312.
+#[should_panic(expected = "TrueReceipts")]
+fn a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt() {
+    (0..40).for_each(|seed| _ = passes(with_a_restarted_leader(seed)));
 }

@@ -339,3 +339,26 @@ fn retry_that_a_false_receipt_leaves_unmarked_is_found() {
     history.requests[1].command = 0;
     assert!(Promise::RetriesMarked.check(&history).is_err());
 }
+
+#[test]
+fn second_run_of_a_command_that_runs_once_is_found() {
+    let mut history = two_equal_commands();
+    history.requests[1].command = 0;
+    Promise::RunsOnce.check(&history).unwrap();
+    history.requests.iter_mut().for_each(|it| it.runs_once = true);
+    assert!(Promise::RunsOnce.check(&history).is_err());
+}
+
+#[test]
+fn confirmation_by_the_run_of_an_equal_frame_is_found() {
+    let mut history = held_resend();
+    let resend = history.requests[2].clone();
+    let run = history.deliveries.iter().find(|it| it.pdu == resend.pdu).unwrap();
+    let (at, pdu) = (resend.arrived + ms(1), run.answer.clone().unwrap());
+    let seen =
+        Seen { at, written_at: at, transaction: resend.ticket.transaction, pdu, request: Some(2) };
+    history.connections[resend.connection()].replies.push(seen);
+    Promise::TrueConfirmations.check(&history).unwrap();
+    history.requests[2].command = 2;
+    assert!(Promise::TrueConfirmations.check(&history).is_err());
+}

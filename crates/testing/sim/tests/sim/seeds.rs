@@ -1,15 +1,28 @@
 //! A fixed set of random runs.
 
 use qgate_chain::Record;
+use qgate_sim::check::Remark;
 use qgate_sim::{
     Failure, History, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, repeat_seed, run_seed,
     scan_seed,
 };
 use rayon::prelude::*;
 
+/// The excuses for a wrong reply or a double run, each of which at most one seed in 50 may need.
+const RARE_EXCUSES: [&str; 4] =
+    ["reply:", "exception 10:", "run_once: a cut", "run_once: the station's TCP"];
+
 fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<String> {
-    let failure = |seed| run(seed, false).err().map(|failure| format!("seed {seed}: {failure}"));
-    (0..seeds).into_par_iter().filter_map(failure).collect()
+    let census =
+        |seed| run(seed, false).map(|it| it.census).map_err(|it| format!("seed {seed}: {it}"));
+    let runs: Vec<_> = (0..seeds).into_par_iter().map(census).collect();
+    let mut failures = Vec::from_iter(runs.iter().filter_map(|it| it.clone().err()));
+    for rare in RARE_EXCUSES {
+        let is_it = |it: &Remark| matches!(it, Remark::Excuse(why) if why.starts_with(rare));
+        let count = runs.iter().flatten().filter(|it| it.keys().any(is_it)).count() as u64;
+        failures.extend((count * 50 > seeds).then(|| format!("{count} seeds needed `{rare}`")));
+    }
+    failures
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use qgate_chain::{Record, WallTime};
+use qgate_chain::{DropReason, Outcome, Record, Statement, WallTime};
 use qgate_commands::{Command, RETRY_WINDOW, Series};
 use qgate_history::{BLOCK_RECORDS, Records, block_of};
 
@@ -23,6 +23,10 @@ pub(in crate::search) struct Attempts {
     unanswered: Vec<usize>,
     /// The writes of earlier runs that it does, in order.
     answered_earlier: Vec<u64>,
+    /// The writes of any run that it shows as dropped.
+    dropped: HashMap<u64, DropReason>,
+    /// Those that a leader held back, each with the write that it did so for.
+    repeats: Vec<(u64, u64)>,
 }
 
 struct Attempt {
@@ -53,16 +57,20 @@ pub(super) fn label(
             }
         }
     }
-    // A healthy minute has none.
-    if series.is_empty() {
-        return Ok(());
-    }
     let mut labels = HashMap::default();
-    for &Attempt { index, time, command } in runs.iter().flat_map(|run| &run.writes) {
-        let Some(series) = series.get_mut(&command) else { continue };
-        labels.extend(series.retry_of(time).filter(|_| index >= first).map(|of| (index, of)));
-        series.push(index, time, !unanswered.contains(&index));
+    // A healthy minute has no series.
+    for (place, run) in runs.iter().enumerate().filter(|_| !unanswered.is_empty()) {
+        for &Attempt { index, time, command } in &run.writes {
+            let Some(series) = series.get_mut(&command) else { continue };
+            labels.extend(series.retry_of(time).filter(|_| index >= first).map(|of| (index, of)));
+            let dropped = runs[place..].iter().chain(&next).find_map(|it| it.dropped.get(&index));
+            let was_answered = !unanswered.contains(&index);
+            if was_answered || dropped != Some(&DropReason::Replayed) {
+                series.push(index, time, was_answered, dropped.is_some());
+            }
+        }
     }
+    labels.extend(runs.last().into_iter().chain(&next).flat_map(|it| it.repeats.iter().copied()));
     entries.into_iter().for_each(|entry| entry.retry_of = labels.get(&entry.index).copied());
     Ok(())
 }
@@ -89,6 +97,7 @@ impl Attempts {
         let (mut writes, mut answered) = (Vec::with_capacity(run.writes() as usize), Vec::new());
         // A write of an older format gets no receipt, so its controller's answer must do.
         let mut receipts_from = u64::MAX;
+        let (mut dropped, mut repeats) = (HashMap::default(), Vec::new());
         for linked in run.iter() {
             match linked.record() {
                 Record::Write(write) => {
@@ -100,6 +109,15 @@ impl Attempts {
                 }
                 Record::Outcomes(list) => {
                     answered.extend(list.receipts().filter(|it| it.1.satisfies()).map(|it| it.0));
+                    for statement in list.statements() {
+                        match statement {
+                            Statement::Outcome(write, Outcome::Dropped(why)) => {
+                                _ = dropped.insert(write, why)
+                            }
+                            Statement::Repeat { write, of } => repeats.push((write, of)),
+                            _ => {}
+                        }
+                    }
                     if receipts_from > 0 {
                         let older = list.filter(|it| it.0 < receipts_from && is_answered(&it.1));
                         answered.extend(older.map(|it| it.0));
@@ -112,6 +130,12 @@ impl Attempts {
         let is_unanswered = |&place: &usize| answered.binary_search(&writes[place].index).is_err();
         let unanswered = (0..writes.len()).filter(is_unanswered).collect();
         let earlier = answered.partition_point(|&index| index < run.range().start);
-        Self { writes, unanswered, answered_earlier: answered[..earlier].to_vec() }
+        Self {
+            writes,
+            unanswered,
+            answered_earlier: answered[..earlier].to_vec(),
+            dropped,
+            repeats,
+        }
     }
 }
