@@ -98,8 +98,8 @@ pub struct Due {
     pub overdue_at: Instant,
     /// From then on it's kept back, since its station could take it for another request's.
     pub late_at: Instant,
-    /// It answers a write to a `run_once` address, which only proof of its arrival settles.
-    pub runs_once: bool,
+    /// At a `run_once` address, the word that it has arrived must be back by then.
+    pub proof_by: Option<Instant>,
 }
 
 impl Due {
@@ -108,7 +108,7 @@ impl Due {
 
     /// For one that is no write's answer.
     pub const fn kept_back_from(late_at: Instant) -> Self {
-        Self { overdue_at: late_at, late_at, runs_once: false }
+        Self { overdue_at: late_at, late_at, proof_by: None }
     }
 }
 

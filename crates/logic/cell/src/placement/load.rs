@@ -21,6 +21,8 @@ pub(crate) struct Load {
     pub(crate) was_reported: bool,
     /// In how many measurements in a row each peer has had most of the requests.
     pub(super) streaks: [u8; 2],
+    /// What they had reported by the last one.
+    pub(super) earlier: [u32; 2],
 }
 
 impl Load {
@@ -35,8 +37,12 @@ impl Load {
     pub(crate) fn handle_measured(&mut self, own: u32) -> u32 {
         let last = std::mem::replace(&mut self.own, own);
         self.peers = self.reported;
-        self.streaks =
-            PEERS.map(|it| if self.has_most(it) { self.streaks[it].saturating_add(1) } else { 0 });
+        // A load that has ended halves with each measurement.
+        let earlier = std::mem::replace(&mut self.earlier, self.reported);
+        let lasts = |it: PeerIndex| self.peers[it] / 2 >= earlier[it] / 3;
+        self.streaks = PEERS.map(|it| {
+            if self.has_most(it) && lasts(it) { self.streaks[it].saturating_add(1) } else { 0 }
+        });
         last
     }
 
@@ -58,5 +64,26 @@ impl Load {
 
     fn total(&self) -> u64 {
         self.peers.into_iter().chain([self.own]).map(u64::from).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1392.
+    #[test]
+    fn only_a_load_that_lasts_draws_the_lead() {
+        for (reports, draws) in
+            [([90, 0, 90, 0], false), ([400, 600, 300, 150], false), ([50, 75, 88, 80], true)]
+        {
+            let mut load = Load::default();
+            let has_drawn = reports.into_iter().any(|report| {
+                load.handle_report(0, report);
+                load.handle_measured(1);
+                load.has_the_stations(0)
+            });
+            assert_eq!(has_drawn, draws, "{reports:?}");
+        }
     }
 }

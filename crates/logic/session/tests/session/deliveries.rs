@@ -327,8 +327,46 @@ fn a_distant_station_has_its_round_trip_to_acknowledge_an_answer() {
     }
 }
 
+#[test]
+fn a_reset_after_a_half_close_and_a_wait_settles_nothing() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.ask(&command(1, 1));
+    hang_up(&mut rig);
+    rig.pause(600);
+    reset(&mut rig);
+    rig.session.close(&mut rig.wire);
+    assert_eq!(verdicts(&mut rig), [Undelivered]);
+}
+
+#[test]
+fn an_answer_counts_from_when_the_socket_took_it() {
+    let mut rig = Rig::new(SETTINGS);
+    let write = rig.ask(&command(1, 1));
+    rig.wire.is_full = true;
+    rig.answer(&write);
+    rig.pause(300);
+    rig.wire.is_full = false;
+    assert_eq!((rig.flush(), sweep(&mut rig)), (command(1, 1), vec![Undelivered]));
+}
+
+#[test]
+fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time() {
+    let mut rig = cut_off();
+    let write = rig.ask(&command(1, 1));
+    let due = Due { proof_by: Some(rig.wire.now + 500 * MS), ..rig.due() };
+    rig.wait(290);
+    rig.session.handle_reply(due, write.arrived.ticket, Reply::Answer(write.pdu[..].into()));
+    rig.flush();
+    assert!(rig.session.must_hurry());
+    reset(&mut rig);
+    assert_eq!(verdicts(&mut rig), [Closed]);
+}
+
 fn answer(rig: &mut Rig, write: &Seen, runs_once: bool) {
-    let (due, echo) = (Due { runs_once, ..rig.due() }, Reply::Answer(write.pdu[..].into()));
+    let (due, echo) = (
+        Due { proof_by: runs_once.then_some(rig.wire.now + 500 * MS), ..rig.due() },
+        Reply::Answer(write.pdu[..].into()),
+    );
     rig.session.handle_reply(due, write.arrived.ticket, echo);
     rig.flush();
 }

@@ -111,3 +111,14 @@ fn a_broadcast_between_two_tries_costs_the_second_nothing() {
     rig.end(&broadcast, Reply::Silence);
     assert_eq!(rig.answer(&retry), command(0, 1));
 }
+
+#[test]
+fn a_resend_that_ran_after_a_rejection_is_not_run_again() {
+    let mut rig = Rig::new(SETTINGS);
+    (1..300).for_each(|id| _ = rig.exchange(&command(id, 0)));
+    let first = rig.ask(&command(300, 1));
+    rig.end(&first, Reply::Answer([0x86, 6][..].into()));
+    assert_eq!(rig.exchange(&command(300, 1)).arrived.barred, None);
+    assert!(rig.ask(&command(300, 1)).arrived.barred.is_some());
+    assert_eq!(rig.flush(), command(300, 1));
+}
