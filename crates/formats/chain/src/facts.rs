@@ -5,17 +5,25 @@ use serde::{Deserialize, Serialize};
 use crate::assignments::{ADDRESSES_MAX, Destination};
 use crate::record::Record;
 use crate::steps::StepsBack;
+use crate::topic::Topic;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Facts {
     /// In chain order.
     pub(crate) destinations: Vec<Destination>,
+    /// The chain began in this format or a later one, and no loss has been accepted since.
+    pub(crate) is_whole: bool,
     pub(crate) steps_back: StepsBack,
 }
 
 impl Facts {
     /// Folds in the record at `index`.
     pub(crate) fn apply(&mut self, record: &Record<'_>, index: u64) {
+        self.is_whole = match record {
+            Record::Genesis { .. } => true,
+            Record::Note { topic: Topic::LossAccepted, .. } => false,
+            _ => self.is_whole,
+        };
         self.steps_back.apply(record);
         if let Record::Destination { address, device, .. } = *record {
             self.destinations.retain(|earlier| earlier.device != device);

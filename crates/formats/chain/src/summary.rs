@@ -198,6 +198,11 @@ impl Summary {
         &self.exemptions
     }
 
+    /// Whether it's known to have lost no record. That takes a chain which began in format 6.
+    pub fn is_whole(&self) -> bool {
+        self.facts.as_ref().is_some_and(|it| it.is_whole)
+    }
+
     /// Where the writes go to a `device` that is listed by a host name, if any record has said so.
     pub fn destination(&self, device: &str) -> Option<&Destination> {
         self.facts.as_ref()?.destinations.iter().find(|it| it.device == device)

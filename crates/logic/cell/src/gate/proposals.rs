@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_chain::{DropReason, Outcome, Record};
+use qgate_chain::{DropReason, Outcome, Record, Summary};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, PeerId};
 use qgate_controller::Requester;
@@ -46,6 +46,13 @@ impl Gate {
         };
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+        let may_be_lost =
+            || consensus.must_note_loss() || !consensus.tip().is_some_and(Summary::is_whole);
+        let condition = match condition {
+            Condition::Unreported if may_be_lost() => Condition::InDoubt,
+            Condition::Unreported => Condition::Refused,
+            other => other,
+        };
         match record {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
             Record::Write(_) if let Condition::InDoubt = condition => {

@@ -343,3 +343,22 @@ fn outcome_that_only_a_dead_leaders_own_log_holds_is_told_when_it_returns() {
         assert_eq!(outcomes(&passes(world), request), ["in_doubt", "forwarded"]);
     });
 }
+
+/// Bug 1331. The first write goes to a leader that is cut off, and the second is still in time.
+#[test]
+fn writes_whose_end_a_node_without_a_quorum_never_learnt_outlive_its_process() {
+    for stop in [Fault::Shutdown(C), Fault::Kill(C, Moment::Now)] {
+        let mut world =
+            plant(Settings { controller_deadline: Some(ms(8_000)), ..Settings::default() }, 0);
+        world.inject(Fault::Isolate(C), ms(10_000));
+        let writes = [(); 2].map(|()| {
+            let write = world.write(C, 0).unwrap();
+            world.run_for(ms(500));
+            write
+        });
+        world.inject(stop, ms(100));
+        world.run_for(ms(12_000));
+        let history = passes(world);
+        assert_eq!(writes.map(|it| outcomes(&history, it)), [["dropped"]; 2], "{stop:?}");
+    }
+}

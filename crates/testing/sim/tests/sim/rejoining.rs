@@ -1,6 +1,7 @@
 //! What a node that has been away must hear from its peers before it takes writes.
 
 use qgate_cell::Reply;
+use qgate_sim::check::Promise;
 use qgate_sim::{Fault, LinkQuality, Moment, Settings, World, ms, us};
 
 use crate::{A, B, C, deliveries, is_held_back, on_one_cell, passes, plant};
@@ -175,8 +176,6 @@ fn with_a_restarted_leader(seed: u64) -> World {
 }
 
 #[test]
-// Open bug 1280.
-#[should_panic(expected = "it was held")]
 fn a_restarted_leader_holds_writes_no_longer_than_its_old_one_could_arrive() {
     let mut world = with_a_restarted_leader(0);
     let history = world.history();
@@ -193,5 +192,5 @@ fn a_restarted_leader_holds_writes_no_longer_than_its_old_one_could_arrive() {
 // Open bug 1312.
 #[should_panic(expected = "TrueReceipts")]
 fn a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt() {
-    (0..40).for_each(|seed| _ = passes(with_a_restarted_leader(seed)));
+    (0..40).for_each(|seed| Promise::TrueReceipts.check(&with_a_restarted_leader(seed).finish()).unwrap());
 }

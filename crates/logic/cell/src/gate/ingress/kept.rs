@@ -1,6 +1,6 @@
 //! What a node keeps on its own disk, because the chain lacks it and a restart must not lose it.
 //!
-//! Those are the writes that it refused without a quorum, until they are logged. The encoding is
+//! Those are the writes that it took or refused without a quorum, until they are logged. The encoding is
 //! part of the data folder's format.
 
 use qgate_chain::{DropReason, Origin, Record};
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ingress;
 use crate::host::Host;
+use crate::wire::Condition;
 
 /// The kinds of key. A refusal is named by its origin, and a count by its process. Older
 /// releases used 2 and 3 for their notes on resends, which are deleted unread.
@@ -27,7 +28,16 @@ enum Kept<'a> {
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
     },
+    /// The same for a write whose end wasn't known yet, since a leader had it or might still get it.
+    Unreported {
+        reason: DropReason,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+    },
 }
+
+/// How a kept write is to be logged.
+type Fate = (Condition, DropReason);
 
 /// What is on the disk.
 #[derive(Default)]
@@ -35,7 +45,7 @@ pub(super) struct OnDisk {
     /// The records to forget once the chain has them.
     refusals: Vec<(KeptKey, Origin)>,
     /// Those of earlier processes that the relay has yet to be given, in the order of their ids.
-    inherited: Vec<(Origin, DropReason, Box<[u8]>)>,
+    inherited: Vec<(Origin, Fate, Box<[u8]>)>,
     /// This process's refusals before this sequence have been kept.
     refusals_until: u64,
     /// The record that stands for this process's count of refusals.
@@ -47,11 +57,15 @@ impl Ingress {
     pub(crate) fn recall(&mut self, host: &mut Host, kept: &[(KeptKey, Box<[u8]>)]) {
         for &(key, ref value) in kept {
             match wire::take(&mut &value[..]) {
-                Ok(Kept::Refusal { reason, body })
+                Ok(kept @ (Kept::Refusal { reason, body } | Kept::Unreported { reason, body }))
                     if let Some(origin) = Record::decode(body).ok().and_then(|it| it.origin()) =>
                 {
                     self.on_disk.refusals.push((key, origin));
-                    self.on_disk.inherited.push((origin, reason, body.into()));
+                    let condition = match kept {
+                        Kept::Refusal { .. } => Condition::Refused,
+                        Kept::Unreported { .. } => Condition::Unreported,
+                    };
+                    self.on_disk.inherited.push((origin, (condition, reason), body.into()));
                 }
                 _ => host.keep(self.cell.id, key, None),
             }
@@ -65,8 +79,8 @@ impl Ingress {
     fn pass_on_inherited(&mut self, host: &mut Host) {
         let processes = self.on_disk.inherited.chunk_by(|a, b| a.0.incarnation == b.0.incarnation);
         let len: usize = processes.take(INHERITED_PROCESSES_MAX).map(<[_]>::len).sum();
-        for (origin, reason, body) in self.on_disk.inherited.drain(..len) {
-            self.relay.inherit(host, origin, reason, &body);
+        for (origin, fate, body) in self.on_disk.inherited.drain(..len) {
+            self.relay.inherit(host, origin, fate, &body);
         }
         self.on_disk.inherited.shrink_to_fit();
     }
@@ -83,10 +97,16 @@ impl Ingress {
         }
         if !has_quorum {
             let refusals = self.relay.refusals_from(host, &mut self.on_disk.refusals_until);
-            for (origin, reason, body) in refusals {
+            for (origin, reason, body, is_open) in
+                refusals.into_iter().filter(|it| !log.applied().has_reached(it.0))
+            {
                 let key = (REFUSAL, origin.incarnation, origin.sequence);
                 self.on_disk.refusals.push((key, origin));
-                self.put(host, key, Some(Kept::Refusal { reason, body: &body }));
+                let kept = match is_open {
+                    true => Kept::Unreported { reason, body: &body },
+                    false => Kept::Refusal { reason, body: &body },
+                };
+                self.put(host, key, Some(kept));
             }
         }
         if !has_quorum || self.on_disk.count.is_some() {
