@@ -192,5 +192,7 @@ fn a_restarted_leader_holds_writes_no_longer_than_its_old_one_could_arrive() {
 // Open bug 1312.
 #[should_panic(expected = "TrueReceipts")]
 fn a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt() {
-    (0..40).for_each(|seed| Promise::TrueReceipts.check(&with_a_restarted_leader(seed).finish()).unwrap());
+    (0..40).for_each(|seed| {
+        Promise::TrueReceipts.check(&with_a_restarted_leader(seed).finish()).unwrap()
+    });
 }
