@@ -23,3 +23,10 @@ The test that moved two folders at once demanded this bug, and now moves three i
 
 ## Attempts
 Counting a folder with strange change times as a copy would close the last second too. It was dropped, because a `chown -R` or a new SELinux label at boot looks the same, so such a site would wait for an operator after every power cut.
+
+Another model found four holes in the first fix. Each now has a test in the store, or a case in `tools/faults`:
+
+- Over 1,024 failed starts pushed the noted run out of `runs`, so the true folder counted as a copy. That run is now always kept.
+- A service's boot memo vouched for its old folder after a run by hand on another. `NODE.ran` now overrules the memo.
+- A restore without the file `stamp` passed for a folder of 0.4.0. A log of format 6 must now have one.
+- Without times of birth, `cp -r` passed. The stamp now also states its time of modification.

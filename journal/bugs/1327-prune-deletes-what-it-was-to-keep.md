@@ -22,3 +22,5 @@ None.
 
 ## Attempts
 Deleting only the old part of the leftovers was dropped, since the archive may lack the values at that place.
+
+The first fix always said how to call the earlier run off. Another model followed that advice after a segment had gone, and the archive no longer verified. The advice now comes only if nothing has been deleted.

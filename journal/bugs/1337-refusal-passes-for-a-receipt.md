@@ -10,7 +10,7 @@ A server of Node.js that didn't trust the feed's certificate took the batch from
 Under TLS 1.3 the refusal comes after the handshake, and this one has no alert. A bare close counted as a proper one.
 
 ## Fix
-With `--client-cert`, the feed gives the receiver a round trip and 50 ms to refuse before it sends. A bare close counts only if the receiver then keeps an empty connection open, for a second longer than the batch took.
+With `--client-cert`, the feed gives the receiver a round trip and 50 ms to refuse before it sends. A bare close counts only if the receiver then keeps an empty connection open, for a second and twice its handshake's time.
 
 ## Test
 `a_bare_close_is_a_receipt_only_from_a_receiver_that_keeps_an_empty_connection` in `tests/audit/receivers.rs`.
@@ -20,3 +20,4 @@ With `--client-cert`, the feed gives the receiver a round trip and 50 ms to refu
 
 ## Attempts
 The wait alone would only make the race rarer. Demanding `close_notify` would shut out the receivers that never send one.
+At first the empty connection had to outlast the batch's own time. Another model showed that a slow receiver with a limit on idle connections then got the same batch for ever.

@@ -13,7 +13,7 @@ The stamp marks a copy, but nothing outdated its original.
 That of [bug 1325](1325-restored-folders-lose-writes.md): `NODE.ran` names the last run in which the node took part, and a folder that hasn't been through it counts as a copy.
 
 ## Test
-`an_older_disk_is_no_original_however_often_its_machine_has_booted_since` in `tests/node/disks.rs`.
+`an_older_disk_is_no_original_however_often_its_machine_has_booted_since` in `tests/node/disks.rs`, and the case `former_folders_pass_for_current`.
 
 ## Cost
 See that bug.

@@ -65,10 +65,14 @@ fn prune(args: &Args, plant: &Plant, cell: &str) -> anyhow::Result<String> {
     let plan = pruner.plan(args.reason.as_deref().unwrap_or_default())?;
     let what = match plan {
         Plan::Nothing => return Ok("nothing to prune".into()),
-        Plan::Spare { first } => {
+        Plan::Spare { first, is_reversible } => {
+            let advice = match is_reversible {
+                true => format!("to call that run off, move {first:016}.start away"),
+                false => format!("it has deleted some already, so keep {first:016}.start"),
+            };
             return Ok(format!(
                 "kept the records before {first}, which an earlier run was to delete, since some \
-                 are too recent for this one; to call that run off, move {first:016}.start away"
+                 are too recent for this one; {advice}"
             ));
         }
         Plan::Begin(NewStart { first, until, .. }) | Plan::Finish { first, until: Some(until) } => {

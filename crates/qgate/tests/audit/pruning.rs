@@ -151,6 +151,21 @@ fn a_run_that_was_cut_short_is_finished_only_as_far_as_the_next_one_may_delete()
 }
 
 #[test]
+fn a_run_can_be_called_off_only_until_it_has_deleted_a_segment() {
+    let (mut bodies, first) = (traffic(0), 2 * SEGMENT_RECORDS);
+    pad(&mut bodies, 3 * SEGMENT + 10);
+    let prev = bodies[..2 * SEGMENT].iter().fold(Hash::ZERO, |hash, body| hash.link(body));
+    bodies.push(NewStart::record(ORIGIN, after(0), "a", &order(first, prev).text("ann")).to_body());
+    let site = Site::honest(&["a"], &bodies);
+    site.offload("a");
+    let start = prove(&site, ["a", "b"], bodies.len() as u64 - 1);
+    fs::write(site.path(&format!("archive/paint/{}", FileName::Start(first))), start).unwrap();
+    site.qgate("prune plant archive --keep-days 60000").expect(0, "to call that run off");
+    fs::remove_file(site.path(OLDEST)).unwrap();
+    site.qgate("prune plant archive --keep-days 60000").expect(0, "has deleted some already");
+}
+
+#[test]
 fn records_that_were_logged_under_a_slow_clock_are_as_young_as_its_step_makes_them() {
     let (mut bodies, step) = (chain(), 200 * 365 * 86_400);
     let (time, text) =

@@ -24,12 +24,32 @@ impl Lineage {
         self.0.contains(&run)
     }
 
-    /// Stores it with the run that is about to begin.
-    pub(crate) fn extend(mut self, folder: &DataFolder, next: u64) -> Result<(), Error> {
+    /// Stores it with the run that is about to begin. No number of failed starts pushes out `noted`.
+    pub(crate) fn extend(
+        mut self,
+        folder: &DataFolder,
+        next: u64,
+        noted: Option<u64>,
+    ) -> Result<(), Error> {
         self.0.retain(|&run| run != 0);
         self.0.push(next);
-        let newest = &self.0[self.0.len().saturating_sub(RUNS_MAX)..];
-        let bytes = Vec::from_iter(newest.iter().flat_map(|run| run.to_le_bytes()));
+        let (older, newest) = self.0.split_at(self.0.len().saturating_sub(RUNS_MAX));
+        let kept = older.iter().filter(|&&run| Some(run) == noted).chain(newest);
+        let bytes = Vec::from_iter(kept.flat_map(|run| run.to_le_bytes()));
         folder::replace(&folder.runs(), &bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_number_of_failed_starts_pushes_out_the_noted_run() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, last) = (DataFolder(dir.path().into()), 2 * RUNS_MAX as u64);
+        Lineage((1..last).collect()).extend(&folder, last, Some(2)).unwrap();
+        let kept = Lineage::read(&folder, last).unwrap();
+        assert!(kept.contains(2) && !kept.contains(1) && kept.contains(last - 1));
     }
 }

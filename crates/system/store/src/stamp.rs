@@ -15,13 +15,26 @@ use qgate_durable as durable;
 
 use crate::error::{Context, Error};
 use crate::folder::{self, DataFolder};
-use crate::format::LogPosition;
+use crate::format::{Checkpoint, LogPosition};
 use crate::lineage::Lineage;
 
 /// A growing log gets a new stamp this often, so only a backup that is as fresh can have the same.
 pub(crate) const RENEWAL_GAP: Duration = Duration::from_secs(1);
 /// A rename reads the clock for the folder and for the file, and not always in that order.
 const RENAMING_NS: i128 = 1_000_000_000;
+
+/// A log of this format or later has always had a stamp beside it.
+const STAMPED_FORMAT: u16 = 6;
+
+/// What a stamp of 0.5.0 lacks.
+#[derive(Clone, Copy)]
+struct Moment {
+    /// The run that the log had reached, and its count of batches.
+    run: u64,
+    batches: u64,
+    /// The stamp's time of modification.
+    made_ns: i128,
+}
 
 struct Identity {
     inode: u64,
@@ -34,27 +47,34 @@ pub(crate) fn renew(folder: &DataFolder, end: LogPosition) -> Result<(), Error> 
     let path = folder.stamp();
     let written = durable::replace(&path, durable::ORDINARY, |file| {
         let Identity { inode, born_ns } = Identity::of(&file.metadata()?);
-        file.write_all(format!("{inode} {born_ns} {} {}\n", end.run, end.batches).as_bytes())
+        let (LogPosition { run, batches, .. }, found) = (end, file.metadata()?);
+        let text = format!("{inode} {born_ns} {run} {batches} {}\n", modified_ns(&found));
+        file.write_all(text.as_bytes())?;
+        file.set_modified(found.modified()?)
     });
     written.map(drop).context("write", &path)
 }
 
-/// Whether the folder whose log ends at `end` isn't the one that the stamp was made in. A folder
-/// without a stamp shows nothing, since releases before 0.5.0 made none.
+/// Whether the folder whose log ends at `end` isn't the one that the stamp was made in.
 pub(crate) fn shows_copy(
     folder: &DataFolder,
     end: LogPosition,
     lineage: &Lineage,
 ) -> Result<bool, Error> {
     let path = folder.stamp();
-    let Some(text) = folder::read_if_present(&path)? else { return Ok(false) };
-    let Some((stated, reached)) = parse(&text) else { return Ok(true) };
-    let found = Identity::of(&metadata(&path)?);
-    let is_set_back = reached.is_some_and(|(run, batches)| {
+    let Some(text) = folder::read_if_present(&path)? else {
+        let checkpoint = folder::read_if_present(&folder.checkpoint())?.unwrap_or_default();
+        return Ok(Checkpoint::version_of(&checkpoint) >= Some(STAMPED_FORMAT));
+    };
+    let Some((stated, moment)) = parse(&text) else { return Ok(true) };
+    let file = metadata(&path)?;
+    let found = Identity::of(&file);
+    let is_set_back = moment.is_some_and(|Moment { run, batches, .. }| {
         if run == end.run { end.batches < batches } else { !lineage.contains(run) }
     });
     // Stamps take turns among a few inodes, so a number alone doesn't show a restore in place.
-    if stated.born_ns == 0 && shows_other_hand(folder, end)? {
+    let is_rewritten = moment.is_some_and(|it| it.made_ns != modified_ns(&file));
+    if is_rewritten || stated.born_ns == 0 && shows_other_hand(folder, end)? {
         return Ok(true);
     }
     // A copy may get the number of its deleted original, but is younger.
@@ -89,16 +109,18 @@ fn modified_ns(file: &Metadata) -> i128 {
     i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec())
 }
 
-/// What a stamp says that it is, and the run and count of batches that the log had reached. A stamp
-/// of 0.5.0 has a time in place of those two.
-fn parse(text: &[u8]) -> Option<(Identity, Option<(u64, u64)>)> {
+fn parse(text: &[u8]) -> Option<(Identity, Option<Moment>)> {
     let words = Vec::from_iter(str::from_utf8(text).ok()?.split_whitespace());
-    let reached = match words[..] {
+    let moment = match words[..] {
         [_, _, _] => None,
-        [_, _, run, batches] => Some((run.parse().ok()?, batches.parse().ok()?)),
+        [_, _, run, batches, made] => Some(Moment {
+            run: run.parse().ok()?,
+            batches: batches.parse().ok()?,
+            made_ns: made.parse().ok()?,
+        }),
         _ => return None,
     };
-    Some((Identity { inode: words[0].parse().ok()?, born_ns: words[1].parse().ok()? }, reached))
+    Some((Identity { inode: words[0].parse().ok()?, born_ns: words[1].parse().ok()? }, moment))
 }
 
 impl Identity {

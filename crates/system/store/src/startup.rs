@@ -49,9 +49,13 @@ pub(crate) fn start(
     let histories = folder::names_in(&folder.histories())?;
     let mut damaged = Vec::from_iter(histories.iter().map(|name| CellId::of(name)));
     damaged.extend(state.cells.keys());
+    let last_run = keys.and_then(|keys| keys.last_run());
+    let is_superseded =
+        last_run.is_some_and(|run| !lineage.contains(run)) && !state.cells.is_empty();
     let (vouched, damage) = match (damage, memo.check(state.position)) {
         (Some(damage), _) => (None, Some(damage)),
-        (None, MemoCheck::Vouched(boot)) => (Some(boot), None),
+        // A run by hand has a memo of its own, so this one may not know of it.
+        (None, MemoCheck::Vouched(boot)) => ((!is_superseded).then_some(boot), None),
         (None, _) if state.cells.is_empty() => (None, None),
         (None, MemoCheck::Behind) => (None, Some(LogDamage::Behind)),
         (None, MemoCheck::Unknown) => {
@@ -66,9 +70,6 @@ pub(crate) fn start(
     if damage.is_some() {
         damaged.into_iter().for_each(|cell| state.cells.entry(cell).or_default().damaged = true);
     }
-    let last_run = keys.and_then(|keys| keys.last_run());
-    let is_superseded =
-        last_run.is_some_and(|run| !lineage.contains(run)) && !state.cells.is_empty();
     if vouched.is_none() && (is_superseded || stamp::shows_copy(folder, state.position, &lineage)?)
     {
         tracing::warn!(
@@ -81,7 +82,7 @@ pub(crate) fn start(
     // Nothing is ever written after a torn tail, so no part of one can come back to life.
     let file = folder.file_numbers()?.into_iter().fold(state.position.file, u64::max) + 1;
     let next = LogPosition { run: random(), file, offset: 0, batches: 0 };
-    lineage.extend(folder, next.run)?;
+    lineage.extend(folder, next.run, last_run)?;
     if let Some(boot) = vouched {
         memo.vouch(boot, state.position);
         memo.expect(next);

@@ -113,6 +113,11 @@ impl Checkpoint {
         bytes
     }
 
+    /// The format that a checkpoint's file claims.
+    pub(crate) fn version_of(bytes: &[u8]) -> Option<u16> {
+        Some(u16::from_le_bytes(*bytes.strip_prefix(MAGIC)?.first_chunk()?))
+    }
+
     /// The inverse of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, CheckpointError> {
         let (version, fields) = bytes

@@ -61,12 +61,30 @@ fn a_copy_keeps_its_records() {
     assert_eq!((restored.committed, restored.damaged), (20, false));
 }
 
+/// Changes what a stamp says, as if it had been made so.
+fn restate(stamp: &Path, change: impl Fn(&mut Vec<&str>)) {
+    let (text, found) = (fs::read_to_string(stamp).unwrap(), fs::metadata(stamp).unwrap());
+    let mut words = Vec::from_iter(text.split_whitespace());
+    change(&mut words);
+    fs::write(stamp, words.join(" ")).unwrap();
+    fs::File::open(stamp).unwrap().set_modified(found.modified().unwrap()).unwrap();
+}
+
+#[test]
+fn a_stamp_that_was_written_again_shows_a_restore_though_its_inode_is_the_same() {
+    let machine = backed_up();
+    let stamp = machine.data().join("stamp");
+    fs::write(&stamp, fs::read(&stamp).unwrap()).unwrap();
+    machine.reboot();
+    assert!(is_copy(&machine));
+}
+
 #[test]
 fn a_reboot_new_rights_or_an_upgrade_make_no_copy() {
     let changes: [fn(&Path); 3] = [
         |_| (),
         |stamp| fs::set_permissions(stamp, PermissionsExt::from_mode(0o600)).unwrap(),
-        |stamp| fs::remove_file(stamp).unwrap(),
+        |stamp| restate(stamp, |words| words.truncate(3)),
     ];
     for change in changes {
         let machine = backed_up();

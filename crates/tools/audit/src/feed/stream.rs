@@ -20,7 +20,7 @@ use crate::http;
 const ACKNOWLEDGEMENT_CHECK_GAP: Duration = Duration::from_millis(2);
 /// An idle receiver that turns the feed's certificate down closes within this, beside a round trip.
 const REFUSAL_WAIT: Duration = Duration::from_millis(50);
-/// One that keeps an empty connection for this long, beside what a batch took, has accepted the feed.
+/// One that keeps an empty connection for this long, beside two handshakes' time, has accepted the feed.
 const ACCEPTANCE_WAIT: Duration = Duration::from_secs(1);
 /// RFC 5425, section 4.1.
 const TLS_PORT: u16 = 6514;
@@ -140,7 +140,6 @@ impl Stream {
     }
 
     fn send_and_close(&mut self, text: &[u8]) -> io::Result<()> {
-        let began = Instant::now();
         self.send(text).map_err(|error| self.has_closed().err().unwrap_or(error))?;
 
         // An early close travels ahead of the last acknowledgement, so it is looked for after that.
@@ -180,8 +179,9 @@ impl Stream {
         // trust. Only the second also drops a connection on which nothing was sent.
         let is_bare = self.tls.as_mut().is_some_and(|tls| tls.reader().read(&mut [0]).is_err());
         let Some(receiver) = self.receiver.as_ref().filter(|_| is_bare) else { return Ok(()) };
+        let began = Instant::now();
         let mut empty = Self::encrypted(receiver)?;
-        empty.await_refusal(began.elapsed() + ACCEPTANCE_WAIT)?;
+        empty.await_refusal(2 * began.elapsed() + ACCEPTANCE_WAIT)?;
         empty.close()
     }
 

@@ -63,6 +63,8 @@ pub enum Plan {
     Spare {
         /// Where that run had the archive begin.
         first: u64,
+        /// It has deleted nothing, so the archive would be whole without its starting point.
+        is_reversible: bool,
     },
 }
 
@@ -117,8 +119,10 @@ impl<'a> Pruner<'a> {
             }
             _ => {
                 let left = self.files_before(noted)?;
+                let held = chain.range().start;
+                let is_reversible = held == 0 || left.contains(&FileName::Start(held));
                 return Ok(match left.iter().any(|name| matches!(name, FileName::Segment(_))) {
-                    true => Plan::Spare { first: noted },
+                    true => Plan::Spare { first: noted, is_reversible },
                     false if left.is_empty() => Plan::Nothing,
                     false => Plan::Finish { first: noted, until: None },
                 });
