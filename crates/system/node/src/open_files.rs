@@ -8,6 +8,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::Error;
 use crate::setup::Setup;
+use crate::{peer_port, stations};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
@@ -31,7 +32,7 @@ pub fn make_room_for_files() -> io::Result<usize> {
 /// How many station connections a `limit` on open files leaves room for. Stations never get them
 /// all, or they could keep the log from opening its next file.
 pub(crate) fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Error> {
-    const RESERVED: usize = 512;
+    const RESERVED: usize = 192;
     const RESERVED_PER_CELL: usize = 4;
     const RESERVED_PER_CONTROLLER: usize = 3;
     const STATION_CONNECTIONS_MIN: usize = 128;
@@ -40,6 +41,9 @@ pub(crate) fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Er
         |cell: &Cell| RESERVED_PER_CELL + RESERVED_PER_CONTROLLER * cell.controllers.len();
     let reserved = RESERVED + setup.plant.cells_of(&setup.name).map(per_cell).sum::<usize>();
     let reserved = reserved + qgate_pass::Passer::files_max(&setup.plant, &setup.name);
+    // Any host can hold these, with no key at all.
+    let for_tls = setup.station_tls.as_ref().map_or(0, |_| stations::HANDSHAKES_MAX);
+    let reserved = reserved + qgate_admin::CONNECTIONS_MAX + peer_port::FILES_MAX + for_tls;
     let needed = reserved + STATION_CONNECTIONS_MIN;
     if limit < needed {
         return Err(Error::OpenFiles { needed, limit });

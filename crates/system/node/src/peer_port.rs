@@ -22,6 +22,8 @@ use crate::{clock, eviction, roster};
 
 /// Handshakes at once. One more displaces another: see [`eviction::most_expendable`].
 const HANDSHAKES_MAX: usize = 64;
+/// Each has its socket, and a copy by which it can be ended.
+pub(crate) const FILES_MAX: usize = 2 * HANDSHAKES_MAX;
 /// History connections at once, from all peers.
 const HISTORIES_MAX: usize = 256;
 /// The pause after each connection while the port is crowded. It bounds what a flood can cost.

@@ -25,7 +25,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 pub(crate) use self::port::StationPort;
 use self::socket::StationSocket;
 use self::tcp::TcpSocket;
-pub(crate) use self::tls::Greeter;
+pub(crate) use self::tls::{Greeter, HANDSHAKES_MAX};
 use crate::clock;
 use crate::source::EventSource;
 

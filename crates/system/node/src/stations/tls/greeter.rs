@@ -25,7 +25,7 @@ use super::{TlsPort, TlsStation};
 use crate::{clock, eviction, stations};
 
 /// Handshakes at once.
-const HANDSHAKES_MAX: usize = 256;
+pub(crate) const HANDSHAKES_MAX: usize = 256;
 /// A small controller can take seconds over a signature.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// What one port may accept between two steps of handshakes.

@@ -12,6 +12,6 @@ mod records;
 mod station;
 mod vigil;
 
-pub(crate) use self::greeter::Greeter;
+pub(crate) use self::greeter::{Greeter, HANDSHAKES_MAX};
 pub(super) use self::port::{Doorbell, TlsPort};
 pub(super) use self::station::TlsStation;
