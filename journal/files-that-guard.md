@@ -34,3 +34,7 @@ Reading a sorted or joined list rightly was considered, with each header startin
 
 ## What is still taken on trust
 Words between PEM sections are remarks, since OpenSSL and Windows write them. So the output of `openssl crl -text -noout` revokes nothing. `diff` names each serial number that a change revokes.
+
+## What a tester found
+At first a list that no listed key verified counted as unread too. But 0.5.0 took an issuing authority's list, and refused that authority's certificate, so no file suited both releases.
+The upgrade shut every TLS station out, and the next `apply` forgot the revocations. Such a stored list now goes by its name, which costs each certificate a second mark of 8 bytes.

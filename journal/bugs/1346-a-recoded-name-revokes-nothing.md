@@ -20,3 +20,4 @@ An issuing authority's list now needs that authority's certificate in the file. 
 
 ## Attempts
 x509-parser's own check of signatures was passed over after reading it: it lacks P-521 and takes SHA-1, so it would disagree with the handshakes. [The design](../files-that-guard.md) has the options.
+The first fix shut out the stations of an issuing authority at the upgrade, as that file tells.

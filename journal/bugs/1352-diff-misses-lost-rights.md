@@ -10,7 +10,7 @@ A cell moved to another hall, or an oven was renamed. `diff` named no loss, and 
 Only stations whose own section had changed were compared, and a logged write was judged under its old name.
 
 ## Fix
-All stations are compared at a controller whose hall or name changes, and a controller is followed by its address. `diff` also counts the writes under a name that it can no longer place.
+All stations are compared at a controller whose hall or name changes, and a controller is followed by its port. `diff` also counts the writes under a name that it can no longer place.
 
 ## Test
 `a_trial_finds_the_rights_that_go_with_a_hall_or_a_name`.
@@ -19,4 +19,4 @@ All stations are compared at a controller whose hall or name changes, and a cont
 None, apart from more comparisons at those controllers.
 
 ## Attempts
-None failed.
+The first fix followed the device's address. Another model showed that this missed a controller whose name and address both changed, and invented a loss when two addresses were swapped. Its two cases are kept.

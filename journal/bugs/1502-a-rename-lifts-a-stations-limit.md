@@ -19,4 +19,4 @@ The case `rename_lifts_a_stations_limit`.
 A list can't hold such a row for a controller that the plant doesn't have yet.
 
 ## Attempts
-None failed.
+Another model then found two more ways round a station's limit: a skipped row of that name, and a second listing of the device. Both are now refused, and their cases are kept.

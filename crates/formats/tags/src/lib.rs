@@ -59,6 +59,7 @@ pub struct Tags {
     blanks: BTreeMap<(String, String), Vec<Blank>>,
     /// The rows that gave no tag, and why.
     skipped: Vec<String>,
+    skipped_names: Vec<(u64, String)>,
     doubts: Option<TagError>,
     /// No tag ends further than this from its start.
     reach: u16,
@@ -111,7 +112,7 @@ impl Tags {
             problems: summarize(path, mistakes).join("\n"),
             may_have_limits,
         };
-        let Contents { tags, blanks: all_blanks, skipped, doubts } =
+        let Contents { tags, blanks: all_blanks, skipped, skipped_names, doubts } =
             sheet::read(bytes, hints).map_err(error)?;
         let doubts = (!doubts.mistakes.is_empty()).then(|| error(doubts));
         let reach = tags.iter().map(|tag| tag.span.last - tag.span.start).max().unwrap_or(0);
@@ -126,7 +127,14 @@ impl Tags {
             let key = key(blank.cell.as_deref().unwrap_or_default(), &blank.controller);
             blanks.entry(key).or_default().push(blank);
         }
-        Ok(Self { by_controller, blanks, skipped: summarize(path, skipped), doubts, reach })
+        Ok(Self {
+            by_controller,
+            blanks,
+            skipped: summarize(path, skipped),
+            skipped_names,
+            doubts,
+            reach,
+        })
     }
 
     /// Why the list may not mean what it has been read as.
@@ -145,6 +153,11 @@ impl Tags {
     /// The rows that gave no tag, and why.
     pub fn skipped(&self) -> &[String] {
         &self.skipped
+    }
+
+    /// The line and the name, in lower case, of each of those that can be written.
+    pub fn skipped_names(&self) -> impl Iterator<Item = (u64, &str)> {
+        self.skipped_names.iter().map(|(line, name)| (*line, &**name))
     }
 
     /// The controllers that have tags and aren't among the `known` ones, each as `CELL/NAME`.

@@ -36,6 +36,8 @@ pub(crate) struct Contents {
     pub(crate) tags: Vec<Tag>,
     pub(crate) blanks: Vec<Blank>,
     pub(crate) skipped: Vec<SheetError>,
+    /// The line and the name, in lower case, of each of those that can be written.
+    pub(crate) skipped_names: Vec<(u64, String)>,
     /// Where it has been read in one of two ways.
     pub(crate) doubts: Refusal,
 }
@@ -68,7 +70,7 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
     let (judge, mut doubts) = (Doubts::new(&columns, &rows, hints), strays);
     doubts.extend(judge.of_addresses(numbering, &rows).map(|why| header.error(why)));
 
-    let (mut places, mut blanks) = (HashMap::new(), Vec::new());
+    let (mut places, mut blanks, mut skipped_names) = (HashMap::new(), Vec::new(), Vec::new());
     let (later, first): (Vec<_>, Vec<_>) = rows.iter().partition(|row| is_optional(&columns, row));
     for row in first.into_iter().chain(later) {
         // While the numbering is open, a guess still finds the rows' other mistakes.
@@ -88,6 +90,10 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
             }
             Err(Unusable::Skipped(why)) => {
                 skipped.push(row.error(why));
+                if !numbering.reach(&columns, row).is_some_and(is_input) {
+                    let name = columns.field(row, "name").and_then(|it| plain(it).ok());
+                    skipped_names.extend(name.map(|it| (row.line, it.to_lowercase())));
+                }
                 blanks.extend(blank(&columns, numbering, hints, row));
             }
             Err(Unusable::Wrong(why)) => mistakes.push(row.error(why)),
@@ -107,6 +113,7 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
             tags,
             blanks,
             skipped,
+            skipped_names,
             doubts: Refusal { mistakes: doubts, may_have_limits },
         }),
         false => Err(Refusal { mistakes, may_have_limits }),

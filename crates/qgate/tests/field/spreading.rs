@@ -123,10 +123,11 @@ fn a_node_that_was_killed_gets_its_cell_back_and_no_station_notices() {
     hall.rig.verify();
 }
 
-const REQUESTS: &str = "tcp dport 502";
+const REQUESTS: &str = "tcp dport 502 tcp flags psh";
 const ANSWERS: &str = "tcp sport 5020-5022 tcp flags psh";
-const ALL_BUT_ANSWERS: [&str; 4] = [
+const ALL_BUT_ANSWERS: [&str; 5] = [
     REQUESTS,
+    "tcp dport 502 tcp flags ! psh",
     "meta l4proto != tcp",
     "tcp sport != 5020-5022 tcp dport != 502",
     "tcp sport 5020-5022 tcp flags ! psh",

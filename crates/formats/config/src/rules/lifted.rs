@@ -14,6 +14,12 @@ impl Rules {
             Subject::Tag(name) if rule.bounds.is_some() => Some(name.to_lowercase()),
             _ => None,
         }));
+        if let Some((line, _)) = self.tags.skipped_names().find(|it| bounded.contains(it.1)) {
+            return Err(format!(
+                "line {line} of the tags is skipped, so a station's limit on its name would not hold \
+                 there; correct the row, or remove it"
+            ));
+        }
         let is_limited =
             |tag: &&Tag| tag.limit.is_some() || bounded.contains(&tag.name.to_lowercase());
         let (mut layouts, mut placed) = (HashSet::new(), HashSet::new());

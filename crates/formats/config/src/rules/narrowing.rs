@@ -44,9 +44,9 @@ impl Rules {
 
     /// What these rules call a `controller` of others, which may have been renamed.
     pub(super) fn name_for<'a>(&'a self, cell: &str, controller: &'a Controller) -> &'a str {
-        let own = self.cell(cell).into_iter().flat_map(|it| &it.controllers);
-        let alike = own.filter(|it| it.address.canonical() == controller.address.canonical());
-        &alike.min_by_key(|it| it.name != controller.name).unwrap_or(controller).name
+        // Stations know it by its port.
+        let mut own = self.cell(cell).into_iter().flat_map(|it| &it.controllers);
+        &own.find(|it| it.port == controller.port).unwrap_or(controller).name
     }
 
     /// Those of the stations of `other` that may have changed.

@@ -24,14 +24,21 @@ impl Rules {
     }
 
     fn check_guarded_like(&self, listing: Listing<'_>, twin: Listing<'_>) -> Result<(), String> {
-        let [own, theirs] = [listing, twin].map(|(cell, controller)| {
-            &self.limits[self.place(&cell.name, &controller.name).layout.expect("it is listed")]
-        });
+        let places = [listing, twin].map(|(cell, it)| self.place(&cell.name, &it.name));
+        let binds_alike = |station| {
+            let [own, theirs] = places.each_ref().map(|it| self.station_grant(station, it).write);
+            let is_kept = |limit| own.limits().any(|it| it.imply(limit));
+            own.subjects().next().is_none() || theirs.limits().flat_map(|it| it.iter()).all(is_kept)
+        };
+        let [own, theirs] =
+            places.each_ref().map(|it| &self.limits[it.layout.expect("it is listed")]);
         let keeps_limits = theirs.iter().all(|limit| own.imply(limit))
             && theirs.separate.includes(own.separate)
             && listing.0.rules == twin.0.rules;
         let lacked = if !theirs.is_empty() && !keeps_limits {
             "Min and Max"
+        } else if !(0..self.stations.len()).all(binds_alike) {
+            "limits in the station rules"
         } else if !twin.1.logged_reads.iter().all(|it| listing.1.logged_reads.contains(it)) {
             "logged_reads"
         } else {

@@ -142,9 +142,9 @@ impl StationCertificate {
         // rustls doesn't say which of several issuers with one name it has gone by.
         let marks = BTreeSet::from_iter(revocable.flat_map(|it| {
             let named = issuers.clone().filter(|[name, _]| *name == it.issuer().as_raw());
-            named.map(|[_, key]| mark_under(key, it))
+            named.flatten().map(|key| mark_under(key, it))
         }));
-        if marks.len() > CHAIN_LEN_MAX {
+        if marks.len() > 2 * CHAIN_LEN_MAX {
             return Err("it comes with too many others");
         }
         Ok(Self {

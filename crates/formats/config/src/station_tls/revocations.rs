@@ -18,14 +18,16 @@ pub(super) struct Revocations(BTreeMap<Vec<u8>, Revoker>);
 #[derive(Debug)]
 pub(super) struct Revoker {
     pub(super) name: String,
+    /// Its encoded name stands in for this, unless it is verified.
     pub(super) key: Vec<u8>,
+    pub(super) is_verified: bool,
     /// The names of the authorities between it and its root, and that of the root.
     pub(super) above: Vec<String>,
     serials: BTreeSet<Vec<u8>>,
 }
 
 impl Revocations {
-    /// Joins `lists`, each of which one of `authorities` must have signed.
+    /// Joins `lists`. One that none of `authorities` has signed goes by its name.
     pub(super) fn verify(
         lists: &[CertificateRevocationListDer<'_>],
         authorities: &[X509Certificate<'_>],
@@ -43,22 +45,29 @@ impl Revocations {
                 verdicts(it, list.tbs_cert_list.as_ref(), &list.signature_value.data)
                     .contains(&Ok(()))
             };
-            let signer = authorities.iter().find(has_signed).ok_or_else(|| {
-                format!(
-                    "the signature of the list of revocations by {} fits no certificate in the file; \
-                     add that of its authority, or have the list signed with SHA-256 and without \
-                     RSA-PSS",
-                    qgate_text::printable(&list.issuer().to_string())
-                )
-            })?;
-            let revoker = all.0.entry(signer.public_key().raw.into()).or_insert_with_key(|key| {
-                let (name, above) = (signer.subject().to_string(), above(signer, authorities));
-                Revoker { name, key: key.clone(), above, serials: BTreeSet::new() }
+            let signer = authorities.iter().find(has_signed);
+            let key = signer.map_or(list.issuer().as_raw(), |it| it.public_key().raw);
+            let revoker = all.0.entry(key.into()).or_insert_with(|| Revoker {
+                name: signer.map_or(list.issuer(), |it| it.subject()).to_string(),
+                key: key.into(),
+                is_verified: signer.is_some(),
+                above: signer.map(|it| above(it, authorities)).unwrap_or_default(),
+                serials: BTreeSet::new(),
             });
             let serials = list.iter_revoked_certificates().map(|it| it.serial().to_bytes_be());
             revoker.serials.extend(serials);
         }
         Ok(all)
+    }
+
+    pub(super) fn check_verified(&self) -> Result<(), String> {
+        self.0.values().find(|it| !it.is_verified).map_or(Ok(()), |it| {
+            Err(format!(
+                "the signature of the list of revocations by {} fits no certificate in the file; add \
+                 that of its authority, or have the list signed with SHA-256 and without RSA-PSS",
+                qgate_text::printable(&it.name)
+            ))
+        })
     }
 
     pub(super) fn has_list_by(&self, authority: &X509Certificate<'_>) -> bool {
@@ -74,7 +83,9 @@ impl Revocations {
     /// Each authority with the serial numbers that it has revoked here, and not in `other`.
     pub(super) fn beyond(&self, other: &Self) -> Vec<(&Revoker, Vec<String>)> {
         let each = self.0.values().map(|revoker| {
-            let theirs = other.0.get(&revoker.key);
+            let by_name =
+                || other.0.values().find(|it| !revoker.is_verified && it.name == revoker.name);
+            let theirs = other.0.get(&revoker.key).or_else(by_name);
             let is_new = |serial: &&Vec<u8>| theirs.is_none_or(|it| !it.serials.contains(*serial));
             (revoker, Vec::from_iter(revoker.serials.iter().filter(is_new).map(hex::encode_upper)))
         });
@@ -82,7 +93,7 @@ impl Revocations {
     }
 }
 
-/// The mark under which the authority with this `key` would revoke `certificate`.
+/// The mark under which the authority with this `key` or name would revoke `certificate`.
 pub(super) fn mark_under(key: &[u8], certificate: &X509Certificate<'_>) -> Mark {
     mark(&[key, &certificate.serial.to_bytes_be()])
 }

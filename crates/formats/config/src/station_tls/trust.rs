@@ -88,7 +88,9 @@ impl StationTrust {
     pub fn check_follows(&self, earlier: &Self) -> Result<(), CertificateFileError> {
         // Its stations may come by way of any authority that has the name of one above it.
         let has_stations = |by: &Revoker| {
-            self.trusts(&by.key) || self.authorities.iter().any(|it| by.above.contains(&it.name))
+            !by.is_verified
+                || self.trusts(&by.key)
+                || self.authorities.iter().any(|it| by.above.contains(&it.name))
         };
         let mut lost = earlier.revocations.beyond(&self.revocations).into_iter();
         let Some((by, serials)) = lost.find(|(by, _)| has_stations(by)) else { return Ok(()) };
@@ -154,8 +156,8 @@ impl StationTrust {
         let (listed, lists) = (pem::certificates(&text)?, pem::sections(&text)?);
         let all = listed.iter().map(|it| Ok(X509Certificate::from_der(it).map_err(damaged)?.1));
         let all = all.collect::<Result<Vec<_>, String>>()?;
-        let revocations = Revocations::verify(&lists, &all);
-        let unread = pem::check_all_read(&text).err().or(revocations.as_ref().err().cloned());
+        let revocations = Revocations::verify(&lists, &all)?;
+        let unread = pem::check_all_read(&text).err();
         let (mut roots, mut authorities) = (Vec::new(), Vec::new());
         for (authority, parsed) in listed.iter().zip(&all) {
             let (subject, root) = (parsed.subject(), parsed.issuer());
@@ -168,7 +170,7 @@ impl StationTrust {
             }
             // To trust it as it stands would hide its revocation by its root.
             if !is_root(parsed) && all.iter().any(|it| it.subject() == root) {
-                if revocations.as_ref()?.has_list_by(parsed) {
+                if revocations.has_list_by(parsed) {
                     continue;
                 }
                 return Err(format!(
@@ -185,7 +187,6 @@ impl StationTrust {
                 verifier: verifier(std::slice::from_ref(authority))?,
             });
         }
-        let revocations = revocations.unwrap_or_default();
         let admitting = authorities.iter().filter(|_| unread.is_none());
         let pedigrees = Arc::new(Pedigrees {
             authorities: admitting.map(|it| mark(&it.identity)).collect(),
@@ -195,6 +196,7 @@ impl StationTrust {
     }
 
     fn checked(mut self) -> Result<Self, String> {
+        self.revocations.check_verified()?;
         let unusable = self.authorities.iter().find(|it| !it.is_usable).map(|it| {
             let name = &it.name;
             format!("{name} has a key that no node can check; use RSA, a NIST curve or Ed25519")
@@ -223,4 +225,54 @@ fn verifier(roots: &[CertificateDer<'static>]) -> Result<Arc<dyn ClientCertVerif
     WebPkiClientVerifier::builder_with_provider(store.into(), default_provider().into())
         .build()
         .map_err(damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+
+    use super::*;
+
+    fn params(name: &str, is_ca: bool) -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.serial_number = Some(name.as_bytes().to_vec().into());
+        params.is_ca = if is_ca { IsCa::Ca(BasicConstraints::Unconstrained) } else { IsCa::NoCa };
+        params
+    }
+
+    /// 0.5.0 signed such files, and refused an issuing authority's certificate in them.
+    #[test]
+    fn a_stored_list_without_its_issuer_still_revokes_just_what_it_names() {
+        let key = || KeyPair::generate().unwrap();
+        let root = CertifiedIssuer::self_signed(params("root", true), key()).unwrap();
+        let issuer = CertifiedIssuer::signed_by(params("issuer", true), key(), &root).unwrap();
+        let time = rcgen::date_time_ymd(2020, 1, 1);
+        let revoked = rcgen::RevokedCertParams {
+            serial_number: b"stolen".to_vec().into(),
+            revocation_time: time,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = rcgen::CertificateRevocationListParams {
+            this_update: time,
+            next_update: rcgen::date_time_ymd(2020, 2, 1),
+            crl_number: 1.into(),
+            issuing_distribution_point: None,
+            revoked_certs: vec![revoked],
+            key_identifier_method: rcgen::KeyIdMethod::Sha256,
+        };
+        let list = list.signed_by(&issuer).unwrap().pem().unwrap();
+        let [stored, mended, older] = [list.clone(), issuer.pem() + &list, String::new()]
+            .map(|rest| StationTrust::parse(root.pem() + &rest).unwrap());
+
+        for (name, is_admitted) in [("good", true), ("stolen", false)] {
+            let own = params(name, false).signed_by(&key(), &issuer).unwrap();
+            let verdict =
+                stored.verify_client_cert(own.der(), &[issuer.der().clone()], UnixTime::now());
+            assert_eq!(verdict.is_ok(), is_admitted);
+        }
+        assert!(mended.check_follows(&stored).is_ok() && older.check_follows(&stored).is_err());
+        assert!(stored.checked().is_err() && mended.checked().is_ok());
+    }
 }
