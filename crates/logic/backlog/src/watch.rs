@@ -212,8 +212,8 @@ mod tests {
         assert!(run(&format!("d---k---k---k{}---", "a".repeat(64))).ends_with('!'));
     }
 
-    /// This is a known issue, and a part of bug 90.
     #[test]
+    // Open bug 90.
     #[should_panic(expected = "the cut goes unnoticed")]
     fn a_cut_is_noticed_soon_after_such_a_machine_answers_again() {
         assert!(run("d---k---k---k-----aaaaaa---").ends_with('!'), "the cut goes unnoticed");
@@ -238,8 +238,8 @@ mod tests {
         assert!(run("d----Ddddddd---").ends_with('!'));
     }
 
-    /// This is a known issue, and a part of bug 276.
     #[test]
+    // Open bug 276.
     #[should_panic(expected = "it passes for a cut")]
     fn the_first_sleep_of_a_machine_that_has_been_prompt_costs_no_write() {
         assert!(!run("dddddd----D").contains('!'), "it passes for a cut");

@@ -109,8 +109,9 @@ fn a_true_end_that_only_its_node_has_signed_is_copied() {
     assert_eq!(Member::with(&switch, "b", &[]).fetch("a").len(), TRUE as u64);
 }
 
-/// This is a known issue, and what is left of bug 47. The files are those of an honest survivor.
+/// The files are those of an honest survivor.
 #[test]
+// Open bug 47.
 #[should_panic(expected = "invented records were copied")]
 fn an_end_that_was_invented_with_its_nodes_key_is_not_copied() {
     let (switch, machine) = (Switch::default(), stopped("a"));

@@ -478,8 +478,8 @@ fn a_planned_stop_drops_no_write_for_slow_polls_that_leave_no_lull() {
     }
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 410.
 #[should_panic(expected = "it was dropped")]
 fn a_planned_stop_drops_no_write_of_a_prompt_controller_while_it_waits_for_a_slow_one() {
     let mut world = patient_cell(Settings { source_addresses: true, ..Settings::default() });
@@ -549,8 +549,8 @@ fn a_controllers_return_moves_no_address_of_another() {
     passes(world);
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 438.
 #[should_panic(expected = "its answer was lost")]
 fn a_controllers_return_cuts_off_no_slow_write_of_another() {
     let mut world =
@@ -580,8 +580,8 @@ fn a_planned_stop_waits_for_long_writes_though_each_is_well_within_the_deadline(
     assert!(requests.iter().all(|&it| world.history().requests[it].heard));
 }
 
-/// This is a known issue, bug 476.
 #[test]
+// Open bug 476.
 #[should_panic(expected = "the controller is held")]
 fn a_source_address_ends_a_hold_after_all_three_nodes_have_restarted() {
     on_addressed_cell(&Settings::default(), |mut world| {

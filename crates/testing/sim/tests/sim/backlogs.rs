@@ -63,8 +63,8 @@ fn connections_outlast_a_lost_quorum() {
     });
 }
 
-/// Bug 940.
 #[test]
+// Open bug 940.
 #[should_panic(expected = "a write was dropped")]
 fn write_that_tcp_repeats_in_under_300_ms_runs() {
     let mut world = plant(Settings { probes_stations: true, ..Settings::default() }, 0);

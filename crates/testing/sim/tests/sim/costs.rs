@@ -137,8 +137,8 @@ fn last_node_answers_its_polls_while_the_writes_of_an_outage_are_logged() {
     });
 }
 
-/// This is a known issue, bug 449.
 #[test]
+// Open bug 449.
 #[should_panic(expected = "its return cost")]
 fn return_of_a_node_that_has_refused_many_writes_costs_nothing() {
     let mut world = hall(0, 2_000.0, 0.0, 1);

@@ -39,8 +39,8 @@ fn no_election_and_no_loss_when_healthy() {
     assert!(lost.len() < 5 && lost.iter().all(|request| !request.is_write), "{lost:?}");
 }
 
-/// This is a known issue, bug 501.
 #[test]
+// Open bug 501.
 #[should_panic(expected = "a poll was lost")]
 fn slow_disks_cost_a_healthy_cell_no_poll() {
     for seed in 0..64 {

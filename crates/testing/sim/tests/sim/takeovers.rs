@@ -42,8 +42,8 @@ fn is_first_poll_answered_long_after_a_takeover(service_ms: u64, seed: u64) -> b
     world.history().requests[poll].answer().is_some()
 }
 
-/// This is a known issue, bug 454.
 #[test]
+// Open bug 454.
 #[should_panic(expected = "the poll expired behind its probes")]
 fn a_slow_unit_s_first_poll_is_answered_long_after_a_takeover() {
     assert!(is_first_poll_answered_long_after_a_takeover(20, 0));

@@ -217,8 +217,8 @@ fn a_unit_that_nobody_uses_is_not_asked_to_vouch_for_a_stalled_one() {
     assert!(gateway.log.receipts(&write).is_empty());
 }
 
-/// This is a known issue, and a part of bug 437.
 #[test]
+// Open bug 437.
 #[should_panic(expected = "the gateway passed for hung")]
 fn a_new_leader_that_knows_only_of_a_dead_unit_finds_a_live_one() {
     let mut rig = Rig::new(gateway_with_one_live_unit().address, |_| {});
@@ -229,8 +229,8 @@ fn a_new_leader_that_knows_only_of_a_dead_unit_finds_a_live_one() {
     assert_eq!(rig.fate(&write), Fate::Answered);
 }
 
-/// This is a known issue, and a part of bug 437.
 #[test]
+// Open bug 437.
 #[should_panic(expected = "the dead unit kept the line")]
 fn polls_of_a_dead_unit_leave_room_for_writes_though_no_live_one_is_polled() {
     let mut rig = Rig::new(gateway_with_one_live_unit().address, |it| it.max_in_flight = 1);

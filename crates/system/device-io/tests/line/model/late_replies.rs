@@ -137,8 +137,8 @@ fn one_long_stall_across_a_takeover_shifts_no_poll_s_answer() {
     }
 }
 
-/// This is a known issue, and a part of bug 19.
 #[test]
+// Open bug 19.
 #[should_panic(expected = "an unheard write was confirmed")]
 fn nor_does_it_confirm_a_write_like_the_stalled_one() {
     const WRITE: [u8; 5] = [6, 0, 40, 0, 1];
@@ -414,8 +414,8 @@ fn a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover() {
     assert!(now() < start + 10 * TIMEOUT);
 }
 
-/// This is a known issue, and a part of bug 354.
 #[test]
+// Open bug 354.
 #[should_panic(expected = "the line was shut")]
 fn one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long() {
     let polls = Cell::new(0);
@@ -455,8 +455,8 @@ fn wait_for_the_sensor(rig: &mut Rig) -> Duration {
     now().since(start)
 }
 
-/// This is a known issue, and a part of bug 354.
 #[test]
+// Open bug 354.
 #[should_panic(expected = "the sensor shut the line")]
 fn a_takeover_costs_a_sensor_of_one_register_no_more_than_another_unit() {
     let [ordinary, sensor] =
@@ -464,8 +464,8 @@ fn a_takeover_costs_a_sensor_of_one_register_no_more_than_another_unit() {
     assert!(sensor < ordinary + 2 * TIMEOUT, "the sensor shut the line for {sensor:?}");
 }
 
-/// This is a known issue, bug 399.
 #[test]
+// Open bug 399.
 #[should_panic(expected = "the sensor shut the line")]
 fn nor_does_a_poll_of_a_dead_unit_beside_it() {
     let [ordinary, sensor] = [true, false].map(|is_ordinary| {
@@ -555,8 +555,8 @@ fn three_prompt_replies_end_the_debt_of_a_board_that_ignores_them() {
     assert!(outage < 8 * TIMEOUT, "the line was shut for {outage:?}");
 }
 
-/// This is a known issue, and what is left of bug 354.
 #[test]
+// Open bug 354.
 #[should_panic(expected = "the line was shut")]
 fn nor_does_a_board_that_ignores_them() {
     let outage = outage_beside_a_board(true);

@@ -74,8 +74,8 @@ fn a_new_leader_keeps_the_pause_after_its_predecessor_s_last_answer() {
     assert!(device.log.receipts(&write)[0].at >= start + 100 * MS);
 }
 
-/// This is a known issue, and what is left of bug 355.
 #[test]
+// Open bug 355.
 #[should_panic(expected = "the pause was cut short")]
 fn so_it_does_if_that_answer_comes_after_the_takeover() {
     let device = Device::on_request(async |peer, request| {

@@ -139,8 +139,8 @@ fn a_spare_slot_keeps_a_lone_follower_from_evicting_its_leader() {
     assert_eq!(write_beside_a_lone_follower(3), Fate::Answered);
 }
 
-/// This is a known issue, bug 443.
 #[test]
+// Open bug 443.
 #[should_panic(expected = "the leader was evicted")]
 fn a_lone_follower_does_not_evict_a_leader_that_may_use_every_slot() {
     assert_eq!(write_beside_a_lone_follower(4), Fate::Answered, "the leader was evicted");

@@ -87,16 +87,16 @@ fn one_lost_packet_in_20_costs_few_writes() {
     });
 }
 
-/// This is a known issue, bug 540.
 #[test]
+// Open bug 540.
 #[should_panic(expected = "too many polls made way")]
 fn a_pipeline_under_nagles_rule_loses_few_polls() {
     let score = run(NAGLE, Quirk::Pipelines, Loss::PerMille(50), 0);
     assert!(score.lost_polls <= 2.0, "too many polls made way: {score:?}");
 }
 
-/// This is a known issue, and the other part of bug 540.
 #[test]
+// Open bug 540.
 #[should_panic(expected = "the line stayed shut")]
 fn split_answers_under_nagles_rule_cost_few_writes() {
     let score = run(NAGLE, Quirk::Splits, Loss::PerMille(10), 0);

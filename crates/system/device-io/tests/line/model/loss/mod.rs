@@ -112,8 +112,8 @@ fn a_write_s_answer_is_given_up_only_for_another_write() {
     assert_eq!((rig.report().connects, rig.report().diagnosis), (1, None));
 }
 
-/// This is a known issue, bug 1231.
 #[test]
+// Open bug 1231.
 #[should_panic(expected = "its answer was given up")]
 fn a_write_s_answer_is_coaxed_out_by_a_slow_one_if_the_next_write_has_time() {
     let device = Device::on_request(async |peer, request| {
