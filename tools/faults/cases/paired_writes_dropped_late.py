@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 
 from ...blackbox.wire import Frame
-from ..case import Expect, verdict
+from ..case import Expect, require, verdict
 from ..modbus import Device, read, receive, write
 from ..plant import DEVICE, Plant, cell, controller
 
@@ -21,7 +21,7 @@ def run(trigger: bool) -> None:
     Device(DEVICE)
     quick = controller(settings='deadline_ms = 15\non_drop = "exception"')
     plant = Plant(cell(controllers=quick), f"deadline_ms = {1000 if trigger else 50}").start_all()
-    station, early = plant.station(plant.leader()), 0
+    station, early, served = plant.station(plant.leader()), 0, 0
     for pair in range(PAIRS):
         time.sleep(random.uniform(0.05, 0.1))
         sent = time.monotonic()
@@ -36,6 +36,8 @@ def run(trigger: bool) -> None:
             while read()[0] not in functions:
                 functions.append(receive(station.sock).pdu[0])
         is_refused = functions.count(write(1)[0]) < 2
+        served += not is_refused
         # A busy machine's drops take most of the deadline.
         early += is_refused and time.monotonic() < sent + 0.005
+    require(served + early > PAIRS / 2, "most pairs went unanswered")
     verdict(early > PAIRS / 10, f"{early} of {PAIRS} pairs were refused within 5 ms")

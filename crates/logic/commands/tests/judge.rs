@@ -365,3 +365,30 @@ fn a_write_is_dated_by_the_earliest_word_that_covers_it() {
     ages.tidy(&unsettled, 35);
     assert_eq!(ages.marks(), [(30, at(9000)), (40, at(9900))]);
 }
+
+#[test]
+fn an_answer_that_is_no_echo_outlasts_compaction() {
+    let mut unsettled = Unsettled::default();
+    for (index, pdu) in [(1, &[0x86, 6][..]), (2, &[0x86, 4])] {
+        unsettled.push(Attempt::of(index, &again(0, 1)).unwrap(), ());
+        unsettled.learn(Statement::Outcome(
+            index,
+            Outcome::Forwarded { waited_us: 1, answer: Answer::Pdu(pdu) },
+        ));
+    }
+    unsettled.learn(Statement::Receipts(Receipts::of(1, Receipt::Delivered)));
+    unsettled.compact(|_, ()| false);
+    assert_eq!(unsettled.answer(&unsettled.attempts()[0].0), Some(Answer::Pdu(&[0x86, 4][..])));
+}
+
+#[test]
+// Open bug 1312.
+#[should_panic(expected = "it was forgotten")]
+fn no_flood_of_unsettled_writes_frees_a_resend() {
+    let mut leader = Leader::after(Counting, Some(ANSWERED));
+    for index in 2..=32_769_u64 {
+        leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);
+    }
+    leader.commands.tidy(at(51), DEADLINE);
+    assert_ne!(leader.log(again(3000, 700), USUAL), New, "it was forgotten");
+}

@@ -1,5 +1,6 @@
 //! `qgate release`, on nodes that are well and on nodes that aren't.
 
+use std::io::Read;
 use std::net::TcpStream;
 use std::process::Command;
 use std::time::Duration;
@@ -138,6 +139,11 @@ fn a_write_that_arrives_while_a_release_waits_is_refused_and_logged() {
             is_logged.then_some(()).ok_or(text)
         });
         assert!(!rig.devices[1].values().contains(&value));
+        let mut replies = Vec::new();
+        // The release ends the connection, perhaps with a reset.
+        _ = other.socket.read_to_end(&mut replies);
+        let ran = rig.devices[1].values();
+        assert!(replies.chunks(12).all(|it| ran.iter().any(|&ran| it.ends_with(&write(ran)))));
     });
 }
 

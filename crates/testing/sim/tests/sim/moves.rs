@@ -326,3 +326,18 @@ fn two_old_nodes_that_know_of_no_move_start_no_second_chain() {
 fn three_old_nodes_that_know_of_no_move_start_no_second_chain() {
     on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::Wipe(B)))));
 }
+
+#[test]
+// Open bug 1331.
+#[should_panic(expected = "the chain lacks it")]
+fn move_loses_no_refusal_that_the_old_node_has_kept() {
+    let mut world = plant(Settings::default(), 0);
+    world.inject(Fault::Isolate(C), ms(700));
+    world.run_for(ms(100));
+    let refused = write(&mut world, C);
+    world.run_for(ms(400));
+    world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
+    world.run_for(ms(400));
+    move_away_from(&mut world, C);
+    assert!(crate::logged(&world.finish(), refused).is_some(), "the chain lacks it");
+}

@@ -199,6 +199,7 @@ fn write_that_waited_out_a_pause_in_its_socket_is_dropped_as_late() {
         let request = world.write(B, 0).unwrap();
         world.run_for(ms(500));
         let history = passes(world);
+        assert_eq!(history.requests[request].replies[0].1, Reply::Silence);
         assert_eq!(outcomes(&history, request), ["dropped"]);
         assert_eq!(history.processes[B].counters[0].dropped[DropReason::Late as usize], 1);
     });

@@ -52,7 +52,7 @@ fn resend_at_the_restart_is_carried_out_once(settings: Settings, count: usize, s
     // The lead returns to `B` only once the long deadline has passed.
     world.run_for(ms(5_000));
     let history = passes(world);
-    assert_eq!(history.requests[again].replies[0].1, Reply::Silence, "seed {seed}");
+    assert!(is_held_back(&history, again), "seed {seed}");
     assert_eq!(deliveries(&history, first), 1, "seed {seed}");
 }
 

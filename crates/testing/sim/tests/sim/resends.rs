@@ -746,3 +746,31 @@ fn new_command_gets_no_answer_of_one_whose_receipt_was_lost() {
         assert!(is_held_back(&passes(world), again));
     });
 }
+
+/// Bug 1529. It would run unanswered, and its own resend would break the next connection.
+#[test]
+fn write_that_is_pipelined_behind_a_duplicate_under_one_id_does_not_run() {
+    let mut world = plant_with(&[Ids::ByOrder]);
+    let first = write_in_flight(&mut world);
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(200));
+    world.resend_through(C, first);
+    let behind = world.follow(first, &[6, 0, 30, 0, 1]).unwrap();
+    world.run_for(ms(200));
+    assert_eq!(deliveries(world.history(), behind), 0);
+    let again = world.resend_through(C, behind).unwrap();
+    world.run_for(ms(100));
+    assert!(passes(world).requests[again].heard);
+}
+
+#[test]
+// Open bug 1313.
+#[should_panic(expected = "it was confirmed, and never ran")]
+fn station_on_a_timer_under_one_id_takes_no_confirmation_for_a_dropped_write() {
+    let mut world = plant_with(&[Ids::ByOrder]);
+    let dropped = world.write(B, 0).unwrap();
+    world.refuse(dropped);
+    world.run_for(ms(200));
+    write(&mut world, B);
+    assert!(!world.history().requests[dropped].heard, "it was confirmed, and never ran");
+}

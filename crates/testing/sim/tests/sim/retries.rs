@@ -336,7 +336,7 @@ fn resend_is_not_run_after_a_fault_kept_the_answer_until_its_connection_had_clos
         let resend = world.resend_through(B, write).unwrap();
         world.run_for(ms(2_000));
         assert_eq!(deliveries(world.history(), write), 1, "after {polls} polls");
-        assert_eq!(world.history().requests[resend].replies[0].1, Reply::Silence);
+        assert!(crate::is_held_back(&world.finish(), resend));
     }
 }
 

@@ -158,8 +158,8 @@ fn a_stop_loses_no_refusal_of_a_cell_that_has_not_begun_and_has_lost_its_control
     }
 }
 
-/// This is a known issue, bug 452.
 #[test]
+// Open bug 1336.
 #[should_panic(expected = "LoggedOnce")]
 fn refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once() {
     let mut world = plant(Settings::default(), 0);

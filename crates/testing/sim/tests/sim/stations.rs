@@ -233,6 +233,7 @@ fn station_with_one_id_falls_a_reply_behind_if_its_retry_crosses_a_lost_answer()
 
 /// Bug 91. The gate sees just what two programs on one host would send.
 #[test]
+// Open bug 1305.
 #[should_panic(expected = "the command ran twice")]
 fn write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once() {
     let mut world = plant_with(&[Ids::Constant]);
