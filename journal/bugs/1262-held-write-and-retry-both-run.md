@@ -26,3 +26,6 @@ None. The manual had said that the abandoned command can run, and now says that 
 
 ## Attempts
 We first blamed the receipt for a prompt close. But both also ran when the station left its first connection open, since its TCP then took the answer. So ending that receipt would only narrow the fault.
+
+## Later
+[Bug 1305](1305-write-and-resend-both-run.md) has its fix.

@@ -36,3 +36,6 @@ The others were weighed by reasoning.
 | Doubt every reset while a peer is silent | A machine can be off for days, and such stations would lose their repeats for as long. |
 | Doubt resets once a rival's ARP is heard | The cut hides that too. |
 | Have a lone node give its addresses up | It can't tell a cut from the loss of two nodes, after which polls must go on. See bug 439. |
+
+## Later
+[Bug 1305](1305-write-and-resend-both-run.md) has its fix.

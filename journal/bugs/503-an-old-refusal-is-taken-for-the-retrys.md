@@ -18,3 +18,6 @@ We first listed it as an open bug and gave the checker no excuse. Within a few c
 
 ## Test
 `retry_runs_after_it_has_got_the_refusal_that_a_cut_kept` shows the limit. It also shows that the checker excuses only a refusal that left before the retry had come.
+
+## Later
+[Bug 1306](1306-exception-10-for-a-command-that-ran.md) has its fix.

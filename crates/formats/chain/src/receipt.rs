@@ -11,7 +11,7 @@ pub enum Receipt {
     Broadcast = 1,
     /// Its station closed the connection sooner than any timeout.
     Closed = 2,
-    /// Its controller let `timeout_ms` pass, on a sound line and under one leader.
+    /// Its controller let `timeout_ms` pass while it was in reach, or a gateway gave exception 11.
     TimedOut = 3,
     /// A leader has found it without one after a minute, so its station may have had no answer.
     Lapsed = 4,

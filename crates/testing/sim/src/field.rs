@@ -117,7 +117,7 @@ impl Env {
     }
 
     fn await_scan(&mut self, controller: usize) {
-        let due = self.now + self.about(self.settings.service_time);
+        let due = self.now + self.service_time();
         let due = due.max(self.field.controllers[controller].busy_until);
         self.at(due, Action::Field(FieldAction::Scan(controller)));
     }
@@ -142,7 +142,7 @@ impl Env {
     fn carry_out(&mut self, socket: usize, arrived: Time, segment: &Segment) {
         let Segment { sent, stalled, write, .. } = *segment;
         let request = Frame::parse(&segment.frame).ok().flatten().expect("it is a whole frame");
-        let (now, service_time) = (self.now, self.about(self.settings.service_time));
+        let (now, service_time) = (self.now, self.service_time());
         let controller = self.field.sockets[socket].controller;
         let device = &mut self.field.controllers[controller];
         device.busy_until = device.busy_until.max(now) + service_time;
@@ -176,6 +176,11 @@ impl Env {
             answer,
         };
         self.history.deliveries.push(delivery);
+    }
+
+    fn service_time(&mut self) -> std::time::Duration {
+        let most = self.settings.service_time;
+        if self.settings.is_service_steady { most } else { self.about(most) }
     }
 
     /// Carries out a request on a controller's registers, and gives a poll their values.

@@ -61,6 +61,8 @@ pub struct Settings {
     pub wire_time: Duration,
     /// A controller takes from half of this to all of it for each request.
     pub service_time: Duration,
+    /// Whether each request takes just that long.
+    pub is_service_steady: bool,
     /// How long a node waits for a controller's answer.
     pub controller_timeout: Duration,
     /// How long a node assumes that a packet may lie in the network.
@@ -180,6 +182,7 @@ impl Default for Settings {
             seal_every: ms(200),
             wire_time: us(200),
             service_time: us(250),
+            is_service_steady: false,
             controller_timeout: ms(400),
             transit_max: ms(1_000),
             window: 1,

@@ -411,14 +411,14 @@ fn patient_cell(settings: Settings) -> World {
 
 #[test]
 fn a_planned_stop_starts_no_queued_write_that_it_would_cut_off() {
-    // How many fit depends on the controller's random times.
-    let mut most_run = [0; 2];
     for (seed, source_addresses) in (0..16).zip([true, false].into_iter().cycle()) {
         let settings = Settings {
             source_addresses,
             controller_deadline: Some(ms(5_000)),
             controller_timeout: ms(5_000),
-            service_time: ms(350),
+            // The mean of a controller that takes 175 to 350 ms.
+            service_time: us(262_500),
+            is_service_steady: true,
             ..Settings::default()
         };
         let mut world = plant(settings, seed);
@@ -431,11 +431,8 @@ fn a_planned_stop_starts_no_queued_write_that_it_would_cut_off() {
         let heard = Vec::from_iter(requests.iter().map(|&it| world.history().requests[it].heard));
         world.run_for(ms(3_000));
         let run = Vec::from_iter(requests.iter().map(|&it| deliveries(world.history(), it) > 0));
-        assert!(run[3] && run == heard, "seed {seed}: {run:?} ran, and {heard:?} were heard");
-        let most = &mut most_run[usize::from(source_addresses)];
-        *most = run.iter().filter(|&&it| it).count().max(*most);
+        assert!(run[5] && run == heard, "seed {seed}: {run:?} ran, and {heard:?} were heard");
     }
-    assert!(most_run.iter().all(|&most| most >= 6), "{most_run:?}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What a node that has been away must hear from its peers before it takes writes.
 
 use qgate_cell::Reply;
+use qgate_chain::DropReason;
 use qgate_sim::check::Promise;
 use qgate_sim::{Fault, LinkQuality, Moment, Settings, World, ms, us};
 
@@ -52,7 +53,10 @@ fn resend_at_the_restart_is_carried_out_once(settings: Settings, count: usize, s
     // The lead returns to `B` only once the long deadline has passed.
     world.run_for(ms(5_000));
     let history = passes(world);
-    assert!(is_held_back(&history, again), "seed {seed}");
+    let again = &history.requests[again];
+    let counters = history.processes[again.process].counters[history.cell_of(first)];
+    let duplicates = counters.dropped[DropReason::Duplicate as usize];
+    assert_eq!((&again.replies[0].1, duplicates), (&Reply::Silence, 1), "seed {seed}");
     assert_eq!(deliveries(&history, first), 1, "seed {seed}");
 }
 

@@ -315,3 +315,17 @@ fn while_polls_gather_a_write_spends_up_to_one_gap_of_that_tenth_at_the_leader()
     rig.push(&WRITE);
     assert_eq!((rig.released(), rig.not_before), (vec![1], Instant(0)));
 }
+
+/// Bug 1317.
+#[test]
+fn a_former_route_s_answer_is_taken_only_until_a_later_poll_has_gone() {
+    let mut rig = Rig::with(&[OTHER_BLOCK]);
+    assert_eq!(rig.released(), [1]);
+    rig.order.reroute();
+    assert_eq!(rig.released(), [1]);
+    assert!(rig.order.pipeline(7).unwrap().takes_old_answer(1, false));
+    rig.push(&OTHER_BLOCK);
+    assert_eq!(rig.released(), [2]);
+    assert!(rig.end_poll(2, Some(Instant(0))));
+    assert!(!rig.order.pipeline(7).unwrap().takes_old_answer(1, false));
+}

@@ -1,0 +1,28 @@
+# 1302: a `run_once` command ran twice
+
+## Found by
+Several models that tested 0.5.0 on real processes.
+
+## How it showed
+It ran twice after a timeout of 0.5 s at a device of 0.6 s, after a gateway's exception 11, after a pause of 135 ms, after a lost datagram, and when the retry overtook its first try.
+
+## Cause
+Any answer that TCP took earned a receipt, however long the device had taken and whatever it said. Over UDP, sending was enough. A receipt also freed frames that had come before its write.
+
+## Fix
+At those addresses the answer must confirm or reject the write, leave within three fifths of `station_timeout_ms`, and be acknowledged within all of it. Over UDP it takes a prompt next request. A receipt frees only later frames. [The design](../receipts-need-evidence.md) has the reasons.
+
+## Test
+`slow_answer_settles_a_write_that_runs_once_only_if_its_station_is_said_to_wait`, `over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once`, two tests of the judge, and the simulator's checker `RunsOnce`. Only the first script shows exception 11.
+
+20,000 seeds of `--repeats` had no unexcused double run there. The excuses were 8,343 stations that left within 100 ms of connecting, 69 first tries that a cut held up, and 5 retries before the station's own timeout.
+
+## Cost
+After an answer that takes over 300 ms, the same command gets silence for a minute, unless `station_timeout_ms` is raised. So it does at a UDP station that sends nothing promptly after the answer.
+
+## Attempts
+A testing model broke the first version in three ways, which are mended:
+
+- An answer that TCP had never repeated counted as prompt, though a queue had kept it. 5 of 40 doses ran twice, and now none does.
+- A reset long after an early half close counted as a brief connection.
+- The new limit made the device's time look like the gate's, so a prompt reset after an answer of 150 ms settled nothing, and 1 of 4 doses ran.

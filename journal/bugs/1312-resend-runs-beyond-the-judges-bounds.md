@@ -1,0 +1,22 @@
+# 1312: a resend runs again beyond the judge's bounds
+
+## Found by
+A model that reviewed the known issues.
+
+## How it showed
+A write gets its receipt a little late after a restarted leader's hold (1280). A resend runs after exception 5 and a failover (550), and beyond 32,768 unsettled writes.
+
+## Cause
+The first is traced in one seed. The write waited 296 ms in the hold, and then 85 ms behind a long queue, of which the device worked for 75. The node's own 10 ms between those writes count as the device's, so a delay of 305 ms passed for under 300.
+
+## Fix
+Partly fixed. At `run_once` addresses, exception 5 earns no receipt and the device's time is no excuse. The rest is open.
+
+## Test
+`a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt` and `no_flood_of_unsettled_writes_frees_a_resend` are expected failures. Exception 5 has no test.
+
+## Cost
+At a `run_once` address, a command that gets exception 5 can't be repeated for a minute.
+
+## Attempts
+None was built for the rest. Refusing new writes at the bound would let one station that takes no answers stop its cell.

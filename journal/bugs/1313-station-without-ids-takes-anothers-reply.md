@@ -1,0 +1,22 @@
+# 1313: a station without ids takes another request's reply
+
+## Found by
+The simulator, as bugs 403 and 621.
+
+## How it showed
+A station sends on a timer under one id. Its first write is dropped in silence, and it takes the next one's confirmation for that. In 20,000 seeds of `--repeats`, the checker excused 25 replies for an id that was reused in a cut, and 22 for a timer.
+
+## Cause
+To the gate, that station looks like one that has timed out and goes on.
+
+## Fix
+None. It is open. The two old seeds with wrong replies are still untraced.
+
+## Test
+`station_on_a_timer_under_one_id_takes_no_confirmation_for_a_dropped_write` is an expected failure, and so is the case `controller_cut_shifts_answers`.
+
+## Cost
+None.
+
+## Attempts
+A reviewing model closed the connection after each silent write. That held back 12% more new commands, and broke two cases' stations.

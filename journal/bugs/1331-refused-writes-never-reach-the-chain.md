@@ -1,0 +1,24 @@
+# 1331: refused writes never reached the chain
+
+## Found by
+Several models that tested 0.5.0 on real processes.
+
+## How it showed
+A cut-off follower that was stopped lost 16 to 19 of 200 refused writes. A node without a quorum lost all that were still within their deadline. A move lost those that the old node had kept.
+
+## Cause
+Only a write that had expired, and that no leader might have, went to the disk.
+
+## Fix
+Partly fixed. Without a quorum, a node keeps every write that the chain lacks. Its next process proposes them under their old ids. One whose end was unknown is logged as dropped if the chain is known to be whole, and otherwise as in doubt.
+
+A move still loses the old node's refusals, and a crash the newest counts (1221).
+
+## Test
+`writes_whose_end_a_node_without_a_quorum_never_learnt_outlive_its_process`. `move_loses_no_refusal_that_the_old_node_has_kept` is an expected failure.
+
+## Cost
+One flag in the summary. A chain from before format 6 gets `in_doubt` for such writes. [Bug 452](452-restored-disk-logs-refusal-twice.md) can now also give a forwarded write a second record, which says `dropped`.
+
+## Attempts
+After the change, one simulated outage in 24 had 248 polls refused. The node was busy proposing its backlog before any commit had ended the outage, and polls were spared only from then. They now are from when it has a leader.

@@ -1,0 +1,25 @@
+# 1339: a node that had missed a revision served the wrong device
+
+## Found by
+A model that tested 0.5.0 on real processes.
+
+## How it showed
+After two ports were exchanged, a returning node had 13 to 16 writes confirmed by the wrong device. It answered polls from the wrong device too, and passed a renamed controller's logged reads unlogged.
+
+## Cause
+The leader compared only a write's name and address with the chain's revision, and asked of a poll only whether its own name for the controller logged it.
+
+## Fix
+Each request carries a digest of its controller's address, ports and floating address, from its arrival on. It goes no further unless the chain's revision has a controller with that digest, which also says whether a read is logged. A leader that is behind on one of its controllers hands over.
+
+A node that has heard of no later revision, because it reaches no peer, still polls by its own.
+
+## Test
+The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now.
+
+## Cost
+A controller whose ports or addresses change loses requests until the nodes and the chain agree. A poll's budget between nodes rose from 40 to 46 bytes.
+
+## Attempts
+A digest of the whole cell would have cost every controller its requests at each change, so it is one for each controller. The leader's second judgement by the rules stays for the same reason.
+The first digest covered `logged_reads`. A test showed that a stale node then answered no poll of that controller at all.

@@ -1,0 +1,22 @@
+# 1392: the lead moved with no fault
+
+## Found by
+The simulator's `--healthy` seeds.
+
+## How it showed
+In 3 of 1,200 seeds the lead moved, and a write was dropped as `held`.
+
+## Cause
+One measurement in which chance gave a follower three quarters of the requests drew the lead. So did the decay of a load that had ended.
+
+## Fix
+It takes three measurements in a row, in none of which the load has fallen by a third. A move for a lasting load can still cost a write.
+
+## Test
+`only_a_load_that_lasts_draws_the_lead`.
+
+## Cost
+The lead follows its stations 2 s later. Two tests wait that much longer for it.
+
+## Attempts
+The first version only counted measurements. A testing model showed that a burst of 0.3 s still moved the lead, since the smoothed load takes seconds to decay.
