@@ -36,7 +36,7 @@ FORMATS = range(1, 7)
 IN_DOUBT, DROPPED, REPEAT, FIRST_RECEIPT = 0, 1, 6, 16
 SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = dict.fromkeys((2, *range(4, 24)), 17) | {1: 9, 15: 9, 13: 1, 17: 1}
+TIME_OFFSETS = dict.fromkeys((2, *range(4, 24), 26), 17) | {1: 9, 15: 9, 13: 1, 17: 1}
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE, ORDINAL, SETTLED, OTHERS = 16, 17, 18, 19, 21, 23
 KINDS = dict.fromkeys(WRITES, "write") | dict.fromkeys(TERMS, "term")
@@ -463,7 +463,7 @@ def exported_records(first: int, lines: Iterable[str], extras: set[str]) -> Iter
         if record.keys() - extras != {"index", "kind", "prev", "body", "hash"}:
             raise NotIntact(f"record {index} has other fields than an export's")
         prev = bytes.fromhex(record["prev"])
-        if record["index"] != index or head not in (None, prev):
+        if repr(record["index"]) != str(index) or head not in (None, prev):
             raise NotIntact(f"record {index} doesn't follow from the one before")
         body = bytes.fromhex(record["body"])
         head = link(prev, body)
@@ -617,6 +617,8 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
             manifest, MANIFEST | ({"tags": object} if is_older else {})
         ):
             raise NotIntact("the export's first line has been changed")
+        for time in filter(None, map(manifest.get("asked", {}).get, ("from", "to"))):
+            datetime.fromisoformat(time)
         if is_older:
             print("Nobody has signed any tags or old values in this export, so ignore them.")
         # Two names for one key are one signer.

@@ -17,8 +17,10 @@ A `clock_step` note of an hour or more moves the earlier records' times by as mu
 The tests in `prune/age.rs`, and `records_that_were_logged_under_a_slow_clock_are_as_young_as_its_step_makes_them` in `tests/audit/pruning.rs`.
 
 ## Cost
-One slow clock stops a prune until it is put right. A step forward can keep older records for up to `--keep-days` longer. A plan reads the index of every segment.
+One slow clock stops a prune until it is put right. A step forward can keep older records for up to `--keep-days` longer. A plan that would delete something reads every block that has an event, and every block that has no outline.
 A clock that is put right while its node is stopped leaves no note, and looks like a plant that was switched off.
 
 ## Attempts
 Adding every later step to a record's time would stop pruning for good on a machine that boots in 1970. So a step counts only if its clock had reached the record's time.
+
+The first fix looked for those notes only where a run's times jump. Another model stepped a clock after its stations had moved to a node with the right time, which makes no jump, and lost the segment.

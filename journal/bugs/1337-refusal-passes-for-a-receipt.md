@@ -21,3 +21,4 @@ With `--client-cert`, the feed gives the receiver a round trip and 50 ms to refu
 ## Attempts
 The wait alone would only make the race rarer. Demanding `close_notify` would shut out the receivers that never send one.
 At first the empty connection had to outlast the batch's own time. Another model showed that a slow receiver with a limit on idle connections then got the same batch for ever.
+It also measured only 7,000 lines a second to such a receiver, which is less than a flood. So batches over TLS may now grow to 32 MiB, from 4.

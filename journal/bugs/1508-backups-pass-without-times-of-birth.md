@@ -20,3 +20,5 @@ On such a file system, a `chown` of two folders before a reboot makes the cell w
 
 ## Attempts
 The inode's generation was weighed. It needs an `ioctl` that not every file system has, and so a further fallback.
+
+Another model got past this with `cp -r`, which makes log files anew and so excuses every change time. The stamp now also states its own time of modification, which such a tool doesn't keep ([bug 1325](1325-restored-folders-lose-writes.md)).

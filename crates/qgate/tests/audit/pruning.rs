@@ -7,7 +7,7 @@ use std::fs;
 use qgate_audit::log::Utc;
 use qgate_audit::prune::{self, NewStart};
 use qgate_chain::{Hash, Record, Topic};
-use qgate_history::{FileName, SEGMENT_RECORDS};
+use qgate_history::{FileName, Folder, SEGMENT_RECORDS};
 use serde_json::json;
 
 use crate::archive::Seaweed;
@@ -173,6 +173,9 @@ fn records_that_were_logged_under_a_slow_clock_are_as_young_as_its_step_makes_th
     bodies.push(
         Record::Note { origin: ORIGIN, time, topic: Topic::ClockStep, node: "a", text }.to_body(),
     );
+    // The note lies far from any jump, among the records of a node whose clock was right already.
+    let right = Record::Note { origin: ORIGIN, time, topic: Topic::Operator, node: "b", text: "" };
+    bodies.splice(bodies.len() - 1..bodies.len() - 1, vec![right.to_body(); 20_000]);
     let site = Site::honest(&["a"], &bodies);
     site.offload("a");
     site.qgate("prune plant archive --keep-days 0").expect(0, "nothing to prune");
@@ -250,9 +253,12 @@ fn an_archive_without_its_oldest_values_is_not_called_false() {
     let (site, _) = pruned();
     fs::remove_file(site.path(&START.replace(".start", ".values"))).unwrap();
     site.qgate("verify plant archive").expect(2, "is missing or damaged");
-    fs::remove_file(site.path(&format!("a/history/paint/{}", FileName::Values(SEGMENT_RECORDS))))
-        .unwrap();
     site.qgate("verify plant a --archive archive").expect(2, "is missing or damaged");
+    let (folder, next) =
+        (Folder(site.path("b/history/paint")), FileName::Values(2 * SEGMENT_RECORDS));
+    folder.release(SEGMENT_RECORDS).unwrap();
+    fs::remove_file(folder.path(FileName::Values(SEGMENT_RECORDS))).unwrap();
+    site.qgate("verify plant b --skip-archived").expect(2, &format!("{next} can't be checked"));
 }
 
 #[test]

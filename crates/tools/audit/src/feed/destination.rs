@@ -47,8 +47,13 @@ impl Destination {
 
     /// A batch is sent at the latest once it is this large, which bounds both memory and repeats.
     pub(super) fn batch_bytes_max(&self) -> usize {
-        // Web servers refuse a body above 1 MiB by default, and one more line has to fit.
-        if matches!(self, Self::Http(_)) { 512 << 10 } else { 4 << 20 }
+        match self {
+            // Web servers refuse a body above 1 MiB by default, and one more line has to fit.
+            Self::Http(_) => 512 << 10,
+            // A receipt may take a second, in which a flood logs about 12 MiB.
+            Self::Tls(_) => 32 << 20,
+            _ => 4 << 20,
+        }
     }
 
     pub(super) fn open(&self) -> io::Result<Outlet> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qgate_chain::{Record, Topic, WallTime};
+use qgate_history::BLOCK_RECORDS;
 
 use crate::chain::Chain;
 use crate::error::Error;
@@ -10,7 +11,7 @@ use crate::log::Utc;
 use crate::signers::SIGNERS_MIN;
 
 const DAY_US: i64 = 86_400_000_000;
-/// A smaller step doesn't matter to an age in days, and leaves no trace in the times of a run.
+/// A smaller step doesn't matter to an age in days.
 const STEP_US_MIN: i64 = DAY_US / 24;
 
 /// Whether `time` is over `days` before `now`.
@@ -50,17 +51,11 @@ struct Step {
 }
 
 impl Steps {
-    /// Reads only the runs in which the time jumps, and the next, where the note may have landed.
     pub(super) fn of(chain: &Chain) -> Result<Self, Error> {
-        let (mut steps, mut last, mut follows_jump) = (Self::default(), None, false);
-        for first in chain.segments(0..u64::MAX) {
-            for (run, scope) in chain.scopes(first)? {
-                let before = last.replace(scope.latest).unwrap_or(scope.earliest);
-                let (least, most) = (scope.earliest.min(before), scope.latest.max(before));
-                let jumps = most.0.saturating_sub(least.0) >= STEP_US_MIN;
-                if std::mem::replace(&mut follows_jump, jumps) || jumps {
-                    chain.run(run)?.iter().for_each(|it| steps.add(it.index, &it.record()));
-                }
+        let mut steps = Self::default();
+        for (run, contents) in chain.runs_with_contents(chain.range()) {
+            if contents.is_none_or(|it| it.events.has(run)) {
+                chain.skim(run..run + BLOCK_RECORDS, |index, record| steps.add(index, record))?;
             }
         }
         Ok(steps)
