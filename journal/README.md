@@ -32,6 +32,18 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | The manual | [Pages by task, a generated reference, and internals](the-manual.md) |
 | Testing | [The model check](model-check.md), [one turn for node and simulator](one-turn.md), [faults on real processes](fault-campaign.md), [the independent check](independent-check.md), [the scripts of old bugs](old-bugs-scripts.md) |
 
+## Rules that demand evidence
+
+Much of 0.5.0 took the lack of bad news for proof. These entries replaced such guesses.
+
+| part | entries |
+| --- | --- |
+| Stations | [Receipts](receipts-need-evidence.md), [a lone node](a-lone-node-draws-no-station.md) |
+| Controllers | [Replies that are owed](owed-until-the-last-reply.md), [one address for a name](one-address-for-a-name.md) |
+| Changes | [Files that guard something](files-that-guard.md) |
+| Records | [Record format 6](record-format-6.md), [guarded time](guarded-time.md) |
+| Testing | [Strict tests](strict-tests.md), [what the fixes cost](figures-of-0.6.0.md) |
+
 ## The failures that teach most
 
 | entry | what went wrong |
@@ -64,4 +76,4 @@ The files named `figures-of-…` keep each version's measurements, such as [thos
 ## Bugs
 
 [bugs/](bugs) has a numbered file for each bug: who found it, how it showed, its cause, the fix, its test, its cost and the attempts that failed.
-[Known issues](../docs/known-issues.md) lists those that are still open.
+[Known issues](../README.md#known-issues) lists those that are still open.

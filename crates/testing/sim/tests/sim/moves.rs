@@ -241,8 +241,8 @@ fn new_node_follows_a_leader_that_missed_its_joining() {
     });
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 119.
 #[should_panic(expected = "writes have stopped")]
 fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
     // The moment is so short that one sweep can miss it.
@@ -259,8 +259,8 @@ fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
     }
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 416.
 #[should_panic(expected = "two sound nodes take no write")]
 fn node_that_missed_the_record_makes_a_quorum_with_the_new_one() {
     for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
@@ -320,8 +320,8 @@ fn two_old_nodes_that_know_of_no_move_start_no_second_chain() {
     on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::PowerCut(B, Moment::Now)))));
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 1330.
 #[should_panic(expected = "OneChain")]
 fn three_old_nodes_that_know_of_no_move_start_no_second_chain() {
     on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::Wipe(B)))));

@@ -84,8 +84,9 @@ fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
     assert_eq!(polls_lost_as_two_slow_disks_come_back(24, us(100)), []);
 }
 
-/// This is a known issue, bug 501. Requests that are read together are dated early, and have less patience.
+/// Requests that are read together are dated early, and have less patience.
 #[test]
+// Open bug 501.
 #[should_panic(expected = "a poll was lost")]
 fn no_poll_that_is_read_together_with_its_writes_is_lost_as_two_slow_disks_come_back() {
     assert_eq!(polls_lost_as_two_slow_disks_come_back(24, Duration::ZERO), [], "a poll was lost");
@@ -212,8 +213,8 @@ fn a_blip_of_a_follower_has_no_slow_poll_wait_for_its_second_copy() {
     }
 }
 
-/// This is a known issue, bug 473.
 #[test]
+// Open bug 473.
 #[should_panic(expected = "the write was dropped")]
 fn the_second_copy_of_a_poll_that_has_been_answered_costs_no_write() {
     let (service_time, controller_timeout) = (ms(300), ms(2_000));
@@ -226,8 +227,8 @@ fn the_second_copy_of_a_poll_that_has_been_answered_costs_no_write() {
     assert!(crate::forwards(&mut world, B), "the write was dropped");
 }
 
-/// Bug 1082.
 #[test]
+// Open bug 1082.
 #[should_panic(expected = "the write was dropped")]
 fn write_behind_a_broadcast_to_a_device_that_delays_its_acknowledgements_runs() {
     let mut world = plant(

@@ -1,0 +1,15 @@
+# What the fixes of 0.6.0 cost in a flood
+
+Commit f87a143e has the fixes of all the worst bugs. It ran `qgate plant run --preset hall-flood --seconds 10` in turn with 53f97479, on an otherwise idle machine of 32 AMD EPYC cores.
+Both were release builds without LTO and with 16 code units, so neither matches [the manual's figures](../docs/reference/performance.md). The skew was 0.3, the controllers took 50 to 150 µs, and a flush 0.11 to 0.15 ms at the median.
+
+| three runs | 53f97479 | f87a143e |
+| --- | --- | --- |
+| Median, in ms | 1.90, 1.81, 1.93 | 1.93, 1.92, 2.13 |
+| 99.9th percentile, in ms | 9.28, 7.55, 12.48 | 10.11, 10.49, 13.57 |
+| Cores | 6.12, 5.98, 6.09 | 6.11, 6.13, 6.29 |
+| Memory, in MiB | 206, 204, 209 | 205, 215, 219 |
+| Lost writes and polls | 0 | 0 |
+
+Every verdict was clean. The new code's tail was longer in each pair, by 0.8 to 2.9 ms, which is within the old code's own spread. In its third run the host kept the machine waiting for 3.3 s, against at most 0.6 s in the others.
+Outages under faults weren't timed.
