@@ -204,9 +204,16 @@ impl Line {
 
     /// The line's state, diagnosis and counts.
     pub fn report(&self, now: Instant) -> Report {
-        let Connections { is_wanted, is_released, reached, writes, .. } = &self.connections;
+        let Connections { is_wanted, is_alone, is_released, reached, writes, .. } =
+            &self.connections;
         let state = match reached {
             _ if !is_wanted => LineState::Idle,
+            // A follower's trial only connects, which says nothing of whether the device serves anybody.
+            Some((true, _))
+                if !is_alone && writes.connection.as_ref().is_none_or(|it| it.answers == 0) =>
+            {
+                LineState::Idle
+            }
             Some((true, _)) => LineState::Up,
             None if *is_released || writes.connection.is_some() => LineState::Up,
             _ => LineState::Down,

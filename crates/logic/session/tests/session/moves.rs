@@ -134,3 +134,11 @@ fn one_that_came_straight_here_behind_it_has_its_deadline_but_reports_its_own_wa
         (0..2).flat_map(|_| new.read()).map(|it| [it.arrived.at.instant, it.arrived.came_at]);
     assert_eq!(Vec::from_iter(times), [[passed_at; 2], [passed_at, now]]);
 }
+
+#[test]
+fn it_keeps_its_round_trip_although_its_new_socket_has_measured_none() {
+    let mut old = Rig::new(SETTINGS);
+    old.wire.state.round_trip_min = 600 * MS;
+    let new = handed_over(handed_over(old));
+    assert_eq!(new.session.freshness.round_trip(&new.wire.state), 600 * MS);
+}

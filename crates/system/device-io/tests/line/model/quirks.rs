@@ -493,3 +493,12 @@ fn a_device_that_hangs_up_on_every_request_counts_as_silent() {
     }
     assert!(rig.report().silent_for > Some(TIMEOUT), "{:?}", rig.report());
 }
+
+#[test]
+fn nor_does_it_count_as_up_on_a_follower_that_has_only_connected() {
+    let device = Device::on_connection(async |mut peer| drop(peer.request().await));
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.is_follower = true;
+    rig.run_until(|rig| rig.queue.reached == Some(true));
+    assert_eq!(rig.report().state, qgate_controller::LineState::Idle);
+}
