@@ -47,8 +47,6 @@ fn a_cell_that_moves_to_other_nodes_takes_its_revisions_along() {
     // Both halls use the same ports.
     office.rig.plant.cells[0].controllers[0].port += 1;
     office.apply("move").succeeds();
-    // By then the nodes look for earlier revisions only every few seconds.
-    std::thread::sleep(std::time::Duration::from_secs(7));
     office.qgate(&format!("move plant.toml --cell {}", office.rig.plant.cells[0].name)).succeeds();
     office.rig.cluster.nodes[..3].iter_mut().for_each(|node| node.kill());
     (3..6).for_each(|node| await_both_scales(&office, node));

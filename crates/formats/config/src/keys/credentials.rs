@@ -95,9 +95,14 @@ impl Credentials {
         self
     }
 
-    pub(crate) fn retire_unlisted(&mut self, plant: &Plant) {
-        let unlisted = self.nodes.iter_mut().filter(|(node, _)| plant.node(node).is_none());
-        unlisted.flat_map(|(_, keys)| keys).for_each(|it| it.retired = true);
+    /// Retires the keys of each node that `has_left` the plant, and that has a new key in `later`.
+    pub(crate) fn retire_where_renewed(&mut self, later: &Self, has_left: impl Fn(&str) -> bool) {
+        for (node, keys) in &mut self.nodes {
+            let is_new = |new: &PublicKey| keys.iter().all(|it| it.key != new.key);
+            if later.newest_key(node).is_some_and(is_new) && has_left(node) {
+                keys.iter_mut().for_each(|it| it.retired = true);
+            }
+        }
     }
 
     /// Adds what `later` has begun and ended. Of two shared tokens for one role, one is ended.

@@ -53,7 +53,16 @@ impl Lineage {
         let open = open.into_iter().filter_map(|id| get(id).ok());
 
         let vouched = vouch(plant, base.as_ref(), open)?;
-        let (sound, void) = oust(&vouched, &in_force);
+        // Of two rivals that oust each other, the one that this key folder has more cause to trust wins.
+        // Those that have been joined, and that no node runs any more, have had their say.
+        let is_last = |id: &RevisionId| !vouched.iter().any(|it| it.revision.follows(id));
+        let mut judges = BTreeSet::from_iter(base.iter().map(Revision::id));
+        for has_a_say in [&|id: &_| in_force.contains(id), &is_last as &dyn Fn(&_) -> bool] {
+            let sound = oust(&vouched, &judges).0.into_iter().map(Revision::id);
+            let news = sound.filter(|id| base.as_ref().is_none_or(|base| !base.covers(id)));
+            judges.extend(news.filter(has_a_say));
+        }
+        let (sound, void) = oust(&vouched, &judges);
         let repute = |id| match vouched.iter().any(|it| it.revision.id() == id) {
             _ if sound.iter().any(|it| it.id() == id) => Repute::Sound,
             true => Repute::Ousted,
@@ -89,10 +98,14 @@ impl Lineage {
         for (head, _) in known.clone().rev() {
             inherited.absorb(Credentials::of(head).without(&self.void));
         }
-        // A machine that has left the plant may be anywhere by the time that its name comes back.
-        inherited.retire_unlisted(plant);
+        let own = Credentials::load(plant)?.without(&self.void);
+        // The machine that had a removed node's name may be anywhere by now.
+        let has_left = |node: &str| {
+            known.clone().all(|(head, _)| head.plant().is_ok_and(|it| it.node(node).is_none()))
+        };
+        inherited.retire_where_renewed(&own, has_left);
         let edits = Edits::load(plant)?.not_in(known.map(|(head, _)| head));
-        Ok(edits.play(inherited, Credentials::load(plant)?.without(&self.void)))
+        Ok(edits.play(inherited, own))
     }
 }
 
@@ -124,15 +137,12 @@ fn vouch(
     Ok(vouched)
 }
 
-/// The revisions that no rival ousts, and the keys and tokens that only the others have granted.
+/// The revisions that none of the `judges` ousts, and the keys and tokens that only the others have granted.
 fn oust<'a>(
     vouched: &'a [Vouched],
-    in_force: &BTreeSet<RevisionId>,
+    judges: &BTreeSet<RevisionId>,
 ) -> (Vec<&'a Revision>, HashSet<Credential>) {
-    // Rivals that have been joined, and that no node runs any more, have had their say.
-    let is_judge =
-        |id| in_force.contains(&id) || !vouched.iter().any(|it| it.revision.follows(&id));
-    let judges = Vec::from_iter(vouched.iter().filter(|it| is_judge(it.revision.id())));
+    let judges = Vec::from_iter(vouched.iter().filter(|it| judges.contains(&it.revision.id())));
     let (mut sound, mut granted, mut void) = (Vec::new(), HashSet::new(), HashSet::new());
     for Vouched { revision, signer, .. } in vouched {
         let ousts =

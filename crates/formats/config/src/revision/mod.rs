@@ -68,6 +68,9 @@ pub struct Heading {
     /// The hash of the revision that it was made from, or zeros.
     #[serde(default, with = "hex")]
     pub parent: [u8; 32],
+    /// As for [`Revision::is_plant_wide`].
+    #[serde(default)]
+    pub plant_wide: bool,
 }
 
 /// What a signer may add to a revision.
@@ -432,7 +435,15 @@ impl Header {
     fn heading(&self, hash: [u8; 32]) -> Heading {
         let id = RevisionId { number: self.number, hash };
         let (by, reason) = (self.by.clone(), self.reason.clone());
-        Heading { id, time: self.time, by, reason, key: Some(self.key), parent: self.parent }
+        Heading {
+            id,
+            time: self.time,
+            by,
+            reason,
+            key: Some(self.key),
+            parent: self.parent,
+            plant_wide: self.plant_wide,
+        }
     }
 }
 

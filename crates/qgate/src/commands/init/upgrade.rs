@@ -4,15 +4,33 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use qgate_admin::{Client, Snapshot};
-use qgate_config::{Edition, Plant};
+use qgate_config::keys::{self, Marks};
+use qgate_config::{Edition, Node, Plant, PlantId};
 
 use crate::commands::apply::{abridged, by_cause};
 
 /// Fails if a node of another version would restart on other files than `plant`'s.
 pub(super) fn check_files_in_force(plant: &Plant) -> anyhow::Result<()> {
-    // A node's own copy of the files grows old, and says nothing of the other nodes.
-    let Ok(client) = Client::admin(plant) else { return Ok(()) };
-    let reports = client.reports();
+    // A node's service checks its files before each reload, however old they have grown.
+    let id = PlantId::load(plant)?;
+    let has_marks = |node: &Node| Marks::of(plant, id, &node.name).path.exists();
+    if !keys::is_administrators(plant) && plant.nodes.iter().any(has_marks) {
+        return Ok(());
+    }
+    let reports = match Client::new(plant) {
+        Ok(client) => client.reports(),
+        Err(error) => {
+            eprintln!("note: no node was asked which files it would restart on: {error}");
+            return Ok(());
+        }
+    };
+    let errors = reports.iter().filter_map(|(node, it)| Some((&**node, it.as_ref().err()?)));
+    let unasked = by_cause(errors.clone().map(|(node, it)| (node, it.to_string())).collect());
+    let unasked = format!("these nodes can't be asked which files they would restart on{unasked}");
+    ensure!(!errors.clone().any(|(_, it)| it.is_token_refused()), unasked);
+    if errors.count() > 0 {
+        eprintln!("note: {unasked}");
+    }
     let snapshots = Vec::from_iter(reports.into_values().flatten().map(|report| report.snapshot));
     let mute = compare(&Edition::load(plant)?, &snapshots)?;
     if !mute.is_empty() {

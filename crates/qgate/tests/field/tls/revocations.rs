@@ -1,6 +1,7 @@
 //! A revocation holds, or its file is refused.
 
 use std::fs;
+use std::net::TcpListener;
 
 use rustls::AlertDescription::CertificateRevoked;
 use rustls::pki_types::CertificateRevocationListDer;
@@ -8,7 +9,8 @@ use rustls::pki_types::pem::PemObject;
 
 use super::authority::{Authority, Client, certificate};
 use super::{CA_FILE, Site, await_service, write};
-use crate::rig::PLANT_FILE;
+use crate::recorder::Recorder;
+use crate::rig::{PLANT_FILE, PORT, controller};
 
 #[test]
 fn a_list_that_would_be_passed_over_is_refused() {
@@ -81,6 +83,26 @@ fn an_older_file_gives_no_certificate_back() {
     }
     fs::write(&file, Authority::new("plant").pem()).unwrap();
     site.apply();
+}
+
+#[test]
+// Open bug 1347.
+#[should_panic(expected = "the poll is answered")]
+fn a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate() {
+    let mut site = Site::new();
+    site.start();
+    site.apply();
+    let mut stolen = client(&site, &site.authority, "stolen");
+    await_service(&mut stolen);
+    let _occupant = TcpListener::bind(site.rig.gate(site.node, PORT + 1)).unwrap();
+    site.rig.plant.cells[0].controllers.push(controller("belt", Recorder::new().address, PORT + 1));
+    let own = &site.authority;
+    fs::write(site.rig.folder().join(CA_FILE), own.pem() + &own.revocation_pem("stolen")).unwrap();
+    site.rig.init();
+    site.rig.qgate(&["apply", PLANT_FILE, "--reason", "a theft", "--force"]);
+    await_service(&mut client(&site, own, "kept"));
+    let answer = stolen.exchange(&(7, 1, vec![3, 0, 50, 0, 1]));
+    assert!(!answer.is_ok_and(|(_, _, pdu)| pdu[0] == 3), "the poll is answered");
 }
 
 fn client(site: &Site, signer: &Authority, name: &str) -> Client {

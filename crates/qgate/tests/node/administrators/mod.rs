@@ -218,6 +218,43 @@ fn rivals_are_joined_although_one_has_replaced_the_signer_of_the_other() {
 }
 
 #[test]
+fn rivals_that_each_replace_the_signer_are_joined_with_both_secrets() {
+    let mut office = Office::start_for(TWO_HALLS, |_| {});
+    office.apply("first").succeeds();
+    office.copy_to("other");
+    for (folder, nodes) in [(".", 0..3), ("other", 3..6)] {
+        office.run_only(nodes);
+        office.qgate(&format!("key replace-admin {folder}/plant.toml")).succeeds();
+        office.qgate(&format!("apply {folder}/plant.toml --reason new")).ends(1, "3 of 6");
+    }
+    office.run_only(0..6);
+    Desk::first().apply(&office, "joined").ends(1, "3 of 6");
+    office.shell("cat other/keys/admin.signer >> keys/admin.signer");
+    office.set_scale("10");
+    office.apply("both").ends(0, "6 of 6");
+}
+
+#[test]
+fn a_dark_hall_fetches_a_revocation_from_behind_another_halls_trial() {
+    let mut office = Office::start_for(TWO_HALLS, |_| {});
+    office.run_only(0..3);
+    office.qgate("key replace-read plant.toml").succeeds();
+    office.apply("leaked").ends(1, "3 of 6");
+    office.set_scale("10");
+    office.apply("trial --hall h1").succeeds();
+    office.run_only(0..6);
+    office.await_revisions(&[2, 2, 2, 1, 1, 1]);
+}
+
+#[test]
+fn the_check_before_an_upgrade_fails_if_the_nodes_refuse_to_be_asked() {
+    let office = Office::start(|_| {});
+    let stranger = Desk { token: "wrong".into(), ..Desk::first() };
+    stranger.run(&office, "init plant.toml --check").ends(2, "can't be asked which files");
+    stranger.run(&office, &format!("init etc/{}/plant.toml --check", office.name(0))).succeeds();
+}
+
+#[test]
 fn no_node_takes_an_operators_word_for_where_a_cell_is() {
     let office = Office::start_for(TWO_HALLS, |_| {});
     let otto = Desk::join(&office, "otto", "operator");

@@ -1,6 +1,6 @@
 //! Fetches from other nodes the revisions that a node has missed.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,8 +30,6 @@ struct Fetcher<'a> {
     shared: &'a Shared,
     /// By the node that had it, since another may have the steps that this one lacks.
     refused: HashMap<(RevisionId, String), Instant>,
-    /// The revisions that are on trial elsewhere.
-    trials: HashSet<RevisionId>,
 }
 
 /// Keeps the node as new as the plant, for as long as it is polled.
@@ -94,7 +92,7 @@ async fn make_visits(shared: &Shared) {
 
 impl<'a> Fetcher<'a> {
     fn new(shared: &'a Shared) -> Self {
-        Self { shared, refused: HashMap::new(), trials: HashSet::new() }
+        Self { shared, refused: HashMap::new() }
     }
 
     /// A node that no peer answers goes by what it has, or nobody could release its cells.
@@ -163,12 +161,16 @@ impl<'a> Fetcher<'a> {
         let is_wanted = |id: &RevisionId| {
             runs.is_none_or(|runs| id.number > runs.number)
                 && !self.refused.contains_key(&(*id, node.to_owned()))
-                && !self.trials.contains(id)
         };
-        let Some(id) = theirs.revision.filter(is_wanted) else { return Ok(()) };
+        let mut wanted = theirs.revision.filter(is_wanted);
+        if wanted.is_some() && !is_peer {
+            // It may be trying one out for its hall alone.
+            let plant_wide = dialer.revisions(node).await?.into_iter().rfind(|it| it.plant_wide);
+            wanted = plant_wide.map(|it| it.id).filter(is_wanted);
+        }
+        let Some(id) = wanted else { return Ok(()) };
         let revision = Arc::new(dialer.revision(node, id).await?);
         if !is_peer && !revision.is_plant_wide() {
-            self.trials.insert(id);
             return Ok(());
         }
         let mut steps = Vec::new();
