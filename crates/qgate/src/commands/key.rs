@@ -72,9 +72,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             let (own, all) = (Credentials::load(&plant)?, super::apply::next_credentials(&plant)?);
             ensure!(
                 own.newest_key(&node) == all.newest_key(&node),
-                "this key folder lacks the newest key of {node}; run `qgate apply` to take it in, or \
-                 `qgate key replace` if that key is to end too"
+                "this key folder lacks the newest key of {node}; run `qgate key replace` if that key \
+                 is to end too. Otherwise `qgate apply` takes it in, or says what stands in its way"
             );
+            all.save_keys_of(&plant, &node)?;
             (keys::retire_node_keys(&plant, &node)?, share(&format!("{node}.pub")))
         }
         Action::ReplaceAdmin(plant) => replace_access_key(plant, Role::Admin)?,

@@ -153,6 +153,12 @@ impl Credentials {
             .chain(self.shared.iter().map(hash))
     }
 
+    /// Lists all of `node`'s keys in the plant's key folder, so that they can be retired there.
+    pub fn save_keys_of(&self, plant: &Plant, node: &str) -> Result<(), KeyError> {
+        let Some(keys) = self.nodes.get(node) else { return Ok(()) };
+        node::write_public(&mut Folder::lock(plant)?, node, keys)
+    }
+
     /// Makes these the ones in the plant's key folder.
     pub(super) fn save(&self, plant: &Plant, folder: &mut Folder) -> Result<(), KeyError> {
         let has_list = folder.has(LIST_FILE);

@@ -19,6 +19,7 @@ pub struct Draft {
     pub credentials: Credentials,
     /// The ids of the edits that have been played on those.
     pub edits: BTreeSet<String>,
+    objection: Option<KeyError>,
     _folder: TempDir,
 }
 
@@ -26,7 +27,7 @@ impl Draft {
     /// Plays the plant's key folder on the heads of `lineage`.
     pub fn new(plant: &Plant, lineage: &Lineage) -> Result<Self, RevisionError> {
         let _lock = Folder::lock(plant)?;
-        let (id, credentials) = (PlantId::load(plant)?, lineage.credentials(plant)?);
+        let (id, (credentials, objection)) = (PlantId::load(plant)?, lineage.credentials(plant)?);
         let folder = TempDir::new().map_err(KeyError::io(&std::env::temp_dir()))?;
         for (name, text) in credentials.files() {
             let path = folder.path().join(name);
@@ -45,12 +46,14 @@ impl Draft {
             plant: Plant { keys, secrets, ..plant.clone() },
             credentials,
             edits,
+            objection,
             _folder: folder,
         })
     }
 
     /// What a revision of it and of the plant `file` holds.
-    pub fn files(&self, file: &Path) -> Result<Files, BundleError> {
+    pub fn files(&mut self, file: &Path) -> Result<Files, BundleError> {
+        self.objection.take().map_or(Ok(()), Err)?;
         self.credentials.check(&self.plant)?;
         Ok(Bundle::gather_for(self.plant.clone(), file)?.files())
     }

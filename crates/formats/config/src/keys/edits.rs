@@ -1,7 +1,7 @@
 //! What `qgate token revoke` and `qgate key retire` have asked for, until a revision carries it out.
 //!
 //! A key folder can mark only the keys and tokens that it knows as ended, and it may be old. So these
-//! commands also note whose they meant, and `qgate apply` ends the rest in the newest revision.
+//! commands also note whose they meant, and `qgate apply` stops if the newest revision has others.
 
 use std::collections::BTreeSet;
 
@@ -75,6 +75,27 @@ impl Edits {
 
     pub(super) fn ids(&self) -> BTreeSet<String> {
         self.edit.iter().map(|edit| edit.id.clone()).collect()
+    }
+
+    /// Fails if one would end an `inherited` key or token that its command never saw. That may have
+    /// been granted before the command or after it, and only its user knows what was meant.
+    pub(crate) fn check(&self, inherited: &Credentials, own: &Credentials) -> Result<(), KeyError> {
+        let seen = own.all();
+        let overtaken = self.edit.iter().find_map(|edit| match &edit.ends {
+            Owner::TokensOf(name) => {
+                let mut valid =
+                    inherited.tokens.iter().filter(|it| it.is_named(name) && !it.revoked);
+                valid
+                    .any(|it| !seen.contains(&it.sha256))
+                    .then(|| format!("token revoke PLANT {name}"))
+            }
+            Owner::KeysOf(node) => {
+                let mut active = inherited.nodes.get(node)?.iter().filter(|it| !it.retired);
+                let has_other = active.any(|it| !seen.contains(it.key.as_bytes()));
+                has_other.then(|| format!("key retire PLANT --node {node}"))
+            }
+        });
+        overtaken.map_or(Ok(()), |command| Err(KeyError::Overtaken(command)))
     }
 
     /// Plays them on the `inherited` keys and tokens, and adds the key folder's `own`. What still

@@ -163,6 +163,11 @@ pub enum KeyError {
          the node its new secret"
     )]
     AllRetired(String),
+    #[error(
+        "nothing changed: another administrator has granted what your `qgate {0}` didn't see; run \
+         that again to end this too, or take its entry out of the key folder's file `edits`"
+    )]
+    Overtaken(String),
     #[error("{0} already has a key, whose secret is elsewhere; use `qgate key replace`")]
     Exists(String),
     #[error("nodes {0} and {1} have the same key; give one its own with `qgate key replace`")]

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 
 use super::{Revision, RevisionError, RevisionId, Shelf};
 use crate::keys::{Credential, Credentials, Edits, Tokens};
-use crate::{Plant, PlantId};
+use crate::{KeyError, Plant, PlantId};
 
 /// The newest revisions that a key folder knows of.
 #[derive(Debug)]
@@ -91,8 +91,12 @@ impl Lineage {
         })
     }
 
-    /// The heads' keys and tokens, with the key folder's edits played on them.
-    pub fn credentials(&self, plant: &Plant) -> Result<Credentials, RevisionError> {
+    /// The heads' keys and tokens, with the key folder's edits played on them, and any reason why
+    /// those can't be applied yet.
+    pub(crate) fn credentials(
+        &self,
+        plant: &Plant,
+    ) -> Result<(Credentials, Option<KeyError>), RevisionError> {
         let known = self.heads.iter().filter(|(_, repute)| *repute > Repute::Unknown);
         let mut inherited = Credentials::default();
         for (head, _) in known.clone().rev() {
@@ -105,7 +109,8 @@ impl Lineage {
         };
         inherited.retire_where_renewed(&own, has_left);
         let edits = Edits::load(plant)?.not_in(known.map(|(head, _)| head));
-        Ok(edits.play(inherited, own))
+        let objection = edits.check(&inherited, &own).err();
+        Ok((edits.play(inherited, own), objection))
     }
 }
 

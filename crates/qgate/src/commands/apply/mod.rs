@@ -52,7 +52,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     outlook.require_seen(&plant, &args.after)?;
     outlook.check_certificates()?;
     let changes = outlook.changes_of_access();
-    let Outlook { standings, lineage, draft } = outlook;
+    let Outlook { standings, lineage, mut draft } = outlook;
     let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));
     let lost = lineage::lost(&standings, &earlier, &args.after)?;
 

@@ -102,7 +102,7 @@ fn an_old_key_folder_retires_the_key_that_it_never_knew() {
 }
 
 #[test]
-fn a_revocation_ends_a_token_that_was_renewed_unseen_and_is_played_once() {
+fn a_revocation_stops_at_a_token_that_was_renewed_unseen_and_is_played_once() {
     let mut office = Office::start(|_| {});
     let renew = |office: &Office| {
         office.qgate("token revoke plant.toml eve").succeeds();
@@ -117,6 +117,9 @@ fn a_revocation_ends_a_token_that_was_renewed_unseen_and_is_played_once() {
     office.qgate("token revoke safe/plant.toml eve").succeeds();
     office.shell("cp -r safe backup");
     office.run_only(0..3);
+    office.qgate("apply safe/plant.toml --reason left").ends(2, "run that again");
+    assert_eq!(accepting(&office, &second), 3);
+    office.qgate("token revoke safe/plant.toml eve").succeeds();
     let told = office.qgate("apply safe/plant.toml --reason left").succeeds();
     assert_eq!(accepting(&office, &second), 0);
     told.ends(0, "eve's operator token");
