@@ -38,3 +38,6 @@ new key folder. A node that can't write its file of marks only warns.
 ## Attempts
 The first fix had only `init` note which cells have run. The other ideas are in [the design](../births.md).
 A node could refuse to begin a chain until its mark is written. A plant with read-only key folders could then start only by accepting a loss that never was, so that was not built.
+
+## Later
+[Bug 1330](1330-old-bundles-begin-a-second-chain.md) closed both cases that were left here, and replaced the test of the unwritable marks.

@@ -1,0 +1,25 @@
+# 1354: a setting or a damaged file keeps a node down
+
+## Found by
+A model that had written none of the product, on commit 53f97479.
+
+## How it showed
+A mistyped `bind` passed, and the node never restarted. New peer ports stopped the cell during the restarts. One damaged byte in a revision kept a node down, with an error that blamed another file.
+
+## Cause
+The rehearsal tried the old addresses. Peers dialled the new port before it was open. A node fell back on the revision before, which its own memory of revocations refused.
+
+## Fix
+The rehearsal binds the new addresses. A node opens a new peer port at once, beside the old one. It fetches a damaged revision by the hash in the file's name, or else asks for a new bundle.
+
+**Still open:** damage to `roster`, `known-keys` or `released` stops a node until an operator does what its message says. A change of `fence` isn't rehearsed. A change of all of a cell's admin ports at once is refused, since `apply` dials the new ones.
+
+## Test
+`a_bind_that_a_node_could_not_restart_on_is_refused`, `new_peer_ports_are_open_before_the_restarts` and `a_damaged_revocation_is_fetched_again_or_its_cure_is_named` were seen to fail on the program of 0.5.0, and to pass with the fix.
+`a_node_whose_roster_is_damaged_comes_back_by_itself` shows what is left.
+
+## Cost
+The old peer port stays open until the restart.
+
+## Attempts
+Nothing was tried for the three files. Starting without one would drop a guard against a second chain or a revived key, so each needs a second copy.

@@ -1,0 +1,24 @@
+# 1359: changes that stop a cell succeed
+
+## Found by
+A model that had written none of the product, on commit 53f97479.
+
+## How it showed
+`apply` took a source address on no network, and `move` took a cell to nodes that reached no controller. Going back by the manual kept the later limits.
+
+## Cause
+A node looked at addresses and paths only once it ran the cell with them, and nothing read the result. The manual's step copied only the plant file.
+
+## Fix
+The rehearsal checks that a running cell's new address is on a network of the node, and probes a new source address by ARP. `move` takes no node out while a remaining one lacks a controller or an address that it has. The manual's step copies all the files.
+
+`move` also waits while the leaving node alone has an earlier revision (bug 1270).
+
+## Test
+Both tests in `crates/qgate/tests/field/unfit.rs` were seen to fail on the program of 0.5.0, and to pass with the fix. Only the tester's script covers the manual's step. No test shows the wait for revisions: a move after seven idle seconds passed on 0.5.0 too.
+
+## Cost
+A new source address adds 150 ms to the rehearsal. A move to unfit nodes stops after its first step, not before it. A new floating address isn't probed, since other software may rightly answer for it.
+
+## Attempts
+The test of the move once blamed an old node. Its bridge had no fixed hardware address, and so can take that of a port which is added. That is the likely cause, and the test now fixes the address.
