@@ -320,8 +320,8 @@ fn two_old_nodes_that_know_of_no_move_start_no_second_chain() {
     on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::PowerCut(B, Moment::Now)))));
 }
 
-/// This is a known issue.
 #[test]
+// Open bug 1330.
 #[should_panic(expected = "OneChain")]
 fn three_old_nodes_that_know_of_no_move_start_no_second_chain() {
     on_one_cell(|world| drop(passes(bring_back_old_nodes(world, Fault::Wipe(B)))));
