@@ -27,7 +27,9 @@ pub(super) fn give(plant: &Plant) {
 fn try_to_give(plant: &Plant) -> anyhow::Result<()> {
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
     let mut given = Consents::load(&plant.keys, PlantId::load(plant)?)?;
-    let is_open = |cell: &&str| !roster.has_run(cell) && !given.has(&roster, cell);
+    let is_open = |cell: &&str| {
+        roster.placement(cell).is_some() && !roster.has_run(cell) && !given.has(&roster, cell)
+    };
     let open = Vec::from_iter(plant.cells.iter().map(|cell| &*cell.name).filter(is_open));
     if open.is_empty() {
         return Ok(());

@@ -4,6 +4,21 @@ use crate::office::Office;
 use crate::rig::eventually;
 
 #[test]
+fn the_files_of_a_revision_consent_for_none_of_its_cells() {
+    let mut office = Office::start(|_| {});
+    office.run_only(0..0);
+    office.apply("unaware --force").ends(1, "0 of 3");
+    office.qgate("bundle plant.toml --to etc").succeeds();
+    office.rig.cluster.nodes.iter().for_each(|node| node.lose_memo().unwrap());
+    office.shell("rm -r data etc/*/keys/*.ran");
+    office.run_only(0..3);
+    office.qgate("revisions plant.toml 1 --to bob").succeeds();
+    office.shell("cp keys/admin.signer keys/read.token bob/keys");
+    let ran = office.qgate("status bob/plant.toml");
+    assert_eq!((ran.code, ran.err.contains("may now begin")), (1, false), "{ran:?}");
+}
+
+#[test]
 fn machines_that_are_installed_afresh_from_their_first_bundles_wait_for_a_loss_to_be_accepted() {
     let mut office = Office::start(|_| {});
     office.rig.station(0, 0).set(1);

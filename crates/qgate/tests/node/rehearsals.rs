@@ -63,4 +63,6 @@ fn a_bind_that_a_node_could_not_restart_on_is_refused() {
     let mut office = Office::start(|_| {});
     office.rig.plant.nodes[2].bind = [192, 0, 2, 3].into();
     office.apply("slip").ends(2, "must be an address of this machine");
+    office.rig.plant.nodes[2].bind = [127, 0, 9, 3].into();
+    office.apply("slip").ends(2, "nobody would reach the node");
 }

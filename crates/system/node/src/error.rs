@@ -33,6 +33,8 @@ pub enum Error {
     Listen { address: SocketAddr, what: String, cause: io::Error },
     #[error(transparent)]
     Passing(#[from] qgate_pass::ListenError),
+    #[error("with `bind` at {bind}, nobody would reach the node at its `host`, {host}")]
+    BindsElsewhere { bind: std::net::IpAddr, host: std::net::IpAddr },
     #[error("{0} {1}")]
     Address(std::net::Ipv4Addr, qgate_address::Trouble),
     #[error("two controllers would both take their stations at {0}; give one another port")]

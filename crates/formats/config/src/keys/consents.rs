@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 
 use qgate_durable::{self as durable, if_present};
 
-use super::{KeyError, PlantId, Roster};
+use super::{KeyError, PlantId, Roster, roster};
+use crate::revision::Revision;
 
 const FILE: &str = "consents";
 
@@ -49,6 +50,14 @@ impl Consents {
         written.and_then(|()| durable::sync(&self.path.with_file_name("."))).map_err(at)?;
         self.lines += &lines;
         Ok(())
+    }
+
+    /// Keeps a key `folder` that is made from `revision` from consenting for its cells. They may have
+    /// begun since it was signed.
+    pub fn spend_all(folder: &Path, revision: &Revision) -> Result<(), KeyError> {
+        let roster = Roster::from_text(&revision.key_file(roster::FILE)).unwrap_or_default();
+        let cells = || roster.cells().map(|(cell, _)| cell.to_owned()).collect();
+        Self::load(folder, revision.plant_id())?.add(&roster, cells)
     }
 
     fn line(&self, roster: &Roster, cell: &str) -> String {

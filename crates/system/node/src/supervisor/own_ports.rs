@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 
 use qgate_config::Node;
 
-use super::Supervisor;
+use super::{NAME_TIME_MAX, Supervisor};
 use crate::event_loop::Surroundings;
 use crate::setup::Setup;
 use crate::{Error, peer_port};
@@ -15,6 +15,15 @@ pub(super) fn check(node: &Supervisor, new: &Setup) -> Result<(), Error> {
     for (port, what) in [(later.peer_port, "peers"), (later.admin_port, "the admin port")] {
         let is_own = port == now.admin_port || node.peer_ports.contains(&port);
         listen(later.listen_address(if is_own { 0 } else { port }), what)?;
+    }
+    // A host that isn't this machine's may well be translated to the address that it binds.
+    if later.bind != now.bind
+        && !later.bind.is_unspecified()
+        && let Ok(host) = qgate_names::within(&later.address(later.peer_port), NAME_TIME_MAX)
+        && host.ip() != later.bind
+        && TcpListener::bind((host.ip(), 0)).is_ok()
+    {
+        return Err(Error::BindsElsewhere { bind: later.bind, host: host.ip() });
     }
     Ok(())
 }
