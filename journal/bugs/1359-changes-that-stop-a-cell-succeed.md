@@ -14,6 +14,8 @@ The rehearsal checks that a running cell's new address is on a network of the no
 
 `move` also waits while the leaving node alone has an earlier revision (bug 1270).
 
+**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built. `apply` also takes a source address on the wrong one of a node's networks, or a broadcast address.
+
 ## Test
 Both tests in `crates/qgate/tests/field/unfit.rs` were seen to fail on the program of 0.5.0, and to pass with the fix. Only the tester's script covers the manual's step. No test shows the wait for revisions: a move after seven idle seconds passed on 0.5.0 too.
 

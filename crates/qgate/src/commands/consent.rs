@@ -14,17 +14,18 @@ use super::apply::abridged;
 const BIRTH_TIME_MAX: Duration = Duration::from_secs(3);
 const BIRTH_CHECK_GAP: Duration = Duration::from_millis(100);
 
-/// Does nothing for any other user.
-pub(super) fn give(plant: &Plant) {
+/// Does nothing for any other user. A consent is lost with the disks that have it, so it waits until
+/// at least `nodes_min` of its cell can take it.
+pub(super) fn give(plant: &Plant, nodes_min: usize) {
     let signers = TokenSecret::signers(plant).unwrap_or_default();
     if signers.iter().any(|it| it.signing_key().is_some())
-        && let Err(error) = try_to_give(&keys::with_keyed_nodes(plant))
+        && let Err(error) = try_to_give(&keys::with_keyed_nodes(plant), nodes_min)
     {
         eprintln!("warning: can't note which cells have begun their chains: {error:#}");
     }
 }
 
-fn try_to_give(plant: &Plant) -> anyhow::Result<()> {
+fn try_to_give(plant: &Plant, nodes_min: usize) -> anyhow::Result<()> {
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
     let mut given = Consents::load(&plant.keys, PlantId::load(plant)?)?;
     let is_open = |cell: &&str| {
@@ -40,7 +41,7 @@ fn try_to_give(plant: &Plant) -> anyhow::Result<()> {
         |cell: &&str| nodes.iter().filter_map(|it| it.cell(cell)).any(|it| it.status.len > 0);
     let (running, mut waiting): (Vec<_>, Vec<_>) = open.into_iter().partition(has_chain);
     let awaits = |node: &Snapshot, cell: &str| node.awaiting_consent.iter().any(|it| it == cell);
-    waiting.retain(|cell| nodes.iter().any(|node| awaits(node, cell)));
+    waiting.retain(|cell| nodes.iter().filter(|node| awaits(node, cell)).count() >= nodes_min);
     if running.is_empty() && waiting.is_empty() {
         return Ok(());
     }

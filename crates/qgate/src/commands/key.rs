@@ -76,7 +76,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                  is to end too. Otherwise `qgate apply` takes it in, or says what stands in its way"
             );
             all.save_keys_of(&plant, &node)?;
-            (keys::retire_node_keys(&plant, &node)?, share(&format!("{node}.pub")))
+            let next = format!(
+                "{}.\nIf a disk of {node} with read.token on it has left your hands, also run `qgate \
+                 key replace-read`",
+                share(&format!("{node}.pub"))
+            );
+            (keys::retire_node_keys(&plant, &node)?, next)
         }
         Action::ReplaceAdmin(plant) => replace_access_key(plant, Role::Admin)?,
         Action::ReplaceRead(plant) => replace_access_key(plant, Role::Read)?,

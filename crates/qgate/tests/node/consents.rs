@@ -4,6 +4,23 @@ use crate::office::Office;
 use crate::rig::eventually;
 
 #[test]
+fn a_look_at_the_first_node_of_a_cell_spends_no_consent() {
+    let mut office = Office::start(|_| {});
+    let reinstall = |office: &mut Office, nodes| {
+        office.run_only(0..0);
+        office.rig.cluster.nodes.iter().for_each(|node| _ = node.lose_memo());
+        office.shell("rm -rf data etc/*/keys/*.ran");
+        office.run_only(nodes);
+    };
+    office.shell("rm keys/consents");
+    for nodes in [0..1, 0..3] {
+        reinstall(&mut office, nodes);
+        office.qgate("status plant.toml");
+    }
+    office.rig.cluster.wait_until_ready().unwrap();
+}
+
+#[test]
 fn the_files_of_a_revision_consent_for_none_of_its_cells() {
     let mut office = Office::start(|_| {});
     office.run_only(0..0);

@@ -98,7 +98,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("Revision {} makes these changes of access:{changes}", revision.id().number);
     }
     delivery.deliver();
-    super::consent::give(&plant);
+    // A node that is down gets the revision when it starts, and the cell then begins.
+    super::consent::give(&plant, 2);
     let code = delivery.finish();
     if let Err(error) = adopted {
         println!("The key folder lacks the revision: {error}\nPut that right, and run this again.");
