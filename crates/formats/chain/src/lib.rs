@@ -46,7 +46,7 @@ pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Recor
 pub use releases::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Releases, release_start_in};
 pub use session::{Certificate, IdStyle, Session, Transport};
 pub use statement::{Outcomes, Statement};
-pub use steps::step_in_words;
+pub use steps::{step_in, step_in_words};
 pub use summary::Summary;
 pub use topic::Topic;
 pub use unread::Unread;

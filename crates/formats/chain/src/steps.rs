@@ -45,7 +45,8 @@ pub fn step_in_words(step_us: i64) -> String {
     format!("{STEPPED_BY}{:+.3} s", step_us as f64 / 1e6)
 }
 
-fn step_in(text: &str) -> Option<i64> {
+/// The step that such a text gives, in microseconds.
+pub fn step_in(text: &str) -> Option<i64> {
     let millis = text.strip_prefix(STEPPED_BY)?.strip_suffix(" s")?.replace('.', "");
     millis.parse::<i64>().ok()?.checked_mul(1000)
 }

@@ -57,7 +57,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let labels = Labels { plant: plant.as_ref(), tags: tags.into(), past };
     let mut searcher: Box<dyn Searcher> = match (source, &plant) {
         (Some(source), _) => Box::new(Local::new(source).knowing(plant.as_ref())),
-        (None, Some(plant)) => Box::new(remote(plant, args.node.as_deref())?),
+        (None, Some(plant)) => {
+            let own = Revision::of_key_folder(plant).ok().flatten().map(|it| it.id());
+            Box::new(remote(plant, args.node.as_deref())?.as_of(own))
+        }
         (None, None) => unreachable!("clap demands one of them"),
     };
     if let (Some(file), Some(plant), None) = (args.plant, &plant, &args.place)
@@ -116,7 +119,7 @@ pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote
         let is_in_hall =
             |cell: &str| plant.cell(cell).is_some_and(|it| it.hall.as_ref() == Some(&hall));
         eprintln!("note: your token is only for the cells of hall {hall}");
-        remote = remote.only_cells(is_in_hall);
+        remote = remote.only_cells(is_in_hall).only_hall(Some(hall));
     }
     Ok(match node {
         Some(node) => remote.only_on(&plant.named_node(node)?.name),

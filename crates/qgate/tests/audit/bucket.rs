@@ -22,6 +22,8 @@ struct State {
     changes_left: Option<usize>,
     /// The objects whose keys start so go as soon as one of them is asked for.
     doomed: Option<&'static str>,
+    /// How many requests it has had, and the number of one that fails.
+    requests: (usize, Option<usize>),
 }
 
 impl Bucket {
@@ -58,6 +60,11 @@ impl Bucket {
         self.0.lock().unwrap().doomed = Some(prefix);
     }
 
+    /// Has only the request of this number fail, counted from now, and gives the count so far.
+    pub(crate) fn fail_only(&self, number: usize) -> usize {
+        std::mem::replace(&mut self.0.lock().unwrap().requests, (0, Some(number))).0
+    }
+
     fn serve(&self, stream: TcpStream) {
         let mut reader = BufReader::new(&stream);
         let lines = reader.by_ref().lines().map(Result::unwrap);
@@ -67,13 +74,15 @@ impl Bucket {
         reader.read_exact(&mut body).unwrap();
         let (method, rest) = head[0].split_once(" /audit/").unwrap();
         let (key, query) = rest.split_once('?').unwrap();
-        let State { objects, changes_left, doomed } = &mut *self.0.lock().unwrap();
+        let State { objects, changes_left, doomed, requests } = &mut *self.0.lock().unwrap();
         if let Some(prefix) = doomed.take_if(|prefix| key.starts_with(*prefix)) {
             objects.retain(|key, _| !key.starts_with(prefix));
         }
+
+        requests.0 += 1;
         let count = objects.len();
         let (status, body) = match (method, objects.get(key)) {
-            _ if *changes_left == Some(0) => (400, Vec::new()),
+            _ if *changes_left == Some(0) || requests.1 == Some(requests.0) => (400, Vec::new()),
             ("GET", _) if key.is_empty() => (200, listing(objects.keys(), query)),
             ("PUT", Some(_)) => (412, Vec::new()),
             ("PUT", _) => (200, objects.insert(key.into(), (body, false)).unwrap_or_default().0),

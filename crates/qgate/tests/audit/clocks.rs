@@ -1,7 +1,7 @@
 //! The chain's order is the truth, and a time is a claim.
 
 use qgate_chain::Purpose::{Begin, End};
-use qgate_chain::Topic;
+use qgate_chain::{Record, Topic};
 
 use crate::guard::at;
 use crate::modelled::{closed, opened};
@@ -67,4 +67,35 @@ fn a_local_time_is_refused_in_a_zone_that_cant_be_read() {
     site.environment.push(("TZ", "AST4ADT".into()));
     site.qgate("log a --from 2027-01-01T00:00").expect(2, "TZ=AST4ADT is unknown");
     site.qgate("log a --from 2027-01-01T00:00Z").expect(0, "");
+}
+
+#[test]
+fn a_search_turns_to_the_archive_for_a_time_that_its_clocks_had_shown_too() {
+    let mut bodies = begun();
+    bodies[0] = Record::Genesis { version: 6, cell: "paint" }.to_body();
+    set(&mut bodies, 600, 40, 1800);
+    bodies.push(step_back(10));
+    bodies.resize(qgate_history::SEGMENT_RECORDS as usize + 5000, event(25, Topic::Archived, ""));
+    set(&mut bodies, 700, 41, 1);
+    let mut site = Site::honest(&["a"], &bodies);
+    site.outline("a");
+    site.offload("a");
+    let query = format!("cell=paint&from={}&to={}", at(595), at(605));
+    assert_says(&site.serve("log", &query).unwrap_err(), &["are archived"]);
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    assert_says(&site.serve("log", &query).unwrap(), &["[1800]"]);
+}
+
+#[test]
+fn a_release_that_one_clock_dates_years_back_leaves_the_time_before_it_guarded() {
+    let mut bodies = begun();
+    for second in [10, 20, 30] {
+        set(&mut bodies, second, 40, 1);
+    }
+    let note = |topic, second, since| event(second, topic, &format!("since {}", at(since)));
+    bodies.push(note(Topic::Released, -60_000_000, -60_000_000));
+    bodies.extend([note(Topic::Released, 41, 40), note(Topic::Resumed, 50, 40)]);
+    let site = site_with(&bodies);
+    assert_says(&between(&site, [5, 25]), &["Guarded throughout."]);
+    assert_eq!(site.qgate("log a --cell paint --changes --format jsonl").json().len(), 1);
 }

@@ -2,10 +2,13 @@
 
 use std::fs;
 
-use qgate_audit::log::Utc;
+use qgate_audit::log::{Labels, Query, Utc};
+use qgate_audit::search::Replica;
 use qgate_chain::{Names, Record, Renewed};
+use qgate_config::revision::Shelf;
 
 use crate::modelled::{closed, opened};
+use crate::nodes::{FolderNodes, in_quorum};
 use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
 use crate::report::{TAGS, assert_says, between, site_with};
 use crate::revised::{Revised, begun};
@@ -153,4 +156,25 @@ fn a_search_knows_of_a_connection_that_has_no_record_in_its_times() {
     let lines = log(15, 25).expect(0, "were passed during this time").json();
     assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["controller"])), ["oven"]);
     assert_eq!(log(35, 45).err, "");
+}
+
+#[test]
+fn a_search_of_the_plant_names_a_cell_that_a_later_revision_has_added() {
+    let mut chain = Revised::new();
+    let weld = "[[cell]]\nname='weld'\nnodes=['a','b','c']\n\
+                [[cell.controller]]\nname='arc'\naddress='127.0.0.8:502'\nport=6002\n";
+    chain.apply(1, &(chain.plant.clone() + weld), TAGS);
+    let site = chain.site();
+    let (nodes, revision) =
+        (FolderNodes::of(&site), Shelf::of(&site.path("a")).ids().unwrap().into_iter().max());
+    nodes.say_of_paint("a", Replica { leads: true, revision, ..in_quorum(0) });
+    let ask = |query| {
+        let query = Query::from_url_query(query).unwrap();
+        qgate_audit::answer(&mut nodes.remote(), &query, &Labels::default(), &mut Vec::new())
+    };
+    assert_says(
+        &ask("").unwrap_err().to_string(),
+        &["weld: a revision that this search didn't know"],
+    );
+    ask("cell=paint").unwrap();
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use qgate_chain::{Answer, Observed, Outcome, Record, Write};
 
+use crate::bucket::Bucket;
 use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
 use crate::report::{TAGS, assert_says, between, site_with};
 use crate::revised::{Revised, begun};
@@ -155,4 +156,54 @@ fn a_tiny_scale_keeps_its_digits() {
     fs::write(site.path("tags.csv"), "name,controller,address,scale\nvacuum,oven,40,1e-10\n")
         .unwrap();
     site.qgate("state plant a --cell paint").expect(0, "0.0000000004");
+}
+
+#[test]
+fn a_search_by_tag_is_whole_or_fails_whichever_request_its_bucket_refuses() {
+    let mut chain = Revised::new();
+    chain.apply_tags(1, TAGS);
+    set(&mut chain.bodies, 5, 40, 1800);
+    let mut site = chain.site();
+    let bucket = Bucket::start(&mut site);
+    site.qgate("archive plant a --to s3://audit").expect(0, "");
+    let search = || site.qgate("log s3://audit --plant plant --tag setpoint");
+    bucket.fail_only(0);
+    search().expect(0, "180.0");
+    for number in 1..=bucket.fail_only(0) {
+        bucket.fail_only(number);
+        let said = search();
+        assert!(said.code == 2 || said.out.contains("180.0"), "request {number}: {said:?}");
+    }
+}
+
+#[test]
+fn a_gateway_was_one_before_the_file_said_so_and_a_former_twin_still_counts() {
+    let mut chain = Revised::new();
+    let twin = "[[cell.controller]]\nname='twin'\naddress='127.0.0.9:5020'\nport=6002\n";
+    chain.apply(1, &(chain.plant.clone() + twin), TAGS);
+    for (second, controller, unit, value) in
+        [(2, "oven", 1, 5), (4, "twin", 1, 6), (6, "oven", 1, 5), (8, "oven", 2, 7)]
+    {
+        let pdu = [6, 0, 41, 0, value];
+        settle(
+            &mut chain.bodies,
+            Write { unit, ..command(controller, second * SECOND, &pdu) },
+            CONFIRMED,
+        );
+    }
+    let site = chain.site().with_gateway();
+    assert_eq!(crate::state::values(&site, 20), "5 7 other_unit");
+    assert_eq!(site.qgate("log a --plant plant --changes --format jsonl").json().len(), 4);
+}
+
+#[test]
+// Open bug 1366.
+#[should_panic(expected = "the repeat is hidden")]
+fn a_repeat_may_undo_an_unanswered_write_that_ran_after_a_later_one() {
+    let mut bodies = begun();
+    settle(&mut bodies, command("oven", SECOND, &[6, 0, 41, 0, 9]), UNANSWERED);
+    set(&mut bodies, 2, 41, 5);
+    set(&mut bodies, 3, 41, 5);
+    let lines = Site::honest(&["a"], &bodies).qgate("log a --changes --format jsonl").json();
+    assert_eq!(lines.len(), 3, "the repeat is hidden");
 }

@@ -118,6 +118,10 @@ fn a_note_ends_a_lot_whose_id_a_tag_still_holds() {
     let mut bodies = begun();
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
     bodies.push(remark(20, "B-4711", End, ""));
+    let mut reworked = bodies.clone();
+    set_lot(&mut reworked, 25, b"B-4711", CONFIRMED);
+    set_lot(&mut reworked, 30, b"B-4712", CONFIRMED);
+    assert_runs(&site_with(&reworked), "B-4711", [10, 30]);
     set_lot(&mut bodies, 30, b"B-4712", CONFIRMED);
     assert_runs(&site_with(&bodies), "B-4711", [10, 20]);
     set_lot(&mut bodies, 40, b"B-4711", CONFIRMED);
@@ -135,4 +139,23 @@ fn neither_a_late_end_nor_another_case_cuts_off_a_lots_second_run() {
         bodies.push(remark(50, "B", Begin, ""));
         assert_runs(&site_with(&bodies), "ÖL-7", [10, 50]);
     }
+}
+
+#[test]
+fn an_idle_unit_keeps_no_other_units_lot_open() {
+    let mut bodies = begun();
+    let ids = [
+        (3, 5, b"B-4700"),
+        (1, 10, b"B-4711"),
+        (255, 12, b"B-4711"),
+        (1, 30, b"B-4712"),
+        (255, 32, b"B-4712"),
+    ];
+    for (unit, second, id) in ids {
+        write_id(&mut bodies, ("oven", unit, 0), second, id);
+    }
+    set(&mut bodies, 40, 40, 1);
+    let site = site_with(&bodies);
+    assert_runs(&site, "B-4711", [10, 32]);
+    assert_runs(&site, &format!("B-4711 --from {}", at(20)), [20, 32]);
 }

@@ -39,6 +39,7 @@ mod state;
 mod tag_lists;
 mod tallies;
 mod tamper;
+mod truth;
 mod unsigned;
 mod wholeness;
 mod witness;

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use qgate_audit::search::{Account, Nodes, Remote, Replica};
 use qgate_audit::{Source, serve};
 use qgate_config::Plant;
+use qgate_config::revision::{Revision, RevisionId};
 
 use crate::site::{NODES, Site};
 
@@ -65,6 +66,10 @@ impl Nodes for FolderNodes {
         let said = self.said.lock().unwrap();
         let account = |node| said.get(node).cloned().unwrap_or_else(|| self.account(node));
         nodes.iter().map(|&node| (node.to_owned(), account(node))).collect()
+    }
+
+    fn revision(&self, node: &str, id: RevisionId) -> Option<Revision> {
+        self.source(node)?.revisions().get(id)
     }
 
     fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {

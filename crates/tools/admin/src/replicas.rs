@@ -20,6 +20,7 @@ pub(crate) fn account(node: &str, report: &Result<Report, ClientError>) -> Accou
             committed: status.committed,
             tag: status.committed_tag,
             len: status.len,
+            revision: report.as_ref().ok().and_then(|it| it.snapshot.revision),
         };
         (name.clone(), replica)
     };

@@ -128,7 +128,7 @@ impl Inquiry<'_> {
         let own = Inquiry { source, chain, labels, doubt, absent, is_on_node: true };
         match (answer(&own), &plant.archive) {
             (Err(Error::Archived { .. }), Some(place))
-                if let Some(chain) = source.with_archive(place, &own.chain) =>
+                if let Some(chain) = source.with_archive(place, &own.chain)? =>
             {
                 answer(&Inquiry { chain: charged(chain), ..own })
             }
@@ -177,6 +177,15 @@ impl Inquiry<'_> {
         stretches
             .map(|(from, it)| Ok((from, self.labels.lacks_cell(self.chain.cell(), it)?)))
             .collect()
+    }
+
+    /// The indexes in `records` at which the chain passes over some revisions.
+    pub(crate) fn skips_in(&self, records: Range<u64>) -> Vec<u64> {
+        let number = |it: &(u64, InForce)| it.1.revision().map(|it| it.number);
+        let skips = |pair: &&[_]| {
+            number(&pair[0]).zip(number(&pair[1])).is_some_and(|(old, new)| old + 1 < new)
+        };
+        self.in_force(records).windows(2).filter(skips).map(|pair| pair[1].0).collect()
     }
 
     fn in_force_before(&self, len: u64) -> InForce {

@@ -12,12 +12,16 @@ use qgate_durable as durable;
 const FILE: &str = "released";
 /// Begins the line of a cell in [`ReleaseFile::dormant`].
 const DORMANT: &str = "removed ";
+/// Begins the line of a cell in [`ReleaseFile::starts`].
+const START: &str = "began ";
 
 /// The cells that an operator has released on one node.
 pub struct ReleaseFile {
     path: PathBuf,
-    /// When each release began.
+    /// The time by which the cell's nodes know each release. It is from the clock that took the order.
     pub since: BTreeMap<String, WallTime>,
+    /// When each began on this node, by its present clock.
+    pub starts: BTreeMap<String, WallTime>,
     /// Those that have left the plant file, and whose chains say that this ended the release. It
     /// holds again if they return, since no cable need have been moved back.
     pub dormant: BTreeSet<String>,
@@ -40,22 +44,31 @@ impl ReleaseFile {
         };
         let dormant = text.lines().filter_map(|line| line.strip_prefix(DORMANT));
         let dormant = dormant.map(String::from).collect();
-        let entries = text.lines().filter(|line| !line.starts_with(DORMANT));
+        let entries =
+            text.lines().filter(|line| !line.starts_with(DORMANT) && !line.starts_with(START));
+        let starts = text.lines().filter_map(|line| line.strip_prefix(START));
+        let starts = starts.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
         let since = entries.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
-        Ok(Self { path, since, dormant })
+        Ok(Self { path, since, starts, dormant })
     }
 
     /// Replaces the file, durably.
     pub fn save(&self) -> io::Result<()> {
         let lines = self.since.iter().map(|(cell, since)| format!("{} {cell}\n", since.0));
         let dormant = self.dormant.iter().map(|cell| format!("{DORMANT}{cell}\n"));
-        let text = String::from_iter(lines.chain(dormant));
+        let starts = self
+            .starts
+            .iter()
+            .filter(|(cell, it)| self.since.get(*cell).is_some_and(|own| own != *it));
+        let starts = starts.map(|(cell, start)| format!("{START}{} {cell}\n", start.0));
+        let text = String::from_iter(lines.chain(starts).chain(dormant));
         durable::replace(&self.path, durable::ORDINARY, |file| file.write_all(text.as_bytes()))
             .map(drop)
     }
 
     /// Since when writes may have been passing the gate of `cell`, if they still may.
     pub(crate) fn open_since(&self, cell: &str) -> Option<WallTime> {
-        self.since.get(cell).copied().filter(|_| !self.dormant.contains(cell))
+        let since = self.since.get(cell).map(|since| self.starts.get(cell).unwrap_or(since));
+        since.copied().filter(|_| !self.dormant.contains(cell))
     }
 }

@@ -1,5 +1,6 @@
 //! The plant's revisions that lie beside the chains, in a node's folder or in an archive.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -56,7 +57,11 @@ impl StoredRevisions {
 
     /// The keys of `plant` and those of later revisions, with the last revision that added to them.
     pub fn keys_since(&self, plant: &Plant) -> Result<(PublicKeys, Option<Revision>), Error> {
-        keys_since(plant, self.ids()?, |id| self.get(id))
+        let failure = OnceCell::new();
+        // One in cold storage teaches no key, and a verdict then says that the key is missing.
+        let note = |error: Error| (!error.is_cold()).then(|| failure.set(error));
+        let found = keys_since(plant, self.ids()?, |id| self.read(id).map_err(note).ok()?);
+        failure.into_inner().map_or(found, Err)
     }
 
     /// Gives `archive` those that it lacks.
@@ -64,7 +69,8 @@ impl StoredRevisions {
         let (own, storage) = (self.ids()?, archive.storage(ARCHIVE_FOLDER));
         let present = if own.is_empty() { Vec::new() } else { storage.list()? };
         let absent = own.into_iter().filter(|&id| !present.contains(&file_of(id)));
-        for revision in absent.filter_map(|id| self.get(id)) {
+        for revision in absent.filter_map(|id| self.read(id).transpose()) {
+            let revision = revision?;
             storage.add(file_of(revision.id()), revision.packed())?;
         }
         Ok(())

@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
@@ -28,7 +31,16 @@ pub struct Source {
     archive: Option<Location>,
     cells: Vec<String>,
     contents: Contents,
+    /// Set once a node's question has turned to the archive.
+    archive_turn: OnceLock<Option<ArchiveTurn>>,
 }
+
+/// One of a node's places for questions that read its archive. A share may hang for good, so they
+/// are fewer than its places for all questions.
+struct ArchiveTurn;
+
+const ARCHIVE_TURNS_MAX: usize = 12;
+static ARCHIVE_TURNS: AtomicUsize = AtomicUsize::new(0);
 
 enum Contents {
     Node {
@@ -59,13 +71,25 @@ impl Source {
             }
             _ => (archived_cells(location)?, Contents::Archive),
         };
-        Ok(Self { location: location.clone(), archive: archive.cloned(), cells, contents })
+        Ok(Self {
+            location: location.clone(),
+            archive: archive.cloned(),
+            cells,
+            contents,
+            archive_turn: OnceLock::new(),
+        })
     }
 
     /// Opens the folder that this process has open as `store`.
     pub fn of_store(store: &Store) -> Result<Self, Error> {
         let (cells, contents) = (cells_in(store.dir())?, Contents::OwnNode(store.clone()));
-        Ok(Self { location: store.dir().into(), archive: None, cells, contents })
+        Ok(Self {
+            location: store.dir().into(),
+            archive: None,
+            cells,
+            contents,
+            archive_turn: OnceLock::new(),
+        })
     }
 
     /// Reads an export from its `lines`, which messages will say is at `location`.
@@ -75,7 +99,13 @@ impl Source {
     ) -> Result<Self, Error> {
         let export = Box::new(Export::read(&location.to_string(), lines)?);
         let (cells, contents) = (vec![export.signers.cell.clone()], Contents::Export(export));
-        Ok(Self { location: location.clone(), archive: None, cells, contents })
+        Ok(Self {
+            location: location.clone(),
+            archive: None,
+            cells,
+            contents,
+            archive_turn: OnceLock::new(),
+        })
     }
 
     /// Opens the same place again, to see what is new.
@@ -168,8 +198,15 @@ impl Source {
     }
 
     /// A node's own `chain` with the records that it has released, if it can read them at `place`.
-    pub(crate) fn with_archive(&self, place: &str, chain: &Chain) -> Option<Chain> {
+    pub(crate) fn with_archive(&self, place: &str, chain: &Chain) -> Result<Option<Chain>, Error> {
         let first = chain.range().start;
+        let is_on_node = matches!(self.contents, Contents::OwnNode(_));
+        if first > 0 && is_on_node && self.archive_turn.get_or_init(ArchiveTurn::take).is_none() {
+            let cure = "try again, and see that the archive answers";
+            return Err(Error::Refused(format!(
+                "too many of this node's queries are waiting for {place}; {cure}"
+            )));
+        }
         let open = || {
             let whole = self.chain_with(chain.cell(), Some(&place.parse()?))?;
             let own = chain.snapshot().summary_at(first)?.head();
@@ -181,7 +218,7 @@ impl Source {
         };
         let warn =
             |error: &Error| tracing::warn!(cell = chain.cell(), "can't search {place}: {error}");
-        (first > 0).then(open)?.inspect_err(warn).ok()
+        Ok((first > 0).then(open).and_then(|it| it.inspect_err(warn).ok()))
     }
 
     fn chain_with(&self, cell: &str, archive: Option<&Location>) -> Result<Chain, Error> {
@@ -257,6 +294,19 @@ impl Source {
             Contents::Node { log, .. } => Some(log),
             _ => None,
         }
+    }
+}
+
+impl ArchiveTurn {
+    fn take() -> Option<Self> {
+        let add = |taken| (taken < ARCHIVE_TURNS_MAX).then_some(taken + 1);
+        ARCHIVE_TURNS.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self)
+    }
+}
+
+impl Drop for ArchiveTurn {
+    fn drop(&mut self) {
+        ARCHIVE_TURNS.fetch_sub(1, Relaxed);
     }
 }
 

@@ -332,7 +332,7 @@ pub(crate) fn answer(
         let longest = lens.split_last().and_then(|(_, witnessed)| witnessed.iter().max());
         if let Some((&len, place)) = longest.zip(plant.archive.as_ref())
             && len <= chain.range().start
-            && let Some(whole) = source.with_archive(place, &chain)
+            && let Some(whole) = source.with_archive(place, &chain).unwrap_or(None)
             && let Ok(Some(hash)) = whole.hash_at(len)
         {
             hashes.insert(len, Hex(hash.0));

@@ -231,7 +231,7 @@ impl Supervisor {
                 Err(RecvTimeoutError::Timeout) => moves::follow_engine(&mut self),
             }
             if let Some(step_us) = wall_clock.step_us(clock::slewed_now) {
-                let text = format!("the wall clock stepped by {:+.3} s", step_us as f64 / 1e6);
+                let text = qgate_chain::step_in_words(step_us);
                 tracing::warn!("{text}");
                 self.note(Topic::ClockStep, &text);
             }

@@ -28,20 +28,27 @@ const ADOPTION_TIME_MAX: Duration = Duration::from_millis(500);
 /// How long a release waits for the answers that the cell owes. The command gives it 4 s in all.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
 /// A smaller step of the wall clock doesn't move a release's start.
-const STEP_MIN: Duration = Duration::from_secs(1);
+const STEP_MIN_US: i64 = 1_000_000;
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
 pub(crate) struct Releases {
     file: ReleaseFile,
     reminded_at: Option<Instant>,
-    /// When this process took each order, by a clock that doesn't step, and the time that its notes give.
-    ordered: BTreeMap<String, (Instant, WallTime)>,
+    /// A moment of this process, by a clock that doesn't step and by the wall clock as it is now.
+    anchor: (Instant, WallTime),
+    /// The cells whose starts this process has dated. An earlier one may have had another clock.
+    dated: BTreeSet<String>,
 }
 
 impl Releases {
     pub(crate) fn load(data: &Path) -> io::Result<Self> {
-        Ok(Self { file: ReleaseFile::load(data)?, reminded_at: None, ordered: BTreeMap::new() })
+        Ok(Self {
+            file: ReleaseFile::load(data)?,
+            reminded_at: None,
+            dated: BTreeSet::new(),
+            anchor: (Instant::now(), clock::now().wall),
+        })
     }
 
     pub(crate) fn contains(&self, cell: &str) -> bool {
@@ -54,19 +61,27 @@ impl Releases {
 
     /// When the release that the nodes know by the time `since` began, by today's clock.
     fn start(&self, cell: &str, since: WallTime) -> Utc {
-        Utc(self.ordered.get(cell).map_or(since, |it| it.1))
+        Utc(self.file.starts.get(cell).copied().unwrap_or(since))
     }
 
     /// Dates each release anew after a step of the wall clock, and has the chains told at once.
     fn follow_clock(&mut self) {
-        self.ordered.retain(|cell, _| self.file.since.contains_key(cell));
-        for (ordered_at, start) in self.ordered.values_mut() {
-            let (earliest, now, latest) =
-                (ordered_at.elapsed(), clock::now().wall, ordered_at.elapsed());
-            let back = |time: Duration| WallTime(now.0.saturating_sub(time.as_micros() as i64));
-            if back(latest).since(*start).max(start.since(back(earliest))) > STEP_MIN {
-                (*start, self.reminded_at) = (back(latest), None);
-            }
+        let (anchor, shown) = self.anchor;
+        // A pause between these readings must not pass for a step.
+        let (least, now, most) = (anchor.elapsed(), clock::now().wall, anchor.elapsed());
+        let [high, low] = [least, most].map(|it| now.0 - shown.0 - it.as_micros() as i64);
+        let step_us = 0.clamp(low, high);
+        if step_us.abs() < STEP_MIN_US {
+            return;
+        }
+        self.anchor.1.0 += step_us;
+        let own = self.file.starts.iter_mut().filter(|it| self.dated.contains(it.0));
+        own.for_each(|(_, start)| start.0 += step_us);
+        self.reminded_at = None;
+        if !self.file.since.is_empty()
+            && let Err(error) = self.file.save()
+        {
+            tracing::warn!("can't store when the releases began by the clock's new time: {error}");
         }
     }
 }
@@ -85,11 +100,7 @@ pub(crate) fn obey(
         return undo(node, cell, by);
     }
     node.attribute([cell, ""], Action::Release, by);
-    let now = clock::now().wall;
-    if !node.releases.contains(cell) {
-        node.releases.ordered.insert(cell.clone(), (Instant::now(), now));
-    }
-    release(node, cell, now)
+    release(node, cell, None)
 }
 
 /// Brings the releases up to date, and tells the chains of them after a start and now and again.
@@ -112,7 +123,7 @@ fn adopt_heard(node: &mut Supervisor) {
     let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
     for (cell, &since) in cells.filter_map(|cell| Some((cell, heard.get(&CellId::of(cell))?))) {
         node.releases.file.dormant.extend(setup.is_removed(cell).then(|| cell.clone()));
-        if let Err(error) = release(node, cell, since) {
+        if let Err(error) = release(node, cell, Some(since)) {
             tracing::error!(%cell, "can't release the cell, as its peers have: {error}");
         }
     }
@@ -155,8 +166,15 @@ fn forget_departed(node: &mut Supervisor) {
     }
 }
 
-fn release(node: &mut Supervisor, cell: &str, since: WallTime) -> Result<(), BackendError> {
-    let since = *node.releases.file.since.entry(cell.to_owned()).or_insert(since);
+/// A release that was `heard` of has its time from another clock, and that node notes its own start.
+fn release(node: &mut Supervisor, cell: &str, heard: Option<WallTime>) -> Result<(), BackendError> {
+    node.releases.follow_clock();
+    let now = clock::now().wall;
+    if !node.releases.contains(cell) {
+        node.releases.file.starts.insert(cell.to_owned(), now);
+        node.releases.dated.insert(cell.to_owned());
+    }
+    let since = *node.releases.file.since.entry(cell.to_owned()).or_insert(heard.unwrap_or(now));
     // A bad disk may be why the operator wants out, so the cell is given up all the same.
     let saved = node.releases.file.save();
     // A station whose write has run unanswered would send it again, past the gate.
@@ -243,4 +261,24 @@ fn has_resumption(node: &Supervisor, cell: &str, from: u64) -> Result<bool, qgat
 
 fn failed(error: impl ToString) -> BackendError {
     BackendError::Failed(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_clock_moves_the_start_of_a_release_for_good() {
+        const DAY_US: i64 = 86_400_000_000;
+        let (data, since) = (tempfile::tempdir().unwrap(), WallTime(0));
+        let mut releases = Releases::load(data.path()).unwrap();
+        releases.file.since.insert("paint".into(), since);
+        releases.file.starts.insert("paint".into(), since);
+        releases.dated.insert("paint".into());
+        releases.anchor.1.0 -= 700 * DAY_US + DAY_US / 2;
+        releases.follow_clock();
+        let restarted = Releases::load(data.path()).unwrap();
+        assert_eq!(restarted.start("paint", since).0.0 / DAY_US, 700);
+        assert_eq!(restarted.since("paint"), Some(since));
+    }
 }

@@ -38,7 +38,7 @@ pub(super) struct Presented {
 pub(super) struct Caller {
     pub(super) name: String,
     role: Option<TokenRole>,
-    hall: Option<String>,
+    pub(super) hall: Option<String>,
     /// The node whose key came in the place of a token.
     #[serde(skip)]
     node: Option<String>,

@@ -1,11 +1,14 @@
 //! The times in which a cell, or one of its controllers, was not in the plant file.
 
-use qgate_chain::Record;
+use qgate_chain::{Names, Record};
 
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
 use crate::error::Error;
 use crate::inquiry::Inquiry;
 use crate::state::{Calendar, Doubt, Ledger, Wiring};
+
+const SKIPPED: &str =
+    "the controllers may have been others under a revision that the log passes over";
 
 impl Guard {
     pub(super) fn add_removals(
@@ -21,9 +24,11 @@ impl Guard {
 
         // Only a layout shows a removal where the nodes run their own files, and before format 6
         // only a revision does.
-        let mut layouts = vec![(renamed.unwrap_or(0), ledger.is_removed())];
+        let (mut layouts, mut has_new_names) =
+            (vec![(renamed.unwrap_or(0), ledger.is_removed())], false);
         inquiry.chain.skim_events(records.clone(), |index, record| {
-            if let Record::Layout { deadline_us, .. } = *record {
+            if let Record::Layout { deadline_us, names, .. } = *record {
+                has_new_names |= names == Names::Changed;
                 layouts.push((index, deadline_us == 0));
             }
         })?;
@@ -36,6 +41,12 @@ impl Guard {
         }
         if self.period.times.is_empty() && records.is_empty() {
             return Ok(());
+        }
+
+        for index in inquiry.skips_in(records.start.saturating_sub(1)..records.end) {
+            if let Some((last, _)) = calendar.last_sent_before(index)?.filter(|_| has_new_names) {
+                self.add_absence(calendar, (last, index), None, SKIPPED.into())?;
+            }
         }
 
         // A controller that has left for good was no part of the cell in a later period.

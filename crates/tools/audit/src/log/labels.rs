@@ -73,8 +73,9 @@ impl<'a> Labels<'a> {
 
     /// Today's files stand in for a revision that can't be had.
     pub(crate) fn wiring_under(&self, cell: &str, in_force: InForce) -> Result<Wiring, Error> {
-        let past = self.day(cell, in_force)?.and_then(|day| day.wirings().get(cell).cloned());
-        Ok(past.or_else(|| self.plant?.cell(cell).map(Wiring::of)).unwrap_or_default())
+        let today = self.plant.and_then(|it| it.cell(cell)).map(Wiring::of).unwrap_or_default();
+        let Some(day) = self.day(cell, in_force)? else { return Ok(today.guessed()) };
+        Ok(day.wirings().get(cell).map(|it| it.clone().with_gateways_of(&today)).unwrap_or(today))
     }
 
     /// Whether a revision is known not to list the cell.

@@ -91,6 +91,9 @@ pub(crate) fn print_within(
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
+        if query.cell.is_none() {
+            searcher.unknown_cells().iter().try_for_each(|cell| printer.note(cell, Gap::Added))?;
+        }
         // Each of these comes after an answer that had the names checked.
         let is_sequel = query.follow && printer.has_heading()
             || query.notes_only

@@ -19,6 +19,8 @@ const FORMER_CONTROLLER: &str = "went to a controller under a name that the plan
 const REMOVED: &str = "the cell has left the plant, and the nodes that are left lack its records, or \
     can't confirm the last ones. Search its former nodes' folders or the archive. If it never ran, \
     run `qgate init --forget` with its name";
+const ADDED: &str = "a revision that this search didn't know has added the cell, so it wasn't \
+    searched. Search again with a current plant file, or on a node that runs that revision";
 const CONTESTED: &str = "a node has halted because its chain contradicts its peers', and no quorum \
     says which is the cell's. These records may be of an abandoned chain, or lack the newest";
 const BROADCAST: &str = "went to another unit id or controller name, which may reach this device too. \
@@ -226,6 +228,7 @@ impl fmt::Display for Note {
                 write!(f, "these copies lack the newest committed records. Read another node's")
             }
             Gap::Removed => f.write_str(REMOVED),
+            Gap::Added => f.write_str(ADDED),
             Gap::Lost => f.write_str(LOST),
             Gap::Released => f.write_str(RELEASED),
             Gap::Unanswered => f.write_str(UNANSWERED),

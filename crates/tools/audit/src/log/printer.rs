@@ -198,6 +198,7 @@ impl<'a, 'b> Printer<'a, 'b> {
             Gap::Unsigned { .. }
                 | Gap::Outside { .. }
                 | Gap::Extras
+                | Gap::Added
                 | Gap::Exported
                 | Gap::Ends { .. }
                 | Gap::Passed

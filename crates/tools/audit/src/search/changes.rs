@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::{Category, Record, Write};
+use qgate_chain::{Category, Record, Releases, WallTime, Write};
 use qgate_modbus::Span;
 
 use super::earlier::Earlier;
+use super::holes::releases_from;
 use super::item::{Entry, Gap};
 use super::outcomes::Resolved;
 use super::pages::{Page, Pages};
 use super::request::{Filter, Kinds};
 use super::room::{Room, no_room};
+use super::twins;
 use super::values::{Value, Values, outdates_writes, span_of};
 use crate::error::Error;
 use crate::guard::Passages;
+
+/// A note on a release that seems to be later than this is from a clock that was far behind.
+const NOTE_DELAY_MAX_US: i64 = 90 * 86_400 * 1_000_000;
 
 /// Follows a cell's values through consecutive pages.
 #[derive(Default)]
@@ -32,6 +37,7 @@ pub(super) struct Changes {
     room: Room,
     /// The connections that are open before the record at this index.
     passages: Option<(u64, Passages)>,
+    releases: Option<Releases>,
 }
 
 impl Changes {
@@ -46,6 +52,7 @@ impl Changes {
                 }
                 marked => marked?,
             }
+            mark_former_twins(pages, &mut page.entries)?;
         }
         if !pages.request.filter.changes {
             return Ok(true);
@@ -74,7 +81,8 @@ impl Changes {
         Ok(true)
     }
 
-    /// Marks the writes that came while a passed connection could reach their controller.
+    /// Marks the writes that came while a passed connection could reach their controller, or between
+    /// a release and its late note.
     fn mark_exposed(&mut self, pages: &Pages, page: &mut Page) -> Result<(), Error> {
         let records = page.run.range();
         let mut open = match self.passages.take() {
@@ -84,14 +92,21 @@ impl Changes {
         let (mut entries, mut apart) = (page.entries.iter_mut().peekable(), BTreeMap::new());
         for linked in page.run.iter() {
             let entry = entries.next_if(|it| it.index == linked.index);
-            if open.is_empty() && Category::of(linked.body) != Category::Event {
+            if entry.is_none() && Category::of(linked.body) != Category::Event {
                 continue;
             }
             let record = linked.record();
-            if let (Some(entry), Record::Write(Write { controller, .. })) = (entry, record) {
+            if let (Some(entry), Record::Write(Write { controller, time, .. })) = (entry, record) {
                 let apart =
                     apart.entry(controller).or_insert_with(|| pages.wiring.apart_from(controller));
-                entry.is_exposed = open.reach_beyond(apart);
+                let releases =
+                    self.releases.get_or_insert_with(|| releases_from(&pages.resolver.chain, 0));
+                entry.is_exposed = open.reach_beyond(apart)
+                    || releases.overlap(
+                        WallTime(time.0.saturating_sub(NOTE_DELAY_MAX_US)),
+                        time,
+                        linked.index,
+                    );
             }
             open.apply(linked.index, &record);
         }
@@ -146,6 +161,24 @@ impl Changes {
         }
         Ok(())
     }
+}
+
+/// Marks the writes to a device that then had a name which the search doesn't know as its own.
+fn mark_former_twins(pages: &Pages, entries: &mut [Entry]) -> Result<(), Error> {
+    for entries in entries.chunk_by_mut(|one, other| one.in_force == other.in_force) {
+        let Some(id) = entries[0].in_force.revision() else { continue };
+        let (past, today) = (twins::wiring_in(&pages.revisions, id, &pages.cell)?, &pages.wiring);
+        let has_twins = today.has_twins();
+        let differs = |Write { controller, .. }: Write<'_>| match past
+            .as_ref()
+            .map(|it| it.twins(controller))
+        {
+            Some(twins) => !twins.is_empty() && twins != today.twins(controller),
+            None => has_twins && today.lacks(controller) || !today.twins(controller).is_empty(),
+        };
+        entries.iter_mut().for_each(|it| it.is_exposed |= it.write().is_some_and(differs));
+    }
+    Ok(())
 }
 
 /// Gives an entry the old value of `address`, and says whether `earlier` had found it.

@@ -3,11 +3,16 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
-use qgate_chain::{Outcome, Record, Releases, Topic, WallTime, release_start_in};
+use qgate_chain::{
+    Outcome, RELEASE_REMINDER_SECONDS, Record, Releases, Topic, WallTime, release_start_in,
+};
 
 use super::item::Gap;
 use crate::chain::Chain;
+
+const REMINDER_GAP_MAX: Duration = Duration::from_secs(2 * RELEASE_REMINDER_SECONDS as u64);
 
 /// The gap that a record speaks of, if it is such a note.
 pub(super) fn hole_in(record: &Record<'_>) -> Option<Gap> {
@@ -62,11 +67,13 @@ pub(super) fn is_released_at(
         let notes = read.filter_map(|linked| match linked.record() {
             Record::Note { topic: topic @ (Topic::Released | Topic::Resumed), time, .. } => {
                 latest = Some(topic);
-                latest.filter(|_| time < start)
+                // One from a clock that was far behind would have had a reminder since.
+                let is_current = topic == Topic::Resumed || start.since(time) <= REMINDER_GAP_MAX;
+                latest.filter(|_| time < start && is_current)
             }
-            Record::Note { topic: Topic::ClockStep, time, .. } => {
-                latest.filter(|&it| it == Topic::Released && time < start)
-            }
+            Record::Note { topic: Topic::ClockStep, time, .. } => latest.filter(|&it| {
+                it == Topic::Released && time < start && start.since(time) <= REMINDER_GAP_MAX
+            }),
             _ => None,
         });
         notes.last()

@@ -55,7 +55,7 @@ pub struct Entry {
     pub retry_of: Option<u64>,
     /// In a search for changes, the last forwarded value of each address that a write sets.
     pub old_values: Option<Vec<Option<u32>>>,
-    /// In such a search or a feed, a passed connection could reach its controller when it came.
+    /// In such a search or a feed, its device could be reached in a way that old values don't follow.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_exposed: bool,
     /// In a record of outcomes, the writes that had been in doubt.
@@ -156,6 +156,8 @@ pub enum Gap {
     Behind { held: u64, owed: u64 },
     /// The cell has left the plant, and so have its nodes.
     Removed,
+    /// A revision that the reader lacks has added the cell, so it wasn't searched.
+    Added,
     /// None of the cell's nodes could search it to the end.
     Unanswered,
     /// The chain is no longer the one that an earlier search read.

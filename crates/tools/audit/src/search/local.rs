@@ -103,6 +103,7 @@ impl<'a> Local<'a> {
                 let signers = signers.clone().filter(|_| request.signed);
                 let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
                 (pages.wiring, pages.budget) = (wiring.clone(), budget);
+                pages.revisions = source.revisions();
                 if !is_on_node && source.export().is_none() {
                     pages.first_unsigned = Some(first_unsigned(&pages.resolver.chain));
                 }
@@ -121,7 +122,7 @@ impl<'a> Local<'a> {
             if let Some(archive) = archive
                 && reaches_archive(&chain, bounds.records.start, request.times.as_ref())?
                 && (request.last.is_none() || runs_into_archive(open(chain.clone())?))
-                && let Some(whole) = source.with_archive(&archive, &chain)
+                && let Some(whole) = source.with_archive(&archive, &chain)?
             {
                 return open(whole);
             }
@@ -239,6 +240,12 @@ pub(crate) fn reaches_archive(
 ) -> Result<bool, Error> {
     let first = chain.range().start;
     let (true, Some(times)) = (start < first, times) else { return Ok(start < first) };
+    if !chain.is_export() {
+        let summary = chain.snapshot().summary_at(first).map_err(|it| chain.locate(it))?;
+        if summary.has_stepped_back_over(times.start, times.end) {
+            return Ok(true);
+        }
+    }
     let Some(&(_, oldest)) = chain.scopes(segment_of(first))?.first() else { return Ok(true) };
     if oldest.earliest < times.start && times.start <= oldest.latest {
         // The nodes' clocks differ, so each one's archived records end at a time of its own.

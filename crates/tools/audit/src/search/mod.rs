@@ -26,6 +26,7 @@ mod slices;
 mod standing;
 mod tally;
 mod timeline;
+mod twins;
 mod unsigned;
 mod values;
 
@@ -59,6 +60,11 @@ pub trait Searcher {
 
     /// The proper spelling of a cell's name that a user gave, or an error if there is no such cell.
     fn named_cell(&self, name: &str) -> Result<String, Error>;
+
+    /// The cells that the last search has shown to exist, though [`cells`](Self::cells) lacks them.
+    fn unknown_cells(&mut self) -> Vec<String> {
+        Vec::new()
+    }
 
     /// Whether the work on its items may be spread over this machine's cores.
     fn uses_all_cores(&self) -> bool {

@@ -21,6 +21,7 @@ use super::timeline::Timeline;
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::guard::Passages;
+use crate::revisions::StoredRevisions;
 use crate::signers::Signers;
 use crate::state::Wiring;
 
@@ -36,6 +37,7 @@ pub(super) struct Pages {
     signers: Option<Signers>,
     /// The controllers that the cell has now, if those are known.
     pub(super) wiring: Wiring,
+    pub(super) revisions: StoredRevisions,
     /// Where lines may begin to rest on unsigned records, if the entries won't say so themselves.
     pub(super) first_unsigned: Option<u64>,
     /// Bounds the old values that it keeps.
@@ -80,6 +82,7 @@ impl Pages {
             request,
             signers,
             wiring: Wiring::default(),
+            revisions: StoredRevisions::of([]),
             first_unsigned: None,
             budget: Budget::default(),
             batch_len,

@@ -6,7 +6,8 @@ use std::iter;
 use std::sync::{Arc, Mutex};
 
 use qgate_chain::WallTime;
-use qgate_config::Plant;
+use qgate_config::revision::RevisionId;
+use qgate_config::{Cell, Plant};
 
 use super::item::{Gap, Item, Position};
 use super::parts::{Choices, gather};
@@ -24,12 +25,17 @@ pub struct Remote {
     nodes: Arc<dyn Nodes>,
     homes: Homes,
     only: Option<String>,
+    /// Its reader may see only the cells of this hall.
+    hall: Option<String>,
+    /// The last revision whose cells it has compared with its own, and those that it lacks.
+    compared: (Option<RevisionId>, Vec<String>),
 }
 
 impl Remote {
     /// Asks whichever nodes are best.
     pub fn new(plant: &Plant, nodes: Arc<dyn Nodes>) -> Result<Self, Error> {
-        Ok(Self { nodes, homes: Homes::of(plant)?, only: None })
+        let (only, hall, compared) = Default::default();
+        Ok(Self { nodes, homes: Homes::of(plant)?, only, hall, compared })
     }
 
     /// Reads only the copies on `node`, which may also hold cells that the roster lacks.
@@ -41,6 +47,16 @@ impl Remote {
     pub fn only_cells(mut self, kept: impl Fn(&str) -> bool) -> Self {
         self.homes.cells.retain(|cell, _| kept(cell));
         self
+    }
+
+    /// Takes no cell of another hall for one that it lacks.
+    pub fn only_hall(self, hall: Option<String>) -> Self {
+        Self { hall, ..self }
+    }
+
+    /// Says which revision its plant is, so that this needn't be fetched to compare their cells.
+    pub fn as_of(self, revision: Option<RevisionId>) -> Self {
+        Self { compared: (revision, Vec::new()), ..self }
     }
 
     /// Gets revisions from a cell's nodes, or from others, since a new machine has no old ones.
@@ -89,9 +105,26 @@ impl Searcher for Remote {
         known.or_else(|| self.only.as_ref().map(|_| name.to_owned())).ok_or_else(|| {
             let problem = unknown_name("the plant", "cell", name, cells());
             Error::UnknownCell(format!(
-                "{problem}. For one that the roster lacks, use --node with a node that held it"
+                "{problem}. A later revision may have added it. For one that the roster lacks, run `qgate log` \
+                 and use --node with a node that held it"
             ))
         })
+    }
+
+    fn unknown_cells(&mut self) -> Vec<String> {
+        let newest = self.homes.newest.get_mut().expect("no holder panics").take();
+        if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.compared.0) {
+            let plant = self.nodes.revision(&node, id).and_then(|it| it.plant().ok());
+            let is_in_hall = |it: &Cell| self.hall.is_none() || it.hall == self.hall;
+            // If it can't be had now, the next round tries again.
+            if let Some(cells) =
+                plant.map(|it| it.cells.into_iter().filter(is_in_hall).map(|it| it.name))
+            {
+                self.compared =
+                    (Some(id), cells.filter(|it| !self.homes.cells.contains_key(it)).collect());
+            }
+        }
+        self.compared.1.clone()
     }
 
     fn search(&mut self, request: &Request) -> Result<Items, Error> {

@@ -230,7 +230,12 @@ impl Iterator for Scan {
         if self.ready.is_empty() {
             let step = match self.seek.take() {
                 Some(seek) => self.step_back(seek),
-                None if self.pass.is_over() => return self.end.take(),
+                None if self.pass.is_over() => {
+                    let chain = &self.pages.resolver.chain;
+                    return Some(
+                        self.end.take()?.and_then(|end| chain.check_reads().map(|()| end)),
+                    );
+                }
                 None => self.step_forward(),
             };
             if let Err(error) = step {

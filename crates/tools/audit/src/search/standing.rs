@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
+use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
@@ -81,6 +82,8 @@ pub struct Replica {
     pub tag: Option<u64>,
     /// How many records it has, committed or not.
     pub len: u64,
+    /// The revision of the plant that its node runs.
+    pub revision: Option<RevisionId>,
 }
 
 /// Where to read one cell, and how much there is.
@@ -122,6 +125,8 @@ pub(super) struct Homes {
     /// The cells that have left the plant file.
     removed: BTreeSet<String>,
     roster: Roster,
+    /// The newest revision that a node has said it runs, and that node.
+    pub(super) newest: Mutex<Option<(RevisionId, String)>>,
 }
 
 impl Homes {
@@ -140,7 +145,7 @@ impl Homes {
         }
         let nodes = plant.nodes.iter().map(|node| node.name.clone()).collect();
         let removed = roster.removed_cells(plant).into_iter().map(|cell| cell.name).collect();
-        Ok(Self { cells, nodes, removed, roster })
+        Ok(Self { cells, nodes, removed, roster, newest: Mutex::default() })
     }
 
     /// Asks the cells' nodes. If that leaves a doubt, it asks every node, since a cell may have
@@ -164,6 +169,8 @@ impl Homes {
             let again = nodes.accounts(&Vec::from_iter(awake.map(String::as_str)));
             accounts.extend(again);
         }
+        let runs = accounts.iter().filter_map(|(node, it)| Some((it.revision()?, node.clone())));
+        *self.newest.lock().expect("no holder panics") = runs.max();
         // A search would wait for a dead cell's nodes one after another.
         let homes = cells.iter().map(|cell| self.home(cell));
         let silent = homes.filter(|home| home.iter().all(|node| is_silent(&accounts, node)));
@@ -244,6 +251,11 @@ impl Homes {
 }
 
 impl Account {
+    fn revision(&self) -> Option<RevisionId> {
+        let Self::Keeps(cells) = self else { return None };
+        cells.values().next()?.revision
+    }
+
     fn replica(&self, cell: &str) -> Option<Replica> {
         match self {
             Self::Keeps(cells) => cells.get(cell).copied(),

@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_chain::{Outcome, Record, Topic, WallTime};
+use qgate_chain::{Outcome, Record, Topic, WallTime, step_in};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 
 use super::ledger::Ledger;
@@ -75,6 +75,43 @@ impl Calendar {
             }
         }
         Ok(end..end)
+    }
+
+    /// The same for a true time, which a clock may have shown earlier or later if it was set right
+    /// within a day.
+    pub(crate) fn widest_place_of(&self, time: WallTime) -> Result<Range<u64>, Error> {
+        let shifted = |micros: i64| WallTime(time.0.saturating_add(micros));
+        let (day, mut steps) = (NEAR[0].as_micros() as i64, Vec::new());
+        let near = shifted(-day)..=shifted(day);
+        let [first, last] =
+            [self.runs_in(&near).next(), self.runs_in(&near).next_back()].map(|it| it.unwrap_or(0));
+        self.chain().skim_events(first..last + BLOCK_RECORDS, |index, record| {
+            if let Record::Note { topic: Topic::ClockStep, text, time, .. } = *record {
+                steps.extend(
+                    step_in(text)
+                        .filter(|it| (SKEW_US..day).contains(&it.abs()))
+                        .map(|it| (index, it, time)),
+                );
+            }
+        })?;
+        let mut widest = self.place_of(time)?;
+        for (number, &(index, step, until)) in steps.iter().enumerate() {
+            let undoes = |it: &&(u64, i64, WallTime)| it.1.signum() != step.signum();
+            // The first of two opposite steps is the one that made the clock wrong.
+            let (wrong_from, since) = match steps[..number].iter().rfind(undoes) {
+                None if steps[number..].iter().any(|it| undoes(&it)) => continue,
+                earlier => earlier.map_or((0, until.0.saturating_sub(step.abs())), |it| {
+                    (it.0, it.2.0.saturating_sub(it.1))
+                }),
+            };
+            let other = self.place_of(shifted(-step))?;
+            if wrong_from < other.end && other.start <= index || (since..=until.0).contains(&time.0)
+            {
+                widest = widest.start.min(other.start.max(wrong_from))
+                    ..widest.end.max(other.end.min(index));
+            }
+        }
+        Ok(widest)
     }
 
     /// The fold of the first `len` records, each of whose links since the last outline is checked.

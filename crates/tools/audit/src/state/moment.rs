@@ -44,10 +44,10 @@ impl Moment {
     /// Where `time` lies, if the copy can say.
     pub(crate) fn place(calendar: &Calendar, time: WallTime) -> Result<Range<u64>, Error> {
         let chain = calendar.chain();
-        if reaches_archive(chain, 0, Some(&(time..WallTime(i64::MAX))))? {
+        if reaches_archive(chain, 0, Some(&(time..WallTime(time.0.saturating_add(1)))))? {
             return Err(chain.archived());
         }
-        let place = calendar.place_of(time)?;
+        let place = calendar.widest_place_of(time)?;
         if place.end - place.start > STRETCH_MAX {
             return Err(Error::Refused(format!(
                 "by the nodes' clocks, {} lies both at record {} and at record {} of {}. See which \

@@ -88,8 +88,10 @@ impl<'a> View<'a> {
         let (Ledger { devices, breaks, .. }, wiring) = (self.ledger, self.wiring);
         let device = &devices[place];
         let is_one = |other| wiring.may_be_one_unit(&device.name, [unit, other]);
-        let place_of = |name: &String| devices.iter().position(|it| it.name == *name);
-        let twins = Vec::from_iter(wiring.twins(&device.name).iter().filter_map(place_of));
+        let named = wiring.twins(&device.name);
+        let is_twin =
+            |it: &Device| named.contains(&it.name) || wiring.cant_tell(&device.name, &it.name);
+        let twins = Vec::from_iter((0..devices.len()).filter(|&it| is_twin(&devices[it])));
         let same = || twins.iter().copied().chain([place]);
         let ways = same().flat_map(|it| devices[it].units().map(move |unit| (it, unit)));
         let aliases = ways.filter(|&way| way != (place, unit) && is_one(way.1)).collect();
@@ -156,7 +158,7 @@ impl<'a> Sight<'a> {
         let changing = view.changing.into_iter().flatten().find(|((place, other), _)| {
             Address { unit: at.unit, ..*other } == at
                 && is_one(other.unit)
-                && devices[*place].name == device.name
+                && self.twins.iter().chain([&device]).any(|it| it.name == devices[*place].name)
         });
         let reads =
             self.twins.iter().chain([&device]).filter_map(|it| it.reads.last_of(at, is_one));

@@ -37,7 +37,7 @@ impl Search<'_> {
         floor: u64,
     ) -> Result<Extent, Error> {
         let (calendar, first) = (self.calendar, self.calendar.chain().range().start);
-        let extent = |start, caveat| Extent { start, caveat, resumed: sight, end: None };
+        let extent = |start, caveat| Extent { start, caveat, repeated: sight, end: None };
         // The tag may have had the id before a revision marked it as the lot's.
         let (mut start, mut past) = (sight, self.past(sight.0, reach)?);
         while let Some(since) =

@@ -1,5 +1,6 @@
 //! Finds a lot by the tags that hold its id.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qgate_chain::{Record, Write};
@@ -10,7 +11,7 @@ use super::holder::{Holder, Reach, Stretch};
 use super::{Extent, Mark, Search};
 use crate::error::Error;
 use crate::outline::Contents;
-use crate::state::{Address, Deed, Doubt, Verdict};
+use crate::state::{Address, Deed, Device, Doubt, Verdict};
 
 /// What each of a tag's addresses holds, where that is known.
 type Words = Vec<Option<u32>>;
@@ -22,6 +23,8 @@ pub(super) struct Past {
     pub(super) since: Option<Mark>,
     /// and the last that repeated them.
     pub(super) last: Option<Mark>,
+    /// The controller and unit id of that last one.
+    last_way: Option<(String, u8)>,
     /// Something that the guard doesn't date may have changed it since.
     pub(super) is_obscured: bool,
     /// The ledger knows the chain from its beginning.
@@ -34,8 +37,8 @@ struct Trail {
     extent: Option<Extent>,
     /// Those of a lot that runs on, for a controller that gets a new name.
     kept: Words,
-    /// The other name or unit id under which the id was given, if it came under no further one.
-    given_by: Option<(String, u8)>,
+    /// The other names and unit ids under which the id stands, unless it surely reached the tag.
+    givers: Option<BTreeSet<(String, u8)>>,
 }
 
 impl Search<'_> {
@@ -65,7 +68,7 @@ impl Search<'_> {
 
     /// A lot runs from the write or poll that gives a tag its id to the last that gives it another.
     fn by_tag(&mut self, reach: Reach<'_>, floor: u64, trail: &mut Trail) -> Result<(), Error> {
-        let (chain, Trail { extent, kept, given_by }) = (self.calendar.chain(), trail);
+        let (chain, Trail { extent, kept, givers }) = (self.calendar.chain(), trail);
         let Stretch { ref records, ref tag, is_former, .. } = *reach.stretch;
         let is_outside = |extent: &Option<Extent>| extent.is_none_or(|it| it.end.is_some());
         let reaches = |name: &str, unit| reach.is_possible(name, unit);
@@ -74,8 +77,9 @@ impl Search<'_> {
         if !is_former && self.holds_lot(tag, &words) && is_outside(extent) {
             let mark = (records.start, self.calendar.time_before(records.start)?);
             let begun = self.begin(reach, mark, None, floor)?;
-            let resumed = self.past(records.start, reach)?.since.unwrap_or(mark);
-            *extent = Some(Extent { resumed, end: None, ..extent.unwrap_or(begun) });
+            let way = self.past(records.start, reach)?.last_way;
+            *givers = way.filter(|(name, unit)| !reach.is_sure(name, *unit)).map(|it| [it].into());
+            *extent = Some(Extent { end: None, ..extent.unwrap_or(begun) });
         }
         // The `words` are stale once it has passed over a write.
         let (mut is_stale, mut has_parts) = (false, false);
@@ -102,7 +106,7 @@ impl Search<'_> {
             has_parts |= news.iter().any(|it| it.contains(&None));
             // A tag that has moved ends its lot even with the id that its new place had.
             let is_settled = !is_stale && self.holds_lot(tag, &words) != is_outside(extent);
-            if news.iter().all(|it| is_settled && given_by.is_none() && over(it, &words) == words) {
+            if news.iter().all(|it| is_settled && givers.is_none() && over(it, &words) == words) {
                 continue;
             }
             // Outside the lot, it doesn't matter what became of a write of some other whole id.
@@ -126,28 +130,35 @@ impl Search<'_> {
                 }
                 let (new, mark) =
                     (over(&put, &words), (linked.index, record.time().unwrap_or_default()));
-                let is_giver = given_by.as_ref().is_some_and(|it| (&*it.0, it.1) == (name, unit));
+                let (way, is_sure) = ((name.to_owned(), unit), reach.is_sure(name, unit));
                 if self.holds_lot(tag, &new) {
-                    if !is_outside(extent) {
-                        given_by.take_if(|_| !is_giver);
-                    } else if is_former {
+                    if is_outside(extent) && is_former {
                         break;
-                    } else {
+                    } else if is_outside(extent) {
                         let begun = extent
                             .map_or_else(|| self.begin(reach, mark, seen_until, floor), Ok)?;
-                        *extent = Some(Extent { resumed: mark, end: None, ..begun });
-                        *given_by = (!reach.is_sure(name, unit)).then(|| (name.to_owned(), unit));
+                        (*extent, *givers) =
+                            (Some(Extent { end: None, ..begun }), Some(BTreeSet::new()));
                     }
+                    givers.take_if(|_| is_sure);
+                    givers.iter_mut().for_each(|it| _ = it.insert(way.clone()));
                     words = new;
                 // A doubtful write may begin a lot, but only one that surely replaced its id ends it.
                 } else if verdict == Verdict::Done
                     && resolution.late.is_none()
-                    && (is_giver || reach.is_sure(name, unit))
+                    && (is_sure
+                        || givers.as_mut().is_some_and(|it| it.remove(&way) && it.is_empty()))
                 {
                     extent.iter_mut().for_each(|it| _ = it.end.get_or_insert(mark));
-                    (words, *given_by) = (new, None);
+                    (words, *givers) = (new, None);
                 }
             }
+        }
+        if let Some(extent) =
+            extent.as_mut().filter(|it| it.end.is_none_or(|end| records.contains(&end.0)))
+        {
+            let last = self.past(extent.end.map_or(records.end, |it| it.0), reach)?.last;
+            extent.repeated = last.into_iter().fold(extent.repeated, Ord::max);
         }
         *kept = if is_outside(extent) { Words::new() } else { words };
         Ok(())
@@ -177,7 +188,13 @@ impl Search<'_> {
                 .any(|it| it.index > last && (it.doubt == Doubt::UnknownEffect || it.index < first))
         });
         let words = held.iter().map(|it| Some(it.as_ref()?.bits.value)).collect();
-        Ok(Past { words, since, last, is_obscured, is_whole: ledger.known_from == 0 })
+        let is_last = |&&(device, unit): &&(&Device, u8)| {
+            let mut own = (span.start..=span.last)
+                .filter_map(|number| device.held(Address { unit, table: span.table, number }));
+            own.any(|it| Some(it.last.index) == last.map(|it| it.0))
+        };
+        let last_way = ways.iter().find(is_last).map(|(it, unit)| (it.name.clone(), *unit));
+        Ok(Past { words, since, last, last_way, is_obscured, is_whole: ledger.known_from == 0 })
     }
 
     pub(super) fn holds_lot(&mut self, tag: &Tag, words: &[Option<u32>]) -> bool {

@@ -34,8 +34,8 @@ struct Extent {
     start: Mark,
     /// Why it may have begun elsewhere.
     caveat: Option<&'static str>,
-    /// The record that began its last run.
-    resumed: Mark,
+    /// The last record that gave its id. That may begin a rework, so no earlier note ends the lot.
+    repeated: Mark,
     /// The record after its last, unless it hasn't ended.
     end: Option<Mark>,
 }
@@ -87,13 +87,13 @@ pub(super) fn find(
         return Err(chain.archived());
     }
     if let Some(end) = noted.and_then(|it| it.end) {
-        let is_before = |it: &&mut Extent| it.resumed.0 < end.0 && it.resumed.1 <= end.1;
+        let is_before = |it: &&mut Extent| it.repeated.0 < end.0 && it.repeated.1 <= end.1;
         extents.iter_mut().filter(is_before).for_each(|it| it.end = Some(end));
     }
     if let Some(noted) = noted {
         let lost = if noted.is_begun { None } else { search.loss_just_before(noted.start.0)? };
         let (start, caveat) = (lost.unwrap_or(noted.start), lost.map(|_| BEGUN_UNSEEN));
-        extents.push(Extent { start, caveat, resumed: start, end: noted.end.or(noted.successor) });
+        extents.push(Extent { start, caveat, repeated: start, end: noted.end.or(noted.successor) });
     }
 
     let starts = extents.iter().map(|it| it.start);

@@ -20,6 +20,8 @@ const LISTS_MAX: usize = 8;
 pub(super) struct List {
     digest: u64,
     slots: Vec<(String, usize)>,
+    /// The log's length when a later list last took a device from its name.
+    interrupted_at: u64,
 }
 
 /// A name that a controller has lost, and that records still bear.
@@ -38,7 +40,7 @@ impl Controllers {
         configs: Vec<ControllerConfig>,
         log_len: u64,
     ) -> Vec<usize> {
-        self.note_digest(&configs);
+        self.note_digest(&configs, log_len);
         let kept = self.match_slots(&configs);
         let was_listed = Vec::from_iter(self.slots.iter().map(|known| known.place.is_some()));
         for (slot, known) in self.slots.iter_mut().enumerate() {
@@ -61,8 +63,9 @@ impl Controllers {
             slots.push((config.name.to_string(), slot));
             known.configure(config, place, log_len);
         }
-        self.lists.retain(|it| it.digest != self.digest);
-        self.lists.push(List { digest: self.digest, slots });
+        let earlier = self.lists.extract_if(.., |it| it.digest == self.digest).next();
+        let interrupted_at = earlier.map_or(0, |it| it.interrupted_at);
+        self.lists.push(List { digest: self.digest, slots, interrupted_at });
         self.lists.drain(..self.lists.len().saturating_sub(LISTS_MAX));
         strangers
     }
@@ -149,7 +152,9 @@ impl Controllers {
     /// An empty list has no deadline, which tells a reader that the cell was removed.
     pub(crate) fn log_due_layout(&self, host: &mut Host, consensus: &mut Consensus) {
         let is_due = |tip: &Summary| {
-            tip.layout_at(tip.len()).map_or(tip.lacks_first_layout(), |it| it.digest != self.digest)
+            tip.layout_at(tip.len()).map_or(tip.lacks_first_layout(), |it| {
+                it.digest != self.digest || self.was_interrupted(it, tip.len())
+            })
         };
         if consensus.tip().is_some_and(is_due)
             && consensus.is_open_in(consensus.term())
@@ -162,17 +167,26 @@ impl Controllers {
     /// Has the leader's log say which list its next write comes under, unless it does already.
     pub(in crate::gate) fn log_layout(&self, host: &mut Host, consensus: &mut Consensus) {
         let logged = consensus.tip().and_then(|tip| tip.layout_at(tip.len()));
-        if logged.is_none_or(|layout| layout.digest != self.digest) {
+        let was_interrupted =
+            logged.is_some_and(|it| self.was_interrupted(it, consensus.log().len()));
+        if was_interrupted || logged.is_none_or(|layout| layout.digest != self.digest) {
             let listed = self.slots.iter().filter(|it| it.place.is_some());
             let deadline_us = micros(listed.map(|it| it.config.deadline).max().unwrap_or_default());
             let names = match logged {
-                _ if !self.keeps_names_of(logged) => Names::Changed,
+                _ if was_interrupted || !self.keeps_names_of(logged) => Names::Changed,
                 Some(_) => Names::Kept,
                 None => Names::Unknown,
             };
             let (time, digest) = (host.now.wall, self.digest);
             consensus.propose_record(host, &Record::Layout { time, digest, deadline_us, names });
         }
+    }
+
+    /// Whether a name has lost its device since a layout, even if the list is now the same again. A
+    /// cell without a quorum logs none of the lists between.
+    fn was_interrupted(&self, Layout { digest, since, .. }: Layout, log_len: u64) -> bool {
+        let list = self.lists.iter().rfind(|it| it.digest == digest);
+        list.is_some_and(|it| (since + 1..=log_len).contains(&it.interrupted_at))
     }
 
     /// Whether each name of an earlier layout is known to mean the same device now.
@@ -183,12 +197,13 @@ impl Controllers {
         self.digests_alike.contains(&digest) || has_names_of(listed.map(|it| &it.config), digest)
     }
 
-    fn note_digest(&mut self, configs: &[ControllerConfig]) {
+    fn note_digest(&mut self, configs: &[ControllerConfig], log_len: u64) {
         let devices = BTreeMap::from_iter(configs.iter().map(|it| (&it.name, it.id.address)));
         let mut listed = self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config);
         let before = std::mem::replace(&mut self.digest, digest_of(configs));
         if !listed.all(|old| devices.get(&old.name) == Some(&old.id.address)) {
             self.digests_alike.clear();
+            self.lists.iter_mut().for_each(|it| it.interrupted_at = log_len);
         } else if !self.digests_alike.contains(&before) {
             self.digests_alike.push(before);
         }

@@ -1,0 +1,306 @@
+//! A model plant, which logs as a cell does and keeps the truth beside its chain.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+
+use qgate_chain::{Answer, Names, Observed, Opened, Outcome, Record, Topic, Write};
+
+use crate::guard::{at, layout};
+use crate::modelled::{closed, opened};
+use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, settle};
+use crate::report::event;
+use crate::revised::Revised;
+use crate::site::Site;
+
+const LOT: u8 = 50;
+const WATCHED: u8 = 42;
+const OTHERS: &str = "[[cell.controller]]\nname='twin'\naddress='127.0.0.9:5020'\nport=6002\n\
+    [[cell.controller]]\nname='belt'\naddress='127.0.0.8:5020'\nport=6003\ngateway=true\n";
+
+/// A device and one of its registers. The oven is device 0 under any name and unit id, and the
+/// belt's units are devices of their own.
+pub(super) type Register = (u8, u8);
+
+/// What a history has beside confirmed writes and lots.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Mix {
+    Plain,
+    Eventful,
+    /// The same, but the chain lacks the records of one of the [`EVENTS`].
+    Lying(usize),
+}
+
+/// A confirmed write.
+pub(super) struct Deed {
+    pub(super) index: u64,
+    pub(super) second: i64,
+    pub(super) old: u16,
+    pub(super) new: u16,
+}
+
+pub(super) struct Plant {
+    pub(super) chain: Revised,
+    /// The true time, in seconds. All happens in even ones.
+    pub(super) now: i64,
+    pub(super) deeds: Vec<Deed>,
+    /// When a device could be changed without a record.
+    pub(super) lapses: Vec<Range<i64>>,
+    values: BTreeMap<Register, BTreeMap<i64, u16>>,
+    oven: &'static str,
+    tag: &'static str,
+    lot: u16,
+    /// How many seconds the clocks are ahead.
+    ahead: i64,
+    /// The records of a node that is cut off.
+    owed: Vec<Vec<u8>>,
+    mix: Mix,
+    is_silent: bool,
+    rng: fastrand::Rng,
+}
+
+/// The first [`UNLOGGED_CHANGES`] change values without a write.
+const EVENTS: [fn(&mut Plant); 8] = [
+    Plant::release,
+    Plant::lose_records,
+    Plant::pass_connection,
+    Plant::remove_cell,
+    Plant::turn_at_panel,
+    Plant::rename,
+    Plant::change_tags,
+    Plant::step_clocks,
+];
+pub(super) const UNLOGGED_CHANGES: usize = 5;
+
+pub(super) fn register(controller: &str, unit: u8, address: u8) -> Register {
+    (if controller == "belt" { unit } else { 0 }, address)
+}
+
+impl Plant {
+    pub(super) fn run(seed: u64, mix: Mix) -> Self {
+        let (deeds, lapses, values, ahead, owed, is_silent) = Default::default();
+        let (chain, rng, oven, tag) =
+            (Revised::new(), fastrand::Rng::with_seed(seed), "oven", "heat");
+        let mut plant = Self {
+            chain,
+            now: 0,
+            deeds,
+            lapses,
+            values,
+            oven,
+            tag,
+            lot: 100,
+            ahead,
+            owed,
+            mix,
+            is_silent,
+            rng,
+        };
+        plant.revise(true, Some(Names::Kept));
+        for _ in 0..16 {
+            (0..12).for_each(|_| plant.write());
+            plant.chain.bodies.append(&mut plant.owed);
+            if mix != Mix::Plain {
+                let kind = plant.rng.usize(..EVENTS.len());
+                plant.is_silent = mix == Mix::Lying(kind);
+                EVENTS[kind](&mut plant);
+                plant.is_silent = false;
+            }
+        }
+        plant.chain.bodies.append(&mut plant.owed);
+        (0..12).for_each(|_| plant.write());
+        plant
+    }
+
+    /// Its chain in the folder `a`, with its last files.
+    pub(super) fn site(&self) -> Site {
+        let mut site = self.chain.site();
+        fs::write(site.path("plant"), self.file()).unwrap();
+        fs::write(site.path("tags.csv"), self.tags()).unwrap();
+        site.add_setting("");
+        site
+    }
+
+    pub(super) fn value(&self, register: Register, second: i64) -> u16 {
+        self.values
+            .get(&register)
+            .and_then(|it| it.range(..=second).next_back())
+            .map_or(999, |it| *it.1)
+    }
+
+    /// The lots whose ids have passed the gate, each with the time in which the oven held its id.
+    pub(super) fn lots(&self) -> BTreeMap<u16, Range<i64>> {
+        let (ids, mut lots) = (&self.values[&(0, LOT)], BTreeMap::new());
+        for ((&start, &id), &end) in ids.iter().zip(ids.keys().skip(1).chain([&self.now])) {
+            lots.entry(id).or_insert(start..end).end = end;
+        }
+        lots.retain(|&id, _| self.deeds.iter().any(|it| it.new == id));
+        lots
+    }
+
+    fn file(&self) -> String {
+        self.chain.plant.replace("oven", self.oven) + OTHERS
+    }
+
+    fn tags(&self) -> String {
+        format!("name,controller,address,lot\nlot,{0},{LOT},yes\n{1},{0},40\n", self.oven, self.tag)
+    }
+
+    /// Lets some time pass, and gives the second that the clocks then show.
+    fn tick(&mut self) -> i64 {
+        self.now += 2;
+        self.now + self.ahead
+    }
+
+    fn log(&mut self, body: Vec<u8>) {
+        self.chain.bodies.extend((!self.is_silent).then_some(body));
+    }
+
+    fn put(&mut self, register: Register, value: u16) {
+        self.values.entry(register).or_default().insert(self.now, value);
+    }
+
+    fn write(&mut self) {
+        let is_plain = self.mix == Mix::Plain;
+        let ways = [
+            (self.oven, 1),
+            (self.oven, 1),
+            ("belt", 1),
+            ("belt", 2),
+            (self.oven, 2),
+            (self.oven, 255),
+            ("twin", 1),
+        ];
+        let (controller, unit) = ways[self.rng.usize(..if is_plain { 4 } else { ways.len() })];
+        let (mut address, mut new) = (self.rng.u8(40..=WATCHED), self.rng.u16(..3));
+        if controller != "belt" && self.rng.u8(..3) == 0 {
+            self.lot += u16::from(self.rng.u8(..3) == 0);
+            (address, new) = (LOT, self.lot);
+        }
+        let answered = |answer| Outcome::Forwarded { waited_us: 5, answer };
+        let mut pdu = [&[6, 0, address][..], &new.to_be_bytes()].concat();
+        let (end, has_run) = match self.rng.u8(..16) {
+            _ if is_plain => (CONFIRMED, true),
+            0 => (DROPPED, false),
+            1 => (Outcome::InDoubt, self.rng.bool()),
+            2 => (answered(Answer::Unknown), self.rng.bool()),
+            3 if address != LOT => {
+                (pdu, new) = (vec![3, 0, address, 0, 1], 0);
+                (answered(Answer::Pdu(&[3, 2, 0, 1][..])), true)
+            }
+            _ => (CONFIRMED, true),
+        };
+        let (shown, register) = (self.tick(), register(controller, unit, address));
+        let write = Write { unit, ..command(controller, shown * SECOND, &pdu) };
+        let (index, old) =
+            (settle(&mut self.chain.bodies, write, end), self.value(register, self.now));
+        self.deeds.extend((end == CONFIRMED).then_some(Deed { index, second: self.now, old, new }));
+        if has_run {
+            self.put(register, new);
+        }
+    }
+
+    /// Changes the oven without a record, and perhaps begins a lot.
+    fn bypass(&mut self) {
+        self.tick();
+        for address in 40..=WATCHED {
+            let value = self.rng.u16(..5);
+            self.put((0, address), value);
+        }
+        if self.rng.bool() {
+            self.lot += 1;
+            self.put((0, LOT), self.lot);
+        }
+    }
+
+    /// Has `within` happen without the guard, and gives the second that the clocks show at its end.
+    fn lapse(&mut self, within: impl FnOnce(&mut Self)) -> i64 {
+        let start = self.now;
+        within(self);
+        let shown = self.tick();
+        self.lapses.push(start..self.now);
+        shown
+    }
+
+    fn release(&mut self) {
+        let (start, end) = (self.tick(), self.lapse(Self::bypass));
+        let text = &format!("released since {}", at(start));
+        let notes = [event(start, Topic::Released, text), event(end, Topic::Resumed, text)];
+        match self.rng.bool() || self.is_silent {
+            true => notes.into_iter().for_each(|it| self.log(it)),
+            false => self.owed.extend(notes),
+        }
+    }
+
+    fn lose_records(&mut self) {
+        let end = self.lapse(Self::bypass);
+        self.log(event(end, Topic::LossAccepted, ""));
+    }
+
+    fn pass_connection(&mut self) {
+        let (Record::Opened(usual), of) = (opened(self.tick() * SECOND), self.chain.bodies.len())
+        else {
+            unreachable!()
+        };
+        self.log(Record::Opened(Opened { controller: self.oven, ..usual }).to_body());
+        let end = self.lapse(|plant| {
+            if plant.rng.u8(..4) == 0 && !plant.is_silent {
+                plant.rename();
+            }
+            for _ in 0..3 {
+                (0..3).for_each(|_| plant.write());
+                plant.bypass();
+            }
+        });
+        self.log(closed(of as u64, end * SECOND).to_body());
+    }
+
+    fn remove_cell(&mut self) {
+        self.revise(false, Some(Names::Changed));
+        self.lapse(Self::bypass);
+        self.revise(true, Some(Names::Kept));
+    }
+
+    fn turn_at_panel(&mut self) {
+        let (shown, old) = (self.tick(), self.value((0, WATCHED), self.now));
+        self.tick();
+        self.put((0, WATCHED), old + 7);
+        let (origin, since, time) = (ORIGIN, after(shown * SECOND), after(self.tick() * SECOND));
+        let (expected, seen) = (&[old.to_be_bytes()], &[(old + 7).to_be_bytes()]);
+        let (controller, unit, are_coils, address) = (self.oven, 1, false, WATCHED.into());
+        let poll =
+            Observed { origin, time, since, controller, unit, are_coils, address, expected, seen };
+        self.log(Record::Observed(poll).to_body());
+    }
+
+    fn rename(&mut self) {
+        self.oven = if self.oven == "oven" { "kiln" } else { "oven" };
+        self.revise(true, Some(Names::Changed));
+    }
+
+    fn change_tags(&mut self) {
+        self.tag = if self.tag == "heat" { "zone" } else { "heat" };
+        self.revise(true, None);
+    }
+
+    fn step_clocks(&mut self) {
+        for ahead in [if self.rng.bool() { 40 } else { -20 }, 0] {
+            let text = qgate_chain::step_in_words((ahead - self.ahead) * SECOND);
+            self.ahead = ahead;
+            let shown = self.tick();
+            self.log(event(shown, Topic::ClockStep, &text));
+            (0..self.rng.u8(..5)).for_each(|_| self.write());
+        }
+    }
+
+    fn revise(&mut self, has_cell: bool, names: Option<Names>) {
+        let (shown, tags) = (self.tick(), self.tags());
+        if !self.is_silent {
+            let file = self.file().replace("paint", if has_cell { "paint" } else { "wash" });
+            self.chain.apply(shown, &file, &tags);
+            self.chain
+                .bodies
+                .extend(names.map(|it| layout(shown, u32::from(has_cell) * 50_000, it)));
+        }
+    }
+}

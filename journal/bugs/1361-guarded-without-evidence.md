@@ -1,0 +1,22 @@
+# 1361: "Guarded throughout" for a time of which the copy knew nothing
+
+## Found by
+A model that had written none of the code, on real nodes of 0.5.0.
+
+## How it showed
+An oven went to 260 °C while its cell was out of the plant file, and the state gave 180 as certain. A stopped node's folder vouched for any later time, and a new cell for yesterday.
+
+## Cause
+Time counted as guarded unless a note said otherwise. A removal left no layout, and only archives and exports were taken to end.
+
+## Fix
+[One account of guarded time](../guarded-time.md) bounds the time by the copy's records. A leader logs an empty list of controllers as a layout without a deadline, and readers also look at the revisions, which older chains have too. A page names the nodes that are out of the quorum.
+
+## Test
+`tests/audit/guard.rs`. Its tests that run the program fail on 0.5.0.
+
+## Cost
+A folder refuses a time after its last record, even if its node runs. Without a quorum, every present value is `unvouched`.
+
+## What remains
+A cable around the gate leaves no record, even where `status` sees it. In a chain of 0.5.0, `--changes` doesn't know of a removal.

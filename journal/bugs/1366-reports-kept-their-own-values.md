@@ -1,0 +1,22 @@
+# 1366: reports and `--changes` kept values that no doubt could reach
+
+## Found by
+A model that had written none of the code, on real nodes of 0.5.0.
+
+## How it showed
+A report listed "1800 → 1900" for a write that lowered 2600, left out changes, and was certain where `state` was not. `--changes` hid a write after a `polled` event.
+
+## Cause
+Each track of a report had its own words, which only confirmed writes refreshed. A search ignored the polls that the leader could explain.
+
+## Fix
+A report asks the ledger before and after each record, by the rule that a state uses (`Sight`), and makes its ends as a state makes a moment. Any poll ends the old values of a search, and so does a release whose note comes late.
+
+## Test
+`tests/audit/ledger.rs`, whose tests of this fail on 0.5.0, and `tests/audit/truth`, which found the late note.
+
+## Attempts that failed
+The first version joined words from two unit ids, and `watch_against_a_model` caught values that no device had held.
+
+## What remains
+A device with a thread for each connection may run an unanswered write after a later, confirmed one. Readers end the doubt at that confirmed write. No record says when the old write can no longer run, and I made no attempt at a rule for it.

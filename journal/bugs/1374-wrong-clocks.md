@@ -1,0 +1,23 @@
+# 1374: a wrong or corrected clock gave wrong answers
+
+## Found by
+A model that had written none of the code, on real nodes of 0.5.0.
+
+## How it showed
+After a step back, reports lost a release or a connection, a state was certain of an old value, a lot swallowed the next, and a search left out offloaded writes. One slow clock marked two years as released.
+
+## Cause
+Only writes showed where a time lies, and no reader looked at the notes of steps. A release kept the date that its first clock gave it.
+
+## Fix
+Every record that is logged as it happens marks a place, and so does a step. A write that is dated too early, and a step within a day, widen the stretch of doubt. Notes on lots aren't compared across a step. The summary keeps the spans that clocks showed twice, so a search knows when to turn to the archive. A node dates a release by its own clock, and anew after a step.
+
+## Test
+`tests/audit/clocks.rs`, `tests/audit/truth` and `a_step_of_the_clock_moves_the_start_of_a_release_for_good`.
+
+## Wrong guesses
+The first rule passed the scripts on states and reports, and the seeded model then failed in 7 of 40 histories, apparently all by a stepped clock. Hence the rule on steps.
+When the slow clock still tainted the past, I blamed the nodes that hear of a release. The cause was a reader that took a two-year-old `released` note for an open release.
+
+## What remains
+A release that began under a fast clock also counts for the hour after that false time. A clock that is corrected while its node is down leaves no step.
