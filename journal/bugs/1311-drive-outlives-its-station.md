@@ -31,3 +31,4 @@ A follower sends one small message a second for each connection that has written
 ## Attempts
 - Sparing only the units that this line had written missed a drive whose last write went by an earlier leader. A second model found that.
 - Sparing every unit also from the probe that brings another into step failed `it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes`. That probe therefore spares only the units that this line has written.
+- A line whose `probe_unit` was spared sent no probe at all, and the next write expired behind one. It now asks the unit that it last heard (`spared_probe_drops_next_write`).

@@ -20,3 +20,5 @@ The thread for handshakes probes a waiting station every 75 ms, and passes on un
 
 ## Attempts
 Taking every connection for clear at the end of its handshake is simpler. We rejected it, since a write that a cut held up with the station's last flight would then run.
+
+The first version counted any answer. A second model lost only the segment with the last flight and a write, and that write ran 1.7 s late. An answer now counts only if it shows no missing bytes (`tls_handshake_runs_abandoned_write`).

@@ -16,7 +16,9 @@ Silence counts only on a line that has just shown life. So the first reply that 
 `busy_gateway_makes_echo_confirm`, `dark_line_makes_echo_confirm` and `the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write` fail on 0.5.0, and pass.
 
 ## Cost
-On such a line, each leader's first confirmation waits for one more read, and so does the first after an outage. With `reuse_connections = false` it is lost.
+On such a line, each leader's first confirmation waits for one more read, and so does the first after an outage. A device that hangs up on reads lost its first four.
 
 ## Attempts
-The read's wait first ran from when it was sent, and ended before a gateway's delayed acknowledgement. The line took that for a cut, and answered no write. It now runs from the acknowledgement.
+- The read first waited 20 ms and twice the answer's time from when it was sent. That ended before a delayed acknowledgement, which the line took for a cut.
+- From the acknowledgement, it was still too short for a gateway that keeps the read until its unit has answered, as a second model showed. It now waits half of `timeout_ms`. With a slower unit one write is still confirmed by its echo, and the read's late echo then corrects the line.
+- A device that hung up on the read, or answered it with one byte, never had a write confirmed. Both now count as no echo.

@@ -13,7 +13,7 @@ use self::ending::Ending;
 use self::probes::probe;
 use self::requests::keep_alive_at;
 use crate::Accepts;
-use crate::line::connection::DeviceConnection;
+use crate::line::connection::{DeviceConnection, Shift};
 use crate::line::device::Device;
 use crate::line::dialer::Dialer;
 use crate::line::flight::{Flight, Job};
@@ -243,7 +243,9 @@ impl Channel {
         mode: ChannelMode,
     ) -> Option<Accepts> {
         let ChannelMode::Serve(accepts, shared) = mode else { return None };
-        if connection.may_be_shifted || self.carries_writes() && step.device.hangs_up.is_some() {
+        if connection.shift == Shift::Likely
+            || self.carries_writes() && step.device.hangs_up.is_some()
+        {
             return None;
         }
         if self.carries_writes() && step.device.must_reconnect {

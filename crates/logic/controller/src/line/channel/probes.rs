@@ -143,8 +143,9 @@ fn can_reconnect_in_time(step: &Step<'_>) -> bool {
 }
 
 pub(super) fn probe(step: &Step<'_>) -> Option<Job> {
-    let unit =
-        step.device.probe_unit(step.backlog().last_unit).filter(|&it| !must_spare(step, it))?;
+    let choices =
+        [Some(step.device.probe_unit(step.backlog().last_unit)?), step.device.units.last_heard];
+    let unit = choices.into_iter().flatten().find(|&it| !must_spare(step, it))?;
     may_probe(step).then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 

@@ -6,7 +6,7 @@ use qgate_types::Instant;
 use super::Channel;
 use super::probes::{Way, can_probe_debts, may_probe, obey, probe, probe_for_debts};
 use crate::line::codec::Codec;
-use crate::line::connection::DeviceConnection;
+use crate::line::connection::{DeviceConnection, Shift};
 use crate::line::device::Device;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
@@ -47,7 +47,8 @@ impl Channel {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerBusy));
                 continue;
             }
-            let is_last = is_broadcast || step.device.may_misread(&job);
+            let is_last =
+                is_broadcast || connection.shift == Shift::Tested || step.device.may_misread(&job);
             self.batch.push(job);
             if is_last {
                 break;
@@ -66,6 +67,9 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) -> Option<Job> {
+        if let Some(probe) = connection.shift.take_probe(step.device) {
+            return Some(probe);
+        }
         if connection.has_repeat() {
             return probe_for_debts(step).or_else(|| connection.take_repeat());
         }

@@ -212,6 +212,7 @@ impl DeviceConnection {
     fn give_up(&mut self, step: &mut Step<'_>, end: u64) -> Result<(), Trouble> {
         let repeated = self.repeats.fresh;
         while let Some(flight) = self.flights.pop_front_if(|it| it.trail.answered_by == Some(end)) {
+            self.shift.note_silence(step.device, &flight.job);
             // The missing bytes may have been noise of just that length.
             if self.codec != Codec::Ids {
                 let (job, can_repeat) = (&flight.job, self.can_repeat(step.device));
@@ -231,7 +232,6 @@ impl DeviceConnection {
                 self.flights.iter_mut().for_each(|later| later.trail.goes_again = true);
                 continue;
             }
-            self.may_be_shifted |= step.device.may_misread(&flight.job);
             if flight.job.is_write() {
                 self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
             }

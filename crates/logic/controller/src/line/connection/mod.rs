@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | this one | Sending |
 //! | `replies`, `order`, `sequels` | What comes back, whose it is if it has no id, and what follows exception 5 |
+//! | `shifts` | Whether the device may have left part of a request unread |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
 //! | `inquiry`, `lost_answers` | Repairing lost packets |
@@ -19,6 +20,7 @@ mod order;
 mod overdue;
 mod replies;
 mod sequels;
+mod shifts;
 mod timeouts;
 mod timers;
 
@@ -36,6 +38,7 @@ pub(crate) use self::inquiry::Trail;
 use self::lost_answers::{HELD_BACK_MAX, Repeats};
 use self::overdue::Overdue;
 use self::sequels::Sequels;
+pub(crate) use self::shifts::Shift;
 use crate::line::codec::Codec;
 use crate::line::device::{BROADCASTS_MAX, Device};
 use crate::line::flight::{Flight, Job};
@@ -104,8 +107,7 @@ pub(crate) struct DeviceConnection {
     /// A write whose only reply may be a copy of the one before. A probe is to show whether
     /// another is coming.
     doubted: Option<Box<Flight>>,
-    /// The device may take what is left of a request for the start of the next.
-    pub(crate) may_be_shifted: bool,
+    pub(crate) shift: Shift,
     can_interject: bool,
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
@@ -150,7 +152,7 @@ impl DeviceConnection {
             abandoned: VecDeque::new(),
             unanswered_write: None,
             doubted: None,
-            may_be_shifted: false,
+            shift: Shift::No,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
             repeats: Repeats::new(),
@@ -284,8 +286,8 @@ impl DeviceConnection {
         // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
         let is_trial = self.requests > 0 && device.is_single_use();
         let awaits_only_echo = job.is_probe() && device.probes_for_echo();
-        let check = device.adapter.check.take_if(|_| awaits_only_echo);
-        if check.is_some() {
+        let checks_echo = awaits_only_echo && std::mem::take(&mut device.adapter.is_check_due);
+        if checks_echo {
             // Those were the confirmation's padding.
             self.stray_bytes = 0;
         }
@@ -314,7 +316,7 @@ impl DeviceConnection {
             arrived_by: Instant::NEVER,
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
-            echo_within: check,
+            checks_echo,
             odd_reply: None,
             needs_proof: false,
             circumstance,
@@ -362,7 +364,7 @@ impl DeviceConnection {
             Some(Barrier::Pause)
         } else if self.flights.back()?.trail.goes_again {
             Some(Barrier::Repeat)
-        } else if device.may_misread(&self.flights.back()?.job) {
+        } else if self.shift == Shift::Tested || device.may_misread(&self.flights.back()?.job) {
             Some(Barrier::Unfamiliar)
         } else if self.fence_limit() <= now + ACK_POLL {
             Some(Barrier::Expiry)

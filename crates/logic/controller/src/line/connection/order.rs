@@ -10,7 +10,6 @@ use crate::line::device::{Fit, Lead, PROMPT_PART, Withheld};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::step::Step;
-use crate::line::timing::FRAME_GAP;
 
 /// What has become known of a reply that may have been a copy.
 pub(super) enum Verdict<'a> {
@@ -88,8 +87,7 @@ impl DeviceConnection {
                 && device.adapter.is_unknown()
                 && reply.pdu == flight.job.pdu()
             {
-                // If this was an echo, a read's comes as quickly.
-                device.adapter.check = Some(2 * now.since(flight.sent_at) + FRAME_GAP);
+                device.adapter.is_check_due = true;
                 device.debts.enter(asked, reply.pdu);
                 self.note_life(step, &flight);
                 self.end_any_doubt(step, Verdict::Unknown);
@@ -113,6 +111,7 @@ impl DeviceConnection {
                 && device.strike_off([reply.unit, asked], reply.pdu) == Some(asked);
         // Each such answer shortens the list, until one size is missing from it.
         if has_size && is_struck_off && fit == Fit::Exact && device.debts.hurry(asked) {
+            self.shift.note_silence(device, &flight.job);
             self.note_life(step, &flight);
         } else {
             self.withhold(step, flight, debtor.unwrap_or(asked), reply);
@@ -123,7 +122,7 @@ impl DeviceConnection {
     /// Ends `flight` without `reply`, which `debtor` may have owed.
     fn withhold(&mut self, step: &mut Step<'_>, flight: Flight, debtor: u8, reply: Frame<'_>) {
         self.end_doubt(step, flight.job.unit(), Verdict::Unknown);
-        if flight.echo_within.is_some() {
+        if flight.checks_echo {
             self.end_any_doubt(step, Verdict::Unknown);
         }
         let (device, job) = (&mut *step.device, &flight.job);
@@ -144,7 +143,7 @@ impl DeviceConnection {
         if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
         }
-        self.may_be_shifted |= device.may_misread(job);
+        self.shift.note_silence(device, job);
         self.note_life(step, &flight);
         flight.finish_arrived(step, None);
     }
@@ -160,6 +159,7 @@ impl DeviceConnection {
             self.withhold(step, flight, unit, Frame { transaction: 0, unit, pdu: &reply });
             return true;
         }
+        self.shift.note_silence(step.device, &flight.job);
         // A better reply may only be late.
         step.device.note_lost(&flight.job);
         let dialect = step.settings().dialect();

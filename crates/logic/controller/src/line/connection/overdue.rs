@@ -126,10 +126,6 @@ impl DeviceConnection {
         }
 
         let acknowledged = self.stream.acknowledged;
-        for flight in self.flights.iter_mut().filter(|it| it.bytes.end <= acknowledged) {
-            flight.timeout_at =
-                flight.echo_within.iter().fold(flight.timeout_at, |at, &it| at.min(now + it));
-        }
         // An acknowledgement is all that a broadcast will get.
         let is_done = |flight: &Flight| flight.is_broadcast && flight.bytes.end <= acknowledged;
         while let Some(done) = self.flights.iter().position(is_done) {

@@ -252,11 +252,11 @@ impl DeviceConnection {
         let (now, job, had_noise) = (step.now, &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
         self.sequels.note_answer(step, flight, pdu);
-        self.may_be_shifted |= step.device.has_misread(job, pdu);
+        self.shift.note_answer(step.device, job, pdu);
         if job.is_probe() {
             step.device.probe.note_own_answer(pdu);
         }
-        if flight.echo_within.is_some() {
+        if flight.checks_echo {
             self.end_any_doubt(step, if had_noise { Verdict::Unknown } else { Verdict::Own });
         }
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);

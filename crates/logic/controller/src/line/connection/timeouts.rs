@@ -13,7 +13,7 @@ const ABANDONED_MAX: usize = 16;
 impl DeviceConnection {
     /// The oldest request has been acknowledged, but not answered in time.
     pub(super) fn time_out_oldest(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
-        if self.flights[0].echo_within.is_none() && self.take_odd_reply(step) {
+        if !self.flights[0].checks_echo && self.take_odd_reply(step) {
             return Ok(());
         }
         if self.flights[0].job.is_probe() && step.device.probes_for_echo() && self.input.is_empty()
@@ -67,12 +67,13 @@ impl DeviceConnection {
 
     fn end_echo_test(&mut self, step: &mut Step<'_>) {
         let flight = self.flights.take(0);
-        // Noise may have been a damaged echo.
-        let is_silent = !flight.is_echoed && std::mem::take(&mut self.stray_bytes) == 0;
+        // Noise of about that length may have been a damaged echo.
+        let noise = std::mem::take(&mut self.stray_bytes) as u64;
+        let is_silent = !flight.is_echoed && noise < (flight.bytes.end - flight.bytes.start) / 2;
         if is_silent {
             step.device.adapter.note_no_echo(false);
         }
-        if is_silent && flight.echo_within.is_some() {
+        if is_silent && flight.checks_echo {
             step.device.adapter.note_proof();
         }
         self.end_any_doubt(step, if is_silent { Verdict::Own } else { Verdict::Unknown });
@@ -104,7 +105,7 @@ impl DeviceConnection {
             self.abandoned.truncate(ABANDONED_MAX - 1);
             self.abandoned.push_front((flight.transaction, flight.sent_at));
         }
-        self.may_be_shifted |= step.device.may_misread(&flight.job);
+        self.shift.note_silence(step.device, &flight.job);
         if flight.job.is_write() {
             self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
             step.device.has_unread_broadcast |= flight.is_broadcast;

@@ -21,8 +21,8 @@ pub(crate) struct Adapter {
     tests: u8,
     /// A serial line that was alive has been seen not to echo. A dead one doesn't either.
     is_proven: bool,
-    /// How long the next such read waits, if it's to show whether a confirmation was only an echo.
-    pub(crate) check: Option<Duration>,
+    /// Another such read is to show whether a confirmation was only an echo.
+    pub(crate) is_check_due: bool,
     /// How many zeros follow a reply, once that has been seen.
     padding: Option<usize>,
     /// When the last reply of a known length ended, and how many zeros have followed it.
@@ -31,7 +31,7 @@ pub(crate) struct Adapter {
 
 impl Adapter {
     pub(crate) fn note_echo(&mut self) {
-        (self.echoes, self.unechoed, self.check) = (true, 0, None);
+        (self.echoes, self.unechoed, self.is_check_due) = (true, 0, false);
     }
 
     /// Notes that an unmistakable answer came with no echo. Says whether it takes another to be
@@ -44,7 +44,7 @@ impl Adapter {
 
     /// Notes that the line has shown itself alive, and without an echo.
     pub(crate) fn note_proof(&mut self) {
-        (self.is_proven, self.check) = (true, None);
+        (self.is_proven, self.is_check_due) = (true, false);
     }
 
     /// Notes that another adapter may have taken its place.
@@ -61,7 +61,7 @@ impl Adapter {
     pub(crate) fn take_test(&mut self) -> bool {
         let is_due = !self.echoes && self.unechoed == 0 && self.tests < TESTS_MAX;
         self.tests += u8::from(is_due);
-        is_due || self.check.is_some()
+        is_due || self.is_check_due
     }
 
     pub(crate) fn padding(&self) -> usize {

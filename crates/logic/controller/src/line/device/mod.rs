@@ -73,6 +73,8 @@ pub(crate) struct Device {
     pub(crate) listener: Option<(u8, Instant)>,
     /// By bit, the functions whose last request it answered, and not by calling them illegal.
     pub(crate) familiar: u128,
+    /// It has shown that it reads a request whole, whatever its function.
+    pub(crate) goes_by_headers: bool,
     /// These five matter only without ids.
     pub(crate) debts: Debts,
     pub(crate) deferred: Deferred,
@@ -119,6 +121,9 @@ impl Device {
                     | WRITE_READ_REGISTERS
             )
             && self.settings.protocol == Protocol::Tcp
+ && !self.goes_by_headers
+            // A reset would take an unread broadcast with it.
+ && !self.is_broadcast(job.unit())
             && self.familiar & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
     }
 
@@ -206,6 +211,10 @@ impl Device {
     pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Option<(u8, Vec<u8>)> {
         let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
         self.adapter.note_stray(bytes);
+        // A gateway may keep the test for an echo until its unit has answered.
+        if self.probes_for_echo() && bytes.windows(5).any(|it| it == self.settings.probe_pdu()) {
+            self.adapter.note_echo();
+        }
         self.debts.note_stray(bytes, now, timeout);
         if !self.debts.awaits_any() {
             self.strays = Strays::default();

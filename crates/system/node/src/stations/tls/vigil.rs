@@ -27,14 +27,16 @@ impl Vigil {
             return;
         }
         self.seen_until = self.seen_until.max(now - state.since_sent);
-        // After a lapse, only a proof can clear the connection.
-        if now < self.seen_until + UNSEEN_MAX + state.round_trip_min {
+        // After a lapse, only a proof can clear the connection. A node without privileges doubts none.
+        if now < self.seen_until + UNSEEN_MAX + state.round_trip_min
+            && let Ok((position, probe)) = socket.locate()
+        {
             let before = self.bare_segments.replace(state.bare_segments);
-            if before.is_some_and(|it| it != state.bare_segments) {
+            let lacks_bytes = position.announced.wrapping_sub(position.expected).cast_signed() > 0;
+            if before.is_some_and(|it| it != state.bare_segments) && !lacks_bytes {
                 self.seen_until = self.seen_until.max(probed_at);
             }
-            // A node without privileges gets no answer, and doubts no station either.
-            _ = socket.locate().and_then(|(_, probe)| socket.probe(probe, false));
+            _ = socket.probe(probe, false);
         }
     }
 }
