@@ -10,13 +10,13 @@ One node's disk hung, and another node rebooted. No write ran in 20 s, where a d
 `is_stranded_with` and `check_lost` want the third node silent. It is heard, but can't flush the new recovery id.
 
 ## Fix
-None yet. Stopping the hung node's process should let the cell go on.
+A third node that says its disk has stalled counts as silent for that wait. It isn't let back in while it still says so.
 
 ## Test
-The case `hung_third_disk_defeats_restart_with_two` is expected to show it.
+The case `hung_third_disk_defeats_restart_with_two`, which used to be expected to fail, and the simulator's `two_go_on_beside_a_third_whose_disk_hangs_whenever_that_wakes`.
 
 ## Cost
-None.
+A disk that hangs for longer than the setting, while a peer reboots, now has the chain note a possible loss. `declare-lost` still refuses a node that answers.
 
 ## Attempts
-None has been made. Going on beside a node that may wake needs a new run of the protocol's model.
+The protocol's model wasn't changed or run again. By reasoning, silence was never what made this safe: a paused node wakes too, and both survivors have flushed its revocation by then.

@@ -11,7 +11,7 @@ from ..modbus import Device, write
 from ..plant import DEVICE, FILE, NODES, Plant
 
 BUG = 1512
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
@@ -43,4 +43,5 @@ def run(trigger: bool) -> None:
     finally:
         shell("fsfreeze -u c || true", cwd=plant.folder)
     require(went_on, "two nodes took no write")
+    plant.await_health()
     verdict(not takes, f"writes {'resumed' if takes else 'were refused for 20 s'}: {status[:500]}")

@@ -155,7 +155,10 @@ impl Consensus {
         let is_unsettled = held == PeerRecoveryId::Unknown || is_open && !held.is_void();
         let has_filled = held == PeerRecoveryId::Vacant
             && status.for_recovery.is_some_and(|it| it.joined_in == Some(self.members.since));
-        if held != claimed && (is_unsettled || has_filled || status.role == Role::Joining) {
+        // A lost node that can't flush would hold up the very recovery that it was given up for.
+        let is_joining = status.role == Role::Joining
+            && !(held == PeerRecoveryId::Revoked && self.has_stalled(peer));
+        if held != claimed && (is_unsettled || has_filled || is_joining) {
             self.set_peer_recovery_id(host, peer, claimed);
             self.note_arrival(peer, status.recovery_id);
         }

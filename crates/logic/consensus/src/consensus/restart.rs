@@ -21,7 +21,7 @@ use super::Consensus;
 use crate::host::Host;
 use crate::journal::{KeptKey, PeerRecoveryId};
 use crate::report::{Doubt, Phase, RestartWait};
-use crate::status::{DiskState, Evidence, Pulse, Role, Status};
+use crate::status::{DiskState, Evidence, Fitness, Pulse, Role, Status};
 
 /// The key under which a cell keeps its trail.
 pub const TRAIL_KEY: KeptKey = (u8::MAX - 1, 0, 0);
@@ -152,15 +152,21 @@ impl Consensus {
         }
     }
 
-    /// Whether this node or `peer` can't recover, because the third is silent.
+    /// Whether this node or `peer` can't recover, because the third is silent or can't flush.
     fn is_stranded_with(&self, host: &Host, peer: PeerIndex) -> bool {
         let needs_both = |role| matches!(role, Role::Joining | Role::Asking { .. });
         self.is_alive(host, peer)
-            && !host.link(self.peer_id(third(peer))).liveness.hears()
+            && (!host.link(self.peer_id(third(peer))).liveness.hears()
+                || self.has_stalled(third(peer)))
             && self.witnesses().any(|witness| witness != peer)
             && self.known(peer).is_some_and(|status| {
                 [status.role, self.role_for(peer)].into_iter().any(needs_both)
             })
+    }
+
+    /// Whether `peer` says that its disk has stalled.
+    pub(super) fn has_stalled(&self, peer: PeerIndex) -> bool {
+        self.peers[peer].status.is_some_and(|it| it.health.fitness == Fitness::SlowDisk)
     }
 
     /// The plainest reason to doubt this node's disk or that of `peer`.

@@ -212,3 +212,19 @@ fn random_power_cuts_break_no_promise() {
     });
     assert!(went_on.count() as u64 > seeds / 2);
 }
+
+#[test]
+fn two_go_on_beside_a_third_whose_disk_hangs_whenever_that_wakes() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let mut world = unattended(seed);
+        // Every other disk wakes around the moment of the decision.
+        let hang = if seed % 2 == 0 { FOR_GOOD } else { WAIT + ms(180 + 2 * seed) };
+        world.inject(Fault::StallDisk(C), hang);
+        assert!(forwards(&mut world, A));
+        world.run_for(ms(100));
+        world.inject(Fault::PowerCut(B, Moment::Now), ms(10));
+        world.run_for(4 * WAIT);
+        assert!(forwards(&mut world, B), "seed {seed}");
+        passes(world);
+    });
+}
