@@ -16,7 +16,7 @@ A report asks the ledger before and after each record, by the rule that a state 
 `tests/audit/ledger.rs`, whose tests of this fail on 0.5.0, and `tests/audit/truth`, which found the late note.
 
 ## Attempts that failed
-The first version joined words from two unit ids, and `watch_against_a_model` caught values that no device had held.
+The first version joined words from two unit ids, and `watch_against_a_model` caught values that no device had held. A second model found that a panel's change of one bit counted for every bit of its register, and that 3,000 repeats on an undeclared gateway of 30 units took 12 s.
 
 ## What remains
 A device with a thread for each connection may run an unanswered write after a later, confirmed one. Readers end the doubt at that confirmed write. No record says when the old write can no longer run, and I made no attempt at a rule for it.

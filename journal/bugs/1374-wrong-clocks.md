@@ -19,5 +19,7 @@ Every record that is logged as it happens marks a place, and so does a step. A w
 The first rule passed the scripts on states and reports, and the seeded model then failed in 7 of 40 histories, apparently all by a stepped clock. Hence the rule on steps.
 When the slow clock still tainted the past, I blamed the nodes that hear of a release. The cause was a reader that took a two-year-old `released` note for an open release.
 
+For a while a node noted its release again at each step. A second model showed that a step into a wrong time then logged a release that never was, so only the next ordinary note has the new date.
+
 ## What remains
 A release that began under a fast clock also counts for the hour after that false time. A clock that is corrected while its node is down leaves no step.

@@ -20,3 +20,6 @@ Under a limit of 1,024, a node with TLS takes 185 stations in place of 505. A hu
 
 ## Attempts
 Sharing one rendered text among scrapers was weighed. It wouldn't bound callers that come a second apart, nor the other long answers.
+
+## The hung archive
+Queries that waited for a hung share kept all 16 of a node's places. Only 12 may now read the archive, and a further one is refused at once. The test is `a_hung_archive_holds_only_some_of_a_nodes_queries`. A thread that waits for the share still ends only when that answers.

@@ -150,7 +150,8 @@ async function onlyAConfirmedWriteIsGreen(page) {
     async ([path, key]) => (await fetch(path, { headers: { authorization: `Bearer ${key}` } })).text(),
     [`/api/log?cell=${cell}&unit=9&last=1&partial=true`, key],
   );
-  const [line] = text.split("\n");
+  const [line, ...notes] = text.split("\n").filter(Boolean);
+  assert.deepEqual(notes.filter((it) => JSON.parse(it).gap !== "broadcast"), []);
   const real = { ...JSON.parse(line), outcome: "forwarded", answer: "06", exception: undefined, rejected: undefined };
   const edits = [
     { late_us: 1200 },

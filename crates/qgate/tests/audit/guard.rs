@@ -66,7 +66,11 @@ fn a_removed_cell_is_not_guarded_whether_a_layout_or_a_revision_shows_that() {
         set(&mut chain.bodies, 5, 41, 1);
         for (second, plant, deadline_us) in [(10, &plants[0], 0), (20, &plants[1], 50_000)] {
             match has_layouts {
-                true => chain.bodies.push(layout(second, deadline_us, Names::Changed)),
+                true => chain.bodies.push(layout(
+                    second,
+                    deadline_us,
+                    if deadline_us == 0 { Names::Changed } else { Names::Kept },
+                )),
                 false => chain.apply(second, plant, TAGS),
             }
         }
@@ -177,4 +181,18 @@ fn a_search_of_the_plant_names_a_cell_that_a_later_revision_has_added() {
         &["weld: a revision that this search didn't know"],
     );
     ask("cell=paint").unwrap();
+}
+
+#[test]
+fn a_controller_that_a_reload_took_out_for_a_while_was_not_guarded() {
+    let mut bodies = begun();
+    for (second, names) in [(10, Names::Changed), (20, Names::Kept)] {
+        let (time, digest) = (after(second * SECOND), (second as u64) << 32);
+        bodies.push(Record::Layout { time, digest, deadline_us: 50_000, names }.to_body());
+    }
+    set(&mut bodies, 30, 40, 1);
+    assert_says(
+        &between(&site_with(&bodies), [5, 25]),
+        &["09:00:10 09:00:20 a controller may have been out"],
+    );
 }

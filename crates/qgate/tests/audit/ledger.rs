@@ -11,6 +11,8 @@ use crate::revised::{Revised, begun};
 use crate::site::{Bodies, Site};
 use crate::state::set;
 
+const BITS: &str =
+    "name,controller,address,type\nbypass,oven,10 bit 0,bool\nlamp,oven,10 bit 1,bool\n";
 const READ_41: &[u8] = &[3, 0, 41, 0, 1];
 const READ: Outcome<&[u8]> =
     Outcome::Forwarded { waited_us: 5, answer: Answer::Pdu(&[3, 2, 0, 5]) };
@@ -138,8 +140,7 @@ fn a_bit_is_given_to_the_write_that_changed_it() {
     pad(&mut bodies, 140_000);
     set(&mut bodies, 4, 10, 7);
     let site = site_with(&bodies);
-    let list = "name,controller,address,type\nbypass,oven,10 bit 0,bool\nlamp,oven,10 bit 1,bool\n";
-    fs::write(site.path("tags.csv"), list).unwrap();
+    fs::write(site.path("tags.csv"), BITS).unwrap();
     for _ in 0..2 {
         let lines = site.qgate("state plant a --cell paint --tagged --format jsonl").json();
         assert_eq!([&lines[0]["index"], &lines[1]["index"]], [bypass, lamp]);
@@ -206,4 +207,19 @@ fn a_repeat_may_undo_an_unanswered_write_that_ran_after_a_later_one() {
     set(&mut bodies, 3, 41, 5);
     let lines = Site::honest(&["a"], &bodies).qgate("log a --changes --format jsonl").json();
     assert_eq!(lines.len(), 3, "the repeat is hidden");
+}
+
+#[test]
+fn a_panels_change_of_one_bit_is_no_change_of_its_neighbour() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 10, 2);
+    let (origin, time, since) = (ORIGIN, after(20 * SECOND), after(19 * SECOND));
+    let (controller, unit, are_coils, expected, seen) = ("oven", 1, false, &[[0, 2]], &[[0, 3]]);
+    let poll =
+        Observed { origin, time, since, controller, unit, are_coils, address: 10, expected, seen };
+    bodies.push(Record::Observed(poll).to_body());
+    let site = site_with(&bodies);
+    fs::write(site.path("tags.csv"), BITS).unwrap();
+    let page = between(&site, [10, 30]);
+    assert!(page.contains("bypass oven 0 → 1") && !page.contains("1 → 1"), "{page}");
 }

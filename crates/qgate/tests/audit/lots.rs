@@ -159,3 +159,23 @@ fn an_idle_unit_keeps_no_other_units_lot_open() {
     assert_runs(&site, "B-4711", [10, 32]);
     assert_runs(&site, &format!("B-4711 --from {}", at(20)), [20, 32]);
 }
+
+#[test]
+fn neither_another_unit_nor_a_rename_moves_a_lots_beginning() {
+    let (mut chain, text) = (Revised::new(), &format!("released since {}", at(2)));
+    chain.apply_tags(1, TAGS);
+    chain.bodies.extend([event(2, Topic::Released, text), event(3, Topic::Resumed, text)]);
+    set_lot(&mut chain.bodies, 10, b"B-4710", CONFIRMED);
+    let mut shared = chain.bodies.clone();
+    chain.apply(20, &chain.plant.replace("oven", "kiln"), &TAGS.replace("oven", "kiln"));
+    write_id(&mut chain.bodies, ("kiln", 1, 0), 30, b"B-4711");
+    write_id(&mut chain.bodies, ("kiln", 1, 0), 40, b"B-4712");
+    let late = format!("B-4710 --from {}", at(25));
+    assert_runs(&chain.site(), "B-4711", [30, 40]);
+    assert_runs(&chain.site(), &late, [25, 30]);
+
+    write_id(&mut shared, ("oven", 2, 0), 15, b"other ");
+    set_lot(&mut shared, 30, b"B-4711", CONFIRMED);
+    chain.bodies = shared;
+    assert_runs(&chain.site(), &late, [25, 30]);
+}

@@ -81,7 +81,8 @@ fn ask(site: &Site, query: &str) -> Result<Vec<Value>, String> {
     let answered = qgate_audit::answer(&mut searcher, &query, &Labels::default(), &mut out);
     answered.map_err(|error| error.to_string())?;
     let lines = serde_json::Deserializer::from_slice(&out).into_iter::<Value>().map(Result::unwrap);
-    Ok(lines.filter(|line| line["note"].is_null()).collect())
+    // These two are about a folder's end, and any other note would fail its test.
+    Ok(lines.filter(|line| line["gap"] != "ends" && line["gap"] != "unsigned").collect())
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! No question takes more of a node's memory than its budget has.
 
 use std::process::Command;
+use std::time::Duration;
 use std::{env, fs, thread};
 
-use qgate_audit::Chains;
 use qgate_audit::state::{self, Question};
-use qgate_chain::Purpose::{Begin, End};
+use qgate_audit::{Chains, Source, serve};
+use qgate_chain::Purpose::{Begin, Comment, End};
 
 use crate::guard::at;
 use crate::nodes::{FolderNodes, in_quorum};
@@ -107,4 +108,33 @@ fn a_lots_report_and_a_search_hold_only_a_few_lists_of_tags_at_once() {
         );
     });
     assert!(grown < 150, "{grown} MiB");
+}
+
+#[test]
+fn a_hung_archive_holds_only_some_of_a_nodes_queries() {
+    if !is_alone() {
+        return;
+    }
+    let mut bodies = begun();
+    bodies.resize(qgate_history::SEGMENT_RECORDS as usize + 5000, remark(10, "", Comment, ""));
+    let mut site = Site::honest(&["a"], &bodies);
+    site.outline("a");
+    site.offload("a");
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    let files = fs::read_dir(site.path("archive/paint")).unwrap().map(|it| it.unwrap().path());
+    let segment = files.filter(|it| it.extension().is_some_and(|it| it == "seg")).min().unwrap();
+    fs::remove_file(&segment).unwrap();
+    assert!(Command::new("mkfifo").arg(segment).status().unwrap().success());
+    let (store, (finish, finished)) = (site.open("a"), std::sync::mpsc::channel());
+    for _ in 0..16 {
+        let (source, plant, finish) =
+            (Source::of_store(&store).unwrap(), site.plant().clone(), finish.clone());
+        thread::spawn(move || {
+            finish.send(serve(source, &plant, "report", "cell=paint&lot=A", &mut Vec::new()))
+        });
+    }
+    for _ in 0..4 {
+        let refusal = finished.recv_timeout(Duration::from_mins(2)).unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("are waiting for"), "{refusal}");
+    }
 }

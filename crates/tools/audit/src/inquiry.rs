@@ -188,6 +188,10 @@ impl Inquiry<'_> {
         self.in_force(records).windows(2).filter(skips).map(|pair| pair[1].0).collect()
     }
 
+    pub(crate) fn has_revision_before(&self, len: u64) -> bool {
+        matches!(self.in_force_before(len), InForce::Revision(_))
+    }
+
     fn in_force_before(&self, len: u64) -> InForce {
         self.in_force(len.saturating_sub(1)..len).pop().unwrap_or_default().1
     }

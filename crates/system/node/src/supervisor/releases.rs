@@ -64,7 +64,8 @@ impl Releases {
         Utc(self.file.starts.get(cell).copied().unwrap_or(since))
     }
 
-    /// Dates each release anew after a step of the wall clock, and has the chains told at once.
+    /// Dates each release anew after a step of the wall clock. That gets no note of its own, since the
+    /// step may be what makes the clock wrong.
     fn follow_clock(&mut self) {
         let (anchor, shown) = self.anchor;
         // A pause between these readings must not pass for a step.
@@ -77,7 +78,7 @@ impl Releases {
         self.anchor.1.0 += step_us;
         let own = self.file.starts.iter_mut().filter(|it| self.dated.contains(it.0));
         own.for_each(|(_, start)| start.0 += step_us);
-        self.reminded_at = None;
+
         if !self.file.since.is_empty()
             && let Err(error) = self.file.save()
         {

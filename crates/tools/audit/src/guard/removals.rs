@@ -7,6 +7,7 @@ use crate::error::Error;
 use crate::inquiry::Inquiry;
 use crate::state::{Calendar, Doubt, Ledger, Wiring};
 
+const EDITED: &str = "a controller may have been out of the plant file";
 const SKIPPED: &str =
     "the controllers may have been others under a revision that the log passes over";
 
@@ -26,8 +27,18 @@ impl Guard {
         // only a revision does.
         let (mut layouts, mut has_new_names) =
             (vec![(renamed.unwrap_or(0), ledger.is_removed())], false);
+        // Where no revision names the controllers, a list that lost one and then gains one may have it back.
+        let (mut shortened, mut returns) = (None, Vec::new());
         inquiry.chain.skim_events(records.clone(), |index, record| {
-            if let Record::Layout { deadline_us, names, .. } = *record {
+            if let Record::Layout { digest, deadline_us, names, .. } = *record {
+                // Its high half stands for the names and their addresses.
+                let list = digest >> 32;
+                returns.extend(
+                    shortened.take_if(|it: &mut (u64, u64)| it.1 != list).map(|it| (it.0, index)),
+                );
+                shortened = (names == Names::Changed && deadline_us > 0)
+                    .then_some((index, list))
+                    .or(shortened);
                 has_new_names |= names == Names::Changed;
                 layouts.push((index, deadline_us == 0));
             }
@@ -43,6 +54,9 @@ impl Guard {
             return Ok(());
         }
 
+        for span in returns.into_iter().filter(|it| !inquiry.has_revision_before(it.1)) {
+            self.add_absence(calendar, span, None, EDITED.into())?;
+        }
         for index in inquiry.skips_in(records.start.saturating_sub(1)..records.end) {
             if let Some((last, _)) = calendar.last_sent_before(index)?.filter(|_| has_new_names) {
                 self.add_absence(calendar, (last, index), None, SKIPPED.into())?;

@@ -25,6 +25,8 @@ pub(super) const LISTED_EACH: usize = 100;
 const LISTED: usize = 1000;
 /// Further addresses without tags are not followed.
 const TRACKS_MAX: usize = 8192;
+/// With more other names and unit ids than this, a repeat is a possible change only under its own.
+const ALIASES_MAX: usize = 4;
 
 /// The changes of a period so far.
 pub(super) struct Changes<'a> {
@@ -141,8 +143,8 @@ impl<'a> Changes<'a> {
                 !is_own || !was_sure && !before.was_blank || cause.station().is_none();
             let is_certain = match cause.author {
                 // The first sight of a value is no change of it.
-                Author::Unknown if !differs || before.was_blank => None,
-                Author::Stranger => Some(is_own),
+                Author::Unknown if before.was_blank => None,
+                Author::Unknown | Author::Stranger if !differs => None,
                 _ if differs => Some(is_own),
                 _ => (!was_sure || before.was_torn && !is_torn).then_some(false),
             };
@@ -185,7 +187,11 @@ impl<'a> Changes<'a> {
             return Ok(Vec::new());
         }
         let mut all = Vec::<Before<'_>>::new();
-        for (place, unit) in [way].into_iter().chain(own.aliases.iter().copied()) {
+        // Each of them would look at all the others, for every repeat on an undeclared gateway.
+        let is_spared = own.aliases.len() > ALIASES_MAX
+            && !compare(&own, &Point { unit, span, tag: None }, effect).0;
+        let aliases = if is_spared { &[][..] } else { &own.aliases };
+        for (place, unit) in [way].into_iter().chain(aliases.iter().copied()) {
             let (sight, is_own) = (view.sight(place, unit), (place, unit) == way);
             let device = sight.device;
             for point in

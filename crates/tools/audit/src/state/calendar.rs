@@ -295,7 +295,7 @@ fn is_step(record: &Record<'_>) -> bool {
 
 /// Whether a state may differ before and after a record.
 fn is_change(record: &Record<'_>) -> bool {
-    use Record::{Closed, Observed, Opened, Revision, Write};
-    matches!(record, Write(_) | Observed(_) | Opened(_) | Closed(_) | Revision(_))
+    use Record::{Closed, Layout, Observed, Opened, Revision, Write};
+    matches!(record, Write(_) | Observed(_) | Opened(_) | Closed(_) | Revision(_) | Layout { .. })
         || ends_old_values(record)
 }

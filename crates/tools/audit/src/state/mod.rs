@@ -36,7 +36,7 @@ use qgate_history::BLOCK_RECORDS;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 pub(crate) use sight::{Sight, View};
-pub(crate) use slot::{Author, Bits, Cause};
+pub(crate) use slot::{Author, Bits, Cause, Held};
 pub(crate) use wiring::Wiring;
 
 use crate::error::{Error, unknown_name};

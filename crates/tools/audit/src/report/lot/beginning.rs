@@ -55,7 +55,14 @@ impl Search<'_> {
         if last.is_none() && !is_whole {
             return Err(calendar.chain().archived());
         }
-        let (index, time) = last.unwrap_or((first, calendar.first_time()?.unwrap_or(start.1)));
+        let (index, time) = match (last, reach.stretch.records.start) {
+            (Some(last), _) => last,
+            // Before this revision, the tag lay elsewhere or held no lot.
+            (None, listed) if floor < listed && listed < start.0 => {
+                (listed, calendar.time_before(listed + 1)?)
+            }
+            (None, _) => (first, calendar.first_time()?.unwrap_or(start.1)),
+        };
         let seen_until = seen_until.filter(|_| start == sight);
         let sure_until = seen_until.map_or(time, |it| it.max(time)).min(start.1);
         if seen_until.is_some() {

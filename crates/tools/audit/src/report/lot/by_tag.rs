@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use qgate_chain::{Record, Write};
 use qgate_history::BLOCK_RECORDS;
+use qgate_modbus::Span;
 use qgate_tags::{Reading, Tag};
 
 use super::holder::{Holder, Reach, Stretch};
 use super::{Extent, Mark, Search};
 use crate::error::Error;
 use crate::outline::Contents;
-use crate::state::{Address, Deed, Device, Doubt, Verdict};
+use crate::state::{Address, Deed, Device, Doubt, Held, Verdict};
 
 /// What each of a tag's addresses holds, where that is known.
 type Words = Vec<Option<u32>>;
@@ -168,15 +169,23 @@ impl Search<'_> {
     pub(super) fn past(&self, index: u64, reach: Reach<'_>) -> Result<Past, Error> {
         let ledger = self.calendar.concluded(self.calendar.ledger_before(index)?)?;
         self.calendar.forget_runs();
-        let span = reach.stretch.tag.span;
-        let ways = ledger.devices.iter().flat_map(|it| it.units().map(move |unit| (it, unit)));
-        let ways = Vec::from_iter(ways.filter(|(it, unit)| reach.is_possible(&it.name, *unit)));
-        let held = Vec::from_iter((span.start..=span.last).map(|number| {
-            let all = ways
-                .iter()
-                .filter_map(|&(it, unit)| it.held(Address { unit, table: span.table, number }));
-            all.max_by_key(|it| it.last.index)
-        }));
+        let Stretch { tag: tag @ Tag { span, .. }, wiring, .. } = reach.stretch;
+        let ways_where = |counts: &dyn Fn(&str, u8) -> bool| {
+            let all = ledger.devices.iter().flat_map(|it| it.units().map(move |unit| (it, unit)));
+            Vec::from_iter(all.filter(|(it, unit)| counts(&it.name, *unit)))
+        };
+        // What may only have reached the tag ends no lot that it surely had.
+        let mut ways = ways_where(&|name, unit| reach.is_sure(name, unit));
+        if !id_in(tag, &words_of(&newest(&ways, *span))).is_some_and(|it| self.is_lot(&it)) {
+            ways = ways_where(&|name, unit| reach.is_possible(name, unit));
+        }
+        // Its controller may have had another name when the tag was last written.
+        if newest(&ways, *span).iter().all(Option::is_none) {
+            ways = ways_where(&|name, unit| {
+                wiring.lacks(name) && reach.is_possible(reach.controller, unit)
+            });
+        }
+        let held = newest(&ways, *span);
         let since = held.iter().flatten().map(|it| (it.since.index, it.since.time)).max();
         let last = held.iter().flatten().map(|it| (it.last.index, it.last.time)).max();
         // The guard can date only the lapses whose records the copy still has.
@@ -187,7 +196,7 @@ impl Search<'_> {
             breaks
                 .any(|it| it.index > last && (it.doubt == Doubt::UnknownEffect || it.index < first))
         });
-        let words = held.iter().map(|it| Some(it.as_ref()?.bits.value)).collect();
+        let words = words_of(&held);
         let is_last = |&&(device, unit): &&(&Device, u8)| {
             let mut own = (span.start..=span.last)
                 .filter_map(|number| device.held(Address { unit, table: span.table, number }));
@@ -198,16 +207,30 @@ impl Search<'_> {
     }
 
     pub(super) fn holds_lot(&mut self, tag: &Tag, words: &[Option<u32>]) -> bool {
-        // A station may write only as much of a string as it needs.
-        let word_at = |at: u16| words[usize::from(at - tag.span.start)].or(words[0].map(|_| 0));
-        let Some(Reading::Text(id) | Reading::Number(id) | Reading::State(_, id)) =
-            tag.read(word_at)
-        else {
-            return false;
-        };
-        self.meet(&id);
-        self.is_lot(&id)
+        id_in(tag, words).inspect(|id| self.meet(id)).is_some_and(|id| self.is_lot(&id))
     }
+}
+
+fn id_in(tag: &Tag, words: &[Option<u32>]) -> Option<String> {
+    // A station may write only as much of a string as it needs.
+    let word_at = |at: u16| words[usize::from(at - tag.span.start)].or(words[0].map(|_| 0));
+    let (Reading::Text(id) | Reading::Number(id) | Reading::State(_, id)) = tag.read(word_at)?;
+    Some(id)
+}
+
+/// What each address of `span` last got under any of some controllers and unit ids.
+fn newest<'a>(
+    ways: &[(&'a Device, u8)],
+    Span { table, start, last }: Span,
+) -> Vec<Option<&'a Held>> {
+    let all = |number| {
+        ways.iter().filter_map(move |&(it, unit)| it.held(Address { unit, table, number }))
+    };
+    (start..=last).map(|number| all(number).max_by_key(|it| it.last.index)).collect()
+}
+
+fn words_of(held: &[Option<&Held>]) -> Words {
+    held.iter().map(|it| Some(it.as_ref()?.bits.value)).collect()
 }
 
 /// The controller and unit of a write or a poll that `reaches` the tag, and what it gives each of
