@@ -7,10 +7,10 @@
 Of 3.2 million writes in two rounds, two were dated 1.3 and 1.8 ms before they were sent. Both came to a floating address whose holder was being stopped, and both were forwarded in time.
 
 ## Cause
-It isn't traced. A write that moves with its address may get a cautious time.
+By reading, `Input::restore` dates a carried request by its age and by the earliest moment at which the snapshot can have been made. That caution is right for the deadline, and too early for the record. Nothing shows that the two writes above took this path.
 
 ## Fix
-None.
+None. The snapshot could carry the wall time, but a node's records would then mix two clocks, which wasn't tried.
 
 ## Test
-None in the repository.
+`a_request_keeps_its_date_though_its_deadline_goes_by_a_cautious_time` in `session/src/input/passage.rs` is expected to fail.

@@ -317,3 +317,24 @@ fn a_write_without_an_answer_may_be_overtaken() {
     assert_eq!(marks, [Some(true), Some(true), None, None]);
     site.qgate("log a --cell paint").expect(0, "(may run after a later write)");
 }
+
+#[test]
+// Open bug 1370.
+#[should_panic(expected = "the export hides that it is a retry")]
+fn a_retry_is_marked_in_an_export_that_begins_after_its_first_try() {
+    let mut bodies = traffic(0);
+    let [first, retry] = [1, 2].map(|second| {
+        let session = Some(Session::new(second as u32, 0, IdStyle::Opening));
+        settle(
+            &mut bodies,
+            Write { session, ..command("oven", second * SECOND, SET_40) },
+            CONFIRMED,
+        )
+    });
+    let site = Site::honest(&["a"], &bodies);
+    let range = format!("--cell paint --start {retry}");
+    fs::write(site.path("export"), site.qgate(&format!("export plant a {range}")).out).unwrap();
+    let lines = |place| site.qgate(&format!("log {place} {range} --format jsonl")).json();
+    assert_eq!(lines("a")[0]["retry_of"], first);
+    assert_eq!(lines("export")[0]["retry_of"], first, "the export hides that it is a retry");
+}

@@ -199,3 +199,28 @@ impl Passage {
         unread.take_if(|_| is_empty && read >= end);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    // Open bug 1372.
+    #[should_panic(expected = "the move has changed its date")]
+    fn a_request_keeps_its_date_though_its_deadline_goes_by_a_cautious_time() {
+        let at = |ms: u64| {
+            let mut now = Now { instant: Instant(ms * 1_000_000), ..Now::default() };
+            now.wall.0 = ms as i64 * 1_000;
+            now
+        };
+        let (mut old, mut new) = (Input::new(at(0)), Input::new(at(0)));
+        let received = Received { len: 1, last_byte: at(10).instant, time: at(10) };
+        let piece = Piece { len: 1, empty_at: at(9), received };
+        old.passage.get_or_insert_default().held.push_back((piece, vec![0]));
+        let saved = old.save(at(20).instant, at(20).instant);
+        // Both nodes' clocks agree, but the new one knows that only to within 2 ms.
+        new.restore(at(21), saved, at(20).instant, at(18).instant);
+        let date = new.held().next().unwrap().0.received.time.wall;
+        assert_eq!(date, at(10).wall, "the move has changed its date");
+    }
+}
