@@ -25,3 +25,4 @@ None was measured. It also ends what was left of bug 415.
 - Waiting until all other readings have failed was rejected by reasoning. A vendor's function has no length, so such a reading never fails.
 - The first version took any leading zero for padding until a habit showed. A second model found that a broadcast in pieces then vanished if it was its connection's second request (`early_broadcast_loses_its_zero`).
 - It also found that after two clean requests, a false frame beat a true one that had come whole.
+- A third found that a request to unit 16 behind a zero passed for a broadcast's start, and was lost if it came byte by byte (`stray_zero_hides_unit_16`).

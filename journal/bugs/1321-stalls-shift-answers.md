@@ -18,7 +18,7 @@ Every node keeps from the chain the writes that had no answer, until their own u
 `stalled_unit_confirms_successors_write` shows the fault on 0.5.0, and passes. The simulator's test of bug 31 without ids no longer finds its wrong answer, and now demands that. `many_stalls_confirm_wrong_write` is still expected to show its fault. So is `nor_does_it_confirm_a_write_like_the_stalled_one`, whose line has no chain to learn from.
 
 ## Cost
-After a change of leader, the first write like one that went unanswered can lose its confirmation.
+After a change of leader, the first write like one that went unanswered can lose its confirmation. A second model showed that this holds even if the unit has since answered polls, which the chain doesn't show. We kept it, since a false confirmation is worse.
 
 ## Attempts
 A read before each unit's first write wasn't tried again, since a write with the default deadline would still expire behind it.

@@ -10,13 +10,15 @@ With wrong checksums from one gateway, the lead moved 30 times in 30 s, and a so
 A follower's trial only connects, and so passes where every leader fails. Any accepted connection also ended a node's back-off.
 
 ## Fix
-A node that took the lead on the strength of a trial, and then wasn't served, trusts no trial for a minute, unless its own path is cut. A back-off ends only at an answer, or after 5 s of connection.
+A node that took the lead on the strength of a trial, and then wasn't served, trusts no trial for 20 s, unless its own path is cut. Its failure then counts for the whole minute. A back-off ends only at an answer, or after 5 s of connection.
 
 ## Test
-`one_bad_controller_keeps_moving_the_lead` and `refused_source_keeps_moving_the_lead` show the fault on 0.5.0. Each now has one move, and the neighbour loses 2 of 30 s.
+`one_bad_controller_keeps_moving_the_lead` and `refused_source_keeps_moving_the_lead` show the fault on 0.5.0. Each now has at most three moves.
 
 ## Cost
-If only the third node would be served, and the second's pings pass, it gets the lead a minute later.
+If only the third node would be served, and the second's pings pass, it gets the lead up to 40 s later. While no node is served, the lead still moves a few times a minute.
 
 ## Attempts
 A back-off that grew fourfold still left ten moves in 30 s, since each of three nodes had to learn it alone.
+
+A whole minute of distrust left one move. But a second model showed that the lead then went back and forth between two nodes, and never found the third (`lead_never_tries_third_node`).

@@ -13,7 +13,7 @@ Each process began an exemption's wait afresh, however old the record.
 The wait ends once the last 256 records show a write that a leader has forwarded to that device under the exemption. Without such a write the node still waits, since nothing else dates the record.
 
 ## Test
-`returning_node_stops_exempt_controller` shows the fault on 0.5.0, and passes.
+`returning_node_stops_exempt_controller` shows the fault on 0.5.0, and passes. `returning_node_stops_idle_exempt_controller` is expected to show the rest.
 
 ## Cost
 None was measured.

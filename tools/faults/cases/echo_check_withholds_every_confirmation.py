@@ -1,5 +1,5 @@
 """An RTU device takes only writes (`answers_reads = false`), and hangs up on a read (control: it ignores
-it). With MODE=nak it answers a read with one byte. A station writes ten values, and all run.
+it). A station writes ten values, and all run.
 
 The right result is that they are confirmed, as under 0.5.0.
 """
@@ -14,7 +14,6 @@ from ..plant import DEVICE, NODES, Plant, cell, controller
 
 BUG = 1500
 EXPECT = Expect.SOUND
-MODE = "close"
 
 
 def run(trigger: bool) -> None:
@@ -27,16 +26,10 @@ def run(trigger: bool) -> None:
                 if frame[1] == 6:
                     ran.append(frame)
                     sock.sendall(frame)
-                    if MODE == "once":
-                        return
                     continue
                 reads.append(frame)
-                if trigger and MODE in ("close", "once"):
+                if trigger:
                     return
-                if trigger and MODE == "nak":
-                    sock.sendall(b"\x15")
-                if trigger and MODE == "deaf":
-                    time.sleep(0.3)
 
     def accept() -> None:
         while True:

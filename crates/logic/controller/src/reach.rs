@@ -64,7 +64,9 @@ impl Reach {
         self.is_check_refuted |= is_connected && self.is_path_cut;
         self.is_for_writes = is_for_writes;
         let back_off = RETRY_GAP * ((1 << self.failed_leads.saturating_sub(1).min(6)) - 1);
-        self.failed_at.take_if(|at| is_connected && now.since(*at) >= back_off);
+        // Otherwise two nodes could pass the lead back and forth, and never try the third.
+        let is_news = is_connected && self.misled_at.is_none();
+        self.failed_at.take_if(|at| is_news && now.since(*at) >= back_off);
     }
 
     /// Notes an answer. A handshake alone shows too little, since a faulty device accepts each one.
@@ -151,7 +153,7 @@ impl Reach {
 
     /// Whether its own trial has lately proved nothing, so that another node's would prove no more.
     pub fn distrusts_trials(&self, now: Instant) -> bool {
-        !self.fails_check() && self.misled_at.is_some_and(|at| now.since(at) < MEMORY)
+        !self.fails_check() && self.misled_at.is_some_and(|at| now.since(at) < MEMORY / 3)
     }
 
     /// Whether trials pass, while both this node and its leader have failed to connect as leaders.

@@ -130,7 +130,11 @@ impl Padding {
                 && function.is_none_or(|it| (1..EXCEPTION_BIT).contains(it))
         };
         let mut starts = (likely..=last).chain((0..likely).rev());
-        let start = [likely, last].into_iter().find(is_whole).or_else(|| starts.find(may_begin));
+        let zeros = stream[..last].iter().take_while(|&&byte| byte == 0).count();
+        let start = [likely, last, zeros.max(likely)]
+            .into_iter()
+            .find(is_whole)
+            .or_else(|| starts.find(may_begin));
         let (padding, request) = stream.split_at(start.unwrap_or(likely));
         padding.clone_into(&mut self.bytes);
         request
