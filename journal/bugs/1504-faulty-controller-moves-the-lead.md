@@ -16,7 +16,7 @@ A node that took the lead on the strength of a trial, and then wasn't served, tr
 `one_bad_controller_keeps_moving_the_lead` and `refused_source_keeps_moving_the_lead` show the fault on 0.5.0. Each now has at most three moves.
 
 ## Cost
-If only the third node would be served, and the second's pings pass, it gets the lead up to 40 s later. While no node is served, the lead still moves a few times a minute.
+If only the third node would be served, and the second's pings pass, it gets the lead about 45 s later. While no node is served, the lead still moves a few times a minute.
 
 ## Attempts
 A back-off that grew fourfold still left ten moves in 30 s, since each of three nodes had to learn it alone.
