@@ -20,3 +20,5 @@ None, apart from more comparisons at those controllers.
 
 ## Attempts
 The first fix followed the device's address. Another model showed that this missed a controller whose name and address both changed, and invented a loss when two addresses were swapped. Its two cases are kept.
+
+Going by the port alone was wrong too, as a second model showed: stations at a floating address never use it. That address now counts first (`diff_goes_by_an_unused_port`). A station that uses only a `tls_port` is still judged by the plain port.

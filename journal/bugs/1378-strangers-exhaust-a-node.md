@@ -23,3 +23,5 @@ Sharing one rendered text among scrapers was weighed. It wouldn't bound callers 
 
 ## The hung archive
 Queries that waited for a hung share kept all 16 of a node's places. Only 12 may now read the archive, and a further one is refused at once. The test is `a_hung_archive_holds_only_some_of_a_nodes_queries`. A thread that waits for the share still ends only when that answers.
+
+The reserve of files had a twin in `qgate doctor`, which I had missed. A model found that the doctor passed a limit of 1,024 under which the upgraded node didn't start. Both now use `files_needed` (`doctor_passes_too_few_files`).

@@ -20,3 +20,5 @@ A list can't hold such a row for a controller that the plant doesn't have yet.
 
 ## Attempts
 Another model then found two more ways round a station's limit: a skipped row of that name, and a second listing of the device. Both are now refused, and their cases are kept.
+
+A second model found that these checks refuse two safe files: a skipped row of the limited name on a controller that the station can't write, and a second listing where it may write only other addresses. That cost stands. The row or the listing has to be corrected.

@@ -35,7 +35,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let findings = match args.node.as_ref().zip(args.data.as_ref()) {
         Some((node, data)) => {
             let plant = Shelf::of(data).plant_in_force(plant);
-            qgate_doctor::examine_node(&plant, plant.named_node(node)?, data)
+            let node = plant.named_node(node)?;
+            let files_needed = qgate_node::files_needed(&plant, &node.name);
+            qgate_doctor::examine_node(&plant, node, data, files_needed)
         }
         None => qgate_doctor::examine_plant(&plant)?,
     };

@@ -50,7 +50,7 @@ mod transport;
 use std::path::PathBuf;
 
 pub use error::Error;
-pub use open_files::make_room_for_files;
+pub use open_files::{files_needed, make_room_for_files};
 use qgate_shard::{eviction, throttle};
 pub use signals::run;
 

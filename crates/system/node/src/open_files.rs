@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 
-use qgate_config::Cell;
+use qgate_config::{Cell, Plant};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::Error;
@@ -12,6 +12,7 @@ use crate::{peer_port, stations};
 
 /// Station connections on one node, if the limit on open files allows.
 const STATION_CONNECTIONS_MAX: usize = 16_384;
+const STATION_CONNECTIONS_MIN: usize = 128;
 /// More than a node opens. The kernel keeps eight bytes for each.
 const TABLE_LEN_MAX: u64 = 1 << 15;
 
@@ -29,26 +30,29 @@ pub fn make_room_for_files() -> io::Result<usize> {
     Ok(limit as usize)
 }
 
-/// How many station connections a `limit` on open files leaves room for. Stations never get them
-/// all, or they could keep the log from opening its next file.
-pub(crate) fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Error> {
+/// The lowest limit on open files under which `node` starts.
+pub fn files_needed(plant: &Plant, node: &str) -> usize {
     const RESERVED: usize = 192;
     const RESERVED_PER_CELL: usize = 4;
     const RESERVED_PER_CONTROLLER: usize = 3;
-    const STATION_CONNECTIONS_MIN: usize = 128;
 
     let per_cell =
         |cell: &Cell| RESERVED_PER_CELL + RESERVED_PER_CONTROLLER * cell.controllers.len();
-    let reserved = RESERVED + setup.plant.cells_of(&setup.name).map(per_cell).sum::<usize>();
-    let reserved = reserved + qgate_pass::Passer::files_max(&setup.plant, &setup.name);
+    let own = RESERVED
+        + plant.cells_of(node).map(per_cell).sum::<usize>()
+        + qgate_pass::Passer::files_max(plant, node);
     // Any host can hold these, with no key at all.
-    let for_tls = setup.station_tls.as_ref().map_or(0, |_| stations::HANDSHAKES_MAX);
-    let reserved = reserved + qgate_admin::CONNECTIONS_MAX + peer_port::FILES_MAX + for_tls;
-    let needed = reserved + STATION_CONNECTIONS_MIN;
-    if limit < needed {
-        return Err(Error::OpenFiles { needed, limit });
-    }
-    Ok((limit - reserved).min(STATION_CONNECTIONS_MAX))
+    let for_tls = plant.station_ca.as_ref().map_or(0, |_| stations::HANDSHAKES_MAX);
+    let strangers = qgate_admin::CONNECTIONS_MAX + peer_port::FILES_MAX + for_tls;
+    own + strangers + STATION_CONNECTIONS_MIN
+}
+
+/// How many station connections a `limit` on open files leaves room for. Stations never get them
+/// all, or they could keep the log from opening its next file.
+pub(crate) fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Error> {
+    let needed = files_needed(&setup.plant, &setup.name);
+    let spare = limit.checked_sub(needed).ok_or(Error::OpenFiles { needed, limit })?;
+    Ok(spare.saturating_add(STATION_CONNECTIONS_MIN).min(STATION_CONNECTIONS_MAX))
 }
 
 #[cfg(test)]

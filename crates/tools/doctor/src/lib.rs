@@ -37,7 +37,7 @@ pub fn examine_plant(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
 }
 
 /// Runs every check for `node`, which keeps its data in `data`. This takes a few seconds.
-pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
+pub fn examine_node(plant: &Plant, node: &Node, data: &Path, files_needed: usize) -> Vec<Finding> {
     qgate_names::learn(plant, &node.name, NAME_TIME_MAX);
     let mut findings = plant_file(plant);
     let tls = AccessKeys::load(plant).and_then(|_| Tls::load(plant, &node.name));
@@ -48,7 +48,7 @@ pub fn examine_node(plant: &Plant, node: &Node, data: &Path) -> Vec<Finding> {
     findings.extend(certificate_for_stations(plant, node));
     findings.extend(forwarding(plant, node));
     findings.extend(disk::examine(data, plant.deadline));
-    findings.extend(machine::examine(plant, node));
+    findings.extend(machine::examine(plant, node, files_needed));
     let guards = in_parallel(|| Guards::around(plant, node));
     let overview = plant::overview_around(plant, &guards);
     let held = overview.as_ref().map(Held::of).unwrap_or_default();

@@ -13,18 +13,11 @@ use rustix::process::{Resource, getrlimit};
 use crate::finding::{Finding, Verdict};
 use crate::network::is_running;
 
-/// A listener, the device's connection, and room for its stations.
-const FILES_PER_CONTROLLER: u64 = 16;
-const FILES_BESIDES: u64 = 768;
-
-pub(crate) fn examine(plant: &Plant, node: &Node) -> Vec<Finding> {
+pub(crate) fn examine(plant: &Plant, node: &Node, files_needed: usize) -> Vec<Finding> {
     let controllers: Vec<_> =
         plant.cells_of(&node.name).flat_map(|cell| &cell.controllers).collect();
-    let mut findings = vec![
-        scheduler(plant.deadline),
-        open_files(controllers.len() as u64),
-        ports(node, &controllers),
-    ];
+    let mut findings =
+        vec![scheduler(plant.deadline), open_files(files_needed as u64), ports(node, &controllers)];
     // This comes first, since it adds the routes to controllers that share a floating address.
     findings.extend(addresses(plant, node));
     findings.push(fence(plant, node));
@@ -81,8 +74,7 @@ fn scheduler(deadline: Duration) -> Finding {
     Finding::timed("scheduler", "the longest stall was", worst, deadline, cure)
 }
 
-fn open_files(controllers: u64) -> Finding {
-    let needed = FILES_BESIDES + FILES_PER_CONTROLLER * controllers;
+fn open_files(needed: u64) -> Finding {
     match getrlimit(Resource::Nofile).maximum {
         Some(limit) if limit < needed => {
             let detail = format!("the limit is {limit}; raise `ulimit -Hn` to {needed} or more");

@@ -44,9 +44,17 @@ impl Rules {
 
     /// What these rules call a `controller` of others, which may have been renamed.
     pub(super) fn name_for<'a>(&'a self, cell: &str, controller: &'a Controller) -> &'a str {
-        // Stations know it by its port.
-        let mut own = self.cell(cell).into_iter().flat_map(|it| &it.controllers);
-        &own.find(|it| it.port == controller.port).unwrap_or(controller).name
+        // Stations know it by its floating address, or else by its port.
+        let floating = |it: &Controller| it.floating_address.map(|ip| (ip, it.floating_port));
+        let likeness = |it: &&Controller| {
+            [
+                floating(it).is_some() && floating(it) == floating(controller),
+                it.port == controller.port,
+            ]
+        };
+        let own = self.cell(cell).into_iter().flat_map(|it| &it.controllers);
+        let alike = own.filter(|it| likeness(it).contains(&true));
+        &alike.max_by_key(likeness).unwrap_or(controller).name
     }
 
     /// Those of the stations of `other` that may have changed.

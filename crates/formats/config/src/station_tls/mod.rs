@@ -57,7 +57,7 @@ pub struct StationCertificate {
     /// The same for its authority.
     pub vouched_until_us: i64,
     /// The marks of its authority and of each certificate that could be revoked. Another node can
-    /// [judge](Pedigrees) it by those, without checking a signature.
+    /// judge it by those, without checking a signature.
     pub pedigree: Box<[u8]>,
 }
 

@@ -241,12 +241,7 @@ mod tests {
         params
     }
 
-    /// 0.5.0 signed such files, and refused an issuing authority's certificate in them.
-    #[test]
-    fn a_stored_list_without_its_issuer_still_revokes_just_what_it_names() {
-        let key = || KeyPair::generate().unwrap();
-        let root = CertifiedIssuer::self_signed(params("root", true), key()).unwrap();
-        let issuer = CertifiedIssuer::signed_by(params("issuer", true), key(), &root).unwrap();
+    fn list_by(issuer: &CertifiedIssuer<'_, KeyPair>) -> String {
         let time = rcgen::date_time_ymd(2020, 1, 1);
         let revoked = rcgen::RevokedCertParams {
             serial_number: b"stolen".to_vec().into(),
@@ -262,7 +257,29 @@ mod tests {
             revoked_certs: vec![revoked],
             key_identifier_method: rcgen::KeyIdMethod::Sha256,
         };
-        let list = list.signed_by(&issuer).unwrap().pem().unwrap();
+        list.signed_by(issuer).unwrap().pem().unwrap()
+    }
+
+    #[test]
+    // Open bug 1344.
+    #[should_panic(expected = "it can neither stay nor go")]
+    fn a_stored_list_of_a_retired_authority_blocks_no_change() {
+        let [root, retired] = ["root", "retired"].map(|name| {
+            CertifiedIssuer::self_signed(params(name, true), KeyPair::generate().unwrap()).unwrap()
+        });
+        let [stored, without] = [list_by(&retired), String::new()]
+            .map(|rest| StationTrust::parse(root.pem() + &rest).unwrap());
+        let may_go = without.check_follows(&stored).is_ok();
+        assert!(may_go || stored.checked().is_ok(), "it can neither stay nor go");
+    }
+
+    /// 0.5.0 signed such files, and refused an issuing authority's certificate in them.
+    #[test]
+    fn a_stored_list_without_its_issuer_still_revokes_just_what_it_names() {
+        let key = || KeyPair::generate().unwrap();
+        let root = CertifiedIssuer::self_signed(params("root", true), key()).unwrap();
+        let issuer = CertifiedIssuer::signed_by(params("issuer", true), key(), &root).unwrap();
+        let list = list_by(&issuer);
         let [stored, mended, older] = [list.clone(), issuer.pem() + &list, String::new()]
             .map(|rest| StationTrust::parse(root.pem() + &rest).unwrap());
 
