@@ -21,4 +21,4 @@ On a node, reading another node's cells takes a token. Machines that had an olde
 ## Attempts
 Retiring a node's keys as it is removed was built first. A second model showed that this voids the proofs which they have signed.
 
-Another showed that a new bundle deletes no `read.token` from an upgraded node. The steps for upgrading now replace that token, and `key retire` names it. Nothing enforces that.
+Another showed that a new bundle deletes no `read.token` from an upgraded node. The steps for upgrading now replace that token, `key retire` names it, and `status` warns of each node that has the file. Nothing enforces that.

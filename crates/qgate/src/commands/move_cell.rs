@@ -285,7 +285,8 @@ impl Move<'_> {
         while let Some(&id) = lacking.first() {
             ensure!(
                 hopeful_at.elapsed() < PATIENCE,
-                "no other node has copied revision {id} from {old}"
+                "no other node has copied revision {id} from {old}; copy its file from `revisions` \
+                 in that data folder to one of theirs"
             );
             match stayers.iter().flat_map(|node| kept(node)).filter(|id| lacking.remove(id)).count()
             {

@@ -51,3 +51,16 @@ fn a_cell_that_moves_to_other_nodes_takes_its_revisions_along() {
     office.rig.cluster.nodes[..3].iter_mut().for_each(|node| node.kill());
     (3..6).for_each(|node| await_both_scales(&office, node));
 }
+
+#[test]
+fn a_move_takes_no_node_out_that_alone_has_a_revision() {
+    let mut office = with_two_revisions("--cells 2 --halls 2 --controllers 1", "--hall h1");
+    for node in [1, 2].map(|node| office.name(node)) {
+        office.shell(&format!("truncate -s 0 data/{node}/revisions/000001-*"));
+    }
+    office.rig.plant.cells[0].nodes = [3, 1, 2].map(|node| office.name(node));
+    office.rig.plant.cells[0].controllers[0].port += 1;
+    office.apply("move").succeeds();
+    let command = format!("move plant.toml --cell {}", office.rig.plant.cells[0].name);
+    office.qgate(&command).ends(1, "no other node has copied revision 1-");
+}

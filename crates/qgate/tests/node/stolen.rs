@@ -110,3 +110,15 @@ fn a_revoked_administrator_cannot_finish_an_order() {
     let answer = ask(bob, "{}");
     assert!(answer.is_empty() || answer.contains("revoked"), "the body was read: {answer}");
 }
+
+#[test]
+fn status_names_a_node_on_which_an_old_bundle_has_left_the_shared_token() {
+    let office = Office::start(|_| {});
+    let token = format!("etc/{}/keys/read.token", office.name(0));
+    for (step, warns) in [("cp keys/read.token", true), ("rm", false)] {
+        office.shell(&format!("{step} {token}"));
+        office.qgate("key replace-read plant.toml").succeeds();
+        office.apply("replaced").succeeds();
+        office.await_status(0, |it| it.to_string().contains("The node has read.token") == warns);
+    }
+}

@@ -159,6 +159,7 @@ impl Backend for AdminBackend {
             peers,
             cells,
             removed_cells: Vec::new(),
+            has_read_token: setup.has_read_token,
             awaiting_consent: own.filter(|cell| setup.awaits_consent(cell)).cloned().collect(),
             blocked: self.surroundings.addresses.blocked().rows(std::time::Instant::now()),
         };

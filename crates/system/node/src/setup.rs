@@ -38,6 +38,8 @@ pub(crate) struct Setup {
     pub(crate) consents: Consents,
     /// A node that leaves its marks in the administrator's own key folder needs none.
     needs_consent: bool,
+    /// Whether an old bundle has left the shared token on this machine. The node may not read it.
+    pub(crate) has_read_token: bool,
     /// The cells that this node has left in order to be replaced, and when. `plant` lacks them.
     pub(crate) left: BTreeMap<String, Instant>,
     /// The cells that the file wants on other nodes.
@@ -174,6 +176,7 @@ impl Setup {
             plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
         let marks = Marks::of(&plant, keys.plant_id(), &name).path;
         let needs_consent = !(qgate_config::keys::is_administrators(&plant) && can_write(&marks));
+        let has_read_token = qgate_config::keys::has_stray_token(&plant);
         let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());
         Self {
             name,
@@ -189,6 +192,7 @@ impl Setup {
             roster,
             consents: Consents::load(&options.data, keys.plant_id())?,
             needs_consent,
+            has_read_token,
             left: BTreeMap::new(),
             moves,
             contested,

@@ -104,6 +104,11 @@ pub fn is_administrators(plant: &Plant) -> bool {
     own_folder(plant).join(tokens::SIGNER_FILE).exists()
 }
 
+/// Whether a node's key folder has `read.token`, which would outlast that node's key.
+pub fn has_stray_token(plant: &Plant) -> bool {
+    !is_administrators(plant) && own_folder(plant).join(Role::Read.token_file()).exists()
+}
+
 /// The files that may hold the public keys of the plant's nodes.
 pub(crate) fn public_key_files(plant: &Plant) -> impl Iterator<Item = PathBuf> {
     let names = plant.nodes.iter().map(|node| node::public_file(&node.name));

@@ -58,6 +58,11 @@ impl Found {
             _ if free(20) => flag(Warning, "Disk over 95% full", make_room),
             _ => {}
         }
+        if snapshot.has_read_token {
+            let advice = "Whoever gets its disk can read the whole plant. Delete keys/read.token \
+                          there, run `qgate key replace-read PLANT`, and apply that.";
+            flag(Warning, "The node has read.token", advice);
+        }
         let has_this_file = snapshot.plant_digest.starts_with(fingerprint);
         if snapshot.fence == FenceMode::Off
             && plant.fence != FencePolicy::Off
