@@ -15,6 +15,7 @@ Behind a body of three to five bytes, a probe would be read as function 0, which
 
 ## Test
 `nothing_follows_a_request_whose_body_the_device_may_have_left_unread` fails on 0.5.0's code, and passes. No real server of that kind was tried.
+`nor_does_a_write_follow_a_broadcast_whose_body_the_device_may_have_left_unread` shows what is left, and is expected to fail.
 
 ## Cost
 Until then, each refusal of another length costs a handshake, and `settle_ms` if that is set. It also trips a watchdog on that connection. A broadcast isn't covered.

@@ -14,6 +14,7 @@ Each alert on a single event also looks at a young series. `release` refuses fil
 
 ## Test
 A test of the alert rules. The other two rest on the testers' scripts.
+`a_new_leader_does_not_count_a_device_that_will_hang_up_as_up` shows what is left, and is expected to fail.
 
 ## Cost
 None.

@@ -14,6 +14,7 @@ Silence counts only on a line that has just shown life. So the first reply that 
 
 ## Test
 `busy_gateway_makes_echo_confirm`, `dark_line_makes_echo_confirm` and `the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write` fail on 0.5.0, and pass.
+`nor_does_that_echo_confirm_a_write_whose_unit_takes_most_of_the_timeout` shows what is left, and is expected to fail.
 
 ## Cost
 On such a line, each leader's first confirmation waits for one more read, and so does the first after an outage. A device that hangs up on reads lost its first four.

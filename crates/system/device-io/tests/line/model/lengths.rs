@@ -159,3 +159,19 @@ fn nothing_follows_a_request_whose_body_the_device_may_have_left_unread() {
         assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, 2));
     }
 }
+
+#[test]
+// Open bug 1349.
+#[should_panic(expected = "the write followed it")]
+fn nor_does_a_write_follow_a_broadcast_whose_body_the_device_may_have_left_unread() {
+    let device = Device::on_request(async |peer, request| {
+        if request.unit != 0 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig = Rig::new(device.address, |it| it.broadcast_unit_0 = true);
+    let (broadcast, write) = (rig.queue_pdu(0, &[65, 1]), rig.queue_write(1, AMPLE));
+    assert_eq!((rig.fate(&broadcast), rig.fate(&write)), (Fate::Delivered, Fate::Answered));
+    let [first, second] = [broadcast, write].map(|it| device.log.receipts(&it)[0].connection);
+    assert_ne!(first, second, "the write followed it");
+}

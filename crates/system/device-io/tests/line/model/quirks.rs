@@ -502,3 +502,19 @@ fn nor_does_it_count_as_up_on_a_follower_that_has_only_connected() {
     rig.run_until(|rig| rig.queue.reached == Some(true));
     assert_eq!(rig.report().state, qgate_controller::LineState::Idle);
 }
+
+#[test]
+// Open bug 1381.
+#[should_panic(expected = "it counts as up without an answer")]
+fn a_new_leader_does_not_count_a_device_that_will_hang_up_as_up() {
+    let device = Device::on_connection(async |mut peer| {
+        drop(peer.request().await);
+        sleep(TIMEOUT / 2).await;
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue_poll(1, 1);
+    rig.run_for(TIMEOUT / 4);
+    let report = rig.report();
+    let is_up = report.state == qgate_controller::LineState::Up && report.diagnosis.is_none();
+    assert!(!is_up, "it counts as up without an answer");
+}

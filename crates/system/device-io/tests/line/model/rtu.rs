@@ -162,3 +162,23 @@ fn the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write() {
         assert_eq!(fates[7], Fate::AnsweredWith(vec![0x86, 3]));
     }
 }
+
+#[test]
+// Open bug 1500.
+#[should_panic(expected = "its echo has confirmed it")]
+fn nor_does_that_echo_confirm_a_write_whose_unit_takes_most_of_the_timeout() {
+    let (protocol, alive_from) = (qgate_config::Protocol::RtuOverTcp, now() + 5 * super::TIMEOUT);
+    let device = Device::speaking(protocol, async move |peer, request| {
+        if now() >= alive_from {
+            peer.answer_with(&request, &request.pdu);
+        }
+        if request.pdu[0] == 6 {
+            sleep(super::TIMEOUT * 9 / 10).await;
+            peer.answer_with(&request, &[0x86, 3]);
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (protocol, false));
+    rig.run_for(6 * super::TIMEOUT);
+    assert_ne!(rig.write(1), Fate::Answered, "its echo has confirmed it");
+}
