@@ -22,3 +22,4 @@ With `--client-cert`, the feed gives the receiver a round trip and 50 ms to refu
 The wait alone would only make the race rarer. Demanding `close_notify` would shut out the receivers that never send one.
 At first the empty connection had to outlast the batch's own time. Another model showed that a slow receiver with a limit on idle connections then got the same batch for ever.
 It also measured only 7,000 lines a second to such a receiver, which is less than a flood. So batches over TLS may now grow to 32 MiB, from 4.
+A third model then lost lines to a receiver that takes 2 s to refuse. So the empty connection must now also end promptly on the feed's close, or outlast the batch. This is still a judgement by time, which a refusal whose delay varies can fool.

@@ -140,6 +140,7 @@ impl Stream {
     }
 
     fn send_and_close(&mut self, text: &[u8]) -> io::Result<()> {
+        let sent_at = Instant::now();
         self.send(text).map_err(|error| self.has_closed().err().unwrap_or(error))?;
 
         // An early close travels ahead of the last acknowledgement, so it is looked for after that.
@@ -179,10 +180,17 @@ impl Stream {
         // trust. Only the second also drops a connection on which nothing was sent.
         let is_bare = self.tls.as_mut().is_some_and(|tls| tls.reader().read(&mut [0]).is_err());
         let Some(receiver) = self.receiver.as_ref().filter(|_| is_bare) else { return Ok(()) };
-        let began = Instant::now();
+        let (began, batch_time) = (Instant::now(), sent_at.elapsed());
         let mut empty = Self::encrypted(receiver)?;
         empty.await_refusal(2 * began.elapsed() + ACCEPTANCE_WAIT)?;
-        empty.close()
+        // A slow refusal would end this one as soon as it ended the last, whatever we do.
+        let closed_at = Instant::now();
+        _ = empty.close().and_then(|()| empty.has_closed());
+        let margin = ACCEPTANCE_WAIT / 4;
+        match closed_at.elapsed() < margin || began.elapsed() > batch_time + margin {
+            true => Ok(()),
+            false => Err(io::Error::other("it closes each connection soon after the handshake")),
+        }
     }
 
     fn send(&mut self, text: &[u8]) -> io::Result<()> {
