@@ -26,7 +26,7 @@ Finding a lot still follows its tag's words itself, so that it can skim.
 ## The model
 `tests/audit/truth` runs a plant with lost answers, logged reads, releases, losses, connections, panels, renames, removals, second names and stepping clocks. It asks a node's routes, a folder, an archive and an export.
 Its first full run came after nearly all the testers' scripts passed, and failed in 22 of 40 histories. It found a release with a late note in `--changes`, a former second name on an export, and clocks that were wrong by less than the gap between two records.
-A chain from which one kind of record is left out fails it, for each of five kinds.
+All 40 pass now. A chain from which one kind of record is left out fails it, for each of five kinds.
 
 ## Cost
 I measured no times. A state now also reads the events of the day around it, and the revisions since its oldest value once in each process.

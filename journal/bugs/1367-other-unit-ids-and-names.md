@@ -22,4 +22,4 @@ A gateway that isn't declared has many uncertain values, and `/api/log?unit=` ne
 At first the setting came from each record's revision. A second model showed that this left a gateway's whole past uncertain for good.
 
 ## What remains
-One device under two addresses, or in two cells, counts as two.
+One device under two addresses, or in two cells, counts as two. That needs a new setting, and I made no attempt at it. `a_device_that_is_listed_under_two_addresses_is_one_device` is expected to fail.

@@ -16,4 +16,4 @@ A local time is refused if `TZ` can't be read. The nine decimals follow the lead
 `a_local_time_is_refused_in_a_zone_that_cant_be_read`, `a_tiny_scale_keeps_its_digits` and `lots.mjs`.
 
 ## What remains
-Bug 1264 is still not traced. A download of events can have later rows than its page.
+Bug 1264 is open. `Input::restore` dates a moved request by the cautious time that its deadline needs. A download of events can have later rows than its page.

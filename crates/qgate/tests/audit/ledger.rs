@@ -223,3 +223,14 @@ fn a_panels_change_of_one_bit_is_no_change_of_its_neighbour() {
     let page = between(&site, [10, 30]);
     assert!(page.contains("bypass oven 0 → 1") && !page.contains("1 → 1"), "{page}");
 }
+
+#[test]
+// Open bug 1367.
+#[should_panic(expected = "the overwritten value is certain")]
+fn a_device_that_is_listed_under_two_addresses_is_one_device() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 41, 5);
+    settle(&mut bodies, command("port2", 2 * SECOND, &[6, 0, 41, 0, 9]), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies).with_controller("port2", "127.0.0.9:5021");
+    assert!(crate::state::values(&site, 10) != "5 9", "the overwritten value is certain");
+}
