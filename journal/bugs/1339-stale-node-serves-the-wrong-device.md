@@ -10,9 +10,9 @@ After two ports were exchanged, a returning node had 13 to 16 writes confirmed b
 The leader compared only a write's name and address with the chain's revision, and asked of a poll only whether its own name for the controller logged it.
 
 ## Fix
-Each request carries a digest of its controller's address, ports and floating address, from its arrival on. It goes no further unless the chain's revision has a controller with that digest, which also says whether a read is logged. A leader that is behind on one of its controllers hands over.
+Each request carries a digest of the port or floating address that it came by and of its device, from its arrival on. It goes no further unless the chain's revision has a controller with that digest, which also says whether a read is logged. A leader that is behind on one of its controllers hands over.
 
-A node that has heard of no later revision, because it reaches no peer, still polls by its own.
+A node that has heard of no later revision, because it reaches no peer, still polls by its own, from 5 s after its start.
 
 ## Test
 The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now.
@@ -23,3 +23,6 @@ A controller whose ports or addresses change loses requests until the nodes and 
 ## Attempts
 A digest of the whole cell would have cost every controller its requests at each change, so it is one for each controller. The leader's second judgement by the rules stays for the same reason.
 The first digest covered `logged_reads`. A test showed that a stale node then answered no poll of that controller at all.
+
+The next digest still covered all of a controller's ports. A testing model showed two losses that this caused: a stale node served nothing at an unchanged floating address, and a lone node stopped its polls when it took a new `tls_port`.
+It also showed a stale leader keeping the lead when a revision only added a controller, and a returning node polling the wrong device before it had heard a peer. All four are mended. A stale node still keeps a floating address that now leads elsewhere, and serves nothing there.

@@ -114,13 +114,15 @@ pub(crate) fn device_id(controller: &Controller) -> DeviceId {
     DeviceId::new(&controller.address.canonical().to_string(), controller.port)
 }
 
-pub(crate) fn meaning(controller: &Controller) -> Meaning {
-    let Controller { port, tls_port, floating_address, floating_port, .. } = *controller;
-    let (tls_port, floating_port) = (tls_port.unwrap_or(0), floating_port.map_or(0, u16::from));
-    let mut facts =
-        vec![format!("{} {port} {tls_port} {floating_port}", controller.address.canonical())];
-    facts.extend(floating_address.map(|it| it.to_string()));
-    Hash::ZERO.link(facts.join(",").as_bytes()).tag()
+pub(crate) fn meanings(controller: &Controller) -> [[Meaning; 2]; 2] {
+    let (device, tls_port) = (controller.address.canonical(), controller.tls_port.unwrap_or(0));
+    let floating = controller.floating_address.map_or("none".into(), |it| it.to_string());
+    let floating_port = controller.floating_port.map_or(0, u16::from);
+    [("own", controller.port), (&floating, floating_port)].map(|(host, port)| {
+        [("tcp", port), ("tls", tls_port)].map(|(kind, port)| {
+            Hash::ZERO.link(format!("{kind} {host} {port} {device}").as_bytes()).tag()
+        })
+    })
 }
 
 fn signed(
@@ -138,7 +140,11 @@ impl<Origin> ForCell<Origin> {
     }
 
     fn new(origin: Origin, rules: CellRules, trust: Arc<Pedigrees>) -> Self {
-        let places = rules.controllers().iter().map(meaning).zip(0..).collect();
+        let places =
+            rules.controllers().iter().zip(0..).flat_map(|(it, place)| {
+                meanings(it).into_iter().flatten().map(move |it| (it, place))
+            });
+        let places = places.collect();
         Self { origin, rules, trust, places }
     }
 }
@@ -158,6 +164,10 @@ impl CellRevision for ForCell<Signed> {
 impl<Origin: Send> Rulebook for ForCell<Origin> {
     fn admits(&self, pedigree: &[u8]) -> bool {
         self.trust.admit(pedigree)
+    }
+
+    fn controllers(&self) -> usize {
+        self.rules.controllers().len()
     }
 
     fn lists(&self, meaning: Meaning, controller: &str) -> bool {

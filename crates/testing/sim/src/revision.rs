@@ -45,6 +45,10 @@ impl Rulebook for Revision {
         false
     }
 
+    fn controllers(&self) -> usize {
+        1
+    }
+
     fn lists(&self, _: Meaning, _controller: &str) -> bool {
         true
     }

@@ -332,7 +332,7 @@ impl Settings {
                 transit_max: self.transit_max,
                 timeout: self.controller_timeout,
                 max_in_flight: self.window,
-                meaning: 0,
+                meanings: Default::default(),
                 polls_without_leader: !self.one_connection && !self.lacks_ids,
                 is_serial: self.lacks_ids,
                 broadcast_unit_0: self.broadcasts,

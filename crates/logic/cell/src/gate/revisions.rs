@@ -8,6 +8,8 @@
 //! From when any node runs the first one until that is logged, the leader's plant file stands in for
 //! it. Before then, each node's own file has the last word.
 
+use std::time::Duration;
+
 use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, WriteVersion};
 use qgate_consensus::{Consensus, Instant, PeerIndex};
 use serde::{Deserialize, Serialize};
@@ -15,12 +17,17 @@ use serde::{Deserialize, Serialize};
 use crate::config::{ControllerConfig, Meaning};
 use crate::host::Host;
 
+/// A node that has heard no peer by then is alone, and polls by the revision that it has.
+const FIRST_WORD_WITHIN: Duration = Duration::from_secs(5);
+
 /// What a plant file says of one cell's requests.
 pub trait Rulebook: Send {
     /// What it calls the station of `write`, and what its rules say.
     fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict);
     /// Whether it lets in the certificate that has this pedigree.
     fn admits(&self, pedigree: &[u8]) -> bool;
+    /// How many controllers it gives the cell.
+    fn controllers(&self) -> usize;
     /// Whether its controller of this name has this meaning.
     fn lists(&self, meaning: Meaning, controller: &str) -> bool;
     /// Whether it has a controller of this meaning, for which this read isn't logged.
@@ -69,15 +76,21 @@ pub(crate) struct Revisions {
     held: Vec<(RevisionRef, Box<dyn CellRevision>)>,
     /// The plant file that this process ran before any revision.
     files: Option<Box<dyn Rulebook>>,
+    /// When the cell started here, until a peer says what it runs.
+    unheard_since: Option<Instant>,
 }
 
 impl Revisions {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { unheard_since: Some(now), ..Self::default() }
+    }
+
     pub(crate) fn own(&self) -> Option<RevisionRef> {
         self.own
     }
 
     pub(crate) fn hear(&mut self, peer: PeerIndex, runs: Option<RevisionRef>) {
-        self.peers[peer] = runs;
+        (self.peers[peer], self.unheard_since) = (runs, None);
     }
 
     pub(crate) fn hold_files(&mut self, files: Box<dyn Rulebook>) {
@@ -182,11 +195,23 @@ impl Revisions {
                 && self.peers.into_iter().flatten().filter(is_later).all(|it| passes(Some(it)))
     }
 
-    /// Whether the chain has a later revision than this node, which changes one of its controllers.
-    pub(super) fn has_outdated(&self, consensus: &Consensus, own: &ControllerConfig) -> bool {
+    /// Whether the chain has a later revision than this node, which adds to its `own` controllers or changes one.
+    pub(super) fn has_outdated<'a>(
+        &self,
+        consensus: &Consensus,
+        own: impl Iterator<Item = &'a ControllerConfig>,
+    ) -> bool {
         let present = in_force(consensus);
         self.own.map(|it| it.number) < present.map(|it| it.number)
-            && self.rulebook(present).is_none_or(|it| !it.lists(own.meaning, &own.name))
+            && self.rulebook(present).is_none_or(|rules| {
+                own.filter(|it| rules.lists(it.meanings[0][0], &it.name)).count()
+                    < rules.controllers()
+            })
+    }
+
+    /// Whether it runs a revision, and has only just started and heard no peer that could know a later one.
+    pub(super) fn awaits_peers(&self, now: Instant) -> bool {
+        self.own.is_some() && self.unheard_since.is_some_and(|it| now < it + FIRST_WORD_WITHIN)
     }
 
     fn go_by_files(&self, present: Option<RevisionRef>) -> bool {

@@ -247,7 +247,7 @@ fn config(cell: usize, controllers: usize) -> CellConfig {
         transit_max: Duration::ZERO,
         timeout: Duration::from_secs(1),
         max_in_flight: 1,
-        meaning: 0,
+        meanings: Default::default(),
         polls_without_leader: true,
         is_serial: false,
         broadcast_unit_0: false,

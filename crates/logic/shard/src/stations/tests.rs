@@ -28,7 +28,7 @@ fn some_controller() -> ControllerId {
         transit_max: DEADLINE,
         timeout: DEADLINE,
         max_in_flight: 1,
-        meaning: 0,
+        meanings: Default::default(),
         polls_without_leader: true,
         is_serial: false,
         broadcast_unit_0: false,

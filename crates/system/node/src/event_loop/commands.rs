@@ -241,7 +241,7 @@ fn engine_controller(
     ControllerConfig {
         name: controller.name.as_str().into(),
         id: revisions::device_id(controller),
-        meaning: revisions::meaning(controller),
+        meanings: revisions::meanings(controller),
         device: device_of(cell, controller),
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max() },

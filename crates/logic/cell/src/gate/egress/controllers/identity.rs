@@ -263,7 +263,7 @@ mod tests {
             transit_max: Duration::ZERO,
             timeout: Duration::ZERO,
             max_in_flight: 1,
-            meaning: 0,
+            meanings: Default::default(),
             polls_without_leader: false,
             is_serial: false,
             broadcast_unit_0: false,

@@ -33,7 +33,7 @@ impl Oven {
             transit_max: SECOND,
             timeout: SECOND,
             max_in_flight: 1,
-            meaning: 0,
+            meanings: Default::default(),
             polls_without_leader: false,
             is_serial: false,
             broadcast_unit_0: false,

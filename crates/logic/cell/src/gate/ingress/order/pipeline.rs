@@ -142,7 +142,7 @@ impl Pipeline {
         self.polls.push_back(OpenPoll {
             turn,
             ticket: request.ticket,
-            meaning: controller.meaning,
+            meaning: request.meaning(controller),
             pdu: SmallVec::from_slice(request.pdu),
             late_at: LateAt::of(request, &controller.timing()),
             reply_by,

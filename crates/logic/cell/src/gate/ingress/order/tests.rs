@@ -48,7 +48,7 @@ impl Rig {
                 transit_max: Duration::from_secs(1),
                 timeout: Duration::from_secs(1),
                 max_in_flight: 1,
-                meaning: 0,
+                meanings: Default::default(),
                 polls_without_leader: true,
                 is_serial: false,
                 broadcast_unit_0: false,
