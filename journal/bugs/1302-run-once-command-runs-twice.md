@@ -24,5 +24,5 @@ After an answer that takes over 300 ms, the same command gets silence for a minu
 A testing model broke the first version in three ways, which are mended:
 
 - An answer that TCP had never repeated counted as prompt, though a queue had kept it. 5 of 40 doses ran twice, and now none does.
-- A reset long after an early half close counted as a brief connection.
+- A reset long after an early half close counted as a brief connection. After the first mend, `RunsOnce` found it again in one of 10,000 seeds, where an answer left after that reset.
 - The new limit made the device's time look like the gate's, so a prompt reset after an answer of 150 ms settled nothing, and 1 of 4 doses ran.

@@ -330,10 +330,12 @@ fn a_distant_station_has_its_round_trip_to_acknowledge_an_answer() {
 #[test]
 fn a_reset_after_a_half_close_and_a_wait_settles_nothing() {
     let mut rig = Rig::new(SETTINGS);
-    rig.ask(&command(1, 1));
+    let write = rig.ask(&command(1, 1));
     hang_up(&mut rig);
     rig.pause(600);
     reset(&mut rig);
+    rig.wire.is_cut = true;
+    rig.answer(&write);
     rig.session.close(&mut rig.wire);
     assert_eq!(verdicts(&mut rig), [Undelivered]);
 }
