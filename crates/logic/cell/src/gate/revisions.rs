@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, WriteVersion};
-use qgate_consensus::{Consensus, Instant, PeerIndex};
+use qgate_consensus::{Consensus, Instant, PEERS, PeerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{ControllerConfig, Meaning};
@@ -90,7 +90,7 @@ impl Revisions {
     }
 
     pub(crate) fn hear(&mut self, peer: PeerIndex, runs: Option<RevisionRef>) {
-        (self.peers[peer], self.unheard_since) = (runs, None);
+        self.peers[peer] = runs;
     }
 
     pub(crate) fn hold_files(&mut self, files: Box<dyn Rulebook>) {
@@ -109,6 +109,8 @@ impl Revisions {
 
     /// As the leader, changes the cell to a later revision that two nodes run.
     pub(crate) fn advance(&mut self, host: &mut Host, consensus: &mut Consensus) {
+        // A peer's first status follows any word of its revision.
+        self.unheard_since.take_if(|_| PEERS.into_iter().any(|it| consensus.known(it).is_some()));
         if let Some(next) = self.agreed().and_then(|id| self.get(id))
             && consensus.is_open_in(consensus.term())
             && in_force(consensus).is_none_or(|present| next.follows(present))

@@ -364,6 +364,18 @@ fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time(
     assert_eq!(verdicts(&mut rig), [Closed]);
 }
 
+#[test]
+// Open bug 1511.
+#[should_panic(expected = "it counts as taken")]
+fn a_datagram_that_a_cut_has_lost_settles_nothing() {
+    let mut rig = Rig::new(SETTINGS);
+    // A UDP socket counts all that it has sent as acknowledged, whatever became of it.
+    rig.wire.is_udp = true;
+    rig.exchange(&command(1, 1));
+    rig.wait(500);
+    assert_eq!(sweep(&mut rig), [Undelivered], "it counts as taken");
+}
+
 fn answer(rig: &mut Rig, write: &Seen, runs_once: bool) {
     let (due, echo) = (
         Due { proof_by: runs_once.then_some(rig.wire.now + 500 * MS), ..rig.due() },

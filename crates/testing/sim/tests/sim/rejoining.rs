@@ -200,3 +200,20 @@ fn a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt() {
         Promise::TrueReceipts.check(&with_a_restarted_leader(seed).finish()).unwrap()
     });
 }
+
+/// Bug 1339.
+#[test]
+fn node_that_starts_on_a_revision_polls_alone_only_once_its_peers_have_had_time_to_speak() {
+    let mut world = plant(Settings::default(), 0);
+    world.inject(Fault::Kill(C, Moment::Now), ms(100));
+    world.inject(Fault::Isolate(C), ms(9_000));
+    world.run_for(ms(150));
+    world.run_revision(C, qgate_sim::Revision::LAST);
+    let heard = [1_000, 5_000].map(|wait| {
+        world.run_for(ms(wait));
+        let poll = world.poll(C, 0).unwrap();
+        world.run_for(ms(200));
+        world.history().requests[poll].heard
+    });
+    assert_eq!(heard, [false, true]);
+}

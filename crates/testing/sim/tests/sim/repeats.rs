@@ -80,13 +80,25 @@ fn retry_runs_after_the_timeout_of_a_controller_in_reach_unless_its_address_runs
 /// Bug 1303.
 #[test]
 fn cut_on_the_way_to_the_controller_is_no_timeout() {
+    assert_eq!(runs_with_a_cut_after(0.25), 1);
+}
+
+#[test]
+// Open bug 1303.
+#[should_panic(expected = "it ran again")]
+fn cut_in_the_last_eighth_of_a_timeout_is_none_either() {
+    assert_eq!(runs_with_a_cut_after(0.95), 1, "it ran again");
+}
+
+/// How often an unanswered write and its resend run, if a cut begins after this share of its timeout.
+fn runs_with_a_cut_after(share: f64) -> usize {
     let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
     let first = received(&mut world, B, &SETPOINT, Some((Fault::MuteController(0), 20)));
-    world.run_for(ms(100));
+    world.run_for(world.history().timeout.mul_f64(share));
     world.inject(Fault::StallSide(0), ms(600));
     world.run_for(ms(3_000));
     world.resend(first);
-    assert_eq!(runs(world, first), 1);
+    runs(world, first)
 }
 
 /// Bug 1304.

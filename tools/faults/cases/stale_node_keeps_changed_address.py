@@ -1,0 +1,28 @@
+"""A revision gives the oven's floating address to another device, and its holder can't take that revision.
+
+The right result is that another node serves the stations there.
+"""
+
+from ..case import Expect, require, verdict, within
+from ..modbus import Device, read
+from ..network import plug
+from ..plant import FILE, NETWORK_DEVICE, Plant, cell, controller
+from ..stale import apply_past, ask, holder
+
+BUG = 1339
+EXPECT = Expect.FAULT
+GATE, SPARE = ("10.9.0.50", 502), ("10.9.0.10", 503)
+
+
+def run(trigger: bool) -> None:
+    floating = f'floating_address = "{GATE[0]}"'
+    oven = controller(address=NETWORK_DEVICE, settings=floating)
+    plant = Plant(cell(controllers=oven), on_network=True)
+    plug("oven", "10.9.0.10/24")
+    _devices = Device(NETWORK_DEVICE, "oven"), Device(SPARE, "oven")
+    plant.start_all().succeed("apply", FILE, "--reason", "the first")
+    require(within(60, lambda: ask(GATE, read())), "the address was never served")
+    stale, spare = holder(plant, GATE[0]), controller("oven", SPARE, 6004, floating)
+    with apply_past(plant, stale, 6004 if trigger else 6005, oven, spare):
+        is_served = bool(within(20, lambda: ask(GATE, read())))
+        verdict(not is_served, f"polls at the floating address are answered: {is_served}")
