@@ -13,7 +13,7 @@ Any answer that TCP took earned a receipt, however long the device had taken and
 At those addresses the answer must confirm or reject the write, leave within three fifths of `station_timeout_ms`, and be acknowledged within all of it. Over UDP it takes a prompt next request. A receipt frees only later frames. [The design](../receipts-need-evidence.md) has the reasons.
 
 ## Test
-`slow_answer_settles_a_write_that_runs_once_only_if_its_station_is_said_to_wait`, `over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once`, two tests of the judge, and the simulator's checker `RunsOnce`. Only the first script shows exception 11.
+`slow_answer_settles_a_write_that_runs_once_only_if_its_station_is_said_to_wait`, `over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once`, two tests of the judge, and the simulator's checker `RunsOnce`. The case `gateway_timeout_frees_run_once` has exception 11.
 
 20,000 seeds of `--repeats` had no unexcused double run there. The excuses were 8,343 stations that left within 100 ms of connecting, 69 first tries that a cut held up, and 5 retries before the station's own timeout.
 

@@ -13,7 +13,7 @@ The line called an answer lost only if a reply to its keepalive showed that. In 
 A timeout counts only if the device's TCP has answered a question in its last eighth. A cut that begins after that question, and takes an answer from that eighth, still passes.
 
 ## Test
-`cut_on_the_way_to_the_controller_is_no_timeout`. Both first scripts now show one run.
+`cut_on_the_way_to_the_controller_is_no_timeout`. `cut_in_the_last_eighth_of_a_timeout_is_none_either` is an expected failure. Both first scripts now show one run.
 
 ## Cost
 A UDP controller, or a node without `CAP_NET_RAW`, has no such evidence. There, one unanswered write holds its equal frames back for the window.

@@ -14,6 +14,8 @@ Only a leader gives exception 10, once the write's time is up. A write under the
 
 A station that gives up on an answer which its TCP then takes can still get exception 10 for its retry, since the first try has a receipt. 20,000 seeds of `--repeats` counted 904 exceptions for commands of which some try ran, before or after. They were not traced one by one.
 
+A first try that a cut keeps until its retry has been refused can still run, even at a `run_once` address. That failed one of 10,000 fresh seeds. It is a form of bug 90.
+
 ## Test
 `node_without_a_quorum_tells_of_no_drop` and `retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept`. The checker's excuse for a crossed refusal is gone.
 

@@ -19,4 +19,4 @@ A write that follows a suspected repeat within 100 ms, on its connection and und
 Two more verdicts in the judge.
 
 ## Attempts
-None failed.
+The first version counted broadcasts too, which have no reply to miss. A testing model showed a held-back broadcast costing the 8 writes behind it.

@@ -13,7 +13,7 @@ use qgate_types::Instant;
 
 const ANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1, answer: Answer::Echo };
 const UNANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1, answer: Answer::Unknown };
-const USUAL: Policy = Policy { window_max: None, runs_once: false };
+const USUAL: Policy = Policy { window_max: None, runs_once: false, is_broadcast: false };
 const ONCE: Policy = Policy { runs_once: true, ..USUAL };
 const DEADLINE: Duration = Duration::from_millis(50);
 
@@ -391,4 +391,13 @@ fn no_flood_of_unsettled_writes_frees_a_resend() {
     }
     leader.commands.tidy(at(51), DEADLINE);
     assert_ne!(leader.log(again(3000, 700), USUAL), New, "it was forgotten");
+}
+
+#[test]
+fn a_repeat_holds_up_the_write_behind_it_under_its_id_unless_it_is_a_broadcast() {
+    for (is_broadcast, verdict) in [(false, Verdict::WaitBehind), (true, New)] {
+        let mut leader = Leader::after(Opening, Some(Outcome::InDoubt));
+        assert_eq!(leader.log(again(500, 700), Policy { is_broadcast, ..USUAL }), Ambiguous(1));
+        assert_eq!(leader.log(Write { unit: 2, ..again(520, 700) }, USUAL), verdict);
+    }
 }

@@ -46,6 +46,11 @@ impl Gate {
         };
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+        let came = if let Condition::Unreported = condition {
+            arrival.min(host.instant())
+        } else {
+            host.instant()
+        };
         let may_be_lost =
             || consensus.must_note_loss() || !consensus.tip().is_some_and(Summary::is_whole);
         let condition = match condition {
@@ -57,7 +62,7 @@ impl Gate {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
             Record::Write(_) if let Condition::InDoubt = condition => {
                 let write = consensus.propose(host, &record, body, Instant::default());
-                self.egress.repeats.push(host.instant(), consensus, write.index, host.instant());
+                self.egress.repeats.push(host.instant(), consensus, write.index, came);
                 self.egress.learn(consensus.log(), write, Outcome::InDoubt, true);
             }
             Record::Write(write) => {

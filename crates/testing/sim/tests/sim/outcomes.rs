@@ -363,3 +363,25 @@ fn writes_whose_end_a_node_without_a_quorum_never_learnt_outlive_its_process() {
         assert_eq!(writes.map(|it| outcomes(&history, it)), [["dropped"]; 2], "{stop:?}");
     }
 }
+
+#[test]
+fn write_that_expired_with_no_leader_is_dropped_after_a_restart_though_a_loss_was_once_accepted() {
+    let mut world = plant(Settings::default(), 0);
+    world.inject(Fault::Wipe(A), ms(100));
+    world.inject(Fault::Wipe(B), ms(100));
+    world.run_for(ms(500));
+    world.accept_loss();
+    assert!(world.run_until(ms(10_000), qgate_sim::World::is_writable));
+    world.inject(Fault::Isolate(C), ms(2_000));
+    world.run_for(ms(200));
+    let refused = world.write(C, 0).unwrap();
+    world.run_for(ms(500));
+    world.inject(Fault::Kill(C, Moment::Now), ms(100));
+    world.run_for(ms(3_000));
+    let history = world.finish();
+    let is_loss = |(_, it)| {
+        matches!(it, qgate_chain::Record::Note { topic: qgate_chain::Topic::LossAccepted, .. })
+    };
+    assert!(crate::records(&history).any(is_loss));
+    assert_eq!(outcomes(&history, refused), ["dropped"]);
+}

@@ -209,11 +209,11 @@ fn node_that_starts_on_a_revision_polls_alone_only_once_its_peers_have_had_time_
     world.inject(Fault::Isolate(C), ms(9_000));
     world.run_for(ms(150));
     world.run_revision(C, qgate_sim::Revision::LAST);
-    let heard = [1_000, 5_000].map(|wait| {
+    let are_refused = [1_000, 5_000].map(|wait| {
         world.run_for(ms(wait));
         let poll = world.poll(C, 0).unwrap();
         world.run_for(ms(200));
-        world.history().requests[poll].heard
+        matches!(world.history().requests[poll].replies[..], [(_, Reply::Silence)])
     });
-    assert_eq!(heard, [false, true]);
+    assert_eq!(are_refused, [true, false]);
 }

@@ -199,7 +199,7 @@ impl Egress {
         self.repeats.push(now, consensus, write.index, arrival.min(now));
         match slot {
             _ if !is_judged => {}
-            Ok(slot) => self.screen(host, consensus, (write.index, slot), record.pdu),
+            Ok(slot) => self.screen(host, consensus, (write.index, slot), &record),
             // Without its controller's settings, it can't be judged.
             Err(_) => self.tell_of_try(host, requester),
         }

@@ -48,6 +48,8 @@ pub(super) struct OnDisk {
     inherited: Vec<(Origin, Fate, Box<[u8]>)>,
     /// This process's refusals before this sequence have been kept.
     refusals_until: u64,
+    /// The sequences of those that are kept as [`Kept::Unreported`].
+    unreported: Vec<u64>,
     /// The record that stands for this process's count of refusals.
     count: Option<Vec<u8>>,
 }
@@ -95,6 +97,18 @@ impl Ingress {
             self.pass_on_inherited(host);
             host.advance_soon();
         }
+        for sequence in std::mem::take(&mut self.on_disk.unreported) {
+            match self.relay.pending_write(host, sequence) {
+                Some(write) if write.awaits_outcome => self.on_disk.unreported.push(sequence),
+                Some(write) => {
+                    // It has expired, and no leader can have it.
+                    let (reason, body) = (write.record.deadline.reason, write.record.body.clone());
+                    let key = (REFUSAL, host.identity.incarnation, sequence);
+                    self.put(host, key, Some(Kept::Refusal { reason, body: &body }));
+                }
+                None => {}
+            }
+        }
         if !has_quorum {
             let refusals = self.relay.refusals_from(host, &mut self.on_disk.refusals_until);
             for (origin, reason, body, is_open) in
@@ -102,6 +116,7 @@ impl Ingress {
             {
                 let key = (REFUSAL, origin.incarnation, origin.sequence);
                 self.on_disk.refusals.push((key, origin));
+                self.on_disk.unreported.extend(is_open.then_some(origin.sequence));
                 let kept = match is_open {
                     true => Kept::Unreported { reason, body: &body },
                     false => Kept::Refusal { reason, body: &body },
