@@ -33,6 +33,11 @@ A reviewing model built the first five rules as a prototype, and measured the op
 The prototype deleted all of `Wait`, and three of 5,000 seeds then gave a young write `closed` for the reset with which its pipeline gave up an older request.
 So the session still counts the frames that lack a reply. They spoil a reset unless the station sat each out for 300 ms, and at `run_once` they always do.
 
+## What it costs
+
+With the prototype, 5,000 seeds of `--repeats` held back 14,773 new commands of about 310,000, against 9,264 before. The finished rules held back 88,296 beside 1,202,468 that ran, in 20,000 seeds, by a count that also takes in commands whose retry was the one held back.
+Ten kinds of ordinary station lose nothing on a healthy cell, apart from a slow device's or a UDP station's repeats at `run_once` addresses. The cost in CPU was not measured.
+
 ## Wrong guesses
 
 - The prototype compared two arrivals to find a write that its retry had overtaken. A relayed arrival is dated as early as it can have been, so a retry through another node could seem the older. The judge now compares with the moment at which the leader logged the settled write.

@@ -10,7 +10,8 @@ In 3 of 1,200 seeds the lead moved, and a write was dropped as `held`.
 One measurement in which chance gave a follower three quarters of the requests drew the lead. So did the decay of a load that had ended.
 
 ## Fix
-It takes three measurements in a row, in none of which the load has fallen by a third. A move for a lasting load can still cost a write.
+Partly fixed. It takes three measurements in a row, in none of which the load has fallen by a third. A move for a lasting load can still cost a write.
+Those three seeds now pass, and so do 600 fresh ones. In seed 1246000168 the lead still moves after 6 s, and a write is dropped as `held`. That hold is not traced.
 
 ## Test
 `only_a_load_that_lasts_draws_the_lead`.
