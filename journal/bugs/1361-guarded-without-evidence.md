@@ -19,4 +19,4 @@ Time counted as guarded unless a note said otherwise. A removal left no layout, 
 A folder refuses a time after its last record, even if its node runs. Without a quorum, every present value is `unvouched`.
 
 ## What remains
-A cable around the gate leaves no record, even where `status` sees it. If the nodes run their own files, one controller's absence shows only in a report that has both of its ends. In a chain of 0.5.0, `--changes` doesn't know of a removal.
+A cable around the gate leaves no record, even where `status` sees it. If the nodes run their own files, one controller's absence shows only in a report that has both of its ends (`removed_controller_counts_as_guarded`, which is expected to fail). In a chain of 0.5.0, `--changes` doesn't know of a removal.

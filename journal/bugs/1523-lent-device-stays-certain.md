@@ -16,4 +16,4 @@ A node remembers when a name last lost its device, and as leader logs a change o
 The case `state_is_certain_of_a_device_that_was_lent`.
 
 ## What remains
-That memory is lost if the next leader restarts before the quorum returns.
+That memory is lost if the next leader restarts before the quorum returns. The case `restart_forgets_a_lent_device` is expected to fail.

@@ -23,7 +23,7 @@ def cells(keeper: str) -> str:
     return cell(controllers=paint) + cell("spare", "def", controllers=spare)
 
 
-def run(trigger: bool) -> None:
+def run(trigger: bool, restarted: str = "") -> None:
     oven, *_ = [Device(address) for address in (DEVICE, PUMP, FAN)]
     plant = Plant(cells(CELL), nodes="abcdef").start_all()
     plant.succeed("apply", FILE, "--reason", "first")
@@ -46,6 +46,9 @@ def run(trigger: bool) -> None:
     give(CELL, "spare")
     require(plant.takes(write(2600, 40), "d"), "no write through the second cell")
     give("spare", CELL)
+    for node in restarted:
+        plant.stop(node)
+        plant.start(node)
     lose(on_loopback=True)
     require(plant.takes(write(7, 41)), "no write after the outage")
     plant.await_health()

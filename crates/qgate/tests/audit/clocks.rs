@@ -48,6 +48,25 @@ fn a_lapse_that_began_under_a_fast_clock_covers_the_time_after_the_step() {
 }
 
 #[test]
+// Open bug 1374.
+#[should_panic(expected = "dated 615")]
+fn a_release_under_a_fast_clock_leaves_the_time_that_it_claimed_guarded() {
+    for dated in [15, 615] {
+        let text = &format!("released since {}", at(dated));
+        let mut bodies = begun();
+        set(&mut bodies, 10, 40, 1);
+        bodies.push(event(dated, Topic::Released, text));
+        bodies.extend((dated > 18).then(|| step_back(18)));
+        bodies.push(event(30, Topic::Resumed, text));
+        for second in [40, 600, 900] {
+            set(&mut bodies, second, 41, 3);
+        }
+        let report = between(&site_with(&bodies), [620, 630]);
+        assert!(report.contains("Guarded throughout"), "with a release that is dated {dated}");
+    }
+}
+
+#[test]
 fn notes_keep_their_order_across_a_step_of_the_clocks() {
     for (next, has_it) in [("B", false), ("A", true)] {
         let mut bodies = begun();
