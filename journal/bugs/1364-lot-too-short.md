@@ -21,3 +21,4 @@ If a station writes each id only once, a tool's connection during one lot also m
 ## Attempts that failed
 A second model broke the first fix in three ways. An end note cut off a rework under the same id, so a later write of the id now overrules the note. And a lot remembered only one other unit as its giver, so two such units, or a `--from` inside the lot, kept it open for ever.
 The same model found that the tag's earlier value was looked for only under the present name, and under the newest of any unit id. So a lot after a rename began at the oldest release, or too late with `--from`.
+Tester f10 found two regressions, and `lots.rs` has a test of each. The search under former names took a removed neighbour's register for the lot, so it now passes over a controller that had another address. And any change of the cell's controllers counted as the tag's first listing, which hid an earlier release from the first lot. A tag that stays in place now keeps its first listing (`listed_since`).

@@ -17,6 +17,7 @@ A report asks the ledger before and after each record, by the rule that a state 
 
 ## Attempts that failed
 The first version joined words from two unit ids, and `watch_against_a_model` caught values that no device had held. A second model found that a panel's change of one bit counted for every bit of its register, and that 3,000 repeats on an undeclared gateway of 30 units took 12 s.
+The shortcut for those repeats also hid a repeated broadcast to five units or more, which tester f10 found. It now leaves out broadcasts and declared gateways (`a_report_lists_a_repeated_broadcast_however_many_units_it_undoes`).
 
 ## What remains
 A device with a thread for each connection may run an unanswered write after a later, confirmed one. Readers end the doubt at that confirmed write. No record says when the old write can no longer run, and I made no attempt at a rule for it.

@@ -234,3 +234,22 @@ fn a_device_that_is_listed_under_two_addresses_is_one_device() {
     let site = Site::honest(&["a"], &bodies).with_controller("port2", "127.0.0.9:5021");
     assert!(crate::state::values(&site, 10) != "5 9", "the overwritten value is certain");
 }
+
+#[test]
+fn a_report_lists_a_repeated_broadcast_however_many_units_it_undoes() {
+    for (last, is_gateway) in [(4, true), (5, true), (9, true), (9, false)] {
+        let mut bodies = begun();
+        let own = (1..=last).map(|unit| (10, unit, 7));
+        for (second, unit, value) in [(5, 0, 3)].into_iter().chain(own).chain([(30, 0, 3)]) {
+            let pdu = [6, 0, 41, 0, value];
+            settle(
+                &mut bodies,
+                Write { unit, ..command("oven", second * SECOND, &pdu) },
+                CONFIRMED,
+            );
+        }
+        let site = site_with(&bodies);
+        let page = between(&if is_gateway { site.with_gateway() } else { site }, [20, 40]);
+        assert_says(&page, &[&format!("controller name may have changed {last} values")]);
+    }
+}

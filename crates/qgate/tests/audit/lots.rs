@@ -179,3 +179,35 @@ fn neither_another_unit_nor_a_rename_moves_a_lots_beginning() {
     chain.bodies = shared;
     assert_runs(&chain.site(), &late, [25, 30]);
 }
+
+fn with_pump(plant: &str) -> String {
+    format!("{plant}[[cell.controller]]\nname='pump'\naddress='127.0.0.11:5020'\nport=6002\n")
+}
+
+#[test]
+fn a_removed_neighbours_register_is_no_lot() {
+    let mut chain = Revised::new();
+    let plant = chain.plant.clone();
+    chain.apply(1, &with_pump(&plant), TAGS);
+    write_id(&mut chain.bodies, ("pump", 1, 0), 10, b"B-4711");
+    chain.apply(20, &plant, TAGS);
+    for (second, id) in [(30, b"B-4710"), (40, b"B-4711"), (50, b"B-4712")] {
+        set_lot(&mut chain.bodies, second, id, CONFIRMED);
+    }
+    assert_runs(&chain.site(), "B-4711", [40, 50]);
+}
+
+#[test]
+fn a_revision_that_leaves_the_tag_in_place_hides_no_lapse_in_which_the_first_lot_may_have_begun() {
+    for name in ["oven", "kiln"] {
+        let (mut chain, text) = (Revised::new(), &format!("released since {}", at(10)));
+        chain.apply_tags(1, TAGS);
+        chain.bodies.extend([event(10, Topic::Released, text), event(20, Topic::Resumed, text)]);
+        let plant = with_pump(&chain.plant).replace("oven", name);
+        chain.apply(30, &plant, &TAGS.replace("oven", name));
+        write_id(&mut chain.bodies, (name, 1, 0), 40, b"B-4711");
+        write_id(&mut chain.bodies, (name, 1, 0), 50, b"B-4712");
+        let page = assert_runs(&chain.site(), "B-4711", [10, 50]);
+        assert_says(&page, &["may have begun", "Not guarded"]);
+    }
+}

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use qgate_chain::WallTime;
-use qgate_modbus::Span;
+use qgate_modbus::{Span, is_wildcard_unit};
 use qgate_tags::{Tag, Tags};
 
 use super::line::{ChangeRow, Rows};
@@ -189,6 +189,8 @@ impl<'a> Changes<'a> {
         let mut all = Vec::<Before<'_>>::new();
         // Each of them would look at all the others, for every repeat on an undeclared gateway.
         let is_spared = own.aliases.len() > ALIASES_MAX
+            && !is_wildcard_unit(unit)
+            && !self.wiring.is_gateway(&own.device.name)
             && !compare(&own, &Point { unit, span, tag: None }, effect).0;
         let aliases = if is_spared { &[][..] } else { &own.aliases };
         for (place, unit) in [way].into_iter().chain(aliases.iter().copied()) {

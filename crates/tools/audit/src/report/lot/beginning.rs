@@ -55,7 +55,7 @@ impl Search<'_> {
         if last.is_none() && !is_whole {
             return Err(calendar.chain().archived());
         }
-        let (index, time) = match (last, reach.stretch.records.start) {
+        let (index, time) = match (last, reach.stretch.listed_since) {
             (Some(last), _) => last,
             // Before this revision, the tag lay elsewhere or held no lot.
             (None, listed) if floor < listed && listed < start.0 => {

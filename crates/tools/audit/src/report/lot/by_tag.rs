@@ -181,9 +181,13 @@ impl Search<'_> {
         }
         // Its controller may have had another name when the tag was last written.
         if newest(&ways, *span).iter().all(Option::is_none) {
-            ways = ways_where(&|name, unit| {
+            let former = ways_where(&|name, unit| {
                 wiring.lacks(name) && reach.is_possible(reach.controller, unit)
             });
+            ways.clear();
+            for way in former {
+                ways.extend((!self.was_another_device(way, reach)?).then_some(way));
+            }
         }
         let held = newest(&ways, *span);
         let since = held.iter().flatten().map(|it| (it.since.index, it.since.time)).max();
@@ -204,6 +208,17 @@ impl Search<'_> {
         };
         let last_way = ways.iter().find(is_last).map(|(it, unit)| (it.name.clone(), *unit));
         Ok(Past { words, since, last, last_way, is_obscured, is_whole: ledger.known_from == 0 })
+    }
+
+    /// Whether a former controller had another address than the tag's, when it last wrote there.
+    fn was_another_device(&self, way: (&Device, u8), reach: Reach<'_>) -> Result<bool, Error> {
+        let held = newest(&[way], reach.stretch.tag.span);
+        let Some(last) = held.iter().flatten().map(|it| it.last.index).max() else {
+            return Ok(false);
+        };
+        let then = self.inquiry.wiring_before(last + 1)?;
+        let own = then.find(reach.controller).or(reach.stretch.wiring.find(reach.controller));
+        Ok(then.find(&way.0.name).zip(own).is_some_and(|(former, own)| former.1 != own.1))
     }
 
     pub(super) fn holds_lot(&mut self, tag: &Tag, words: &[Option<u32>]) -> bool {

@@ -18,6 +18,8 @@ pub(super) struct Holder(pub(super) Vec<Stretch>);
 pub(super) struct Stretch {
     pub(super) records: Range<u64>,
     pub(super) tag: Tag,
+    /// The record since which the tag has held lots at this place, whatever else was revised.
+    pub(super) listed_since: u64,
     /// Those in which no other tag takes its place.
     pub(super) units: Units,
     pub(super) wiring: Wiring,
@@ -43,6 +45,7 @@ impl Holder {
                 listed.push(Stretch {
                     records: records.clone(),
                     tag,
+                    listed_since: records.start,
                     units,
                     wiring,
                     is_former: false,
@@ -56,6 +59,7 @@ impl Holder {
             }
             Self::pair(&mut all, &mut listed);
             all.extend(listed.into_iter().map(|it| Self(vec![it])));
+            all.iter_mut().for_each(Self::inherit_listing);
             all.iter_mut().for_each(Self::join_alike);
         }
         Ok(all)
@@ -91,6 +95,15 @@ impl Holder {
                     *old = listed.swap_remove(found);
                 }
             }
+        }
+    }
+
+    fn inherit_listing(&mut self) {
+        if let [.., old, new] = &mut self.0[..]
+            && !old.is_former
+            && old.tag.span.overlaps(&new.tag.span)
+        {
+            new.listed_since = old.listed_since;
         }
     }
 
