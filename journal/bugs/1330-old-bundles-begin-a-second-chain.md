@@ -25,3 +25,4 @@ A cell on bundles takes no write until an administrator has run one of the two c
 None of these was built. A command of its own would be plainer, and would stop every script that follows the steps for commissioning, whose next command is `status`. A consent in the bundle that expires would rest on clocks, and miss a reinstall on the first day.
 
 A second model found two gaps in the first fix. Files from `qgate revisions --to` consented again, since a revision can be older than its cells' births, so they now come with those consents spent. And a consent that one node had taken was lost with its folder, so `status` now waits for all three nodes, and `apply` for two. The other two tests in `consents.rs` cover these.
+The price is that only the key folder which planned a cell can begin it without `accept-loss`.

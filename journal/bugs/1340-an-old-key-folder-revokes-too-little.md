@@ -20,3 +20,5 @@ The first three tests in `crates/qgate/tests/node/administrators/mod.rs`, and th
 
 ## Attempts
 At first `apply` ended the unseen credential. A second model showed that a revocation which had waited then ended a token that was granted after it.
+
+Another found that a waiting `key retire` then blocked its folder for good once the kept key had been retired too, so such an entry is now dropped. `token list` also called the unseen token revoked.

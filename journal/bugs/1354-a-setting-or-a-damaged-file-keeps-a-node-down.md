@@ -25,3 +25,4 @@ The old peer port stays open until the restart.
 Nothing was tried for the three files. Starting without one would drop a guard against a second chain or a revived key, so each needs a second copy.
 
 The first rehearsal passed any address of the machine. A second model showed that one which isn't the node's `host` strands it too, and that is now refused.
+That check first refused a right `bind` on Debian, which maps a machine's own name to 127.0.1.1.

@@ -21,3 +21,4 @@ The check fails if a node of another version runs other files, or refuses to be 
 
 ## Attempts
 The first check needed `admin.token`, and passed over any node that didn't answer. A second model showed that it then called the files sound without having asked anybody.
+The next used `read.token`, and so failed between `key replace-read` and its `apply`.

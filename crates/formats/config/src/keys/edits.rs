@@ -12,7 +12,7 @@ use crate::Plant;
 use crate::revision::Revision;
 
 const FILE: &str = "edits";
-const HEADING: &str = "# What the next revision must end. qgate keeps this file; don't edit it.\n";
+const HEADING: &str = "# What the next revision must end. Delete an entry only if qgate says so.\n";
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +70,22 @@ impl Edits {
 
     pub(super) fn without(mut self, ids: &BTreeSet<String>) -> Self {
         self.edit.retain(|edit| !ids.contains(&edit.id));
+        self
+    }
+
+    /// Without the retirements whose kept key has since been retired in turn.
+    pub(crate) fn not_outdone(mut self, inherited: &Credentials, own: &Credentials) -> Self {
+        let is_outdone = |node: &str| {
+            let mut theirs = inherited.nodes.get(node).into_iter().flatten();
+            own.newest_key(node)
+                .is_some_and(|kept| theirs.any(|it| it.retired && it.key == kept.key))
+        };
+        self.edit.retain(|edit| !matches!(&edit.ends, Owner::KeysOf(node) if is_outdone(node)));
+        self
+    }
+
+    pub(crate) fn of_keys(mut self) -> Self {
+        self.edit.retain(|edit| matches!(edit.ends, Owner::KeysOf(_)));
         self
     }
 

@@ -109,8 +109,10 @@ impl Lineage {
         };
         inherited.retire_where_renewed(&own, has_left);
         let edits = Edits::load(plant)?.not_in(known.map(|(head, _)| head));
+        let edits = edits.not_outdone(&inherited, &own);
         let objection = edits.check(&inherited, &own).err();
-        Ok((edits.play(inherited, own), objection))
+        // A token that its revocation didn't see stays valid until that is run again.
+        Ok((edits.of_keys().play(inherited, own), objection))
     }
 }
 

@@ -17,7 +17,7 @@ pub(super) fn check_files_in_force(plant: &Plant) -> anyhow::Result<()> {
     if !keys::is_administrators(plant) && plant.nodes.iter().any(has_marks) {
         return Ok(());
     }
-    let reports = match Client::new(plant) {
+    let reports = match Client::signer(plant).or_else(|_| Client::new(plant)) {
         Ok(client) => client.reports(),
         Err(error) => {
             eprintln!("note: no node was asked which files it would restart on: {error}");

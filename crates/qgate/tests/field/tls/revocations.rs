@@ -102,8 +102,7 @@ fn a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate() {
     site.rig.qgate(&["apply", PLANT_FILE, "--reason", "a theft", "--force"]);
     await_service(&mut client(&site, own, "kept"));
     let answer = stolen.exchange(&(7, 1, vec![3, 0, 50, 0, 1]));
-    // That is how the device answers any read.
-    assert!(!answer.is_ok_and(|(_, _, pdu)| pdu == [0x83, 2]), "the poll is answered");
+    assert!(answer.is_err(), "the poll is answered");
 }
 
 fn client(site: &Site, signer: &Authority, name: &str) -> Client {

@@ -102,6 +102,18 @@ fn an_old_key_folder_retires_the_key_that_it_never_knew() {
 }
 
 #[test]
+fn a_retirement_that_another_has_outdone_blocks_nothing() {
+    let office = Office::start(|_| {});
+    let (bob, node) = (Desk::join(&office, "bob", "admin"), office.name(0));
+    office.qgate(&format!("key retire plant.toml --node {node}")).succeeds();
+    for step in ["replace", "retire"] {
+        bob.run(&office, &format!("key {step} plant.toml --node {node}")).succeeds();
+    }
+    bob.apply(&office, "stolen --force").ends(1, "2 of 3");
+    office.apply("routine --force").ends(1, "2 of 3 nodes run revision 2.");
+}
+
+#[test]
 fn a_revocation_stops_at_a_token_that_was_renewed_unseen_and_is_played_once() {
     let mut office = Office::start(|_| {});
     let renew = |office: &Office| {
@@ -118,6 +130,7 @@ fn a_revocation_stops_at_a_token_that_was_renewed_unseen_and_is_played_once() {
     office.shell("cp -r safe backup");
     office.run_only(0..3);
     office.qgate("apply safe/plant.toml --reason left").ends(2, "run that again");
+    office.qgate("token list safe/plant.toml").ends(0, "valid");
     assert_eq!(accepting(&office, &second), 3);
     office.qgate("token revoke safe/plant.toml eve").succeeds();
     let told = office.qgate("apply safe/plant.toml --reason left").succeeds();
@@ -254,6 +267,8 @@ fn the_check_before_an_upgrade_fails_if_the_nodes_refuse_to_be_asked() {
     let office = Office::start(|_| {});
     let stranger = Desk { token: "wrong".into(), ..Desk::first() };
     stranger.run(&office, "init plant.toml --check").ends(2, "can't be asked which files");
+    office.qgate("key replace-read plant.toml").succeeds();
+    office.qgate("init plant.toml --check").succeeds();
     stranger.run(&office, &format!("init etc/{}/plant.toml --check", office.name(0))).succeeds();
 }
 

@@ -21,6 +21,8 @@ pub(super) fn check(node: &Supervisor, new: &Setup) -> Result<(), Error> {
         && !later.bind.is_unspecified()
         && let Ok(host) = qgate_names::within(&later.address(later.peer_port), NAME_TIME_MAX)
         && host.ip() != later.bind
+        // Debian maps a machine's own name to a loopback address, which no other machine dials.
+        && (!host.ip().is_loopback() || later.host == host.ip().to_string())
         && TcpListener::bind((host.ip(), 0)).is_ok()
     {
         return Err(Error::BindsElsewhere { bind: later.bind, host: host.ip() });
