@@ -23,3 +23,5 @@ Each run asks the node's peers how they stand, and waits some seconds for a sile
 
 ## Attempts
 Holding back the archive until a peer has confirmed the folder was weighed, and not built. It would withhold a last survivor's only copy by default, to keep out records that are true, if abandoned.
+
+Asking the quorum at first also refused a node that its cell had left, with advice to start that running node. `a_former_node_adds_no_lost_records_to_the_archive` showed it in a full run.

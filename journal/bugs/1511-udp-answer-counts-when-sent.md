@@ -13,7 +13,7 @@ UDP acknowledges nothing, and a send succeeds without a carrier too.
 Partly fixed. At `run_once` addresses it takes a prompt next request, as [bug 1302](1302-run-once-command-runs-twice.md) says. Elsewhere it is open.
 
 ## Test
-`a_datagram_that_a_cut_has_lost_settles_nothing` is an expected failure.
+`a_datagram_that_a_cut_has_lost_settles_nothing` and the case `lost_udp_answer_frees_resend` are expected to fail.
 
 ## Cost
 None beyond that of bug 1302.

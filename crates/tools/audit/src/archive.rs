@@ -395,7 +395,9 @@ impl<'a> Archiver<'a> {
         present.retain(|name| name.first() >= Some(pruned_len));
         let has_left = self.has_left(cell);
         check_may_archive((&chain, &folder), has_left, &storage, &present)?;
-        if !present.is_empty() && (self.is_outdated() || self.disowned.contains(cell)) {
+        // A node that the cell has left adds no records anyway.
+        if !has_left && !present.is_empty() && (self.is_outdated() || self.disowned.contains(cell))
+        {
             return Err(Failure::Outdated { cell: cell.to_owned() });
         }
         // No hash can then show whether this is the archive's chain.
