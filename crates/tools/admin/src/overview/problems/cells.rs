@@ -95,10 +95,10 @@ impl Found {
         if nodes.any(|node| node.snapshot.awaiting_consent.contains(&views.cell.name)) {
             let title =
                 "Writes are refused: the disks are empty, and the cell awaits an administrator";
-            let advice = "A new cell begins when an administrator runs `qgate status` or `qgate \
-                          apply` with the key folder that planned it, which allows that once. If the \
-                          cell has run before, start the nodes on their old data folders. If those \
-                          are destroyed, or that key folder is, run `qgate accept-loss PLANT --cell \
+            let advice = "A new cell begins when an administrator runs `qgate status PLANT` with \
+                          the key folder that planned it, which allows that once. If the cell has \
+                          run before, start the nodes on their old data folders. If those are \
+                          destroyed, or that key folder is, run `qgate accept-loss PLANT --cell \
                           NAME`.";
             self.add(Critical, title, advice).cell(&views.cell.name);
             return;
