@@ -157,7 +157,7 @@ impl Consensus {
             && status.for_recovery.is_some_and(|it| it.joined_in == Some(self.members.since));
         // A lost node that can't flush would hold up the very recovery that it was given up for.
         let is_joining = status.role == Role::Joining
-            && !(held == PeerRecoveryId::Revoked && self.has_stalled(peer));
+            && !(held == PeerRecoveryId::Revoked && self.would_hold_up(host, peer));
         if held != claimed && (is_unsettled || has_filled || is_joining) {
             self.set_peer_recovery_id(host, peer, claimed);
             self.note_arrival(peer, status.recovery_id);

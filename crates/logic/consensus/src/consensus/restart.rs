@@ -164,8 +164,16 @@ impl Consensus {
             })
     }
 
+    /// Whether the disk of `lost` has stalled while one of the other two is still recovering.
+    pub(super) fn would_hold_up(&self, host: &Host, lost: PeerIndex) -> bool {
+        let (peer, recovers) = (third(lost), |it: Role| !it.is_active() && it != Role::Halted);
+        self.has_stalled(lost)
+            && self.is_alive(host, peer)
+            && self.known(peer).is_some_and(|it| recovers(it.role) || recovers(self.role_for(peer)))
+    }
+
     /// Whether `peer` says that its disk has stalled.
-    pub(super) fn has_stalled(&self, peer: PeerIndex) -> bool {
+    fn has_stalled(&self, peer: PeerIndex) -> bool {
         self.peers[peer].status.is_some_and(|it| it.health.fitness == Fitness::SlowDisk)
     }
 
