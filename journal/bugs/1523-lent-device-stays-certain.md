@@ -15,5 +15,10 @@ A node remembers when a name last lost its device, and as leader logs a change o
 ## Test
 The case `state_is_certain_of_a_device_that_was_lent`.
 
+## What the first fix broke
+A model that tested the fix found a false renaming at the first failover after a controller was added and taken out again. Values turned uncertain, and `watch` lost an alarm.
+A removal had marked every remembered list as interrupted, even the one that came back, and a follower's mark lay after the leader's layout. Now only a list that had the lost name is marked. The test is `only_a_list_that_lost_a_device_was_interrupted`.
+A follower that alone had another list for a while still logs a change of names when it next leads.
+
 ## What remains
 That memory is lost if the next leader restarts before the quorum returns. The case `restart_forgets_a_lent_device` is expected to fail.

@@ -4,7 +4,7 @@
 //! [`DeviceId`]. Records bear only a name, which is trusted only under a [`Layout`] that this node
 //! knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qgate_chain::{Attempt, Hash, Layout, Names, Record, Summary};
 use qgate_consensus::{Consensus, micros};
@@ -20,7 +20,9 @@ const LISTS_MAX: usize = 8;
 pub(super) struct List {
     digest: u64,
     slots: Vec<(String, usize)>,
-    /// The log's length when a later list last took a device from its name.
+    /// The [`name_tag`] of each entry.
+    tags: Vec<u32>,
+    /// The log's length when a later list last took a device from one of these names.
     interrupted_at: u64,
 }
 
@@ -41,6 +43,7 @@ impl Controllers {
         log_len: u64,
     ) -> Vec<usize> {
         self.note_digest(&configs, log_len);
+        let tags = Vec::from_iter(configs.iter().map(name_tag));
         let kept = self.match_slots(&configs);
         let was_listed = Vec::from_iter(self.slots.iter().map(|known| known.place.is_some()));
         for (slot, known) in self.slots.iter_mut().enumerate() {
@@ -65,7 +68,7 @@ impl Controllers {
         }
         let earlier = self.lists.extract_if(.., |it| it.digest == self.digest).next();
         let interrupted_at = earlier.map_or(0, |it| it.interrupted_at);
-        self.lists.push(List { digest: self.digest, slots, interrupted_at });
+        self.lists.push(List { digest: self.digest, slots, tags, interrupted_at });
         self.lists.drain(..self.lists.len().saturating_sub(LISTS_MAX));
         strangers
     }
@@ -199,11 +202,17 @@ impl Controllers {
 
     fn note_digest(&mut self, configs: &[ControllerConfig], log_len: u64) {
         let devices = BTreeMap::from_iter(configs.iter().map(|it| (&it.name, it.id.address)));
-        let mut listed = self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config);
+        let listed = self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config);
         let before = std::mem::replace(&mut self.digest, digest_of(configs));
-        if !listed.all(|old| devices.get(&old.name) == Some(&old.id.address)) {
+        let lost = listed.filter(|old| devices.get(&old.name) != Some(&old.id.address));
+        let lost = BTreeSet::from_iter(lost.map(name_tag));
+        if !lost.is_empty() {
             self.digests_alike.clear();
-            self.lists.iter_mut().for_each(|it| it.interrupted_at = log_len);
+            for list in
+                self.lists.iter_mut().filter(|it| it.tags.iter().any(|it| lost.contains(it)))
+            {
+                list.interrupted_at = log_len;
+            }
         } else if !self.digests_alike.contains(&before) {
             self.digests_alike.push(before);
         }
@@ -224,7 +233,7 @@ fn digest_of(configs: &[ControllerConfig]) -> u64 {
 }
 
 fn name_tag(config: &ControllerConfig) -> u32 {
-    Hash::ZERO.link(&[&config.id.address[..], config.name.as_bytes()].concat()).tag() as u32
+    config.id.tag_with(&config.name)
 }
 
 /// Whether `digest` is of these names and addresses, or of all but a few. The fewest are tried first.
@@ -335,6 +344,21 @@ mod tests {
             let writes = ["oven", "belt"].map(|it| log_write(&mut chain, &leader, it));
             let found = writes.map(|it| leader.share_device(&chain, [&original, &it]));
             assert_eq!(found, as_oven_and_belt, "{lists:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_list_that_lost_a_device_was_interrupted() {
+        let more = [FIRST[0], FIRST[1], ("pump", "z", 1)];
+        for (between, has_lost) in [(&more[..], false), (&FIRST[1..], true), (&SWAPPED, true)] {
+            let mut follower = started(&FIRST);
+            follower.configure(list(between), 10);
+            follower.configure(list(&FIRST), 20);
+            // The leader may have logged the return before this node heard of it.
+            let layouts =
+                [5, 15].map(|since| Layout { digest: follower.digest, deadline_us: 0, since });
+            let found = layouts.map(|it| follower.was_interrupted(it, 30));
+            assert_eq!(found, [has_lost, false], "{between:?}");
         }
     }
 
