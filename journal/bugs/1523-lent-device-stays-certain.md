@@ -20,5 +20,8 @@ A model that tested the fix found a false renaming at the first failover after a
 A removal had marked every remembered list as interrupted, even the one that came back, and a follower's mark lay after the leader's layout. Now only a list that had the lost name is marked. The test is `only_a_list_that_lost_a_device_was_interrupted`.
 A follower that alone had another list for a while still logs a change of names when it next leads.
 
+The same model found that a trial in one hall made another "Not guarded", since the trial uses up a number. A leader logs each list that it gets, even without a quorum. So a skipped revision is now no lapse if no term began since the last write, and each layout since then has a logged revision's list. The test is in `tests/audit/skips.rs`.
+With a change of leader in that time, the chain can't tell a trial from an outage, and the lapse stays.
+
 ## What remains
 That memory is lost if the next leader restarts before the quorum returns. The case `restart_forgets_a_lent_device` is expected to fail.

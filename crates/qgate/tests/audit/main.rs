@@ -35,6 +35,7 @@ mod revised;
 mod room;
 mod samples;
 mod site;
+mod skips;
 mod state;
 mod tag_lists;
 mod tallies;

@@ -5,6 +5,7 @@
 
 mod passages;
 mod removals;
+mod skips;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

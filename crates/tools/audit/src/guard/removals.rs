@@ -2,6 +2,7 @@
 
 use qgate_chain::{Names, Record};
 
+use super::skips::hides_no_list;
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
 use crate::error::Error;
 use crate::inquiry::Inquiry;
@@ -58,7 +59,9 @@ impl Guard {
             self.add_absence(calendar, span, None, EDITED.into())?;
         }
         for index in inquiry.skips_in(records.start.saturating_sub(1)..records.end) {
-            if let Some((last, _)) = calendar.last_sent_before(index)?.filter(|_| has_new_names) {
+            if let Some((last, _)) = calendar.last_sent_before(index)?.filter(|_| has_new_names)
+                && !hides_no_list(inquiry, last..index + 1)?
+            {
                 self.add_absence(calendar, (last, index), None, SKIPPED.into())?;
             }
         }
