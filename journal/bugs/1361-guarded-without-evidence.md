@@ -18,5 +18,11 @@ Time counted as guarded unless a note said otherwise. A removal left no layout, 
 ## Cost
 A folder refuses a time after its last record, even if its node runs. Without a quorum, every present value is `unvouched`.
 
+## What the first fix broke
+A model that tested the fix found that, on the nodes' own files, all time from a rename to the next added controller was a lapse. A layout marks a rename just as it does a removal.
+Counting a lapse only when an earlier digest returns would have called a device guarded that came back under another name. So the reader rebuilds both lists from their digests, by trying today's addresses with the names in the log's writes, and drops the lapse only if no address left. It tries at most 16,384 lists for each, and reads the period's writes once more.
+The lapse stays where that fails: for a former name that no write bears, for swapped names, and for a list with a device that today's file lacks.
+The test is `a_reload_that_only_renamed_a_controller_lost_none`. The test of a removed cell again tries a return that is marked as a change of names.
+
 ## What remains
 A cable around the gate leaves no record, even where `status` sees it. If the nodes run their own files, one controller's absence shows only in a report that has both of its ends (`removed_controller_counts_as_guarded`, which is expected to fail). In a chain of 0.5.0, `--changes` doesn't know of a removal.

@@ -4,6 +4,7 @@ use std::fs;
 
 use qgate_audit::log::{Labels, Query, Utc};
 use qgate_audit::search::Replica;
+use qgate_cell::DeviceId;
 use qgate_chain::{Names, Record, Renewed};
 use qgate_config::revision::Shelf;
 
@@ -60,7 +61,7 @@ fn a_node_vouches_for_the_present_only_with_a_quorum_and_names_those_who_are_awa
 
 #[test]
 fn a_removed_cell_is_not_guarded_whether_a_layout_or_a_revision_shows_that() {
-    for has_layouts in [true, false] {
+    for (has_layouts, back) in [(true, Names::Kept), (true, Names::Changed), (false, Names::Kept)] {
         let mut chain = Revised::new();
         let plants = [chain.plant.replace("paint", "wash"), chain.plant.clone()];
         set(&mut chain.bodies, 5, 41, 1);
@@ -69,7 +70,7 @@ fn a_removed_cell_is_not_guarded_whether_a_layout_or_a_revision_shows_that() {
                 true => chain.bodies.push(layout(
                     second,
                     deadline_us,
-                    if deadline_us == 0 { Names::Changed } else { Names::Kept },
+                    if deadline_us == 0 { Names::Changed } else { back },
                 )),
                 false => chain.apply(second, plant, TAGS),
             }
@@ -195,4 +196,34 @@ fn a_controller_that_a_reload_took_out_for_a_while_was_not_guarded() {
         &between(&site_with(&bodies), [5, 25]),
         &["09:00:10 09:00:20 a controller may have been out"],
     );
+}
+
+#[test]
+fn a_reload_that_only_renamed_a_controller_lost_none() {
+    let [oven, kiln] = ["oven", "kiln"].map(|name| (name, "127.0.0.9:5020"));
+    let (pump, fan) = (("pump", "127.0.0.8:502"), ("fan", "127.0.0.7:502"));
+    let lapse = "09:00:10 09:00:20 a controller may have been out";
+    for (lists, back, verdict) in [
+        ([&[kiln][..], &[oven], &[oven, pump]], Names::Kept, "Guarded throughout."),
+        ([&[oven], &[kiln], &[oven]], Names::Changed, "Guarded throughout."),
+        ([&[kiln, pump], &[oven], &[oven, pump]], Names::Kept, lapse),
+        ([&[kiln, pump], &[pump], &[oven, pump]], Names::Kept, lapse),
+        ([&[kiln, pump], &[kiln], &[oven, pump]], Names::Changed, lapse),
+        // Today's file lacks the fan.
+        ([&[kiln, fan], &[oven], &[oven, fan]], Names::Kept, lapse),
+    ] {
+        let mut bodies = begun();
+        let steps = [(1, Names::Unknown), (10, Names::Changed), (20, back)];
+        for (list, (second, names)) in lists.into_iter().zip(steps) {
+            let tags = list.iter().map(|(name, address)| DeviceId::new(address, 0).tag_with(name));
+            let digest = u64::from(tags.fold(0, |all, it| all ^ it)) << 32;
+            let time = after(second * SECOND);
+            bodies.push(Record::Layout { time, digest, deadline_us: 50_000, names }.to_body());
+            let write = command(list[0].0, (second + 1) * SECOND, &[6, 0, 40, 0, 5]);
+            settle(&mut bodies, write, CONFIRMED);
+        }
+        set(&mut bodies, 30, 40, 1);
+        let site = site_with(&bodies).with_controller(pump.0, pump.1);
+        assert_says(&between(&site, [5, 25]), &[verdict]);
+    }
 }

@@ -5,6 +5,7 @@
 
 mod passages;
 mod removals;
+mod renames;
 mod skips;
 
 use std::collections::BTreeMap;

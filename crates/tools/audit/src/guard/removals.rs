@@ -2,6 +2,7 @@
 
 use qgate_chain::{Names, Record};
 
+use super::renames::without_renames;
 use super::skips::hides_no_list;
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
 use crate::error::Error;
@@ -55,7 +56,8 @@ impl Guard {
             return Ok(());
         }
 
-        for span in returns.into_iter().filter(|it| !inquiry.has_revision_before(it.1)) {
+        returns.retain(|it| !inquiry.has_revision_before(it.1));
+        for span in without_renames(inquiry, (ledger, records.start), returns)? {
             self.add_absence(calendar, span, None, EDITED.into())?;
         }
         for index in inquiry.skips_in(records.start.saturating_sub(1)..records.end) {
