@@ -20,3 +20,5 @@ One more read of each connection in a move.
 
 ## Attempts
 The case showed more than drops: with the whole delay on one side, some connections ended too.
+
+A model that tried the fix for UDP saw new stations move along. An established one still lost 8 writes in about 140 stops on a busy machine, against 1 in about 90 on 0.5.0. The first script also lost 5 of 1,421 once, under a load of about 100. Neither is traced.
