@@ -22,3 +22,5 @@ If only the third node would be served, and the second's pings pass, it gets the
 A back-off that grew fourfold still left ten moves in 30 s, since each of three nodes had to learn it alone.
 
 A whole minute of distrust left one move. But a second model showed that the lead then went back and forth between two nodes, and never found the third (`lead_never_tries_third_node`).
+
+That minute then outlived its outage. A third model cut the leader's path 6 s after the controller was back, and writes stopped for 26 s, against 3 s under 0.5.0 (`outage_then_cut_keeps_lead`). The wait now ends once no leader has lacked the controller for 2 s. A cut that comes sooner still counts as the same outage.

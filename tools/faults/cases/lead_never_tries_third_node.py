@@ -41,7 +41,7 @@ def run(trigger: bool) -> None:
     require(plant.takes(write(1)), "no write passed at first")
     admitted.intersection_update({plant.address("c" if trigger else "b")})
     began = time.monotonic()
-    is_served = within(200, lambda: plant.station().ask(read(5), 2) is not None)
+    is_served = within(100, lambda: plant.station().ask(read(5), 2) is not None)
     took = time.monotonic() - began
     terms = [it for it in plant.log("--events") if it.get("event") == "term"]
     leads = [(it["time"][14:19], it.get("leader") or it.get("node")) for it in terms]

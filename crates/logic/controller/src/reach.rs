@@ -30,6 +30,8 @@ pub struct Reach {
     /// When this node last led on the strength of a trial, and when it then failed all the same.
     trusted_at: Option<Instant>,
     misled_at: Option<Instant>,
+    /// Until when the leaders have lacked the controller since that failure, if without a break.
+    lacked_until: Option<Instant>,
     /// It has been served as the leader since its last trial.
     was_served: bool,
     /// The node's own check of the path has failed.
@@ -65,7 +67,7 @@ impl Reach {
         self.is_for_writes = is_for_writes;
         let back_off = RETRY_GAP * ((1 << self.failed_leads.saturating_sub(1).min(6)) - 1);
         // Otherwise two nodes could pass the lead back and forth, and never try the third.
-        let is_news = is_connected && self.misled_at.is_none();
+        let is_news = is_connected && self.lacked_until.is_none();
         self.failed_at.take_if(|at| is_news && now.since(*at) >= back_off);
     }
 
@@ -120,6 +122,7 @@ impl Reach {
         if self.trusted_at.take().is_some_and(|at| now.since(at) < LASTING) && !self.was_served {
             self.misled_at = Some(now);
         }
+        self.lacked_until = self.misled_at.and(Some(now));
         self.failed_for = now.since(self.changed_at);
         if self.failed_at.replace(now).is_none() {
             self.failed_leads = self.failed_leads.saturating_add(1);
@@ -165,6 +168,11 @@ impl Reach {
 
     /// Says whether to hold a connection, for the sake of a leader that may lack one.
     pub fn advance_trial(&mut self, now: Instant, leader_lacks: bool) -> bool {
+        // Once a leader has been served, the next lack is a new fault.
+        self.lacked_until.take_if(|at| now.since(*at) >= 2 * RETRY_GAP);
+        if leader_lacks {
+            self.lacked_until = self.lacked_until.and(Some(now));
+        }
         let succeeded = self.is_connected == Some(true);
         self.trial = match self.trial {
             Trial::Resting { until, .. } if now < until => self.trial,
