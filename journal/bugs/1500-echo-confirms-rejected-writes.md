@@ -23,3 +23,4 @@ On such a line, each leader's first confirmation waits for one more read, and so
 - The read first waited 20 ms and twice the answer's time from when it was sent. That ended before a delayed acknowledgement, which the line took for a cut.
 - From the acknowledgement, it was still too short for a gateway that keeps the read until its unit has answered, as a second model showed. It now waits half of `timeout_ms`. With a slower unit one write is still confirmed by its echo, and the read's late echo then corrects the line.
 - A device that hung up on the read, or answered it with one byte, never had a write confirmed. Both now count as no echo.
+- With `timeout_ms = 3000`, that wait outlasted the station's timeout, and 13 writes behind it were dropped, as a third model showed (`echo_check_drops_writes`). It now lasts at most 500 ms, and 20 ms if a write is queued, and all 31 run. The price is that a gateway which keeps the read for longer has one write confirmed by its echo.
