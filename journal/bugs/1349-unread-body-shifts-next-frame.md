@@ -24,3 +24,5 @@ Until then, each refusal of another length costs a handshake, and `settle_ms` if
 Sending every vendor's command alone broke up pipelines, and failed the simulator's test of a write that passes polls. Refusing these functions on a device with limits would have stopped diagnostics that work today.
 
 The first version reconnected after every refusal. A second model showed that a screen's loop-back test then stopped a drive, and left a settling device 9 of 100 writes. It also reset a vendor's broadcasts unread.
+
+The second took one answered probe as proof for every function. A third model showed a server that reads function 8 whole and no vendor's function, and it ran a write that nobody sent (`one_probe_ends_caution_about_shifts`). The proof now holds for one function, and an empty body gives none.

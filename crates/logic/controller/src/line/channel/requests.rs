@@ -6,7 +6,7 @@ use qgate_types::Instant;
 use super::Channel;
 use super::probes::{Way, can_probe_debts, may_probe, obey, probe, probe_for_debts};
 use crate::line::codec::Codec;
-use crate::line::connection::{DeviceConnection, Shift};
+use crate::line::connection::DeviceConnection;
 use crate::line::device::Device;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
@@ -48,7 +48,7 @@ impl Channel {
                 continue;
             }
             let is_last =
-                is_broadcast || connection.shift == Shift::Tested || step.device.may_misread(&job);
+                is_broadcast || connection.shift.is_tested() || step.device.may_misread(&job);
             self.batch.push(job);
             if is_last {
                 break;

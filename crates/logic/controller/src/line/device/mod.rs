@@ -73,8 +73,8 @@ pub(crate) struct Device {
     pub(crate) listener: Option<(u8, Instant)>,
     /// By bit, the functions whose last request it answered, and not by calling them illegal.
     pub(crate) familiar: u128,
-    /// It has shown that it reads a request whole, whatever its function.
-    pub(crate) goes_by_headers: bool,
+    /// By bit, the functions that it has been shown to read whole even as it refuses them.
+    pub(crate) read_whole: u128,
     /// These five matter only without ids.
     pub(crate) debts: Debts,
     pub(crate) deferred: Deferred,
@@ -121,10 +121,9 @@ impl Device {
                     | WRITE_READ_REGISTERS
             )
             && self.settings.protocol == Protocol::Tcp
- && !self.goes_by_headers
             // A reset would take an unread broadcast with it.
- && !self.is_broadcast(job.unit())
-            && self.familiar & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
+            && !self.is_broadcast(job.unit())
+            && (self.familiar | self.read_whole) & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
     }
 
     /// Notes the answer to `job`, and says whether the device may have left its body unread.

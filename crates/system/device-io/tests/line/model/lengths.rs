@@ -150,8 +150,9 @@ fn nothing_follows_a_request_whose_body_the_device_may_have_left_unread() {
             if is_refused {
                 peer.answer_with(&request, &[pdu[0] | 0x80, 1]);
             }
-            while let Some(shifted) = peer.request().await {
+            if let Some(shifted) = peer.request().await {
                 assert_eq!((pdu[0], shifted.pdu[0]), (8, 3), "only that probe is harmless");
+                assert!(peer.request().await.is_none(), "a request followed the probe");
             }
         });
         let mut rig = Rig::new(device.address, |it| it.max_in_flight = 4);
