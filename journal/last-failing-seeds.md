@@ -59,6 +59,9 @@ Three tenths each had no option and `--repeats`, a fifth `--lossy`, and a tenth 
 
 Apart from those, `--healthy 1246000168` fails: a write is dropped as `held` in a change of leader with no fault, in a cell without a source address. It isn't traced.
 
+With the stricter checkers of 0.6.0, 3 of 50,000 fresh seeds failed at 07ce8801. `--repeats 5002111` ran a `run_once` command twice, and is fixed. `--scans 5003218` logs a wait that is 3 ms off, and is an expected failure.
+In `--repeats 5003080`, a cut kept a `run_once` try until its retry had got exception 10, and the try then ran. That is a form of bug 90. Later commits changed the seed's course, so it passes without a fix.
+
 ## What still fails
 These are the nine of the million. None confirmed a write falsely, ran a retry twice or logged a false outcome.
 
