@@ -26,3 +26,5 @@ None of these was built. A command of its own would be plainer, and would stop e
 
 A second model found two gaps in the first fix. Files from `qgate revisions --to` consented again, since a revision can be older than its cells' births, so they now come with those consents spent. And a consent that one node had taken was lost with its folder, so `status` now waits for all three nodes, and `apply` for two. The other two tests in `consents.rs` cover these.
 The price is that only the key folder which planned a cell can begin it without `accept-loss`.
+
+`move` gives the consent too. An old script moved a cell that awaited it, after which `status` no longer began that cell. Why it did not was never traced.

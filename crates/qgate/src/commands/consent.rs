@@ -1,4 +1,4 @@
-//! Lets new cells begin their chains, as part of an administrator's `status` and `apply`.
+//! Lets new cells begin their chains, as part of an administrator's `status`, `apply` and `move`.
 
 use std::collections::BTreeSet;
 use std::thread;

@@ -66,6 +66,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         placement,
         accounts: BTreeMap::new(),
     };
+    // Only a chain can be moved.
+    super::consent::give(&plant, 3);
     if let Err(error) = work.finish() {
         // A node that has left but hasn't been replaced takes its place again.
         work.share_placement()?;
