@@ -20,6 +20,25 @@ The device's number is left out, since it can change at a boot. The inode alone 
 Only a later birth counts, and none that lies after the file's last change, so that a file system which loses that time in a crash doesn't stop a cell.
 We cut the power under a fresh stamp four times each on ext4, XFS and btrfs, by copying a mounted image. All twelve kept both numbers.
 
+## The last second
+A backup from the last second before a crash has the same stamp as its folder. Only the log file differs, so that file must show the restore.
+
+| option | verdict |
+| --- | --- |
+| A stamp for each flush | Every write would wait for a commit of the file system's journal. |
+| The log file's change time | `chown -R` at boot would stop a cell after every power cut. |
+| The same, unless a symbolic link beside it has changed too and is still the original | Weighed, and not built. `chmod -R` and backup tools that reset access times would still pass for a restore, and it rests on the clock. |
+| The log file's identity in the stamp | It misses `cp`, which keeps the inode. |
+| A *reserve*: 64 KiB that are allocated beyond the file's end | Chosen. It needs no clock, and costs one flush for each new log file. |
+
+A log file has 8,192 blocks of 512 bytes, and 8,320 with its reserve. On each of ext4, XFS and btrfs it still had 8,320 after 300 flushes and a power cut, after `chown` and after a new mount.
+It had 8,192 as a copy, after `cp -a` onto it, and after a truncation to its own size.
+
+## Folders without a stamp
+Taking every folder of 0.4.0 for a copy would stop any cell that is upgraded across a reboot. A file that was born after its last modification shows `tar` and `cp -a`, but not `cp -r`.
+We chose the birth of the folder `log`. A node makes it before it logs its start, so a folder that is younger than its newest record is a copy.
+That is wrong only if the clock at the installation was ahead by more than the folder's whole age, and it takes two such nodes to make a cell wait.
+
 ## What a copy counts as
 | option | verdict |
 | --- | --- |
@@ -33,5 +52,5 @@ A copy that the boot memo vouches for is exactly what the node last flushed, and
 
 ## What is left
 - A snapshot of a whole disk or virtual machine keeps every inode. It passes for a power cut, unless `NODE.ran` in the key folder names a later run. Only a witness shows that loss.
-- A backup that 0.4.0 left has no stamp. Taking that for a copy would stop any cell that is upgraded across a reboot, so only `NODE.ran` can show it.
-- A restore in place, of a backup from the last second before a crash, leaves the stamp as it was.
+- A backup from the last second before a crash passes if a tool patches blocks into the log files without cutting them, as `dd conv=notrunc` does, or if the file system keeps no reserves.
+- A backup of 0.4.0 that is put back into its own folder before the first start of a later version passes, as it did under 0.4.0.

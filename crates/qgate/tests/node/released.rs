@@ -1,8 +1,9 @@
 //! The folders, export and plant file of a released version open whole, and its cell goes on.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, thread};
 
 use qgate_cell::Phase;
@@ -204,7 +205,33 @@ fn a_released_segment_grows_without_a_write_to_its_last_sector() {
     snapshot.check(0, || ()).unwrap();
 }
 
+#[test]
+fn backups_of_a_release_without_stamps_wait_for_an_operator_on_new_machines() {
+    let copy = backup_of("ba558648");
+    let (dir, file) = (copy.path(), copy.path().join("plant.toml"));
+    // Another test runs on the plant's own addresses.
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.84.", "127.38.")).unwrap();
+    let run = |node| format!("run plant.toml --node {node} --data {node}");
+    let _running = NODES.map(|node| Running(qgate(dir, &run(node)).spawn().unwrap()));
+    await_snapshot(&Plant::load(&file).unwrap(), 0, |it| {
+        let status = &it.cells[0].status;
+        assert_eq!(status.phase, Phase::Recovering, "it went on without an operator");
+        status.incomplete_disks.len() == 3
+    });
+}
+
+/// What a release left, with stamps by which the folders count as the originals.
 fn copy_of(commit: &str) -> TempDir {
+    let copy = backup_of(commit);
+    for stamp in NODES.map(|node| copy.path().join(node).join("stamp")) {
+        let file = fs::File::create(&stamp).and_then(|it| it.metadata()).unwrap();
+        let born = file.created().unwrap().duration_since(UNIX_EPOCH).unwrap();
+        fs::write(stamp, format!("{} {} 0\n", file.ino(), born.as_nanos())).unwrap();
+    }
+    copy
+}
+
+fn backup_of(commit: &str) -> TempDir {
     let copy = TempDir::new().unwrap();
     let original = format!("{}/tests/released/{commit}/.", env!("CARGO_MANIFEST_DIR"));
     assert!(

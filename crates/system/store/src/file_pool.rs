@@ -94,6 +94,7 @@ impl FilePool {
     fn add_next(&mut self) -> Result<(), Error> {
         let path = self.folder.file(self.next);
         let file = LogFile::open(&path).context("open", &path)?;
+        file.add_reserve().context("fill", &path)?;
         self.next += 1;
         // With the flush thread gone, the file is just one that was never needed.
         let _ = self.newest.replace(file).map(|previous| self.ready.send(previous));

@@ -26,6 +26,7 @@ mod memo;
 mod notice;
 mod old_losses;
 mod parallel;
+mod reserve;
 mod schedule;
 mod sealer;
 mod services;

@@ -10,6 +10,8 @@ use std::path::Path;
 use qgate_durable::SECTOR_BYTES;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
+use crate::reserve;
+
 /// Written from its start, in order.
 pub(crate) struct LogFile {
     file: File,
@@ -25,6 +27,11 @@ impl LogFile {
             rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)?;
         }
         Ok(Self { file, offset: 0 })
+    }
+
+    /// Gives it a [reserve], once it has its full size.
+    pub(crate) fn add_reserve(&self) -> io::Result<()> {
+        reserve::add(&self.file)
     }
 
     /// Adds durably the whole sectors that `fill` appends, which come to `len` bytes. `scratch` only

@@ -3,7 +3,8 @@
 //! The *stamp* is a file that states its own inode number and time of birth. No tool that copies
 //! files can keep those. It's made anew while the log grows, since a restore such as rsync's
 //! leaves alone a file that hasn't changed. It also states how far the log had come, in case a
-//! restore leaves the stamp out.
+//! restore leaves the stamp out. A backup that is so fresh that it has the same stamp shows by the
+//! [reserve] that its log files lack.
 
 use std::fs::{self, Metadata};
 use std::io::Write;
@@ -11,12 +12,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
+use qgate_chain::{Record, WallTime};
 use qgate_durable as durable;
+use qgate_history::{BLOCK_RECORDS, Snapshot};
 
 use crate::error::{Context, Error};
+use crate::file_pool::FILE_BYTES;
 use crate::folder::{self, DataFolder};
 use crate::format::{Checkpoint, LogPosition};
 use crate::lineage::Lineage;
+use crate::reserve;
 
 /// A growing log gets a new stamp this often, so only a backup that is as fresh can have the same.
 pub(crate) const RENEWAL_GAP: Duration = Duration::from_secs(1);
@@ -34,6 +39,8 @@ struct Moment {
     batches: u64,
     /// The stamp's time of modification.
     made_ns: i128,
+    /// Whether the file system keeps reserves.
+    has_reserves: bool,
 }
 
 struct Identity {
@@ -45,26 +52,31 @@ struct Identity {
 /// The log must be durable up to `end`.
 pub(crate) fn renew(folder: &DataFolder, end: LogPosition) -> Result<(), Error> {
     let path = folder.stamp();
+    let log_has_reserve = find(&folder.file(end.file))?.as_ref().is_some_and(reserve::is_in);
     let written = durable::replace(&path, durable::ORDINARY, |file| {
+        // Parity and compression can add to a large file's blocks, so an empty one must agree.
+        let reserves = log_has_reserve && reserve::try_on(file).unwrap_or(false);
         let Identity { inode, born_ns } = Identity::of(&file.metadata()?);
         let (LogPosition { run, batches, .. }, found) = (end, file.metadata()?);
-        let text = format!("{inode} {born_ns} {run} {batches} {}\n", modified_ns(&found));
+        let text =
+            format!("{inode} {born_ns} {run} {batches} {} {reserves}\n", modified_ns(&found));
         file.write_all(text.as_bytes())?;
         file.set_modified(found.modified()?)
     });
     written.map(drop).context("write", &path)
 }
 
-/// Whether the folder whose log ends at `end` isn't the one that the stamp was made in.
+/// Whether the folder whose log comes to `state` isn't the one that the stamp was made in.
 pub(crate) fn shows_copy(
     folder: &DataFolder,
-    end: LogPosition,
+    state: &Checkpoint,
     lineage: &Lineage,
 ) -> Result<bool, Error> {
-    let path = folder.stamp();
+    let (path, end) = (folder.stamp(), state.position);
     let Some(text) = folder::read_if_present(&path)? else {
         let checkpoint = folder::read_if_present(&folder.checkpoint())?.unwrap_or_default();
-        return Ok(Checkpoint::version_of(&checkpoint) >= Some(STAMPED_FORMAT));
+        return Ok(Checkpoint::version_of(&checkpoint) >= Some(STAMPED_FORMAT)
+            || is_younger_than_its_records(folder, state)?);
     };
     let Some((stated, moment)) = parse(&text) else { return Ok(true) };
     let file = metadata(&path)?;
@@ -77,8 +89,31 @@ pub(crate) fn shows_copy(
     if is_rewritten || stated.born_ns == 0 && shows_other_hand(folder, end)? {
         return Ok(true);
     }
+    if state.has_files && moment.is_some_and(|it| it.has_reserves) && lacks_reserve(folder, end)? {
+        return Ok(true);
+    }
     // A copy may get the number of its deleted original, but is younger.
     Ok(found.inode != stated.inode || found.born_ns > stated.born_ns || is_set_back)
+}
+
+/// Whether the file in which the log ends at `end` has lost its reserve, and not by growing.
+fn lacks_reserve(folder: &DataFolder, end: LogPosition) -> Result<bool, Error> {
+    let last = find(&folder.file(end.file))?;
+    Ok(last.is_some_and(|it| it.len() == FILE_BYTES && !reserve::is_in(&it)))
+}
+
+/// A node makes its folder before it logs its start, so an original is older than some record.
+fn is_younger_than_its_records(folder: &DataFolder, state: &Checkpoint) -> Result<bool, Error> {
+    let logged = state.cells.values().flat_map(|log| log.records.iter());
+    let mut newest = logged.filter_map(|(_, body)| Record::decode(body).ok()?.time()).max();
+    for name in folder::names_in(&folder.histories())? {
+        // Damage is found, and reported, when the cell is opened.
+        let Ok(history) = Snapshot::open(&folder.histories().join(name)) else { continue };
+        let last = history.blocks(history.range().end.saturating_sub(BLOCK_RECORDS)).flatten();
+        newest = newest.max(last.map(|block| block.scope().latest).max());
+    }
+    let born = WallTime((Identity::of(&metadata(&folder.log())?).born_ns / 1_000) as i64);
+    Ok(newest.is_some_and(|newest| newest < born))
 }
 
 /// Whether the checkpoint, or the file in which the log ends at `end`, has a change time that none
@@ -86,7 +121,6 @@ pub(crate) fn shows_copy(
 /// freshest restore in place. It shows a change of owner too, and so counts only where two nodes
 /// would go on by themselves, or where the file system keeps no time of birth.
 pub(crate) fn shows_other_hand(folder: &DataFolder, end: LogPosition) -> Result<bool, Error> {
-    let find = |path: &Path| durable::if_present(fs::metadata(path)).context("read", path);
     let (Some(_), Some(checkpoint)) = (find(&folder.stamp())?, find(&folder.checkpoint())?) else {
         return Ok(true);
     };
@@ -95,6 +129,10 @@ pub(crate) fn shows_other_hand(folder: &DataFolder, end: LogPosition) -> Result<
     // A write sets both times alike. A tool that puts back the old one doesn't.
     let last = find(&folder.file(end.file))?.filter(|it| modified_ns(it) != changed_ns(it));
     Ok(last.iter().chain([&checkpoint]).any(|file| changed_ns(file) > renamed_ns))
+}
+
+fn find(path: &Path) -> Result<Option<Metadata>, Error> {
+    durable::if_present(fs::metadata(path)).context("read", path)
 }
 
 fn metadata(path: &Path) -> Result<Metadata, Error> {
@@ -113,10 +151,11 @@ fn parse(text: &[u8]) -> Option<(Identity, Option<Moment>)> {
     let words = Vec::from_iter(str::from_utf8(text).ok()?.split_whitespace());
     let moment = match words[..] {
         [_, _, _] => None,
-        [_, _, run, batches, made] => Some(Moment {
+        [_, _, run, batches, made, ref reserves @ ..] => Some(Moment {
             run: run.parse().ok()?,
             batches: batches.parse().ok()?,
             made_ns: made.parse().ok()?,
+            has_reserves: reserves == ["true"],
         }),
         _ => return None,
     };

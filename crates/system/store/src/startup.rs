@@ -70,8 +70,7 @@ pub(crate) fn start(
     if damage.is_some() {
         damaged.into_iter().for_each(|cell| state.cells.entry(cell).or_default().damaged = true);
     }
-    if vouched.is_none() && (is_superseded || stamp::shows_copy(folder, state.position, &lineage)?)
-    {
+    if vouched.is_none() && (is_superseded || stamp::shows_copy(folder, &state, &lineage)?) {
         tracing::warn!(
             "the data folder is a copy, or not the node's last one, so it may lack the newest records"
         );

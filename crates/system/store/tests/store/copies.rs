@@ -1,10 +1,13 @@
 //! A folder that was copied shows it, and one that has only lost power doesn't.
 
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, thread};
 
+use qgate_chain::{Record, WallTime};
 use qgate_history::{History, SEGMENT_RECORDS};
 
 use crate::rig::{Machine, chain, copy_dir};
@@ -98,7 +101,9 @@ fn a_reboot_new_rights_or_an_upgrade_make_no_copy() {
 fn a_restore_into_the_same_files_shows_by_their_change_times() {
     fn rewrite(path: &Path, keeps_time: bool) {
         let modified = fs::metadata(path).and_then(|it| it.modified()).unwrap();
-        fs::write(path, fs::read(path).unwrap()).unwrap();
+        // This leaves a log file its reserve.
+        let mut file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all(&fs::read(path).unwrap()).unwrap();
         if keeps_time {
             fs::File::open(path).and_then(|it| it.set_modified(modified)).unwrap();
         }
@@ -200,4 +205,67 @@ fn segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up() {
     History::open(&history).unwrap().0.retire_heads(&[]).unwrap();
     fs::write(history.join("tail"), [0; 512]).unwrap();
     assert_eq!(History::open(&history).unwrap().0.summary().len(), 0);
+}
+
+/// The stamp is the same in the backup and after the crash, as it is within any one second.
+#[test]
+fn a_backup_from_the_last_second_shows_though_a_new_owner_does_not() {
+    for (command, is_restore) in [
+        ("chown -R $(id -u) data && chmod -R go-rwx data && cp -al data links", false),
+        ("cp -a backup/. data", true),
+        ("cp backup/log/*.wal data/log", true),
+        ("mv backup/log/*.wal data/log", true),
+    ] {
+        let (machine, records) = (Machine::new("a"), chain("oven", 20, 1));
+        let shell = |line: &str| {
+            let mut shell = Command::new("sh");
+            assert!(
+                shell.args(["-c", line]).current_dir(&machine.root).status().unwrap().success()
+            );
+        };
+        let mut node = machine.start();
+        node.restore("oven");
+        shell("ln data/stamp stamp");
+        node.commit("oven", &records[..10], 0);
+        shell(&format!("mkdir -p backup/log && cp -a data/{FIRST_FILE} backup/log"));
+        node.commit("oven", &records, 10);
+        drop(node);
+        shell("cp -a stamp backup && rm data/stamp && mv stamp data");
+        shell(command);
+        machine.reboot();
+        assert_eq!(is_copy(&machine), is_restore, "{command}");
+    }
+}
+
+#[test]
+fn a_folder_from_before_stamps_is_a_copy_if_it_is_younger_than_its_records() {
+    for (is_copied, is_sealed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let machine = Machine::new("a");
+        let mut node = machine.start();
+        node.restore("oven");
+        let mut records = chain("oven", 20, 1);
+        let time = WallTime(UNIX_EPOCH.elapsed().unwrap().as_micros() as i64);
+        let term = Record::Term { term: 9, time, seed: None, leader: "a" }.to_body();
+        records.truncate(1);
+        records.push((records[0].0.link(&term), term.into()));
+        node.commit("oven", &records, 0);
+        is_sealed.then(|| node.store.close().unwrap());
+        drop(node);
+
+        let checkpoint = machine.data().join("log/checkpoint");
+        let mut bytes = fs::read(&checkpoint).unwrap();
+        bytes[8] = 4;
+        let (covered, sum) = bytes.split_last_chunk_mut().unwrap();
+        *sum = crc32fast::hash(covered).to_le_bytes();
+        fs::write(checkpoint, bytes).unwrap();
+        fs::remove_file(machine.data().join("stamp")).unwrap();
+        if is_copied {
+            thread::sleep(Duration::from_millis(20));
+            machine.back_up();
+            machine.swap_with_backup();
+        }
+        machine.reboot();
+        let restored = machine.start().restore("oven");
+        assert_eq!((restored.ballot.is_copy(), restored.committed), (is_copied, 2));
+    }
 }
