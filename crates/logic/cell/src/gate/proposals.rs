@@ -1,7 +1,5 @@
 //! What the leader makes of a record that a node proposes.
 
-use std::time::Duration;
-
 use qgate_chain::{DropReason, Outcome, Record, Summary};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, PeerId};
@@ -25,13 +23,12 @@ impl Gate {
             condition,
             mut deadline,
             arrival,
-            wait_us,
-            delay_max,
             slot,
             device,
             meaning,
             pedigree,
             body,
+            ..
         } = proposal;
         let record = Record::decode(body)?;
         let corrected = match &record {
@@ -86,25 +83,8 @@ impl Gate {
                 let controllers = &self.egress.controllers;
                 let slot = controllers.find(device, slot);
                 let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
-                let policy = slot.map(|slot| controllers[slot].config.repeats.policy(write.pdu));
-                let deadline = deadline.and_then(|cutoff| {
-                    self.egress.repeats.check_not_outrun(
-                        consensus,
-                        (&write, policy.unwrap_or_default()),
-                        (arrival, cutoff),
-                    )
-                });
-                let is_judged = !matches!(condition, Condition::Refused)
-                    && !matches!(deadline, Err(DropReason::Denied | DropReason::OutOfRange));
-                let not_before = host.instant() + Duration::from_micros(wait_us.into());
-                self.egress.log_write(
-                    host,
-                    consensus,
-                    (write, body, slot),
-                    requester,
-                    deadline,
-                    (arrival, not_before, delay_max, is_judged),
-                );
+                let proposal = Proposal { condition, deadline, body, ..proposal };
+                self.egress.log_write(host, consensus, (write, slot), requester, &proposal);
             }
             _ => consensus.propose_record(host, &record),
         }

@@ -16,7 +16,7 @@ use qgate_types::Pdu;
 use super::{DeferredReply, Egress};
 use crate::gate::ingress::ReceiptBook;
 use crate::host::Host;
-use crate::wire::Message;
+use crate::wire::{Condition, Message, Proposal};
 
 impl Egress {
     /// Takes the next thing to send to a controller, after any [review](Self::review).
@@ -170,12 +170,20 @@ impl Egress {
         &mut self,
         host: &mut Host,
         consensus: &mut Consensus,
-        (record, body, slot): (Write<'_>, &[u8], Option<usize>),
+        (record, slot): (Write<'_>, Option<usize>),
         requester: Requester,
-        deadline: Result<Instant, DropReason>,
-        (arrival, not_before, delay_max, is_judged): (Instant, Instant, Option<Duration>, bool),
+        proposal: &Proposal<'_>,
     ) {
+        let Proposal { condition, arrival, wait_us, delay_max, body, .. } = *proposal;
         let now = host.instant();
+        let policy = slot.map(|slot| self.controllers[slot].config.repeats.policy(record.pdu));
+        let deadline = proposal.deadline.and_then(|cutoff| {
+            let write = (&record, policy.unwrap_or_default());
+            self.repeats.check_not_outrun(consensus, write, (arrival, cutoff))
+        });
+        let is_judged = !matches!(condition, Condition::Refused)
+            && !matches!(deadline, Err(DropReason::Denied | DropReason::OutOfRange));
+        let not_before = now + Duration::from_micros(wait_us.into());
         let slot = slot.ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
             let controller = &self.controllers[slot?];
