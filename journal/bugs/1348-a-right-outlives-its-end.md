@@ -10,13 +10,13 @@ An oven went on writing to a mixer that had left its `may_reach`. And a datagram
 [Bug 1357](1357-unlisted-neighbours-are-written-to.md) has the first. For the second, a packet is marked with the end of its lease, and closing its socket doesn't recall it.
 
 ## Fix
-The first is fixed with bug 1357. The second is open.
+The first is fixed with bug 1357. For the second, the node keeps the socket that faced the controller, and logs the end once the kernel charges it for no packet (`SO_MEMINFO`), or its lease is over. A TCP connection is still reset at once.
 
 ## Test
-The case `unlisted_neighbour_is_written_to` is sound, and `passed_packet_outlives_its_end` is expected to show its fault.
+The cases `unlisted_neighbour_is_written_to` and `passed_packet_outlives_its_end`. The second showed its fault before the fix. No case covers TCP.
 
 ## Cost
-None beyond that of bug 1357.
+Beside that of bug 1357, a connection to a controller that answers no ARP is logged as ended up to 3 s later, and counts against the limits until then.
 
 ## Attempts
-None was built for the second. Expiring the socket's mark would serve only TCP, since a datagram keeps its own. The end would have to be logged no earlier than the last mark, or once the socket has nothing queued.
+Expiring the socket's mark would serve only TCP, since a datagram keeps its own. Always waiting for the lease would add 3 s of doubt to every report. `SIOCOUTQ` counts queued packets only for UDP. None of the three was built.

@@ -13,7 +13,7 @@ from ..network import lose
 from ..plant import FILE, FLOOR, NODES, PATIENCE
 from ..retrofit import PLACES, retrofit
 
-BUG, EXPECT = 1348, Expect.FAULT
+BUG, EXPECT = 1348, Expect.SOUND
 PORT = (PLACES["oven"][0], 161)
 PASS = 'pass = [{ udp = 161, stations = ["laptop"] }]'
 LAPTOP = '[[station]]\nname = "laptop"\nhosts = ["10.9.0.20"]'

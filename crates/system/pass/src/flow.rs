@@ -14,6 +14,7 @@ use crate::Surroundings;
 use crate::datagrams::Datagrams;
 use crate::errand::{Ending, Opening};
 use crate::plan::{Device, DoorId, Plan};
+use crate::remains::Remains;
 use crate::stream::Stream;
 
 /// Never used twice.
@@ -197,10 +198,19 @@ impl Flow {
         }
     }
 
-    /// Closes its sockets, which discards whatever they have yet to send.
-    pub(crate) fn close(mut self, cause: CloseCause) -> (Call, Ending) {
-        self.moved.rotate_left(self.call.door.is_outbound.into());
-        (self.call, Ending { cause, bytes: self.moved })
+    /// Discards whatever its sockets have yet to send.
+    pub(crate) fn close(self, cause: CloseCause) -> (Call, Ending, Option<Remains>) {
+        let Self { call, near, far, mut moved, expires, .. } = self;
+        moved.rotate_left(call.door.is_outbound.into());
+        let remains = far.map(|far| {
+            let socket = if call.door.is_outbound { near } else { Arc::new(far) };
+            if call.door.is_tcp() {
+                // This resets it as a close would.
+                _ = rustix::net::connect_unspec(&*socket);
+            }
+            Remains { socket, expires }
+        });
+        (call, Ending { cause, bytes: moved }, remains)
     }
 }
 

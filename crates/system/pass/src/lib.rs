@@ -11,9 +11,8 @@
 //! | `ledger` | Which records a cell's chain is owed, and the leases that they give |
 //! | `errand` | Takes those records to the engine, and brings back what is committed |
 //! | `flow` | One connection, which joins a `stream` or some `datagrams` to its lease and the fence |
+//! | `remains` | What the kernel still has of a connection that is over |
 //! | `service` | The thread |
-
-#![forbid(unsafe_code)]
 
 mod datagrams;
 mod errand;
@@ -22,6 +21,7 @@ mod ledger;
 mod limits;
 mod pace;
 mod plan;
+mod remains;
 mod service;
 mod stream;
 

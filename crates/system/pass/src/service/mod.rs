@@ -17,17 +17,20 @@ use qgate_chain::CloseCause;
 use qgate_priority::channel::{Receiver, Sender, channel};
 use socket2::Socket;
 
-use crate::errand::{Errand, Report};
+use crate::errand::{Ending, Errand, Report};
 use crate::flow::{CALLED, Call, Flow, FlowId};
 use crate::ledger::Ledger;
 use crate::limits::Limits;
 use crate::pace::Pace;
 use crate::plan::{DoorId, Plan};
+use crate::remains::Remains;
 use crate::{Surroundings, now};
 
 const NICENESS: i32 = 10;
 /// How often each connection is looked at, for the ends that no socket reports.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
+/// How often the kernel is asked for a connection's last packets.
+const REMAINS_GAP: Duration = Duration::from_millis(10);
 /// Holds any datagram.
 const BUFFER_BYTES: usize = 1 << 16;
 
@@ -52,6 +55,8 @@ struct Service {
     last_number: usize,
     doors: BTreeMap<usize, DoorId>,
     flows: BTreeMap<FlowId, Flow>,
+    /// Those that are over, and whose ends can't be logged yet.
+    closing: BTreeMap<FlowId, (Call, Ending, Option<Remains>)>,
     /// The connections that go by UDP.
     by_caller: HashMap<(DoorId, SocketAddr), FlowId>,
     /// The doors and connections that may have something to move.
@@ -75,6 +80,7 @@ pub(crate) fn start(surroundings: Surroundings) -> io::Result<Mailbox> {
         last_number: 0,
         doors: BTreeMap::new(),
         flows: BTreeMap::new(),
+        closing: BTreeMap::new(),
         by_caller: HashMap::new(),
         ready: BTreeSet::new(),
         ledgers: BTreeMap::new(),
@@ -121,7 +127,7 @@ impl Service {
             for number in std::mem::take(&mut self.ready) {
                 self.serve(number, &mut buffer);
             }
-            let due_at = self.move_bytes(&mut buffer).min(self.send_errands());
+            let due_at = self.move_bytes(&mut buffer).min(self.log_ends()).min(self.send_errands());
             if stopping.is_some() && self.ledgers.is_empty() {
                 return;
             }
@@ -209,10 +215,21 @@ impl Service {
         if cause == CloseCause::NoQuorum && !flow.has_begun() {
             self.count_blocked(flow.call.door, flow.call.caller, Obstacle::NoQuorum);
         }
-        let (Call { door, caller, device, .. }, ending) = flow.close(cause);
-        self.by_caller.remove(&(door, caller));
-        self.limits.release(caller.ip());
-        self.ledgers.get_mut(&device.cell).into_iter().for_each(|it| it.close(id, ending));
+        self.by_caller.remove(&(flow.call.door, flow.call.caller));
+        self.closing.insert(id, flow.close(cause));
+    }
+
+    /// Has each end logged after which nothing can leave, and says when to look again.
+    fn log_ends(&mut self) -> Instant {
+        let now = now();
+        let over = self.closing.extract_if(.., |_, (.., remains)| {
+            remains.as_ref().is_none_or(|it| !it.may_leave(now))
+        });
+        for (id, (Call { caller, device, .. }, ending, _)) in over {
+            self.limits.release(caller.ip());
+            self.ledgers.get_mut(&device.cell).into_iter().for_each(|it| it.close(id, ending));
+        }
+        if self.closing.is_empty() { Instant::NEVER } else { now + REMAINS_GAP }
     }
 }
 
