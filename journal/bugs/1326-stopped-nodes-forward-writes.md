@@ -17,7 +17,8 @@ The case `stopped_nodes_forward_writes` found four open ways before, and none af
 
 ## Cost
 A machine with two networks and forwarding on, as Docker leaves it, no longer runs a node for controllers on another machine. The blocks outlast the package's removal until the next boot.
-If forwarding is turned on under a running node, the next boot still has a gap. The node then refuses to start, and so it is noticed.
+If forwarding is turned on under a running node, the next boot still has a gap until the node tries to start, which `booted_machine_forwards_writes` is expected to show. At first the gap never closed, since the node refused before it had laid any block. It now lays them first, and `refused_machine_forwards_writes` failed without that.
 
 ## Attempts
 Refusing any forwarding was weighed. It would stop retrofits with two interfaces, whose routes lead nowhere near the controllers. Refusing every reload would let a stray `sysctl` block a revocation.
+The gap of a boot needs a unit that runs before the network is up, with the controllers' addresses from the last run. That hasn't been built.

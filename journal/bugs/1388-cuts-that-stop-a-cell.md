@@ -10,13 +10,13 @@ A holder that is cut from the stations alone keeps its floating address. One cut
 No node has evidence that stations are trying and failing, since silence is also what an idle station sends. The older files have the other causes.
 
 ## Fix
-None yet.
+A holder gives its address up on [the evidence of ARP](../asking-in-vain.md). One behind a filter that passes ARP still keeps it, and so does one that some other station reaches.
 
 ## Test
-`an_address_leaves_a_holder_that_its_stations_cannot_reach` is expected to fail, as are the tests of bugs 119 and 416.
+`an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address` and `unheard_holder_keeps_address`, all failed before the fix. `firewalled_holder_keeps_address` is expected to show its fault.
 
 ## Cost
-None.
+One more ARP packet to a host that asks twice in 5 s. A node that has given an address up takes none by plan for ten minutes.
 
 ## Attempts
-None has been made. The fixes that were tried for bug 416 weakened the quorum.
+The design file has them. The fixes that were tried for bug 416 weakened the quorum.

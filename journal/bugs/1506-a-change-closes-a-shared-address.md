@@ -10,13 +10,13 @@ Adding a gateway's second port closed a station's connection to the first.
 `CellAddresses::set_cells` renews the whole address for one new port, and the engine knows an address by its first controller.
 
 ## Fix
-None yet.
+The node renews only the controller whose port is new. The engine keeps an address while any of its controllers stays, and remembers for each which epoch its port was told.
 
 ## Test
-The case `change_at_shared_address_closes_neighbour` is expected to show it.
+The cases `change_at_shared_address_closes_neighbour` and `removal_at_shared_address_closes_neighbour`. Both showed their fault before the fix.
 
 ## Cost
 None.
 
 ## Attempts
-None has been made. The engine would have to serve each port in an epoch of its own.
+The first guess was that each port needs an epoch of its own. It needs only its own memory of the one epoch. Another wrong guess was that swapping two names left both ports shut. The old program served both.

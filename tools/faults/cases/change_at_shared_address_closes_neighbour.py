@@ -16,7 +16,7 @@ from ..network import plug
 from ..plant import FILE, FLOOR, Plant, cell, controller
 
 BUG = 1506
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 GATEWAY, OTHER = "10.9.0.10", "10.9.0.11"
 
 
@@ -24,8 +24,8 @@ def listed(name: str, host: str, port: int) -> str:
     return controller(name, (host, port), 5500 + port, f'floating_address = "{host}"')
 
 
-def run(trigger: bool) -> None:
-    cells = cell(settings='source_address = "10.9.0.200"', controllers=listed("one", GATEWAY, 502))
+def gateway_plant(controllers: str) -> Plant:
+    cells = cell(settings='source_address = "10.9.0.200"', controllers=controllers)
     plant = Plant(cells, on_network=True)
     for number, node in enumerate(plant.nodes):
         plug(node, f"10.9.0.{101 + number}/32", "isolated", "eth1")
@@ -35,6 +35,11 @@ def run(trigger: bool) -> None:
             Device((address, port), host)
     plant.start_all()
     time.sleep(7)  # The address goes home.
+    return plant
+
+
+def run(trigger: bool) -> None:
+    plant = gateway_plant(listed("one", GATEWAY, 502))
     station, values = Station((GATEWAY, 502), FLOOR), iter(range(1, 999))
     require(within(30, lambda: station.ask(write(next(values)), 3)), "no write passed at first")
 

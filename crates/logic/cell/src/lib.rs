@@ -53,8 +53,8 @@ pub use qgate_consensus::{
     Restored, Timing, Urgency, drift, last_loss,
 };
 pub use qgate_types::{
-    AddressConfig, AddressStatus, Claim, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS, SocketState,
-    Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,
+    AddressConfig, AddressStatus, Claim, Demand, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS,
+    SocketState, Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Departure, Event, Request, TIMEOUT_MIN};

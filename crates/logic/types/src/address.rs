@@ -4,6 +4,7 @@
 //! reports its [`Standing`].
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,25 @@ pub struct Standing {
     pub tenure: Tenure,
     /// Whether its kernel lets it hand connections over, and carry them on.
     pub repairs_sockets: bool,
+    /// Whether it hears hosts ask for it.
+    pub demand: Demand,
+}
+
+/// What a node has lately heard of the questions that hosts broadcast for an address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Demand {
+    /// Nothing.
+    #[default]
+    None,
+    /// Some host has asked.
+    Asked,
+    /// One keeps asking, and hasn't shown that it hears this node.
+    Insistent,
+}
+
+impl Demand {
+    /// How long a question counts.
+    pub const MEMORY: Duration = Duration::from_secs(5);
 }
 
 /// Whether a node could hold an address, worst first.

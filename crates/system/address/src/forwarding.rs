@@ -8,7 +8,7 @@ use std::{fs, io};
 use qgate_config::{Controller, Plant};
 
 use crate::kernel::Kernel;
-use crate::survey::{Interface, interfaces};
+use crate::survey::{Interface, Surveyor, interfaces};
 
 /// The wait for a name, which only a machine that forwards has.
 const NAME_TIME_MAX: Duration = Duration::from_secs(2);
@@ -72,6 +72,18 @@ pub fn check_forwarding<'a>(
             return Err(ForwardingError::Forwards { from, controller, setting });
         }
     }
+    Ok(())
+}
+
+/// Leaves the blocks on forwarding in the kernel for a node that won't start. Its machine would
+/// otherwise forward to the controllers until somebody came.
+pub fn block_forwarding(plant: &Plant, node: &str) -> io::Result<()> {
+    for controller in plant.cells_of(node).flat_map(|it| &it.controllers) {
+        _ = qgate_names::within(&controller.address, NAME_TIME_MAX);
+    }
+    let mut surveyor = Surveyor::new()?;
+    surveyor.set_node(Some((plant.clone(), node.to_owned())));
+    surveyor.block_forwarding();
     Ok(())
 }
 

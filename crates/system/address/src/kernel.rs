@@ -55,6 +55,10 @@ pub(crate) enum Setting {
     Rule { interface: String, traffic: Traffic, port: Option<Port> },
     /// The same for one controller's requests to one neighbour.
     Neighbour { interface: String, path: Path },
+    /// The fragments of long datagrams to an address look in a table too. Routing sees no port in
+    /// them, so one rule discards all UDP that has a port, and a second takes the rest. Both must
+    /// follow the rules for ports.
+    Fragments { interface: String, traffic: Traffic, address: Ipv4Addr },
     /// This machine's own packets look in theirs.
     OwnPacketsRule,
     /// Every packet from outside that is not delivered looks in a last table.
@@ -101,15 +105,35 @@ impl Kernel {
 
     /// Adds a setting unless it's there.
     pub(crate) fn ensure(&self, setting: &Setting) -> io::Result<()> {
-        let [addition, _] = self.messages(setting);
+        let [addition, deletion] = self.messages(setting);
+        if let Some(sieve) = self.sieve_of(setting)
+            && self.add(Message::NewRule(sieve), NLM_F_EXCL)?
+        {
+            // Rules of one priority stand in the order in which they were added.
+            tolerate(libc::ENOENT, self.netlink.request(deletion, 0))?;
+        }
         // A controller's route may have led by another interface.
         let mode =
             if matches!(setting, Setting::Device { .. }) { NLM_F_REPLACE } else { NLM_F_EXCL };
-        tolerate(libc::EEXIST, self.netlink.request(addition, NLM_F_CREATE | mode))?;
+        if self.add(addition, mode)?
+            && let Setting::Rule { port: Some(Port { transport: Transport::Udp, .. }), .. } =
+                setting
+        {
+            // The survey puts these back behind the new rule.
+            let is_sieved = |it: &Setting| matches!(it, Setting::Fragments { .. });
+            self.port_rules().filter(is_sieved).for_each(|it| self.remove(&it));
+        }
         let &Setting::Own(address) = setting else { return Ok(()) };
         let mut local = route(address, LOCAL_TABLE, RouteType::Local, Some(LOOPBACK_INDEX));
         local.header.protocol = RouteProtocol::Kernel;
         tolerate(libc::ESRCH, self.netlink.request(Message::DelRoute(local), 0))
+    }
+
+    /// Says whether it is new.
+    fn add(&self, addition: Message, mode: u16) -> io::Result<bool> {
+        let result = self.netlink.request(addition, NLM_F_CREATE | mode);
+        let is_new = result.is_ok();
+        tolerate(libc::EEXIST, result).map(|()| is_new)
     }
 
     /// Takes a setting away if it's there.
@@ -127,6 +151,9 @@ impl Kernel {
         if !is_needed {
             let [_, delete] = self.messages(setting);
             _ = self.netlink.request(delete, 0);
+        }
+        if let Some(sieve) = self.sieve_of(setting) {
+            _ = self.netlink.request(Message::DelRule(sieve), 0);
         }
     }
 
@@ -156,9 +183,7 @@ impl Kernel {
     /// A route with another metric is from an earlier release or plant file if it is for one of the
     /// node's `own` addresses. Those are removed, since this process has its own.
     pub(crate) fn adopt(&self, own: &BTreeSet<IpAddr>) -> Vec<Setting> {
-        let mut found = Vec::from_iter(
-            self.rule_messages().iter().filter(|it| is_ours(it)).filter_map(port_rule),
-        );
+        let mut found = Vec::from_iter(self.port_rules());
         for route in self.routes().into_iter().filter(|it| it.header.protocol == OUR_PROTOCOL) {
             let (Route { address, interface, metric, .. }, table) =
                 (Route::parse(&route), route.header.table);
@@ -215,6 +240,29 @@ impl Kernel {
         answers.into_iter().filter_map(rule).collect()
     }
 
+    fn port_rules(&self) -> impl Iterator<Item = Setting> {
+        self.rule_messages().into_iter().filter(is_ours).filter_map(|it| port_rule(&it))
+    }
+
+    fn datagram_rule(&self, interface: &str, traffic: Traffic, address: Ipv4Addr) -> RuleMessage {
+        let mut rule = rule(interface, traffic as u8, self.priority);
+        rule.header.dst_len = 32;
+        rule.attributes.push(RuleAttribute::Destination(address.into()));
+        rule.attributes.push(RuleAttribute::IpProtocol((libc::IPPROTO_UDP as u8).into()));
+        rule
+    }
+
+    /// The first rule of [`Setting::Fragments`].
+    fn sieve_of(&self, setting: &Setting) -> Option<RuleMessage> {
+        let &Setting::Fragments { ref interface, traffic, address } = setting else { return None };
+        let mut rule = self.datagram_rule(interface, traffic, address);
+        rule.header.action = RuleAction::BlackHole;
+        // The kernel takes no wider range.
+        let ports = RulePortRange::new(1, u16::MAX - 1);
+        rule.attributes.push(RuleAttribute::DestinationPortRange(ports));
+        Some(rule)
+    }
+
     fn delivery_rule(&self, interface: &str, traffic: Traffic, port: Option<Port>) -> RuleMessage {
         let (protocol, ports) = match port {
             Some(Port { transport, number }) => (protocol_of(transport), Some((number, number))),
@@ -245,6 +293,10 @@ impl Kernel {
                 (rule.header.src_len, rule.header.dst_len) = (32, 32);
                 rule.attributes.push(RuleAttribute::Source(from.into()));
                 rule.attributes.push(RuleAttribute::Destination(to.into()));
+                [Message::NewRule(rule.clone()), Message::DelRule(rule)]
+            }
+            Setting::Fragments { ref interface, traffic, address } => {
+                let rule = self.datagram_rule(interface, traffic, address);
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
             Setting::OwnPacketsRule => {
@@ -331,16 +383,18 @@ fn port_rule(rule: &RuleMessage) -> Option<Setting> {
             _ => {}
         }
     }
-    if rule.header.action == RuleAction::BlackHole {
+    if (rule.header.action, rule.header.table) == (RuleAction::BlackHole, FORWARDING) {
         return interface.map(Setting::NoForwardingFrom);
     }
     let traffic = [Traffic::Requests, Traffic::Outbound]
         .into_iter()
         .find(|&it| it as u8 == rule.header.table)?;
-    let (interface, port) = (interface?, Port { transport: transport?, number: number? });
-    Some(match from.zip(to) {
-        Some((from, to)) => Setting::Neighbour { interface, path: (from, to, port) },
-        None => Setting::Rule { interface, traffic, port: Some(port) },
+    let (interface, transport) = (interface?, transport?);
+    let port = number.map(|number| Port { transport, number });
+    Some(match (from, to) {
+        (Some(from), Some(to)) => Setting::Neighbour { interface, path: (from, to, port?) },
+        (None, Some(address)) => Setting::Fragments { interface, traffic, address },
+        (_, None) => Setting::Rule { interface, traffic, port: Some(port?) },
     })
 }
 

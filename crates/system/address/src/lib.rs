@@ -10,6 +10,7 @@
 
 mod agenda;
 mod arp;
+mod askers;
 mod blocked;
 mod claims;
 mod forwarding;
@@ -39,7 +40,7 @@ mod trouble;
 mod ways;
 
 pub use blocked::{Attempt, Blocked, BlockedCounts, Obstacle};
-pub use forwarding::{ForwardingError, check_forwarding};
+pub use forwarding::{ForwardingError, block_forwarding, check_forwarding};
 pub use repair::{Position, bind_beside_listeners, sequence_after_syn, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;

@@ -66,13 +66,14 @@ impl PacketSocket {
         self.arp.send_to(&bytes, &address).map(drop)
     }
 
-    /// The next ARP packet that was meant for this machine, and the interface that it came by.
-    pub(crate) fn receive(&self) -> Option<(u32, Arp)> {
+    /// The next ARP packet that was meant for this machine, the interface that it came by, and
+    /// whether it was a broadcast.
+    pub(crate) fn receive(&self) -> Option<(u32, Arp, bool)> {
         receive(&self.arp, Arp::parse)
     }
 
     pub(crate) fn receive_opener(&self) -> Option<Opener> {
-        receive(&self.openers, Opener::parse).map(|(interface, it)| Opener { interface, ..it })
+        receive(&self.openers, Opener::parse).map(|(interface, it, _)| Opener { interface, ..it })
     }
 
     /// Has the kernel keep back what goes to these addresses, and the datagrams to these ports.
@@ -141,7 +142,7 @@ impl AsRawFd for PacketSocket {
     }
 }
 
-fn receive<T>(socket: &Socket, parse: impl Fn(&[u8]) -> Option<T>) -> Option<(u32, T)> {
+fn receive<T>(socket: &Socket, parse: impl Fn(&[u8]) -> Option<T>) -> Option<(u32, T, bool)> {
     let mut buffer = [MaybeUninit::uninit(); HEAD_BYTES];
     loop {
         let (len, from) = socket.recv_from(&mut buffer).ok()?;
@@ -153,7 +154,8 @@ fn receive<T>(socket: &Socket, parse: impl Fn(&[u8]) -> Option<T>) -> Option<(u3
         if let Some(packet) = parse(bytes)
             && from.sll_pkttype != libc::PACKET_OTHERHOST
         {
-            return Some((from.sll_ifindex as u32, packet));
+            let is_broadcast = from.sll_pkttype == libc::PACKET_BROADCAST;
+            return Some((from.sll_ifindex as u32, packet, is_broadcast));
         }
     }
 }

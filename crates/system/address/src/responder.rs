@@ -156,7 +156,10 @@ impl Responder {
             self.lookout.handle_opener(opener).into_iter().for_each(count);
         }
         for _ in 0..PACKETS_MAX {
-            let Some((interface, arp)) = socket.receive() else { return false };
+            let Some((interface, arp, is_broadcast)) = socket.receive() else { return false };
+            if is_broadcast {
+                self.speakers.handle_broadcast(now, interface, arp);
+            }
             self.speakers.handle_arp(now, interface, arp);
             self.stand_ins.handle_arp(now, interface, arp);
             // Every node hears the question, and one counts it.

@@ -14,6 +14,7 @@ use qgate_types::{Claim, Readiness, Standing, Tenure};
 
 use crate::Trouble;
 use crate::arp::{Arp, Frame, Mac, Mark, Operation, Outbox, Packet};
+use crate::askers::Askers;
 use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::isolation::Isolation;
@@ -59,6 +60,7 @@ pub(crate) struct Speaker {
     /// The former holder's connections, each with its next hop.
     stations: Vec<(Ipv4Addr, SocketAddrV4)>,
     holding: Option<Holding>,
+    askers: Askers,
     isolation: Option<Isolation>,
     /// The last other node to claim the address, by its epoch.
     rival: Option<User<u64>>,
@@ -106,6 +108,7 @@ impl Speaker {
             claim: Claim::None,
             stations: Vec::new(),
             holding: None,
+            askers: Askers::default(),
             rival: None,
             stranger: None,
             nodes: [None; 2],
@@ -210,11 +213,22 @@ impl Speaker {
         {
             self.probation_until.get_or_insert(now + Duration::from_secs(seconds.into()));
         }
+        if arp.operation == (Operation::Reply { target_mac: link.mac }) {
+            self.askers.handle_answer(arp.sender);
+        }
         if arp.sender == self.address {
             self.handle_use(now, arp);
         } else if let Some(holding) = &mut self.holding {
             let (address, frames) = (self.address, &mut self.frames);
             holding.handle_arp(now, arp, &mut Outbox { address, link, frames });
+        }
+    }
+
+    /// Takes a host's broadcast for the address. If it asks again, a holder finds out whether it hears.
+    pub(crate) fn handle_question(&mut self, now: Instant, interface: u32, host: Ipv4Addr) {
+        let Some(link) = self.port().map(|port| port.link) else { return };
+        if interface == link.interface && self.askers.note(now, host) {
+            self.holding.iter_mut().for_each(|holding| holding.ask_back(host));
         }
     }
 
@@ -283,6 +297,7 @@ impl Speaker {
 
     /// Acts on what has been heard, and gives the packets to send.
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
+        self.askers.advance(now);
         if self.is_probing() && now >= self.probe_at {
             self.is_probed = self.first_probes_left == 0;
             self.first_probes_left = self.first_probes_left.saturating_sub(1);
@@ -302,7 +317,8 @@ impl Speaker {
             match (self.holding.take(), epoch) {
                 (_, Some(epoch)) => {
                     let controllers = self.port().map_or(&[][..], |port| &port.neighbours);
-                    self.holding = Some(Holding::new(now, epoch, controllers, &self.stations));
+                    let holding = Holding::new(now, epoch, controllers, &self.stations);
+                    self.holding.insert(holding).introduce(now, &self.askers.hosts());
                     self.is_the_cells = true;
                 }
                 // Its last words may have misled a neighbour, so it has the holder repeat its own.
@@ -409,7 +425,7 @@ impl Speaker {
     pub(crate) fn wake_at(&self) -> Option<Instant> {
         let speech = self.holding.iter().filter_map(Holding::wake_at);
         let speech = speech.chain(self.hand_back.iter().filter_map(HandBack::wake_at));
-        speech.chain(self.is_probing().then_some(self.probe_at)).min()
+        speech.chain(self.askers.wake_at()).chain(self.is_probing().then_some(self.probe_at)).min()
     }
 
     /// Whether it must advance at every turn, since any host's packet or mere time is news to it.
@@ -439,7 +455,9 @@ impl Speaker {
         let isolation = self.isolation.as_ref().filter(|it| it.controller.is_some());
         let isolated_by = isolation.map(|it| it.port.link.interface);
         let (readiness, repairs_sockets) = (self.readiness(), crate::repair::is_allowed());
-        State { standing: Standing { readiness, tenure, repairs_sockets }, trouble, isolated_by }
+        let standing =
+            Standing { readiness, tenure, repairs_sockets, demand: self.askers.demand() };
+        State { standing, trouble, isolated_by }
     }
 
     fn readiness(&self) -> Readiness {

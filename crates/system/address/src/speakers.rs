@@ -129,6 +129,16 @@ impl Speakers {
         }
     }
 
+    /// Notes that every node on the network should have heard this packet.
+    pub(crate) fn handle_broadcast(&mut self, now: Instant, interface: u32, arp: Arp) {
+        if arp.operation == (Operation::Request { epoch: None })
+            && ![arp.target, Ipv4Addr::UNSPECIFIED].contains(&arp.sender)
+            && let Some(speaker) = self.stir(arp.target.into())
+        {
+            speaker.handle_question(now, interface, arp.sender);
+        }
+    }
+
     fn stir(&mut self, address: IpAddr) -> Option<&mut Speaker> {
         self.speakers.get_mut(&address).inspect(|_| _ = self.stirred.insert(address))
     }

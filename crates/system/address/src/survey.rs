@@ -166,6 +166,7 @@ impl Surveyor {
             sites.insert(*address, Site { port, is_source, is_assigned, isolated });
         }
         self.let_controllers_out(&sites, &mut wanted);
+        self.let_fragments_in(&sites, &mut wanted);
         // This comes last, or for a moment it could stand ahead of the rules that deliver.
         self.forbid_forwarding(&sites, &mut wanted);
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
@@ -182,9 +183,9 @@ impl Surveyor {
             {
                 false
             }
-            Setting::Rule { port: Some(_), .. } | Setting::Deliver(_, Traffic::Outbound) => {
-                !self.plan.openings.needs(setting)
-            }
+            Setting::Rule { port: Some(_), .. }
+            | Setting::Fragments { .. }
+            | Setting::Deliver(_, Traffic::Outbound) => !self.plan.openings.needs(setting),
             &Setting::Neighbour { path, .. } => !self.plan.openings.neighbours.contains(&path),
             Setting::NoForwardingFrom(_) => {
                 self.plan.addresses.iter().all(|it| it.1 != Purpose::Retrofit)
@@ -224,6 +225,12 @@ impl Surveyor {
 
     fn is_assigned(&self, address: IpAddr) -> bool {
         self.interfaces.iter().flat_map(|it| &it.addresses).any(|&(own, _)| own == address)
+    }
+
+    /// Blocks forwarding to the controllers, and sets nothing else up.
+    pub(crate) fn block_forwarding(&mut self) {
+        self.kernel.go_first();
+        self.forbid_forwarding(&Sites::new(), &mut BTreeSet::new());
     }
 
     fn forbid_forwarding(&self, sites: &Sites, done: &mut BTreeSet<Setting>) {

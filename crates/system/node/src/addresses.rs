@@ -1,10 +1,11 @@
 //! Passes an engine's claims to the node's addresses, and their standings back to the engine.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_address::{Addresses, Watch};
-use qgate_cell::{AddressConfig, AddressStatus, CellId, Claim, Now, Standing};
+use qgate_cell::{AddressConfig, AddressStatus, CellId, Claim, ControllerId, Now, Standing};
 use qgate_config::Cell;
 
 use crate::Engine;
@@ -15,8 +16,8 @@ pub(crate) struct CellAddresses {
     pub(crate) holder: Addresses,
     watch: Watch,
     configs: BTreeMap<CellId, AddressConfig>,
-    /// Each floating address with one of its ports, and the device's port behind that.
-    ports: BTreeSet<(IpAddr, u16, u16)>,
+    /// Each floating address with one of its controllers, and that one's ports there and on the device.
+    ports: BTreeSet<(IpAddr, Option<ControllerId>, [u16; 2])>,
     /// Each address's cell, and what that was last told.
     told: BTreeMap<IpAddr, (CellId, Standing)>,
 }
@@ -39,14 +40,19 @@ impl CellAddresses {
         now: Now,
         cells: impl Iterator<Item = &'a Cell> + Clone,
     ) {
-        let ports = cells.clone().flat_map(|cell| &cell.controllers).filter_map(|it| {
-            Some((it.floating_address?.to_canonical(), it.floating_port(), it.address.port))
-        });
-        let earlier = std::mem::replace(&mut self.ports, ports.collect());
-        // A new socket serves no epoch until it's told, so the engine must meet its address afresh.
-        let renewed = BTreeSet::from_iter(self.ports.difference(&earlier).map(|it| it.0));
+        let (earlier, mut renewed) = (std::mem::take(&mut self.ports), BTreeSet::new());
+        for (cell, it) in cells.clone().flat_map(|cell| repeat(cell).zip(&cell.controllers)) {
+            let Some(address) = it.floating_address.map(|it| it.to_canonical()) else { continue };
+            let id = engine.controller(CellId::of(&cell.name), &it.name);
+            let port = (address, id, [it.floating_port(), it.address.port]);
+            renewed.extend(id.filter(|_| !earlier.contains(&port)));
+            self.ports.insert(port);
+        }
+        // A new port serves no epoch until it's told, so the engine must meet its controller afresh.
         for (&id, config) in &mut self.configs {
-            if config.floating.extract_if(.., |it| renewed.contains(&it.0)).count() > 0 {
+            let is_renewed =
+                |name: &str| engine.controller(id, name).is_some_and(|it| renewed.contains(&it));
+            if config.floating.extract_if(.., |it| is_renewed(&it.1)).count() > 0 {
                 engine.set_addresses(now, id, config.clone());
             }
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use qgate_cell::{AddressConfig, Claim, Readiness, Standing, Tenure};
+use qgate_cell::{AddressConfig, Claim, Demand, Readiness, Standing, Tenure};
 
 use crate::NodeIndex;
 use crate::clock::{Time, ms};
@@ -20,6 +20,8 @@ use crate::world::World;
 const SPEAK_GAP: Duration = ms(20);
 /// How long a fallback holder listens before it speaks. The real one waits longer.
 const FALLBACK_WAIT: Duration = ms(250);
+/// Stations that have had no word of a floating address for this long keep asking for it.
+const ASKING_AFTER: Duration = ms(2_000);
 
 /// What an address is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +41,10 @@ pub(crate) struct Addresses {
     pub(crate) source_at: BTreeMap<usize, NodeIndex>,
     /// The node at which the stations find each controller's floating address.
     pub(crate) floating_at: BTreeMap<usize, NodeIndex>,
+    /// When they last heard of each.
+    announced_at: BTreeMap<Shared, Time>,
+    /// When each node last heard them ask for one, while it remembers that.
+    sought_at: BTreeMap<(Shared, NodeIndex), (Time, Demand)>,
 }
 
 struct Claimant {
@@ -92,11 +98,12 @@ impl Settings {
 impl Addresses {
     pub(crate) fn standing(&self, node: NodeIndex, address: Shared, tenure: Tenure) -> Standing {
         let repairs_sockets = !self.is_repair_forbidden[node];
+        let demand = self.sought_at.get(&(address, node)).map_or(Demand::None, |it| it.1);
         match (address, self.source_readiness[node]) {
             (Shared::Source { .. }, Some(readiness)) => {
-                Standing { readiness, tenure: Tenure::None, repairs_sockets }
+                Standing { readiness, tenure: Tenure::None, repairs_sockets, demand }
             }
-            _ => Standing { readiness: Readiness::Ready, tenure, repairs_sockets },
+            _ => Standing { readiness: Readiness::Ready, tenure, repairs_sockets, demand },
         }
     }
 }
@@ -187,6 +194,7 @@ impl World {
             return;
         }
         for address in self.env.settings.addresses() {
+            self.overhear(process, address);
             let Some(claimant) = self.env.addresses.claims.get(&(address, process)) else {
                 continue;
             };
@@ -217,6 +225,32 @@ impl World {
         }
     }
 
+    /// Tells a process if it has begun or ceased to hear the stations ask for an address.
+    fn overhear(&mut self, process: usize, address: Shared) {
+        let (node, now) = (self.env.history.processes[process].node, self.env.now);
+        let announced_at = self.env.addresses.announced_at.get(&address);
+        let is_sought = announced_at.is_some_and(|&at| now > at + ASKING_AFTER);
+        let is_heard = self.is_heard(process, address);
+        let Addresses { sought_at, claims, .. } = &mut self.env.addresses;
+        let key = (address, node);
+        let tenure = claims.get(&(address, process)).map_or(Tenure::None, |it| it.tenure);
+        let is_news = match sought_at.get_mut(&key) {
+            Some((_, demand)) if is_heard && tenure == Tenure::Held && *demand != Demand::Asked => {
+                *demand = Demand::Asked;
+                true
+            }
+            _ if is_heard && is_sought => sought_at
+                .insert(key, (now, Demand::Insistent))
+                .is_none_or(|it| it.1 == Demand::Asked),
+            Some(&mut (at, _)) if now >= at + Demand::MEMORY => sought_at.remove(&key).is_some(),
+            _ => false,
+        };
+        if is_news {
+            let standing = self.env.addresses.standing(node, address, tenure);
+            self.give(process, Input::Standing { address, standing });
+        }
+    }
+
     fn announce(&mut self, process: usize, address: Shared) {
         let node = self.env.history.processes[process].node;
         match address {
@@ -229,6 +263,7 @@ impl World {
             }
             Shared::Floating { controller } if self.is_heard(process, address) => {
                 self.env.addresses.floating_at.insert(controller, node);
+                self.env.addresses.announced_at.insert(address, self.env.now);
                 let claimant = self.env.addresses.claims.get_mut(&(address, process));
                 for station in std::mem::take(&mut claimant.expect("it has a claim").stations) {
                     if let Some(connection) = self.env.connection_from(station)

@@ -1,7 +1,9 @@
-//! The part of a survey that lets retrofitted controllers connect to what they may reach.
+//! The part of a survey that lets other traffic through, to and from the controllers.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
+
+use qgate_config::Transport;
 
 use super::{IsolatedPort, Sites, Surveyor};
 use crate::kernel::{Setting, Traffic};
@@ -38,6 +40,20 @@ impl Surveyor {
         }
     }
 
+    pub(super) fn let_fragments_in(&self, sites: &Sites, done: &mut BTreeSet<Setting>) {
+        for (controller, traffic, address) in self.plan.openings.datagrams() {
+            let link = match traffic {
+                Traffic::Outbound => self.side_of(sites, controller).map(|it| it.link),
+                _ => sites.get(&address.into()).and_then(|it| Some(it.port.as_ref().ok()?.link)),
+            };
+            let Some(inlet) = link.and_then(|it| self.interface(it.interface)) else { continue };
+            let setting = Setting::Fragments { interface: inlet.name.clone(), traffic, address };
+            // This fails only where the addresses do, and those report it.
+            _ = self.kernel.ensure(&setting);
+            done.insert(setting);
+        }
+    }
+
     pub(crate) fn outlook(&self, sites: &Sites) -> Outlook {
         let openings = &self.plan.openings;
         let mut outlook = Outlook { openings: openings.clone(), ..Outlook::default() };
@@ -68,12 +84,23 @@ impl Surveyor {
 }
 
 impl Openings {
+    /// Each controller that has a UDP port passed, and where those datagrams go.
+    fn datagrams(&self) -> impl Iterator<Item = (Ipv4Addr, Traffic, Ipv4Addr)> {
+        let inbound = self.passed.iter().map(|&(to, port)| ((to, Traffic::Requests, to), port));
+        let outbound =
+            self.servers.iter().map(|&(from, to, port)| ((from, Traffic::Outbound, to), port));
+        inbound.chain(outbound).filter(|it| it.1.transport == Transport::Udp).map(|it| it.0)
+    }
+
     /// Whether a rule for a port, or a server's route, serves any of them.
     pub(super) fn needs(&self, setting: &Setting) -> bool {
         match *setting {
             Setting::Deliver(server, _) => self.servers.iter().any(|it| it.1 == server),
             Setting::Rule { traffic: Traffic::Outbound, port, .. } => {
                 self.servers.iter().any(|it| Some(it.2) == port)
+            }
+            Setting::Fragments { traffic, address, .. } => {
+                self.datagrams().any(|it| (it.1, it.2) == (traffic, address))
             }
             Setting::Rule { port, .. } => {
                 self.gates.iter().chain(&self.passed).any(|it| Some(it.1) == port)

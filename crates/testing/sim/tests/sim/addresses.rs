@@ -620,3 +620,14 @@ fn a_move_of_the_lead_drops_no_write_though_the_third_node_ends_in_that_instant(
     let moved_at = run(usize::MAX).unwrap();
     assert!((1..=12).filter_map(|early| run(moved_at - early)).count() > 0);
 }
+
+#[test]
+fn an_address_leaves_a_holder_that_its_stations_cannot_reach() {
+    let mut world = plant(Settings { floating_addresses: true, ..Settings::default() }, 0);
+    world.write_floating(0).unwrap();
+    world.run_for(ms(1_000));
+    let holder = world.floating_holder(0).unwrap();
+    world.inject(Fault::CutStations(holder), FOR_GOOD);
+    world.run_for(ms(30_000));
+    assert_ne!(world.floating_holder(0), Some(holder), "the address stayed");
+}

@@ -1,21 +1,8 @@
 //! Plants that ought to lose no write, and do.
 
-use qgate_sim::{Fault, Settings, ms};
+use qgate_sim::{Settings, ms};
 
-use crate::{A, FOR_GOOD, forwards, hall, passes, plant};
-
-#[test]
-// Open bug 1388.
-#[should_panic(expected = "the address stayed")]
-fn an_address_leaves_a_holder_that_its_stations_cannot_reach() {
-    let mut world = plant(Settings { floating_addresses: true, ..Settings::default() }, 0);
-    world.write_floating(0).unwrap();
-    world.run_for(ms(1_000));
-    let holder = world.floating_holder(0).unwrap();
-    world.inject(Fault::CutStations(holder), FOR_GOOD);
-    world.run_for(ms(30_000));
-    assert_ne!(world.floating_holder(0), Some(holder), "the address stayed");
-}
+use crate::{A, forwards, hall, passes, plant};
 
 #[test]
 // Open bug 1548.

@@ -95,6 +95,11 @@ impl Giving {
         matches!((was, self.step), (Step::Parked { .. }, Step::Resting { .. }))
     }
 
+    /// Whether the shard is leaving the connections alone.
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(self.step, Step::Keeping | Step::Resting { .. })
+    }
+
     /// Whether a move would now break no connection.
     pub(super) fn is_parked(&self) -> bool {
         matches!(self.step, Step::Parked { .. })

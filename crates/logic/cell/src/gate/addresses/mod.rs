@@ -63,17 +63,22 @@ impl Addresses {
         let exempt = config.exempt.iter().filter_map(|name| controllers.slot_of(name));
         self.source.exemptions.wanted = exempt.collect();
         let mut former = std::mem::take(&mut self.floating);
-        let lodgers = Vec::from_iter(former.iter_mut().flat_map(|it| it.lodgers.drain(..)));
-        for (address, controller) in config.floating {
-            let Some(slot) = controllers.slot_of(&controller) else { continue };
-            if let Some(shared) = self.floating_mut(address) {
-                let told = lodgers.iter().find(|it| it.0 == slot).and_then(|it| it.1);
-                shared.lodgers.push((slot, told));
+        let placed = config.floating.iter();
+        let placed =
+            placed.filter_map(|(address, name)| Some((*address, controllers.slot_of(name)?)));
+        for (address, first) in placed.clone() {
+            if self.floating_mut(address).is_some() {
                 continue;
             }
-            let known = former.iter().position(|it| (it.address, it.slot) == (address, slot));
-            let new = || Floating::new(host.instant(), address, slot);
-            self.floating.push(known.map_or_else(new, |place| former.swap_remove(place)));
+            let slots = Vec::from_iter(placed.clone().filter(|it| it.0 == address).map(|it| it.1));
+            let stays =
+                |it: &Floating| it.address == address && it.slots().any(|it| slots.contains(&it));
+            let mut floating = match former.iter().position(stays) {
+                Some(place) => former.swap_remove(place),
+                None => Floating::new(host.instant(), address, first),
+            };
+            floating.set_slots(first, slots.into_iter().skip(1));
+            self.floating.push(floating);
         }
         former.iter_mut().for_each(|floating| floating.note_holder(host, None));
     }

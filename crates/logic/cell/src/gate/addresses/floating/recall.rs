@@ -5,11 +5,12 @@
 //!
 //! A node's peers may reach it while a firewall or a switch keeps the stations out. Only a move can
 //! show that, so a node whose new stations all fall silent gives their addresses back.
+//! So does a holder without stations whose peers hear a host ask for the address in vain.
 
 use std::time::Duration;
 
 use qgate_consensus::{CellKey, Consensus, Instant, PATIENCE, RETRY_GAP};
-use qgate_types::Readiness;
+use qgate_types::{Demand, Readiness};
 
 use super::Floating;
 use crate::host::Host;
@@ -25,6 +26,9 @@ const RETRIED_AFTER: Duration = RETRY_GAP.saturating_mul(10);
 /// A node that the stations didn't reach takes no connections for this long.
 const UNREACHED_FOR: Duration = Duration::from_secs(600);
 
+/// How long a holder may be out of touch with a host that its peers hear.
+const DEAF_FOR: Duration = Duration::from_secs(2);
+
 /// The latest recalls in the present epoch.
 #[derive(Default)]
 pub(super) struct Recalls {
@@ -32,6 +36,8 @@ pub(super) struct Recalls {
     made: Option<(Instant, NodeIndex)>,
     /// When it got one as the holder.
     got_at: Option<Instant>,
+    /// Since when its peers have heard a host ask for it that the holder isn't in touch with.
+    deaf_since: Option<Instant>,
     /// The holder gives the address up at once. Its stations are cut off, so a reset serves them best.
     pub(super) is_abandoned: bool,
 }
@@ -86,6 +92,25 @@ impl Floating {
         // Those that came before it are no better off. Stations that were silent already are just gone.
         if self.has_adopted && since >= coming.start && is_unreached(host) {
             self.recalls.is_abandoned = true;
+        }
+    }
+
+    /// Gives the address up if the stations can reach only a peer.
+    pub(super) fn heed_demand(&mut self, host: &mut Host, consensus: &Consensus) {
+        let is_sought = |it: Candidacy| it.is_sought && it.is_fit();
+        let is_deaf = self.is_claimed()
+            && !self.recalls.is_abandoned
+            && self.standing.demand != Demand::Asked
+            && self.standing.readiness == Readiness::Ready
+            && self.own.stations.is_empty()
+            && consensus
+                .present(host)
+                .any(|(it, _)| self.peers[it].candidacy.is_some_and(is_sought));
+        let since = self.recalls.deaf_since.take().unwrap_or(host.instant());
+        self.recalls.deaf_since = is_deaf.then_some(since);
+        // The nodes don't forget a question in the same instant, and one may have lost the last.
+        if is_deaf && host.has_come(since + DEAF_FOR) {
+            (host.unreached_at, self.recalls.is_abandoned) = (Some(host.instant()), true);
         }
     }
 

@@ -1,0 +1,16 @@
+# How a holder learns that its stations can't reach it
+
+A holder that was cut from the stations alone kept its floating address until somebody stopped it ([bug 1388](bugs/1388-cuts-that-stop-a-cell.md)). It hears silence, which is also what idle stations send.
+
+But a station that gets no answer broadcasts ARP about once a second, and the other two nodes hear that.
+
+| option | result |
+| --- | --- |
+| Give an address up when all its connections time out. | Not built. A station that loses power looks the same, and would move its addresses each time. |
+| A peer takes the address when it hears repeated questions. | Not built. `arping` or a monitor would move it, and reset sound connections. |
+| The holder gives it up if it has no connection, a peer hears three questions, and it hears none. | Mended a cut in both directions. It missed one that loses only the holder's packets. |
+| The same, but a holder that hears a second question asks back, and counts as in touch only if that host answers. | Mends both. In the control, a host that asked twice a second for 12 s moved nothing. Chosen. |
+
+A new holder remembers the same unanswered questions, so it would have given the address up in turn. It therefore introduces itself to those hosts. A node that has given an address up draws none this way for ten minutes, so a host that asks and never answers can move an idle address only twice in that time.
+
+A holder with any connection keeps the address, since nothing shows that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.
