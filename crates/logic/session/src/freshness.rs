@@ -1,11 +1,12 @@
 //! Whether the writes on one connection can be taken for new, by the rules of [`qgate_backlog`].
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_backlog::{
-    Counts, Distance, Missing, Pacing, PathWatch, Proof, ProofStep, Round, Rounds, Sign, Stream,
-    UNSEEN_MAX,
+    Counts, Distance, Missing, PROBE_INTERVAL, Pacing, PathWatch, Proof, ProofStep, Round, Rounds,
+    Sign, Stream, UNSEEN_MAX,
 };
 use qgate_types::Instant;
 
@@ -18,6 +19,8 @@ pub struct Freshness {
     /// Set while it may.
     proof: Option<Box<Proof>>,
     missing: Missing,
+    /// From the start of the last trouble that a probe has shown, until TCP has made up for it.
+    setback: Range<Instant>,
     probes: u32,
     pub(crate) distance: Box<Distance>,
     /// Set while it has probes of its own.
@@ -32,6 +35,7 @@ impl Freshness {
             clear_at,
             proof: None,
             missing: Missing::default(),
+            setback: Range::default(),
             probes: 0,
             distance: Box::default(),
             own: None,
@@ -64,6 +68,19 @@ impl Freshness {
         own.doubt_at(self.clear_at).min(path.doubt_at(self.clear_at))
     }
 
+    /// For how long a loss that was too brief for a doubt may have kept a request.
+    pub(crate) fn kept_for(&self, came: Instant) -> Duration {
+        if self.setback.contains(&came) { came.since(self.setback.start) } else { Duration::ZERO }
+    }
+
+    /// Notes that the probe of the last round was lost, or has shown that bytes are.
+    fn note_setback(&mut self, now: Instant) {
+        let is_news = self.setback.end <= now;
+        let start = if is_news { now - 2 * PROBE_INTERVAL } else { self.setback.start };
+        // TCP doubles its waits, and a cut of more than `UNSEEN_MAX` raises a doubt.
+        self.setback = start.max(now - UNSEEN_MAX)..now + 2 * UNSEEN_MAX;
+    }
+
     pub(crate) fn is_probed(&self) -> bool {
         self.own.is_some()
     }
@@ -77,6 +94,9 @@ impl Freshness {
         }
         let round = rounds.look(now, counts);
         watch.handle_round(round);
+        if round.sign == Sign::Silence && watch.expects_answers() {
+            self.note_setback(now);
+        }
         if let Some(proof) = self.proof.as_mut().filter(|_| round.sign == Sign::LateAnswers) {
             proof.handle_caught_up();
         }
@@ -133,6 +153,9 @@ impl Freshness {
         self.probes = self.probes.wrapping_add(1);
         let (position, probe) = socket.locate()?;
         socket.probe(probe, false)?;
+        if position.announced.wrapping_sub(position.expected).cast_signed() > 0 {
+            self.note_setback(now);
+        }
         Ok(self.missing.is_overdue(now, stream(state, position))
             && self.begin_proof(now, socket, false))
     }

@@ -75,6 +75,8 @@ mod tests {
                 denied: false,
                 arrival: Default::default(),
                 came_at: Instant(0),
+                open_for: Default::default(),
+                kept_for: Default::default(),
                 early_ms: 0,
                 style,
                 epoch: None,

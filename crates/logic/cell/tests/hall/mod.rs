@@ -119,6 +119,8 @@ impl Hall {
             station: ([10, 0, 0, 1], connection as u16).into(),
             arrival: self.now,
             came_at: self.now.instant,
+            open_for: Default::default(),
+            kept_for: Default::default(),
             early_ms: 0,
             // The connections of a flood have long counted their ids on.
             style: qgate_chain::IdStyle::Counting,

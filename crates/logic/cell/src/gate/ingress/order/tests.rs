@@ -83,6 +83,8 @@ impl Rig {
             station: ([10, 0, 0, 1], 1).into(),
             arrival: Now { instant: self.now, ..Now::default() },
             came_at: Instant(0),
+            open_for: Default::default(),
+            kept_for: Default::default(),
             early_ms: 0,
             style: if self.reuses_ids { IdStyle::Reused } else { IdStyle::Changing },
             epoch: None,
