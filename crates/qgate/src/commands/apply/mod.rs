@@ -24,7 +24,7 @@ type Standings = BTreeMap<String, Result<Standing, ClientError>>;
 ///
 /// A revision holds the plant file, the tags, station_ca, the public keys, the tokens' hashes and
 /// the roster. Once a node runs one, it ignores edits of its own files. Exits with 0 once all nodes
-/// run it, with 1 if it names some that don't yet, and with 2 if nothing has changed. If it is
+/// run it, with 1 if it names some that don't yet, and with 2 if it is refused. If it is
 /// interrupted, run it again.
 #[derive(clap::Args)]
 pub(crate) struct Args {

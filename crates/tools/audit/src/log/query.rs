@@ -89,7 +89,7 @@ pub struct Query {
     /// Only the newest N lines
     #[arg(long, value_name = "N")]
     pub last: Option<u64>,
-    /// Show what happened to the cell in place of writes: leaders, notes, resends and refusals
+    /// Show what happened to the cell in place of writes: leaders, notes and refusals
     #[arg(long)]
     pub events: bool,
     /// Keep going, and show each new write once its outcome is known
