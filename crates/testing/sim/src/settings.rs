@@ -340,6 +340,7 @@ impl Settings {
                     window_max: self.repeat_window,
                     run_once: self.run_once_spans(),
                     station_timeout: Some(self.load.patience),
+                    tells_of_drops: self.tells_of_drops,
                 },
                 watch: Vec::from_iter(
                     self.watch.then(|| Span::new(Table::HoldingRegisters, 0, 40)),

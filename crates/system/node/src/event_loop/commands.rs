@@ -254,6 +254,7 @@ fn engine_controller(
             window_max: controller.repeat_window,
             run_once: controller.run_once.clone(),
             station_timeout: controller.station_timeout,
+            tells_of_drops: controller.on_drop == qgate_config::OnDrop::Exception,
         },
         watch: controller.watch.clone(),
     }
