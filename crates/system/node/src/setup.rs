@@ -163,7 +163,12 @@ impl Setup {
             &plant,
             &name,
             controllers.filter(|it| !guarded.contains(&it.address)),
-        )?;
+        )
+        .inspect_err(|_| {
+            if running.is_none() {
+                _ = qgate_address::block_forwarding(&plant, &name);
+            }
+        })?;
         roster::check_signers(&plant, &name, &options.data)?;
         if roster::is_restored(&options.data)? {
             plant.cells_of(&name).for_each(|cell| roster.note_run(&cell.name));
