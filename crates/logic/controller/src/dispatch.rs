@@ -117,7 +117,7 @@ pub enum Demand {
     /// Another node's write may still be in transit. If a new handshake would prove that node's
     /// connection dead, make one and report it with [`handle_handshake`](crate::RequestSource::handle_handshake).
     Reconnect,
-    /// The last station that depended on the connection for writes has gone. End it, as its own has.
+    /// A station that may have been in command has gone. End the connection for writes, as its own has.
     HangUp {
         /// How long that station stayed after its first write.
         stayed: Duration,

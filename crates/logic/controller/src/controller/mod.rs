@@ -61,6 +61,8 @@ pub struct Controller {
     /// The index of the last write that its own line was given.
     last_sent: u64,
     legacies: Vec<(WallTime, Legacy)>,
+    /// The last term in which this node has led.
+    led_in: u64,
 }
 
 impl Controller {
@@ -85,6 +87,7 @@ impl Controller {
             acknowledged: Acknowledged::default(),
             last_sent: 0,
             legacies: Vec::new(),
+            led_in: 0,
         }
     }
 
@@ -94,6 +97,13 @@ impl Controller {
             (self.same_port_from, self.source_port) = (log_len, source_port_of(&config));
         }
         (self.config, self.place) = (config, Some(place));
+    }
+
+    /// Notes that this node leads in `term`.
+    pub fn note_lead(&mut self, term: u64) {
+        if std::mem::replace(&mut self.led_in, term) != term && term > 1 {
+            self.queue.handle_takeover();
+        }
     }
 
     /// The port that its connection comes from at the cell's source address.

@@ -1,6 +1,6 @@
 use qgate_chain::Origin;
 
-use super::writers::{CALLS_MAX, GRACE};
+use super::writers::{CALLS_MAX, GRACE, STEADY};
 use super::*;
 use crate::acknowledged::SEQUEL_WAIT;
 use crate::dispatch::{Asker, Demand, Poll, RequestId};
@@ -88,6 +88,25 @@ impl Rig {
             panic!("it waits")
         };
         RequestId::Write(permit.write)
+    }
+
+    /// Has these stations write in turn, until that counts as steady.
+    fn keep_writing(&mut self, stations: &[u8], pause: Duration) {
+        let end = self.now + 2 * STEADY;
+        while self.now < end {
+            for &station in stations {
+                self.now = self.now + pause;
+                self.send_write(station);
+            }
+        }
+    }
+
+    /// Has a station write once, and then poll for a while.
+    fn write_and_stay(&mut self, station: u8) {
+        self.send_write(station);
+        self.now = self.now + GRACE;
+        self.poll(station, &BLOCK);
+        self.serve(Accepts::Anything, MS);
     }
 
     fn leave(&mut self, station: u8) {
@@ -376,12 +395,69 @@ fn a_writer_is_there_only_while_its_node_says_so() {
 }
 
 #[test]
+fn a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay() {
+    for order in [&[1, 2][..], &[2, 1], &[2, 1, 3], &[2, 1, 2, 2]] {
+        let mut rig = Rig::new(Duration::ZERO);
+        order.iter().for_each(|&station| rig.write_and_stay(station));
+        rig.leave(1);
+        assert!(rig.hangs_up_after(GRACE), "the drive runs on: {order:?}");
+    }
+}
+
+#[test]
+fn so_it_is_while_a_later_station_writes_on() {
+    for (lost, other) in [(1, 2), (2, 1)] {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.keep_writing(&[1, 2], 50 * MS);
+        rig.leave(lost);
+        rig.send_write(other);
+        assert_eq!(rig.hangs_up_after(GRACE), lost == 1);
+    }
+}
+
+#[test]
+fn a_screen_s_leaving_stops_no_drive_whose_station_writes_steadily() {
+    for (writes_before, writes_amid) in [(true, false), (false, true), (true, true)] {
+        let mut rig = Rig::new(Duration::ZERO);
+        for writes in [writes_before, writes_amid] {
+            if writes {
+                rig.write_and_stay(2);
+            }
+            rig.keep_writing(&[1], 1000 * MS);
+        }
+        rig.leave(2);
+        assert!(!rig.hangs_up_after(GRACE));
+    }
+}
+
+#[test]
+fn a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last() {
+    for is_lost_with_the_leader in [false, true] {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.queue.handle_takeover();
+        for _ in 0..CALLS_MAX {
+            rig.now = rig.now + 1000 * MS;
+            if !is_lost_with_the_leader {
+                rig.poll(1, &BLOCK);
+                rig.serve(Accepts::Commands, MS);
+                rig.queue.handle_station_stays(address_of(1));
+            }
+            rig.queue.call_roll(rig.now);
+        }
+        rig.leave(1);
+        assert_eq!(rig.hangs_up_after(GRACE), !is_lost_with_the_leader);
+        rig.poll(2, &BLOCK);
+        assert!(rig.next(Accepts::Commands).is_none(), "a screen feeds the watchdog");
+    }
+}
+
+#[test]
 // Open bug 1311.
-#[should_panic(expected = "the drive runs on")]
-fn a_station_s_loss_is_shown_while_a_screen_that_wrote_later_stays() {
+#[should_panic(expected = "the screen feeds the watchdog")]
+fn a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later() {
     let mut rig = Rig::new(Duration::ZERO);
-    rig.send_write(1);
-    rig.send_write(2);
-    rig.leave(1);
-    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
+    [1, 2].into_iter().for_each(|station| rig.write_and_stay(station));
+    rig.now = rig.now + STEADY;
+    rig.poll(2, &BLOCK);
+    assert!(rig.next(Accepts::Commands).is_none(), "the screen feeds the watchdog");
 }

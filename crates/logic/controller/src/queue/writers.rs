@@ -1,8 +1,8 @@
 //! The stations that have written, for which the connection for writes stands.
 //!
 //! A drive stops when the connection that commands it falls silent or ends. All stations share the
-//! gate's, so it does either only when no station depends on it. A station does from its write until
-//! it leaves, or until a later writer shows that it has taken over, by keeping on for [`GRACE`].
+//! gate's, and nothing says whether a drive follows its first writer or its last. So the connection
+//! ends with any station that may be in command. Only another's steady writes show that one isn't.
 //!
 //! Word of its leaving can be lost, so it also counts as gone once no node vouches for it.
 
@@ -22,23 +22,45 @@ pub(super) const GRACE: Duration = Duration::from_millis(250);
 /// A writer has gone after so many roll calls without word of it. Unlike a time, they don't add up
 /// while this process is paused.
 pub(super) const CALLS_MAX: u8 = 4;
+/// A station writes steadily once it has done so for this long, with no pause of this length.
+pub(super) const STEADY: Duration = Duration::from_secs(3);
 const WRITERS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Writers {
-    /// In the order of their latest writes. All but the first have yet to show that they stay.
+    /// In the order of their latest writes.
     present: SmallVec<[Writer; 2]>,
-    /// When the latest request of any went to the controller.
+    /// When the latest request went to the controller that may feed its watchdog.
     heard_at: Option<Instant>,
-    /// When the last one left and how long it had stayed, until the line has been told.
-    left: Option<(Instant, Duration)>,
+    /// Who has left and when, until the line has been told.
+    left: Option<(Writer, Instant)>,
+    /// For so many more roll calls, a new leader learns who wrote under earlier ones.
+    calls_to_enrol: u8,
     owed: Acknowledged<OwedSequel>,
 }
 
+#[derive(Clone, Copy)]
 struct Writer {
     station: StationKey,
-    since: Instant,
+    /// Its first write.
+    joined_at: Instant,
+    /// The first and the last of its writes since its latest pause.
+    run_from: Instant,
+    wrote_at: Instant,
+    turn: Turn,
+    /// Its leaving must be shown even if other writers stay.
+    may_command: bool,
     missed_calls: u8,
+}
+
+/// Whether a writer's polls may feed the watchdog.
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    /// They may since this write. A request [`GRACE`] later ends the earlier writers' turns.
+    Since(Instant),
+    /// They may, since nothing says which of an earlier leader's writers was the last.
+    Inherited,
+    Over,
 }
 
 struct OwedSequel {
@@ -47,31 +69,93 @@ struct OwedSequel {
     until: Instant,
 }
 
+impl Writer {
+    fn new(station: StationKey, at: Instant) -> Self {
+        Self {
+            station,
+            joined_at: at,
+            run_from: at,
+            wrote_at: at,
+            turn: Turn::Since(at),
+            may_command: false,
+            missed_calls: 0,
+        }
+    }
+
+    fn is_steady(&self) -> bool {
+        self.wrote_at >= self.run_from + STEADY
+    }
+
+    /// Whether it was there before `other`, and has written steadily beside it.
+    fn outranks(&self, other: &Self) -> bool {
+        self.is_steady() && (self.joined_at..self.wrote_at).contains(&other.joined_at)
+    }
+}
+
 impl Writers {
     /// Notes that a write of `station` goes to the controller.
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
-        let writer =
-            self.remove(station).unwrap_or(Writer { station, since: now, missed_calls: 0 });
+        let mut writer = self.remove(station).unwrap_or(Writer::new(station, now));
+        if now >= std::mem::replace(&mut writer.wrote_at, now) + STEADY {
+            writer.run_from = now;
+        }
+        if !matches!(writer.turn, Turn::Since(_)) {
+            writer.turn = Turn::Since(now);
+        }
+        if writer.is_steady() {
+            self.present.retain(|it| now < it.wrote_at + STEADY);
+            for junior in self.present.iter_mut().filter(|it| writer.outranks(it)) {
+                (junior.turn, junior.may_command) = (Turn::Over, false);
+            }
+        }
+        self.left.take_if(|(gone, _)| !gone.outranks(&writer));
         if self.present.len() == WRITERS_MAX {
-            self.present.remove(1);
+            let visitor = (1..WRITERS_MAX).find(|&it| !self.present[it].may_command);
+            self.present.remove(visitor.unwrap_or(1));
         }
         self.present.push(writer);
-        self.left = None;
         self.note_request(now, station);
     }
 
     /// The same for any request.
     pub(super) fn note_request(&mut self, now: Instant, station: StationKey) {
         let Some(place) = self.place_of(station) else { return };
-        (self.heard_at, self.present[place].missed_calls) = (Some(now), 0);
-        if place > 0 && now >= self.present[place].since + GRACE {
-            self.present.drain(..place);
+        let writer = &mut self.present[place];
+        writer.missed_calls = 0;
+        if writer.turn != Turn::Over {
+            self.heard_at = Some(now);
+        }
+        if matches!(writer.turn, Turn::Since(since) if now >= since + GRACE) {
+            writer.may_command = true;
+            self.present[..place].iter_mut().for_each(|earlier| earlier.turn = Turn::Over);
         }
     }
 
     /// Whether a poll of `station` would feed a watchdog in a writer's place.
     pub(super) fn is_onlooker(&self, now: Instant, station: StationKey) -> bool {
-        self.heard_at.is_some_and(|at| now >= at + GRACE) && self.place_of(station).is_none()
+        self.heard_at.is_some_and(|at| now >= at + GRACE)
+            && self.place_of(station).is_none_or(|it| self.present[it].turn == Turn::Over)
+    }
+
+    fn note_leaving(&mut self, now: Instant, station: StationKey) {
+        self.owed.forget(|it| it.station == station);
+        let Some(gone) = self.remove(station) else { return };
+        let was_first = self.present.iter().all(|it| it.joined_at > gone.joined_at);
+        let is_missed = gone.may_command
+            || was_first && now >= gone.joined_at + GRACE
+            || gone.turn != Turn::Over && self.present.iter().all(|it| it.turn == Turn::Over);
+        // A visitor that leaves just then must not hide the loss of its senior.
+        if is_missed && self.left.is_none_or(|(other, _)| gone.joined_at < other.joined_at) {
+            self.left = Some((gone, now));
+        }
+    }
+
+    fn enrol(&mut self, station: StationKey) {
+        let has_room = self.calls_to_enrol > 0 && self.present.len() < WRITERS_MAX;
+        if has_room && self.place_of(station).is_none() {
+            let long_ago = Writer::new(station, Instant::default());
+            self.present.insert(0, Writer { turn: Turn::Inherited, may_command: true, ..long_ago });
+        }
     }
 
     pub(super) fn have_left(&self) -> bool {
@@ -92,30 +176,39 @@ impl Queue {
     pub fn handle_station_left(&mut self, now: Instant, station: StationKey) {
         let queued = self.writes.iter_mut().filter(|it| it.station == station);
         queued.for_each(|it| it.is_farewell = true);
-        let writers = &mut self.writers;
-        writers.owed.forget(|it| it.station == station);
-        if let Some(last) = writers.remove(station).filter(|_| writers.present.is_empty()) {
-            writers.left = Some((now, now.since(last.since)));
-        }
-        self.has_news |= writers.left.is_some();
+        self.writers.note_leaving(now, station);
+        self.has_news |= self.writers.have_left();
     }
 
-    /// Notes that its node still has that connection.
+    /// Notes that this node has become the leader in another's place.
+    pub fn handle_takeover(&mut self) {
+        let owed = std::mem::take(&mut self.writers.owed);
+        self.writers = Writers { calls_to_enrol: CALLS_MAX - 1, owed, ..Writers::default() };
+    }
+
+    /// Notes that the node of a station that has written still has its connection.
     pub fn handle_station_stays(&mut self, station: StationKey) {
+        self.writers.enrol(station);
         self.writers.place_of(station).inspect(|&it| self.writers.present[it].missed_calls = 0);
     }
 
     /// Gives up the writers that no node has lately vouched for.
     pub fn call_roll(&mut self, now: Instant) {
-        self.writers.present.iter_mut().for_each(|it| it.missed_calls += 1);
+        let writers = &mut self.writers;
+        // Whoever hasn't been named by now only looks on, even if all writers were lost meanwhile.
+        if writers.calls_to_enrol == 1 {
+            writers.heard_at.get_or_insert(now);
+        }
+        writers.calls_to_enrol = writers.calls_to_enrol.saturating_sub(1);
+        writers.present.iter_mut().for_each(|it| it.missed_calls += 1);
         while let Some(gone) = self.writers.present.iter().find(|it| it.missed_calls >= CALLS_MAX) {
             self.handle_station_left(now, gone.station);
         }
     }
 
-    /// Whether any station depends on the connection for writes.
+    /// Whether any station may depend on the connection for writes.
     pub fn has_writers(&self) -> bool {
-        !self.writers.present.is_empty()
+        !self.writers.present.is_empty() || self.writers.calls_to_enrol > 0
     }
 
     /// Keeps the connection for `station`, if more may follow `answer`.
@@ -138,13 +231,15 @@ impl Queue {
     }
 
     pub(super) fn take_hang_up(&mut self, now: Instant) -> Option<Demand> {
-        let (left_at, stayed) = self.writers.left?;
+        let (gone, left_at) = self.writers.left?;
         let due_at =
             self.writers.owed.iter().map(|it| it.until).fold(left_at + GRACE, Instant::max);
         if !self.has_come(now, due_at.min(left_at + SEQUEL_WAIT)) {
             return None;
         }
         self.writers.left = None;
-        Some(Demand::HangUp { stayed })
+        // They would feed a watchdog that goes by the address, on the next connection too.
+        self.writers.present.iter_mut().for_each(|it| it.turn = Turn::Over);
+        Some(Demand::HangUp { stayed: left_at.since(gone.joined_at) })
     }
 }

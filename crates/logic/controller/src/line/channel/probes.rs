@@ -1,5 +1,7 @@
 //! What a channel sends while something is in doubt: reads of the line's own, and what its barriers let pass.
 
+use std::time::Duration;
+
 use qgate_chain::DropReason;
 use qgate_modbus::function::RESTART_COMMUNICATIONS;
 
@@ -10,6 +12,7 @@ use crate::line::connection::DeviceConnection;
 use crate::line::device::Device;
 use crate::line::flight::Job;
 use crate::line::step::Step;
+use crate::line::timing::REACTION_MAX;
 use crate::{Accepts, Backlog, Barrier, Demand, WriteResult};
 
 /// Where a connection gets its next request.
@@ -125,21 +128,25 @@ pub(super) fn obey(step: &mut Step<'_>, connection: &DeviceConnection, demand: D
         }
         Demand::ProbeAny => step.device.probe.suggest_drain(step.device.backlog_max()),
         Demand::Reconnect => step.device.must_reconnect = true,
-        Demand::HangUp { .. } if !can_reconnect_in_time(step) => {}
+        Demand::HangUp { stayed } if !is_worth_a_hang_up(step, stayed) => {}
         Demand::HangUp { stayed } => {
             (step.device.hangs_up, step.device.is_deserted) = (Some(stayed), true);
         }
     }
 }
 
-/// Whether a write that came just as the connection ended could still leave on the next.
-fn can_reconnect_in_time(step: &Step<'_>) -> bool {
+/// A write that comes just as the connection ends may expire before the next is ready. That price
+/// isn't paid for a station that only called in, or a device that `keep_alive_ms` says has no watchdog.
+fn is_worth_a_hang_up(step: &Step<'_>, stayed: Duration) -> bool {
     let (device, timing) = (&*step.device, step.timing());
     let mut wait = device.round_trip.unwrap_or_default() + device.settings.settle;
     if device.must_answer_first() {
         wait += device.speed.answer_time() + device.settings.gap;
     }
     wait <= timing.cutoff() - timing.wire_margin()
+        || stayed >= wait + REACTION_MAX
+            && device.settings.keep_alive.is_zero()
+            && !device.speaks_udp()
 }
 
 pub(super) fn probe(step: &Step<'_>) -> Option<Job> {

@@ -157,15 +157,28 @@ fn the_connection_for_writes_ends_with_its_station_and_the_next_waits_for_a_requ
 }
 
 #[test]
-fn the_line_hangs_up_only_if_a_write_could_wait_for_the_next_connection() {
+fn the_line_hangs_up_for_a_visitor_only_if_a_write_could_wait_for_the_next_connection() {
     for (settle, gap, connects) in [(10, 0, 2), (500, 0, 1), (0, 10, 2), (0, 100, 1)] {
         let device = Device::on_connection(Peer::behave);
         let mut rig = Rig::new(device.address, |it| {
             (it.settle, it.gap, it.max_connections) = (settle * MS, gap * MS, Some(1))
         });
         assert_eq!(rig.write(1), Fate::Answered);
-        assert_eq!(write_amid_a_hang_up(&mut rig, AMPLE), Fate::Answered);
+        assert_eq!(write_amid_a_hang_up(&mut rig, 300 * MS), Fate::Answered);
         assert_eq!(rig.report().connects, connects);
+    }
+}
+
+#[test]
+fn a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed() {
+    for (keep_alive, connects) in [(0, 2), (100, 1)] {
+        let device = Device::on_connection(Peer::behave);
+        let mut rig =
+            Rig::new(device.address, |it| (it.settle, it.keep_alive) = (500 * MS, keep_alive * MS));
+        assert_eq!(rig.write(1), Fate::Answered);
+        hang_up(&mut rig, 1000 * MS);
+        let write = rig.queue_write(1, 45 * MS);
+        assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, connects));
     }
 }
 

@@ -32,6 +32,7 @@ impl Controllers {
             // there gets to finish its writes first.
             let may_connect = it.is_wanted || !it.holds.awaits_peer(now, &it.config);
             let is_needed = if consensus.is_leader() {
+                it.note_lead(consensus.term());
                 if has_quorum {
                     it.reach.lead(now);
                 }
