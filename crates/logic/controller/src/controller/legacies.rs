@@ -39,9 +39,16 @@ impl Controller {
         }
         // A unit answers in order.
         if matches!(outcome, Outcome::Forwarded { .. }) && !is_unanswered(outcome) {
-            legacies.retain(|(_, it)| it.is_acknowledged || it.unit != unit);
+            // A slow command is over only once a later one to its address has been taken.
+            let is_taken = matches!(outcome, Outcome::Forwarded { answer: Answer::Echo, .. })
+                || Legacy::follows(outcome);
+            legacies.retain(|(time, it)| {
+                let is_replaced = is_taken
+                    && it.pdu.get(..3) == write.pdu.get(..3)
+                    && write.time.since(*time) >= SEQUEL_WAIT;
+                it.unit != unit || it.is_acknowledged && !is_replaced
+            });
         }
-        legacies.retain(|(time, it)| !it.is_acknowledged || write.time.since(*time) < SEQUEL_WAIT);
         if index > self.last_sent && Legacy::follows(outcome) {
             let legacy =
                 Legacy { unit, pdu: write.pdu.into(), is_acknowledged: !is_unanswered(outcome) };

@@ -29,8 +29,9 @@ impl Channel {
             let (units, now) = (&step.device.units, step.now);
             let backs_off = units.backs_off(job.unit(), job.is_write(), now)
                 || units.ignores(job.unit(), job.pdu(), now);
-            let is_shadowed =
-                step.device.deferred.shadows(now, &job, step.device.codec() == Codec::Rtu);
+            let (are_signed, can_repeat) =
+                (step.device.codec() == Codec::Rtu, !step.device.is_single_use());
+            let is_shadowed = step.device.deferred.shadows(now, &job, are_signed, can_repeat);
             if is_shadowed {
                 step.note(Trouble::Deferred(job.unit()));
             }

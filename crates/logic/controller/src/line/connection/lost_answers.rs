@@ -132,9 +132,8 @@ impl DeviceConnection {
         let first = self.flights.iter().take_while(|it| !it.trail.is_open()).count();
         let is_plain = self.flights.iter().all(|it| device.link.answers_plainly(it.job.is_write()));
         // The missing bytes may be an earlier request's answer.
-        let may_owe = self.silences > 0
-            || self.sequels.awaits_any()
-            || device.deferred.owed(now).next().is_some();
+        let may_owe =
+            self.silences > 0 || self.sequels.awaits_any() || device.deferred.is_any_due(now);
         if may_owe || self.codec != Codec::Ids && !is_plain {
             return;
         }

@@ -3,13 +3,14 @@
 use qgate_modbus::{Exception, Frame};
 
 use super::DeviceConnection;
-use super::sequels::{Claim, Sequels};
+use super::sequels::Claim;
 use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::Codec;
 use crate::line::device::{Fit, Lead, PROMPT_PART, Withheld};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::step::Step;
+use crate::line::timing::ACK_POLL;
 
 /// What has become known of a reply that may have been a copy.
 pub(super) enum Verdict<'a> {
@@ -35,12 +36,30 @@ impl DeviceConnection {
         {
             return false;
         }
-        let claim = Sequels::claim(step, &flight.job, fit, reply);
+        let claim = self.sequels.claim(step, &flight.job, fit, reply);
         let device = &mut *step.device;
         match claim {
             Claim::InFlight => {}
             Claim::Sequel => return false,
-            Claim::Either => {
+            Claim::Unchecked | Claim::Uncheckable => {
+                let flight = self.flights.take(place);
+                self.note_life(step, &flight);
+                if claim == Claim::Unchecked {
+                    self.repeats.push(flight.job);
+                } else {
+                    step.note(Trouble::Deferred(asked));
+                    flight.finish_arrived(step, None);
+                }
+                return true;
+            }
+            Claim::Unproven if flight.odd_reply.is_none() => {
+                flight.needs_proof = device.can_vet_connections();
+                let wait = if flight.needs_proof { ACK_POLL } else { device.settings.timeout / 2 };
+                flight.timeout_at = flight.timeout_at.min(step.now + wait);
+                flight.odd_reply = Some(reply.pdu.to_vec());
+                return true;
+            }
+            Claim::Either | Claim::Unproven => {
                 let flight = self.flights.take(place);
                 device.debts.enter(asked, flight.job.pdu());
                 self.withhold(step, flight, asked, reply);
@@ -138,7 +157,7 @@ impl DeviceConnection {
         };
         device.debts.await_silence(withheld, now, timeout);
         if is_acknowledgement(reply.pdu) {
-            device.deferred.enter(now, &flight, None);
+            device.deferred.enter(now, &flight, None, timeout);
         }
         if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
@@ -194,6 +213,8 @@ impl DeviceConnection {
         let kept = flight.odd_reply.take();
         let answer = match verdict {
             Verdict::Own => kept.as_deref(),
+            // A rejection may have been its own, and what follows a slow command's confirmation.
+            Verdict::Better(_) if kept.as_deref().and_then(Exception::of_reply).is_some() => None,
             Verdict::Better(reply) => Some(reply),
             Verdict::Unknown => None,
         };

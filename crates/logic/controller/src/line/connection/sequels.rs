@@ -18,6 +18,8 @@ use crate::{Acknowledged, RequestId};
 pub(super) struct Sequels {
     requests: Acknowledged<(u16, RequestId)>,
     strays: Strays,
+    /// The poll that is being asked again, and its replies so far.
+    repeated: Option<(RequestId, Vec<Vec<u8>>)>,
 }
 
 /// Whose a reply without an id is, if it may be a sequel.
@@ -26,6 +28,12 @@ pub(super) enum Claim {
     InFlight,
     Sequel,
     Either,
+    /// The poll in flight is to be asked again. A sequel comes only once, so equal replies are its own.
+    Unchecked,
+    /// That poll's replies keep changing, so it gets none.
+    Uncheckable,
+    /// It belongs to the write in flight, unless another reply follows.
+    Unproven,
 }
 
 impl Sequels {
@@ -42,9 +50,9 @@ impl Sequels {
         if step.device.codec() == Codec::Ids {
             flight.job.id().inspect(|&id| self.requests.note(answer, || (flight.transaction, id)));
         } else if is_acknowledgement(answer) {
-            step.device.deferred.enter(step.now, flight, flight.job.id());
+            step.device.deferred.enter(step.now, flight, flight.job.id(), step.settings().timeout);
         } else if Exception::of_reply(answer).is_none()
-            && step.device.deferred.note_answer(step.now, &flight.job)
+            && step.device.deferred.note_answer(&flight.job)
         {
             step.device.debts.enter(flight.job.unit(), flight.job.pdu());
             step.device.debts.probe_next(flight.job.unit());
@@ -52,22 +60,69 @@ impl Sequels {
     }
 
     /// Weighs a reply that has this `fit` to `job`, which is in flight.
-    pub(super) fn claim(step: &mut Step<'_>, job: &Job, fit: Fit, reply: Frame<'_>) -> Claim {
-        let Device { deferred, shapes, settings, .. } = &mut *step.device;
+    pub(super) fn claim(
+        &mut self,
+        step: &mut Step<'_>,
+        job: &Job,
+        fit: Fit,
+        reply: Frame<'_>,
+    ) -> Claim {
+        let (now, can_repeat) =
+            (step.now, matches!(job, Job::Poll(_)) && !step.device.is_single_use());
+        let Device { deferred, shapes, settings, debts, .. } = &mut *step.device;
         let as_sequel = |it: &deferred::Request| fit_of(settings, shapes, it, reply);
+        let exception = Exception::of_reply(reply.pdu);
+        // Any other read would be shut out for good.
+        let rivals =
+            || deferred.rivals(job).filter(|it| can_repeat || job.is_write() || it.is_due(now));
+        let best = rivals().map(as_sequel).max().unwrap_or(Fit::None);
         // No slow command ends in either of these.
-        let is_interim = matches!(
-            Exception::of_reply(reply.pdu),
-            Some(Exception::ACKNOWLEDGE | Exception::BUSY)
-        );
-        match deferred.rivals(step.now, job).map(as_sequel).max() {
-            Some(rival) if is_interim || rival <= Fit::Odd || rival < fit => Claim::InFlight,
-            Some(rival) if rival > fit => Claim::Sequel,
-            Some(_) => {
-                deferred.note_withheld(as_sequel);
-                Claim::Either
-            }
-            None => Claim::InFlight,
+        let is_interim = matches!(exception, Some(Exception::ACKNOWLEDGE | Exception::BUSY));
+        let earlier = self.repeated.as_ref().filter(|it| Some(it.0) == job.id());
+        if earlier.is_some_and(|it| it.1[0].len() != reply.pdu.len()) {
+            // One was an exception, so the reply that is left over may be unlike any sequel.
+            deferred.note_withheld(|_| Fit::Exact);
+            return Claim::Either;
+        } else if is_interim || best <= Fit::Odd || best < fit {
+            return Claim::InFlight;
+        } else if best > fit {
+            return Claim::Sequel;
+        }
+        let differs = earlier.is_some_and(|it| it.1[0] != reply.pdu);
+        let equals = || rivals().filter(|it| as_sequel(it) == fit);
+        let due = equals().filter(|it| it.is_due(now)).count();
+        let fits =
+            |unit, pdu: &[u8]| shapes.fit(settings.dialect(), unit, pdu, reply.pdu) > Fit::Odd;
+        let claim = match job.id() {
+            _ if debts.debtor(job.unit(), reply.unit, fits).is_some() => Claim::Either,
+            Some(id) if can_repeat => self.compare(id, reply.pdu, due),
+            _ if due == 0 && equals().all(|it| it.is_unit_heard) => Claim::Unproven,
+            _ => Claim::Either,
+        };
+        if !matches!(claim, Claim::InFlight | Claim::Unchecked) || differs {
+            deferred.note_withheld(as_sequel);
+        }
+        // Either that was the sequel, or the unit has taken a like command and is done with the old one.
+        if job.is_write() && exception.is_none() {
+            deferred.forget(|it| !it.is_due(now) && as_sequel(it) == fit);
+        }
+        claim
+    }
+
+    /// Weighs another `reply` to the poll `id`, while so many like sequels are `due`.
+    fn compare(&mut self, id: RequestId, reply: &[u8], due: usize) -> Claim {
+        self.repeated.take_if(|it| it.0 != id);
+        let (_, replies) = self.repeated.get_or_insert((id, Vec::new()));
+        replies.push(reply.to_vec());
+        let foreign_max = due.clamp(1, 2);
+        if replies.iter().filter(|it| *it == reply).count() > foreign_max {
+            Claim::InFlight
+        } else if replies.len() <= 2 * foreign_max {
+            Claim::Unchecked
+        } else if due > 0 {
+            Claim::Uncheckable
+        } else {
+            Claim::InFlight
         }
     }
 

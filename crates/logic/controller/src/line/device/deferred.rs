@@ -1,7 +1,10 @@
 //! The requests that a device without ids has acknowledged with exception 5.
 //!
 //! A busy unit answers out of turn, so unlike a [debt](super::Debts), such a request stays owed
-//! whatever else the unit answers. Many devices never say more, so it does so for [`SEQUEL_WAIT`].
+//! whatever else the unit answers. No length of time ends that, although many devices never say
+//! more. [`SEQUEL_WAIT`] only limits how long other requests may lose their answers for its sake.
+
+use std::time::Duration;
 
 use qgate_modbus::reply_length;
 use qgate_types::{Instant, Pdu};
@@ -11,6 +14,9 @@ use crate::RequestId;
 use crate::acknowledged::{REQUESTS_MAX, SEQUEL_WAIT};
 use crate::line::codec::may_bear_id;
 use crate::line::flight::{Flight, Job};
+
+/// A read that always gets exception 5 must not crowd the other requests out.
+const COPIES_MAX: usize = 8;
 
 /// Oldest first.
 #[derive(Default)]
@@ -22,37 +28,46 @@ pub(crate) struct Request {
     transaction: u16,
     /// Who gets its sequel. Nobody does once another request's reply could pass for that.
     id: Option<RequestId>,
-    owed_until: Instant,
+    /// Until when its sequel is likely.
+    due_by: Instant,
+    /// Until when like polls aren't sent, since its sequel would be lost among their replies.
+    shadows_until: Instant,
     /// A reply has come that may have been its sequel.
     may_be_answered: bool,
+    /// Its unit has served another request since, and so isn't deaf for being busy.
+    pub(crate) is_unit_heard: bool,
 }
 
 impl Deferred {
     /// Notes exception 5 as the answer to `flight`, whose sequel is for `id`.
-    pub(crate) fn enter(&mut self, now: Instant, flight: &Flight, id: Option<RequestId>) {
+    pub(crate) fn enter(
+        &mut self,
+        now: Instant,
+        flight: &Flight,
+        id: Option<RequestId>,
+        shadow: Duration,
+    ) {
         let &Flight { ref job, transaction, .. } = flight;
-        let has_shown = |it: &Request| it.is(job) && now >= it.owed_until && !it.may_be_answered;
-        let mut owed_until = now + SEQUEL_WAIT;
-        // A read that has once been waited for in vain must not shut out all others of its size for good.
-        if !job.is_write() && self.0.iter().any(has_shown) {
-            self.0.retain(|it| !it.is(job));
-            owed_until = now;
+        let mut request =
+            Request { transaction, id, ..Request::new(now, job.unit(), job.pdu().into()) };
+        let copies = || self.0.iter().enumerate().filter(|(_, it)| it.is(job));
+        // A read that has once been waited for in vain must not cost others their answers for good.
+        if !job.is_write() && copies().any(|(_, it)| !it.is_due(now)) {
+            request.due_by = now;
         }
-        let (unit, pdu) = (job.unit(), job.pdu().into());
-        self.push(Request { unit, pdu, transaction, id, owed_until, may_be_answered: false });
+        match copies().count() {
+            0 => request.shadows_until = now + shadow,
+            // The first stays, since it has waited longest.
+            COPIES_MAX => _ = copies().nth(1).map(|it| it.0).map(|place| self.0.remove(place)),
+            _ => {}
+        }
+        self.push(request);
     }
 
-    /// Notes a write that another leader had acknowledged `at` that time.
-    pub(crate) fn inherit(&mut self, at: Instant, unit: u8, pdu: Pdu) {
-        let owed_until = at + SEQUEL_WAIT;
-        self.push(Request {
-            unit,
-            pdu,
-            transaction: 0,
-            id: None,
-            owed_until,
-            may_be_answered: false,
-        });
+    /// Notes a write that another leader had acknowledged so long `ago`.
+    pub(crate) fn inherit(&mut self, now: Instant, ago: Duration, unit: u8, pdu: Pdu) {
+        let due_by = now + SEQUEL_WAIT.saturating_sub(ago);
+        self.push(Request { due_by, ..Request::new(now, unit, pdu) });
     }
 
     fn push(&mut self, request: Request) {
@@ -62,18 +77,19 @@ impl Deferred {
 
     /// Notes any other answer to `job`. If that read was owed, the unit is now done with it, and
     /// this says that the reply may have been its sequel.
-    pub(crate) fn note_answer(&mut self, now: Instant, job: &Job) -> bool {
-        let mut was_owed = false;
-        for same in self.0.iter_mut().filter(|it| it.is(job) && !job.is_write()) {
-            was_owed |= now < same.owed_until;
-            (same.owed_until, same.may_be_answered, same.id) = (now, true, None);
-        }
-        was_owed
+    pub(crate) fn note_answer(&mut self, job: &Job) -> bool {
+        self.0.iter_mut().for_each(|it| it.is_unit_heard |= it.unit == job.unit());
+        !job.is_write() && self.forget(|it| it.is(job))
+    }
+
+    /// Says whether there were any such requests.
+    pub(crate) fn forget(&mut self, is_over: impl Fn(&Request) -> bool) -> bool {
+        self.0.extract_if(.., |it| is_over(it)).count() > 0
     }
 
     /// Notes that `job` is sent. Only if replies `are_signed` does its unit set it apart.
     pub(crate) fn note_request(&mut self, now: Instant, job: &Job, are_signed: bool) {
-        let lapsed = self.0.iter_mut().filter(|it| now >= it.owed_until);
+        let lapsed = self.0.iter_mut().filter(|it| !it.is_due(now));
         lapsed.filter(|it| it.is_akin(job, are_signed)).for_each(|it| it.id = None);
     }
 
@@ -86,20 +102,29 @@ impl Deferred {
         self.0.iter().any(|it| may_bear_id(bytes, it.transaction))
     }
 
-    pub(crate) fn owed(&self, now: Instant) -> impl Iterator<Item = &Request> {
-        self.0.iter().filter(move |it| now < it.owed_until)
+    pub(crate) fn is_any_due(&self, now: Instant) -> bool {
+        self.0.iter().any(|it| it.is_due(now))
     }
 
-    /// The owed requests whose sequels would be wrong answers to `job`.
-    pub(crate) fn rivals(&self, now: Instant, job: &Job) -> impl Iterator<Item = &Request> {
-        self.owed(now).filter(move |it| job.is_write() || !it.is(job))
+    /// The requests whose sequels would be wrong answers to `job`.
+    pub(crate) fn rivals(&self, job: &Job) -> impl Iterator<Item = &Request> {
+        self.0.iter().filter(move |it| job.is_write() || !it.is(job))
     }
 
-    /// Whether `job` is a poll whose answer would go to nobody, and cost the line a silence.
-    pub(crate) fn shadows(&self, now: Instant, job: &Job, are_signed: bool) -> bool {
+    /// Whether `job` is a poll that isn't to be sent. Unless it `can_repeat`, its answer would go to
+    /// nobody for as long as a like sequel is due, and cost the line a silence.
+    pub(crate) fn shadows(
+        &self,
+        now: Instant,
+        job: &Job,
+        are_signed: bool,
+        can_repeat: bool,
+    ) -> bool {
         matches!(job, Job::Poll(_))
-            && self.rivals(now, job).any(|it| {
-                it.is_akin(job, are_signed) && reply_length(&it.pdu) == reply_length(job.pdu())
+            && self.rivals(job).any(|it| {
+                now < if can_repeat { it.shadows_until } else { it.due_by }
+                    && it.is_akin(job, are_signed)
+                    && reply_length(&it.pdu) == reply_length(job.pdu())
             })
     }
 
@@ -119,13 +144,13 @@ impl Deferred {
         is_last: bool,
         may_be_late: bool,
     ) -> Option<RequestId> {
-        let rank = |it: &Request| (fit(it), now < it.owed_until);
+        let rank = |it: &Request| (fit(it), it.is_due(now));
         let best = self.0.iter().map(rank).max().filter(|it| it.0 > Fit::Odd)?;
         let first = self.0.iter().position(|it| rank(it) == best)?;
         let is_sure = !may_be_late && !self.0[first + 1..].iter().any(|it| rank(it) == best);
         for request in self.0.iter_mut().filter(|it| rank(it) == best) {
             if !is_last {
-                request.owed_until = now + SEQUEL_WAIT;
+                request.due_by = now + SEQUEL_WAIT;
             }
             request.id.take_if(|_| is_last && !is_sure);
         }
@@ -139,6 +164,23 @@ impl Deferred {
 }
 
 impl Request {
+    fn new(now: Instant, unit: u8, pdu: Pdu) -> Self {
+        Self {
+            unit,
+            pdu,
+            transaction: 0,
+            id: None,
+            due_by: now + SEQUEL_WAIT,
+            shadows_until: now,
+            may_be_answered: false,
+            is_unit_heard: false,
+        }
+    }
+
+    pub(crate) fn is_due(&self, now: Instant) -> bool {
+        now < self.due_by
+    }
+
     fn is(&self, job: &Job) -> bool {
         self.unit == job.unit() && self.pdu[..] == *job.pdu()
     }

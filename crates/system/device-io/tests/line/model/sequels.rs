@@ -1,5 +1,7 @@
 //! Devices that acknowledge a slow command with exception 5.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use qgate_config::{Controller, MatchReplies, Protocol};
@@ -150,7 +152,7 @@ fn a_slow_read_s_values_go_to_no_other_read() {
 #[test]
 fn a_value_that_is_ready_for_the_next_read_does_not_shut_other_reads_out_for_good() {
     for line in LINES {
-        let is_ready = std::cell::Cell::new(false);
+        let is_ready = Cell::new(false);
         let device = Device::speaking(line.0, async move |peer, request| {
             match request.pdu[1..3] == [0, 9] && !is_ready.replace(!is_ready.get()) {
                 true => peer.answer_with(&request, &[0x83, 5]),
@@ -178,7 +180,7 @@ fn nor_does_a_read_that_never_gets_more_than_exception_5() {
         let mut rig = rig_on(&device, line);
         for second in 0..90 {
             assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
-            assert!(rig.read(1) == Fate::Answered || second <= 30, "{line:?}");
+            assert!(rig.read(1) == Fate::Answered || second == 0, "{line:?}");
             rig.run_for(1000 * MS);
         }
     }
@@ -202,8 +204,6 @@ fn a_sequel_outlasts_a_whole_round_of_the_line_s_ids() {
 }
 
 #[test]
-// Open bug 1309.
-#[should_panic(expected = "the rejected write was confirmed")]
 fn a_confirmation_that_takes_over_30_s_confirms_no_other_write() {
     let device = slow_at_address_9(Protocol::RtuOverTcp, true);
     let mut rig = rig_on(&device, LINES[2]);
@@ -211,4 +211,103 @@ fn a_confirmation_that_takes_over_30_s_confirms_no_other_write() {
     rig.run_for(31_000 * MS);
     let fate = rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 99]);
     assert_ne!(fate, Fate::Answered, "the rejected write was confirmed");
+}
+
+/// It acknowledges the first request for address 9, and rejects the value 99. Once `is_done` is set,
+/// the later answer comes just before the next reply, or `in_its_place`.
+fn finishing_on_cue(protocol: Protocol, is_done: Rc<Cell<bool>>, in_its_place: bool) -> Device {
+    let (slow, has_begun) = (Cell::new(None), Cell::new(false));
+    Device::speaking(protocol, async move |peer, request| {
+        if is_done.take() {
+            peer.answer(&slow.take().unwrap());
+            sleep(10 * MS).await;
+            if in_its_place {
+                return;
+            }
+        }
+        match request.pdu[..] {
+            [function, .., 99] => peer.answer_with(&request, &[function | 0x80, 3]),
+            [function, 0, 9, ..] if !has_begun.replace(true) => {
+                peer.answer_with(&request, &[function | 0x80, 5]);
+                slow.set(Some(request));
+            }
+            _ => peer.answer(&request),
+        }
+    })
+}
+
+#[test]
+fn like_reads_are_served_while_a_slow_one_is_owed_and_never_get_its_values() {
+    for (line, in_its_place) in LINES[1..].iter().flat_map(|&it| [(it, false), (it, true)]) {
+        for seconds in [5, 100] {
+            let is_done = Rc::new(Cell::new(false));
+            let device = finishing_on_cue(line.0, is_done.clone(), in_its_place);
+            let mut rig = rig_on(&device, line);
+            assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
+            for second in 0..seconds + 5 {
+                rig.run_for(1000 * MS);
+                is_done.set(second == seconds);
+                for poll in [(); 3].map(|()| rig.queue_poll(1, 1)) {
+                    assert_eq!(rig.fate(&poll), Fate::Answered, "{line:?} at {second} s");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_slow_read_s_failure_shifts_no_answers_of_another_size() {
+    for &line in &LINES[1..] {
+        let device = Device::speaking(line.0, async |peer, mut request| {
+            if request.pdu[1..3] == [0, 9] {
+                peer.answer_with(&request, &[0x83, 5]);
+                request = peer.request().await.unwrap();
+                peer.answer_with(&request, &[0x83, 4]);
+            }
+            sleep(10 * MS).await;
+            peer.answer(&request);
+        });
+        let mut rig = rig_on(&device, line);
+        poll_of_address_9(&mut rig);
+        rig.run_for(100_000 * MS);
+        let fates = [(); 3].map(|()| rig.queue_poll(1, 4)).map(|it| rig.fate(&it));
+        assert_eq!(fates, [Fate::Silence, Fate::Answered, Fate::Answered]);
+    }
+}
+
+/// What becomes of a write of `value` to the address of a command that was put off long ago.
+fn write_long_after(
+    line: (Protocol, MatchReplies),
+    value: u8,
+    ends: bool,
+    is_missed: bool,
+) -> Fate {
+    let is_done = Rc::new(Cell::new(false));
+    let device = finishing_on_cue(line.0, is_done.clone(), is_missed);
+    let mut rig = rig_on(&device, line);
+    rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 1]);
+    rig.run_for(100_000 * MS);
+    assert_eq!(rig.read(1), Fate::Answered);
+    is_done.set(ends);
+    let (start, fate) = (now(), rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, value]));
+    assert!(now() < start + TIMEOUT / 4);
+    fate
+}
+
+#[test]
+fn a_command_that_was_put_off_long_ago_neither_confirms_a_like_write_nor_costs_it_its_answer() {
+    for line in LINES {
+        assert_eq!(write_long_after(line, 2, false, false), Fate::Answered);
+        for ends in [false, true] {
+            assert_eq!(write_long_after(line, 99, ends, false), Fate::AnsweredWith(vec![0x90, 3]));
+        }
+    }
+}
+
+#[test]
+// Open bug 1309.
+#[should_panic(expected = "the unheard write was confirmed")]
+fn nor_does_it_confirm_a_write_that_its_unit_misses_just_then() {
+    let fate = write_long_after(LINES[2], 99, true, true);
+    assert_ne!(fate, Fate::Answered, "the unheard write was confirmed");
 }
