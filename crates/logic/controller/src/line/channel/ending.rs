@@ -24,7 +24,7 @@ impl Channel {
     pub(super) fn end(
         &mut self,
         step: &mut Step<'_>,
-        connection: DeviceConnection,
+        mut connection: DeviceConnection,
         ending: Ending,
     ) {
         let now = step.now;
@@ -35,6 +35,10 @@ impl Channel {
         let waiting_since = connection.flights().next().map(|flight| flight.sent_at);
         let was_probing = connection.flights().any(|flight| flight.job.is_probe());
         let ending = match ending {
+            Ending::Failed(_) if peer_closed && connection.checks_echo() => {
+                connection.end_echo_check(step, true);
+                Ending::Spent
+            }
             Ending::Failed(_) if peer_closed && connection.closes_by.is_some() => {
                 step.device.probe.note_close();
                 Ending::Spent

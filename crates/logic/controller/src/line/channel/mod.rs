@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use qgate_types::{Instant, WriteSource};
 
 use self::ending::Ending;
-use self::probes::probe;
+use self::probes::{probe, probe_for_echo};
 use self::requests::keep_alive_at;
 use crate::Accepts;
 use crate::line::connection::{DeviceConnection, Shift};
@@ -219,6 +219,9 @@ impl Channel {
                 self.batch.push(restart);
             } else if connection.requests == 0 || !step.device.is_single_use() {
                 self.fill_batch(step, connection, accepts);
+            } else if connection.checks_echo() {
+                let has_room = connection.room(now, step.device) > 0;
+                self.batch.extend(has_room.then(|| probe_for_echo(step)).flatten());
             } else if connection.is_idle() && is_on_trial(connection, now, step.device) {
                 self.batch.extend(probe(step));
             } else if now >= spent_at(connection, step.device) {

@@ -184,7 +184,7 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
 }
 
 /// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.
-fn probe_for_echo(step: &mut Step<'_>) -> Option<Job> {
+pub(super) fn probe_for_echo(step: &mut Step<'_>) -> Option<Job> {
     let is_due =
         step.device.probes_for_echo() && may_probe(step) && step.device.adapter.take_test();
     is_due.then(|| Job::Probe(step.settings().probe_unit.unwrap_or(1), step.settings().probe_pdu()))

@@ -25,13 +25,6 @@ impl DeviceConnection {
     pub(crate) fn close(mut self, step: &mut Step<'_>, peer_reset: bool) -> Closed {
         self.date_requests(step.sockets);
         self.end_any_doubt(step, Verdict::Unknown);
-        // A device may hang up on a read. If it does so on a new connection too, that is its answer.
-        if self.flights.iter().any(|it| it.checks_echo && !it.is_echoed) {
-            match self.requests {
-                1 => step.device.adapter.note_proof(),
-                _ => step.device.adapter.is_check_due = true,
-            }
-        }
         self.drop_repeats(step);
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut = !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now));

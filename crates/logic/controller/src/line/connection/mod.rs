@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | this one | Sending |
 //! | `replies`, `order`, `sequels` | What comes back, whose it is if it has no id, and what follows exception 5 |
+//! | `echoes` | Whether a confirmation is only an adapter's echo |
 //! | `shifts` | Whether the device may have left part of a request unread |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
@@ -14,6 +15,7 @@
 mod arrival;
 mod closing;
 mod datagrams;
+mod echoes;
 mod inquiry;
 mod lost_answers;
 mod order;
@@ -33,6 +35,7 @@ use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use qgate_prefetch::prefetch_end;
 use qgate_types::{Fifo, Instant};
 
+use self::echoes::EchoCheck;
 use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
 use self::lost_answers::{HELD_BACK_MAX, Repeats};
@@ -107,6 +110,7 @@ pub(crate) struct DeviceConnection {
     /// A write whose only reply may be a copy of the one before. A probe is to show whether
     /// another is coming.
     doubted: Option<Box<Flight>>,
+    echo_check: Option<EchoCheck>,
     pub(crate) shift: Shift,
     can_interject: bool,
     /// There is one while a request is overdue, and the device's segments are overheard.
@@ -152,6 +156,7 @@ impl DeviceConnection {
             abandoned: VecDeque::new(),
             unanswered_write: None,
             doubted: None,
+            echo_check: None,
             shift: Shift::No,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,

@@ -36,6 +36,8 @@ impl DeviceConnection {
         {
             return false;
         }
+        let is_second_copy = self.pass_echo_check(step, reply, fit);
+        let flight = &mut self.flights[place];
         let claim = self.sequels.claim(step, &flight.job, fit, reply);
         let device = &mut *step.device;
         match claim {
@@ -106,12 +108,7 @@ impl DeviceConnection {
                 && device.adapter.is_unknown()
                 && reply.pdu == flight.job.pdu()
             {
-                device.adapter.is_check_due = true;
-                device.debts.enter(asked, reply.pdu);
-                self.note_life(step, &flight);
-                self.end_any_doubt(step, Verdict::Unknown);
-                self.doubted =
-                    Some(Box::new(Flight { odd_reply: Some(reply.pdu.to_vec()), ..flight }));
+                self.begin_echo_check(step, flight, reply.pdu, is_second_copy);
                 return true;
             }
             self.note_answer(step, &flight, reply.pdu);
@@ -210,6 +207,7 @@ impl DeviceConnection {
     /// Ends the write whose reply may have been a copy, if there is one to `unit`.
     pub(super) fn end_doubt(&mut self, step: &mut Step<'_>, unit: u8, verdict: Verdict<'_>) {
         let Some(mut flight) = self.doubted.take_if(|it| it.job.unit() == unit) else { return };
+        (self.echo_check, step.device.adapter.is_check_due) = (None, false);
         let kept = flight.odd_reply.take();
         let answer = match verdict {
             Verdict::Own => kept.as_deref(),

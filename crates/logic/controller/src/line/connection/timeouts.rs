@@ -1,7 +1,6 @@
 //! What a connection does when an acknowledged request gets no answer.
 
 use super::DeviceConnection;
-use super::order::Verdict;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
@@ -63,21 +62,6 @@ impl DeviceConnection {
         step.note(trouble);
         self.abandon(step, 0);
         Ok(())
-    }
-
-    fn end_echo_test(&mut self, step: &mut Step<'_>) {
-        let flight = self.flights.take(0);
-        // Noise of about that length may have been a damaged echo.
-        let noise = std::mem::take(&mut self.stray_bytes) as u64;
-        let is_silent = !flight.is_echoed && noise < (flight.bytes.end - flight.bytes.start) / 2;
-        if is_silent {
-            step.device.adapter.note_no_echo(false);
-        }
-        if is_silent && flight.checks_echo {
-            step.device.adapter.note_proof();
-        }
-        self.end_any_doubt(step, if is_silent { Verdict::Own } else { Verdict::Unknown });
-        step.device.note_lost(&flight.job);
     }
 
     /// Stops waiting for the reads whose answers are overdue, and says whether nothing is left.

@@ -12,7 +12,7 @@ use crate::line::flight::Flight;
 use crate::line::health::Trouble;
 use crate::line::sockets::Guard;
 use crate::line::step::Step;
-use crate::line::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, FRAME_GAP};
+use crate::line::timing::{ACK_DELAY_USUAL, ACK_POLL};
 
 /// Linux repeats a lone segment no sooner than 200 ms after sending it.
 const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
@@ -21,6 +21,7 @@ impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
+        let ready_at = ready_at.min(self.echo_check_ends_at());
         match self.is_idle() {
             true => ready_at,
             false => (ready_at.min(self.due_at(device)))
@@ -51,21 +52,15 @@ impl DeviceConnection {
             let Device { debts, settings, .. } = &mut *step.device;
             debts.advance(now, settings.timeout, settings.answers_reads);
         }
+        if now >= self.echo_check_ends_at() {
+            self.is_readable = true;
+            self.receive(step)?;
+        }
+        self.advance_echo_check(step);
         if !self.is_idle() {
-            self.hurry_echo_check(step);
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
         }
         Ok(())
-    }
-
-    /// A station waits for the confirmation that is kept back, and a queued write can't wait at all.
-    fn hurry_echo_check(&mut self, step: &Step<'_>) {
-        let Some(check) = self.flights.front_mut() else { return };
-        if check.checks_echo && check.bytes.end <= self.stream.acknowledged {
-            let wait = if step.backlog().writes > 0 { FRAME_GAP } else { ACK_DELAY_MAX };
-            let ends_at = (check.sent_at + wait).max(step.now + ACK_POLL);
-            check.timeout_at = check.timeout_at.min(ends_at);
-        }
     }
 
     pub(super) fn overdue(&self) -> Option<Overdue> {

@@ -164,21 +164,52 @@ fn the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write() {
 }
 
 #[test]
-// Open bug 1500.
-#[should_panic(expected = "its echo has confirmed it")]
 fn nor_does_that_echo_confirm_a_write_whose_unit_takes_most_of_the_timeout() {
-    let (protocol, alive_from) = (qgate_config::Protocol::RtuOverTcp, now() + 5 * super::TIMEOUT);
-    let device = Device::speaking(protocol, async move |peer, request| {
-        if now() >= alive_from {
-            peer.answer_with(&request, &request.pdu);
+    for writes in [1, 4] {
+        let alive_from = now() + 5 * super::TIMEOUT;
+        let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+            if now() >= alive_from {
+                peer.answer_with(&request, &request.pdu);
+            }
+            if request.pdu[0] == 6 {
+                sleep(super::TIMEOUT * 9 / 10).await;
+                peer.answer_with(&request, &[0x86, 3]);
+            }
+        });
+        let mut rig =
+            Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
+        rig.run_for(6 * super::TIMEOUT);
+        for write in Vec::from_iter((0..writes).map(|_| rig.queue_write(1, AMPLE))) {
+            assert_ne!(rig.fate(&write), Fate::Answered, "its echo has confirmed it");
         }
-        if request.pdu[0] == 6 {
-            sleep(super::TIMEOUT * 9 / 10).await;
-            peer.answer_with(&request, &[0x86, 3]);
-        }
-    });
-    let mut rig =
-        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (protocol, false));
-    rig.run_for(6 * super::TIMEOUT);
-    assert_ne!(rig.write(1), Fate::Answered, "its echo has confirmed it");
+    }
+}
+
+#[test]
+fn a_device_that_only_takes_writes_loses_no_confirmation_to_the_check_for_an_echo() {
+    let habits = ["ignores reads", "hangs up on reads", "closes after one", "stops after one"];
+    for (habit, pause) in habits.into_iter().flat_map(|it| [(it, 0), (it, 100), (it, 1000)]) {
+        let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+            if request.pdu[0] == 6 {
+                peer.answer(&request);
+            }
+            match habit {
+                "hangs up on reads" if request.pdu[0] != 6 => peer.stream.hang_up(),
+                "closes after one" => peer.stream.hang_up(),
+                "stops after one" => while peer.request().await.is_some() {},
+                _ => {}
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.protocol, it.answers_reads) = (RtuOverTcp, false);
+            it.reuse_connections = !habit.ends_with("after one");
+        });
+        rig.run_for(6 * super::TIMEOUT);
+        let writes = [(); 6].map(|()| {
+            rig.run_for(pause * MS);
+            rig.queue_write(1, AMPLE)
+        });
+        let fates = writes.map(|it| rig.fate(&it));
+        assert!(fates.iter().all(|it| *it == Fate::Answered), "{habit}, {pause} ms: {fates:?}");
+    }
 }

@@ -1,0 +1,112 @@
+//! Whether a write's copy is its confirmation or an adapter's echo, if the device answers no read.
+//!
+//! A dead line echoes nothing, so only a read that follows the copy can tell. The write is confirmed
+//! once that read's echo can no longer come: a later request has been answered, the device has hung
+//! up, or a whole timeout has passed. A gateway may keep the read until its unit has answered, so no
+//! shorter silence counts.
+
+use qgate_modbus::{Exception, Frame};
+use qgate_types::Instant;
+
+use super::DeviceConnection;
+use super::order::Verdict;
+use crate::line::device::Fit;
+use crate::line::flight::Flight;
+use crate::line::step::Step;
+use crate::line::timing::{ACK_POLL, FRAME_GAP};
+
+/// So much noise may be a damaged echo of the read.
+const NOISE_MIN: usize = 4;
+
+/// There is one while a confirmation is kept back for that.
+#[derive(Clone, Copy)]
+pub(super) struct EchoCheck {
+    ends_at: Instant,
+    /// The write before had the same bytes, and this copy may have been its confirmation.
+    is_second: bool,
+}
+
+impl DeviceConnection {
+    pub(crate) fn checks_echo(&self) -> bool {
+        self.echo_check.is_some()
+    }
+
+    pub(super) fn echo_check_ends_at(&self) -> Instant {
+        self.echo_check.map_or(Instant::NEVER, |it| it.ends_at)
+    }
+
+    /// Keeps back the `copy` that has come for `write`.
+    pub(super) fn begin_echo_check(
+        &mut self,
+        step: &mut Step<'_>,
+        write: Flight,
+        copy: &[u8],
+        is_second: bool,
+    ) {
+        self.note_life(step, &write);
+        self.end_any_doubt(step, Verdict::Unknown);
+        step.device.adapter.is_check_due = true;
+        step.device.debts.enter(write.job.unit(), copy);
+        self.doubted = Some(Box::new(Flight { odd_reply: Some(copy.to_vec()), ..write }));
+        let ends_at = step.now + step.settings().gap + step.settings().timeout;
+        self.echo_check = Some(EchoCheck { ends_at, is_second });
+    }
+
+    /// Frees the line for other requests, and ends the check when its time is up.
+    pub(super) fn advance_echo_check(&mut self, step: &mut Step<'_>) {
+        if let Some(read) = self.flights.front_mut()
+            && read.checks_echo
+            && read.bytes.end <= self.stream.acknowledged
+            && step.backlog().writes > 0
+        {
+            let ends_at = (read.sent_at + FRAME_GAP).max(step.now + ACK_POLL);
+            read.timeout_at = read.timeout_at.min(ends_at);
+        }
+        if step.now >= self.echo_check_ends_at() {
+            self.stream.refresh_acknowledged(step.sockets);
+            let is_missing = self.oldest_unacknowledged().is_some_and(|it| it.checks_echo);
+            match is_missing || step.device.adapter.is_check_due {
+                true => self.end_any_doubt(step, Verdict::Unknown),
+                false => self.end_echo_check(step, true),
+            }
+        }
+    }
+
+    /// Notes a reply that has this `fit` to a later request. Says whether it's another copy of the write.
+    pub(super) fn pass_echo_check(
+        &mut self,
+        step: &mut Step<'_>,
+        reply: Frame<'_>,
+        fit: Fit,
+    ) -> bool {
+        let Some((check, write)) = self.echo_check.zip(self.doubted.as_ref()) else { return false };
+        let is_copy = (write.job.unit(), write.job.pdu()) == (reply.unit, reply.pdu);
+        if fit == Fit::Exact && Exception::of_reply(reply.pdu).is_none() {
+            self.end_echo_check(step, !is_copy || check.is_second);
+        }
+        is_copy
+    }
+
+    /// Confirms the write, unless anything has come that may be the read's echo.
+    pub(crate) fn end_echo_check(&mut self, step: &mut Step<'_>, is_proof: bool) {
+        if !self.checks_echo() {
+            return;
+        }
+        let is_silent = self.stray_bytes + self.input.len() < NOISE_MIN;
+        if is_silent && is_proof {
+            step.device.adapter.note_proof();
+        }
+        self.end_any_doubt(step, if is_silent { Verdict::Own } else { Verdict::Unknown });
+    }
+
+    /// Stops waiting for a read that was sent only for its echo.
+    pub(super) fn end_echo_test(&mut self, step: &mut Step<'_>) {
+        let flight = self.flights.take(0);
+        if std::mem::take(&mut self.stray_bytes) < NOISE_MIN && !flight.is_echoed {
+            step.device.adapter.note_no_echo(false);
+        } else {
+            self.end_any_doubt(step, Verdict::Unknown);
+        }
+        step.device.note_lost(&flight.job);
+    }
+}
