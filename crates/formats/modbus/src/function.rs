@@ -35,6 +35,20 @@ pub fn is_vendor(function: u8) -> bool {
     (1..EXCEPTION_BIT).contains(&function) && name(function).is_none()
 }
 
+/// Whether the specification has the function write to coils or registers.
+#[inline]
+pub fn sets_addresses(function: u8) -> bool {
+    matches!(
+        function,
+        WRITE_COIL
+            | WRITE_REGISTER
+            | WRITE_COILS
+            | WRITE_REGISTERS
+            | MASK_WRITE_REGISTER
+            | WRITE_READ_REGISTERS
+    )
+}
+
 /// A short name for people, or `None` for a reserved or vendor code.
 pub fn name(function: u8) -> Option<&'static str> {
     Some(match function {

@@ -2,7 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::effect::sets_addresses;
+use qgate_modbus::function::sets_addresses;
+
 use super::rule::{Cells, Rule, Subject, Target};
 use crate::Plant;
 use crate::check::{Checked, Mistake, Section};

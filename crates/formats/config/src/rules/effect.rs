@@ -28,7 +28,7 @@ pub(super) enum Effect<'a> {
 impl<'a> Effect<'a> {
     pub(super) fn of(controller: &Controller, pdu: &'a [u8]) -> Self {
         let Some(write) = Write::decode(pdu) else {
-            let sets_nothing = !sets_addresses(pdu[0]) && !Function::of(pdu).is_opaque();
+            let sets_nothing = !function::sets_addresses(pdu[0]) && !Function::of(pdu).is_opaque();
             let is_harmless = sets_nothing && pdu[1..].len() < HIDDEN_WRITE_LEN;
             return if is_harmless { Self::None } else { Self::Unknown(pdu[0]) };
         };
@@ -67,21 +67,7 @@ pub(super) fn read_span(pdu: &[u8]) -> Option<Span> {
     unwrapped(Span::read_by(pdu).or_else(|| Span::read_after_write(pdu))?, word(pdu, 3))
 }
 
-/// Whether the specification has this function write to coils or registers.
-pub(super) fn sets_addresses(code: u8) -> bool {
-    use function::*;
-    matches!(
-        code,
-        WRITE_COIL
-            | WRITE_REGISTER
-            | WRITE_COILS
-            | WRITE_REGISTERS
-            | MASK_WRITE_REGISTER
-            | WRITE_READ_REGISTERS
-    )
-}
-
-/// Whether it has this function return values.
+/// Whether the specification has this function return values.
 pub(super) fn returns_values(code: u8) -> bool {
     use function::*;
     matches!(

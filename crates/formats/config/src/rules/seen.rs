@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use jiff::Timestamp;
+use qgate_modbus::function::sets_addresses;
 use qgate_modbus::{Span, Table, Write};
 use qgate_tags::{Bounds, Tag};
 
 use super::breaches::times;
-use super::effect::{Effect, sets_addresses};
+use super::effect::Effect;
 use super::rule::{Function, Rule, Subject, Target};
 
 /// A unit, a table, and the first and the last address.

@@ -246,7 +246,7 @@ impl Channel {
         mode: ChannelMode,
     ) -> Option<Accepts> {
         let ChannelMode::Serve(accepts, shared) = mode else { return None };
-        if connection.shift == Shift::Likely
+        if connection.shift == Shift::Likely && step.now >= step.device.quiet_until
             || self.carries_writes() && step.device.hangs_up.is_some()
         {
             return None;

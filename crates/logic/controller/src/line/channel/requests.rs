@@ -68,7 +68,7 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) -> Option<Job> {
-        if let Some(probe) = connection.shift.take_probe(step.device) {
+        if let Some(probe) = connection.shift.take_probe() {
             return Some(probe);
         }
         if connection.has_repeat() {

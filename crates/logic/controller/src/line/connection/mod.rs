@@ -269,7 +269,9 @@ impl DeviceConnection {
 
     fn stage(&mut self, job: Job, (chosen_at, sent_at): (Instant, Instant), device: &mut Device) {
         let mut transaction = self.codec.next_transaction(device.last_transaction);
-        while self.sequels.may_begin(&transaction.to_be_bytes()) {
+        while self.sequels.may_begin(&transaction.to_be_bytes())
+            || self.shift.shuns(device, transaction)
+        {
             transaction = self.codec.next_transaction(transaction);
         }
         device.last_transaction = transaction;

@@ -1,23 +1,31 @@
 //! A server that sizes requests by their function leaves the body of an unknown one unread, and takes
 //! it for the start of the next frame.
+//!
+//! So only a probe follows such a request, and its answer shows the server to be in step. If even
+//! the probe's bytes could complete a command, the connection ends.
 
-use qgate_modbus::function::EXCEPTION_BIT;
+use qgate_modbus::function::*;
+use qgate_modbus::{Frame, HEADER_LEN};
 
 use crate::line::device::Device;
 use crate::line::flight::Job;
+
+/// With these bits, neither byte of a transaction id is a function.
+const INERT_ID: u16 = u16::from_be_bytes([EXCEPTION_BIT; 2]);
+const READ_BODY_LEN: usize = 4;
 
 /// Whether that may have happened on a connection.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Shift {
     No,
-    /// A probe to that unit is to show.
+    /// This probe is to show. Its answer `clears` those functions for good, by bit.
     Suspected {
-        unit: u8,
-        function: u8,
+        probe: (u8, [u8; 5]),
+        clears: u128,
     },
     /// It is in flight.
     Tested {
-        function: u8,
+        clears: u128,
     },
     /// The connection must end.
     Likely,
@@ -25,19 +33,29 @@ pub(crate) enum Shift {
 
 impl Shift {
     pub(super) fn note_answer(&mut self, device: &mut Device, job: &Job, answer: &[u8]) {
-        if let Self::Tested { function } = *self
+        if let Self::Tested { clears } = *self
             && job.is_probe()
         {
             let is_whole = answer[0] & !EXCEPTION_BIT == job.pdu()[0];
-            device.read_whole |= u128::from(is_whole) << (function % EXCEPTION_BIT);
+            device.read_whole |= if is_whole { clears } else { 0 };
             *self = if is_whole { Self::No } else { Self::Likely };
-        } else if device.has_misread(job, answer) && job.pdu().len() > 1 {
-            // Behind so many bytes, a zero of the probe's header stands where a function would.
-            // Behind others, the probe itself could complete a write.
-            let is_harmless = matches!(job.pdu()[1..].len(), 3..=5);
-            let can_test = is_harmless && *self == Self::No && device.can_vet_connections();
-            let (unit, function) = (job.unit(), job.pdu()[0]);
-            *self = if can_test { Self::Suspected { unit, function } } else { Self::Likely };
+        } else if device.has_misread(job, answer) {
+            self.suspect(device, job);
+        }
+    }
+
+    pub(super) fn note_silence(&mut self, device: &Device, job: &Job) {
+        if device.may_misread(job) && device.is_broadcast(job.unit()) {
+            self.suspect(device, job);
+        } else if self.is_tested() || device.may_misread(job) {
+            *self = Self::Likely;
+        }
+    }
+
+    fn suspect(&mut self, device: &Device, job: &Job) {
+        let can_test = *self == Self::No && device.can_vet_connections();
+        if job.pdu().len() > 1 {
+            *self = can_test.then(|| test_after(device, job)).flatten().unwrap_or(Self::Likely);
         }
     }
 
@@ -45,15 +63,54 @@ impl Shift {
         matches!(self, Self::Tested { .. })
     }
 
-    pub(super) fn note_silence(&mut self, device: &Device, job: &Job) {
-        if self.is_tested() || device.may_misread(job) {
-            *self = Self::Likely;
-        }
+    /// Whether the next request must have another id than this.
+    pub(super) fn shuns(self, device: &Device, transaction: u16) -> bool {
+        self.is_tested()
+            && device.settings.fixed_transaction.is_none()
+            && transaction & INERT_ID != INERT_ID
     }
 
-    pub(crate) fn take_probe(&mut self, device: &Device) -> Option<Job> {
-        let Self::Suspected { unit, function } = *self else { return None };
-        *self = Self::Tested { function };
-        Some(Job::Probe(unit, device.probe_pdu(unit)))
+    pub(crate) fn take_probe(&mut self) -> Option<Job> {
+        let Self::Suspected { probe: (unit, pdu), clears } = *self else { return None };
+        *self = Self::Tested { clears };
+        Some(Job::Probe(unit, pdu))
+    }
+}
+
+/// The test for `job`, unless a server that had left its body unread might find a command in that
+/// and the probe.
+fn test_after(device: &Device, job: &Job) -> Option<Shift> {
+    let unit = if device.is_broadcast(job.unit()) { device.probe_unit(None)? } else { job.unit() };
+    let (body, pdu) = (&job.pdu()[1..], device.probe_pdu(unit));
+    let transaction = device.settings.fixed_transaction.unwrap_or(INERT_ID);
+    let mut bytes = body.to_vec();
+    Frame { transaction, unit, pdu: &pdu }.encode(&mut bytes);
+
+    let mut may_start = vec![false; bytes.len() + READ_BODY_LEN + 1];
+    may_start[0] = true;
+    for (start, &function) in bytes[HEADER_LEN..].iter().enumerate() {
+        if !may_start[start] {
+            continue;
+        }
+        let passes_for_probe =
+            function == pdu[0] && start != body.len() && !device.settings.has_ids();
+        if passes_for_probe || may_be_command(function, device) {
+            return None;
+        }
+        let end = start + HEADER_LEN + 1;
+        may_start[end] = true;
+        may_start[end + READ_BODY_LEN] |= matches!(function, READ_COILS..=READ_INPUT_REGISTERS);
+    }
+    // Such a server may fall back into step by chance, and would not after another body.
+    let clears = u128::from(!may_start[body.len()]) << (job.pdu()[0] % EXCEPTION_BIT);
+    Some(Shift::Suspected { probe: (unit, pdu), clears })
+}
+
+/// The specification assigns or reserves these codes, or leaves them to vendors.
+fn may_be_command(function: u8, device: &Device) -> bool {
+    match function {
+        ..=READ_INPUT_REGISTERS | EXCEPTION_BIT.. => false,
+        WRITE_COIL..=READ_FIFO | 41..=43 | 65..=72 | 90 | 91 | 100..=110 | 125..=127 => true,
+        _ => device.familiar & 1 << function != 0,
     }
 }

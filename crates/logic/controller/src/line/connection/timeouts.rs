@@ -1,11 +1,11 @@
 //! What a connection does when an acknowledged request gets no answer.
 
-use super::DeviceConnection;
+use super::{DeviceConnection, Shift};
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
 use crate::line::step::Step;
-use crate::line::timing::SILENCES_MAX;
+use crate::line::timing::{REACTION_MAX, SILENCES_MAX};
 
 const ABANDONED_MAX: usize = 16;
 
@@ -90,6 +90,11 @@ impl DeviceConnection {
             self.abandoned.push_front((flight.transaction, flight.sent_at));
         }
         self.shift.note_silence(step.device, &flight.job);
+        if flight.is_broadcast && self.shift == Shift::Likely {
+            // The reset would take it along if it were still unread.
+            let read_by = step.now + step.device.speed.answer_patience().max(REACTION_MAX);
+            step.device.quiet_until = step.device.quiet_until.max(read_by);
+        }
         if flight.job.is_write() {
             self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
             step.device.has_unread_broadcast |= flight.is_broadcast;

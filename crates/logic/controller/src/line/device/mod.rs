@@ -111,18 +111,8 @@ impl Device {
     /// Whether a server that sizes requests by their function may leave the body of `job` unread.
     pub(crate) fn may_misread(&self, job: &Job) -> bool {
         job.is_write()
-            && !matches!(
-                job.pdu()[0],
-                WRITE_COIL
-                    | WRITE_REGISTER
-                    | WRITE_COILS
-                    | WRITE_REGISTERS
-                    | MASK_WRITE_REGISTER
-                    | WRITE_READ_REGISTERS
-            )
+            && !sets_addresses(job.pdu()[0])
             && self.settings.protocol == Protocol::Tcp
-            // A reset would take an unread broadcast with it.
-            && !self.is_broadcast(job.unit())
             && (self.familiar | self.read_whole) & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
     }
 

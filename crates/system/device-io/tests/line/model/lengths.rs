@@ -1,9 +1,12 @@
 //! Replies whose header, byte count or function code is wrong reach the station whole.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use qgate_config::MatchReplies;
 
 use super::Rig;
-use super::clock::sleep;
+use super::clock::{sleep, until};
 use super::device::Device;
 use crate::requests::answer_to;
 use crate::rig::{AMPLE, Fate, MS};
@@ -139,40 +142,76 @@ fn padding_that_no_header_promises_costs_a_pipeline_no_answer() {
     }
 }
 
+/// It sizes requests by their function, knows only 3 and 6, and notes each write that it runs.
+fn sizing_by_function(ran: Rc<RefCell<Vec<Vec<u8>>>>) -> Device {
+    Device::on_connection(async move |peer| {
+        let mut input = Vec::new();
+        while peer.stream.is_open() {
+            until(|| peer.stream.is_readable()).await;
+            input.extend(peer.stream.read());
+            while let Some(&function) = input.get(7)
+                && let len = if matches!(function, 3 | 6) { 12 } else { 8 }
+                && len <= input.len()
+            {
+                let frame = Vec::from_iter(input.drain(..len));
+                let pdu = match function {
+                    3 => vec![3, 2, 0, 0],
+                    6 => frame[7..].to_vec(),
+                    _ => vec![function | 0x80, 1],
+                };
+                ran.borrow_mut().extend((function == 6).then(|| pdu.clone()));
+                if frame[6] != 0 {
+                    peer.send(&[&frame[..4], &[0, pdu.len() as u8 + 1, frame[6]], &pdu].concat());
+                }
+            }
+        }
+    })
+}
+
 #[test]
-fn nothing_follows_a_request_whose_body_the_device_may_have_left_unread() {
-    for (pdu, is_refused) in [(&[8, 0, 0, 1, 2][..], true), (&[24, 0, 1], false), (&[65, 1], true)]
-    {
-        let device = Device::on_request(async move |peer, request| {
-            if request.pdu != pdu {
-                return peer.answer(&request);
-            }
-            if is_refused {
-                peer.answer_with(&request, &[pdu[0] | 0x80, 1]);
-            }
-            if let Some(shifted) = peer.request().await {
-                assert_eq!((pdu[0], shifted.pdu[0]), (8, 3), "only that probe is harmless");
-                assert!(peer.request().await.is_none(), "a request followed the probe");
-            }
+fn no_body_that_a_device_leaves_unread_turns_what_follows_into_another_write() {
+    let mut rng = fastrand::Rng::with_seed(1349);
+    for len in (0..20).cycle().take(200) {
+        let ran = Rc::default();
+        let device = sizing_by_function(Rc::clone(&ran));
+        let mut rig =
+            Rig::new(device.address, |it| (it.max_in_flight, it.broadcast_unit_0) = (4, true));
+        let sent = [len, 2].map(|len| {
+            let body = (0..len).map(|_| rng.choice([0, 1, 3, 30, 200]).unwrap());
+            let pdu = Vec::from_iter([65].into_iter().chain(body));
+            rig.queue.forget();
+            rig.queue_pdu(rng.choice([0, 1, 6]).unwrap(), &pdu);
+            let write = rig.queue_write(1, AMPLE);
+            assert_eq!(rig.fate(&write), Fate::Answered, "after {pdu:?}");
+            write.pdu
         });
-        let mut rig = Rig::new(device.address, |it| it.max_in_flight = 4);
-        let (_, write) = (rig.queue_pdu(1, pdu), rig.queue_write(1, AMPLE));
-        assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, 2));
+        assert_eq!(*ran.borrow(), sent);
+    }
+}
+
+/// How many connections a sound device gets for a vendor's function that it doesn't know.
+fn connections_after(unit: u8, body_len: usize) -> u64 {
+    let device = Device::on_request(async |peer, request| match request.pdu[0] {
+        _ if request.unit == 0 => {}
+        65 => peer.answer_with(&request, &[65 | 0x80, 1]),
+        _ => peer.answer(&request),
+    });
+    let mut rig = Rig::new(device.address, |it| it.broadcast_unit_0 = true);
+    rig.queue_pdu(unit, &[vec![65], vec![0; body_len]].concat());
+    assert_eq!(rig.write(1), Fate::Answered);
+    rig.report().connects
+}
+
+#[test]
+fn a_device_that_reads_such_a_body_whole_keeps_its_connection() {
+    for len in (0..40).filter(|it| it % 8 != 2) {
+        assert_eq!([0, 1].map(|unit| connections_after(unit, len)), [1, 1], "{len} bytes");
     }
 }
 
 #[test]
 // Open bug 1349.
-#[should_panic(expected = "the write followed it")]
-fn nor_does_a_write_follow_a_broadcast_whose_body_the_device_may_have_left_unread() {
-    let device = Device::on_request(async |peer, request| {
-        if request.unit != 0 {
-            peer.answer(&request);
-        }
-    });
-    let mut rig = Rig::new(device.address, |it| it.broadcast_unit_0 = true);
-    let (broadcast, write) = (rig.queue_pdu(0, &[65, 1]), rig.queue_write(1, AMPLE));
-    assert_eq!((rig.fate(&broadcast), rig.fate(&write)), (Fate::Delivered, Fate::Answered));
-    let [first, second] = [broadcast, write].map(|it| device.log.receipts(&it)[0].connection);
-    assert_ne!(first, second, "the write followed it");
+#[should_panic(expected = "a watchdog would trip")]
+fn so_it_does_if_the_probe_s_length_would_pass_for_function_6() {
+    assert_eq!(connections_after(1, 2), 1, "a watchdog would trip");
 }
