@@ -13,7 +13,7 @@ from ..modbus import Device, read, receive, write
 from ..network import inside, lose, plug
 from ..plant import NODES, PATIENCE, Plant, cell, controller
 
-BUG, EXPECT = 1324, Expect.FAULT
+BUG, EXPECT = 1324, Expect.SOUND
 OVEN, COMMAND, DEADLINE, IP = ("10.8.0.10", 502), write(0xBEEF), 4, 0x0800
 
 

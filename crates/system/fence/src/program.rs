@@ -2,9 +2,12 @@
 //!
 //! The encoding is that of RFC 9669.
 
-use Register::{R0, R1, R6, R7, R8};
+use Register::{R0, R1, R6, R7, R8, R9};
 
 use crate::mark::{HORIZON_TICKS, TAG, TICK_BITS, TICK_MASK, TICK_SHIFT};
+
+/// A segment that nothing holds up comes from TCP to the filter in microseconds.
+const WAIT_MIN_NS: u32 = 1_000_000;
 
 /// One eBPF instruction, laid out as the kernel's `struct bpf_insn`.
 #[derive(Clone, Copy)]
@@ -24,11 +27,14 @@ pub(crate) struct Instruction {
 /// A firewall may have cleared a packet's mark, or restored an earlier one, so a TCP socket's own
 /// mark counts instead. A UDP socket may serve several deadlines at once, so its mark counts only
 /// for a datagram that has lost our tag.
+///
+/// A segment that has waited, as for ARP, must meet both marks. Its socket's may have been lifted
+/// meanwhile, since an earlier copy was acknowledged.
 pub(crate) fn instructions() -> Vec<Instruction> {
     assemble(&[
         Op::Copy(R6, R1), // Packet loads find the packet in r6.
         Op::Field(R7, SKB_MARK),
-        Op::Socket(R1),
+        Op::WideField(R1, SKB_SOCKET),
         Op::Jump(EQUAL, R1, 0, Label::Marked),
         Op::Call(SK_FULLSOCK),
         Op::Jump(EQUAL, R0, 0, Label::Marked),
@@ -49,11 +55,25 @@ pub(crate) fn instructions() -> Vec<Instruction> {
         Op::Field(R0, SKB_PROTOCOL),
         Op::Jump(EQUAL, R0, IPV6, Label::BothMarksIpv6),
         Op::Packet(BYTE, 9),
-        Op::Jump(EQUAL, R0, libc::IPPROTO_TCP as u32, Label::SocketsMark),
+        Op::Jump(EQUAL, R0, libc::IPPROTO_TCP as u32, Label::Segment),
         Op::Jump(ALWAYS, R0, 0, Label::Marked),
         Op::Here(Label::BothMarksIpv6),
         Op::Packet(BYTE, 6),
         Op::Jump(NOT_EQUAL, R0, libc::IPPROTO_TCP as u32, Label::Marked),
+        Op::Here(Label::Segment),
+        Op::WideField(R9, SKB_SENT_AT),
+        Op::Jump(EQUAL, R9, 0, Label::SocketsMark),
+        Op::Call(KTIME_GET_NS),
+        Op::Copy(R1, R0),
+        Op::Subtract(R1, R9),
+        Op::Jump(SIGNED_LESS, R1, WAIT_MIN_NS, Label::SocketsMark),
+        Op::Alu(RIGHT_SHIFT, R0, TICK_SHIFT),
+        Op::Copy(R1, R7),
+        Op::Subtract(R1, R0),
+        Op::Alu(SUBTRACT, R1, 1),
+        Op::Alu(AND, R1, TICK_MASK),
+        Op::Jump(LESS, R1, HORIZON_TICKS, Label::SocketsMark),
+        Op::Jump(ALWAYS, R0, 0, Label::Marked),
         Op::Here(Label::SocketsMark),
         Op::Copy(R7, R8),
         Op::SetField(SKB_MARK, R7), // For the fence under a tunnel.
@@ -121,8 +141,8 @@ enum Op {
     /// Loads a 32-bit field of the kernel's `struct __sk_buff`.
     Field(Register, i16),
     SetField(i16, Register),
-    /// Loads the pointer to the packet's socket, which may be null.
-    Socket(Register),
+    /// Loads one of 64 bits.
+    WideField(Register, i16),
     /// Loads a 32-bit field of the `struct bpf_sock` that r0 points to.
     SocketField(Register, i16),
     /// Loads a big-endian number into r0, from an offset in the IP packet.
@@ -138,6 +158,7 @@ enum Label {
     HasSocket,
     BothMarks,
     BothMarksIpv6,
+    Segment,
     SocketsMark,
     Marked,
     Ipv6,
@@ -153,6 +174,7 @@ enum Register {
     R6 = 6,
     R7 = 7,
     R8 = 8,
+    R9 = 9,
 }
 
 fn assemble(ops: &[Op]) -> Vec<Instruction> {
@@ -164,7 +186,7 @@ fn assemble(ops: &[Op]) -> Vec<Instruction> {
             Op::Alu(code, to, value) => (CLASS_ALU64 | code, to, R0, 0, value),
             Op::Field(to, offset) => (LOAD_WORD, to, R6, offset, 0),
             Op::SetField(offset, from) => (STORE_WORD, R6, from, offset, 0),
-            Op::Socket(to) => (LOAD_DOUBLE_WORD, to, R6, SKB_SOCKET, 0),
+            Op::WideField(to, offset) => (LOAD_DOUBLE_WORD, to, R6, offset, 0),
             Op::SocketField(to, offset) => (LOAD_WORD, to, R0, offset, 0),
             Op::Packet(size, at) => (LOAD_PACKET | size, R0, R0, 0, libc::SKF_NET_OFF as u32 + at),
             Op::Jump(test, register, value, label) => {
@@ -215,11 +237,14 @@ const NOT_EQUAL: u8 = 0x50;
 const CALL: u8 = 0x80;
 const EXIT: u8 = 0x90;
 const LESS: u8 = 0xa0;
+const SIGNED_LESS: u8 = 0xc0;
 
 const KTIME_GET_NS: u32 = 5;
 const SK_FULLSOCK: u32 = 95;
 const SKB_MARK: i16 = 8;
 const SKB_PROTOCOL: i16 = 16;
+/// TCP stamps each segment with the time of its sending, on the filter's clock.
+const SKB_SENT_AT: i16 = 152;
 const SKB_SOCKET: i16 = 168;
 const SOCKET_PROTOCOL: i16 = 12;
 const SOCKET_MARK: i16 = 16;

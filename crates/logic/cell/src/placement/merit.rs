@@ -87,7 +87,6 @@ impl Situation {
                 *trust >= with
                     && health.connectivity == Connectivity::Steady
                     && health.unreached.count() <= ours.unreached.count()
-                    && self.worth_a_move == ours.unreached
                     && (ours.lacks_source || !health.lacks_source)
             })
     }

@@ -48,7 +48,7 @@ impl Situation {
         } else if theirs.unreached.count() > ours.unreached.count() {
             None
         } else if theirs.unreached.count() < ours.unreached.count()
-            && theirs.reached.intersects(self.worth_a_move)
+            && theirs.reached.intersects(ours.unreached)
             && !would_return
         {
             Some(Need::ReachesMoreControllers)
