@@ -1,7 +1,7 @@
 """A controller has no ids. Its list of clients comes to admit only node c (control: only node b). Like many, it accepts
 any other connection and closes it at its first request. A screen keeps polling.
 
-The right result is that the lead finds that node, as under 0.5.0.
+The right result is that the lead finds that node within seconds, as under 0.5.0.
 """
 
 import contextlib
@@ -45,4 +45,4 @@ def run(trigger: bool) -> None:
     took = time.monotonic() - began
     terms = [it for it in plant.log("--events") if it.get("event") == "term"]
     leads = [(it["time"][14:19], it.get("leader") or it.get("node")) for it in terms]
-    verdict(not is_served, f"served: {is_served}, after {took:.0f} s; leaders: {leads}")
+    verdict(not is_served or took > 25, f"served: {is_served}, after {took:.0f} s; leaders: {leads}")

@@ -3,7 +3,8 @@
 //! Every node checks its path, but only the leader is connected. When the leader can't reach a
 //! controller, its followers try to connect for a moment, to see whether one of them should lead.
 //! A trial comes from the node's own address, so it can pass where the source address will fail.
-//! It therefore counts for less each time that the node has led in vain.
+//! It also only connects. So in one outage each node leads once on the strength of a trial, and those
+//! that have yet to fail go first.
 
 use std::time::Duration;
 
@@ -27,10 +28,9 @@ pub struct Reach {
     failed_leads: u32,
     /// Its last report was of a leader's connection for writes.
     is_for_writes: bool,
-    /// When this node last led on the strength of a trial, and when it then failed all the same.
+    /// When this node last led on the strength of a trial.
     trusted_at: Option<Instant>,
-    misled_at: Option<Instant>,
-    /// Until when the leaders have lacked the controller since that failure, if without a break.
+    /// It then failed all the same, and the leaders have lacked the controller until this time.
     lacked_until: Option<Instant>,
     /// It has been served as the leader since its last trial.
     was_served: bool,
@@ -67,6 +67,8 @@ impl Reach {
         self.is_for_writes = is_for_writes;
         let back_off = RETRY_GAP * ((1 << self.failed_leads.saturating_sub(1).min(6)) - 1);
         // Otherwise two nodes could pass the lead back and forth, and never try the third.
+        let is_first_trial = matches!(self.trial, Trial::Trying { succeeded_before: false, .. });
+        let back_off = if is_first_trial { back_off.max(2 * LASTING) } else { back_off };
         let is_news = is_connected && self.lacked_until.is_none();
         self.failed_at.take_if(|at| is_news && now.since(*at) >= back_off);
     }
@@ -74,7 +76,7 @@ impl Reach {
     /// Notes an answer. A handshake alone shows too little, since a faulty device accepts each one.
     pub(crate) fn note_served(&mut self) {
         if self.is_for_writes && self.is_up() {
-            (self.failed_leads, self.failed_at, self.trusted_at, self.misled_at) =
+            (self.failed_leads, self.failed_at, self.trusted_at, self.lacked_until) =
                 Default::default();
             self.was_served = true;
         }
@@ -119,10 +121,9 @@ impl Reach {
         if !self.is_down() {
             return;
         }
-        if self.trusted_at.take().is_some_and(|at| now.since(at) < LASTING) && !self.was_served {
-            self.misled_at = Some(now);
-        }
-        self.lacked_until = self.misled_at.and(Some(now));
+        let was_misled =
+            self.trusted_at.take().is_some_and(|at| now.since(at) < LASTING) && !self.was_served;
+        self.lacked_until = (was_misled || self.lacked_until.is_some()).then_some(now);
         self.failed_for = now.since(self.changed_at);
         if self.failed_at.replace(now).is_none() {
             self.failed_leads = self.failed_leads.saturating_add(1);
@@ -152,11 +153,6 @@ impl Reach {
     /// Whether it has just connected in its leader's stead.
     pub fn has_passed_trial(&self) -> bool {
         matches!(self.trial, Trial::Resting { succeeded: true, .. })
-    }
-
-    /// Whether its own trial has lately proved nothing, so that another node's would prove no more.
-    pub fn distrusts_trials(&self, now: Instant) -> bool {
-        !self.fails_check() && self.misled_at.is_some_and(|at| now.since(at) < MEMORY / 3)
     }
 
     /// Whether trials pass, while both this node and its leader have failed to connect as leaders.

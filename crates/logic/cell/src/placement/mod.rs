@@ -13,7 +13,7 @@ mod tests;
 
 use std::time::Duration;
 
-use qgate_consensus::{Consensus, ControllerSet, Health, PeerIndex};
+use qgate_consensus::{Consensus, Health, PeerIndex};
 
 pub(crate) use self::load::Load;
 pub(crate) use self::probation::{Conduct, Probation};
@@ -60,8 +60,6 @@ pub(crate) struct Situation {
     pub(crate) is_move_costly: bool,
     /// The leader has failed to reach a controller within the last moments.
     pub(crate) has_just_failed: bool,
-    /// The controllers that it lacks, less those whose trials have proved to mean nothing.
-    pub(crate) worth_a_move: ControllerSet,
     /// How long ago this node last handed the lead over.
     pub(crate) since_handover: Duration,
 }

@@ -44,7 +44,6 @@ fn cell([leader, first, second]: [u8; 3], [own, peers @ ..]: [u32; 3]) -> Situat
         has_long_write: false,
         is_move_costly: false,
         has_just_failed: false,
-        worth_a_move: ControllerSet::default(),
         since_handover: Duration::MAX,
     }
 }

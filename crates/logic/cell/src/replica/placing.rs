@@ -113,7 +113,6 @@ impl Replica {
             can_gather,
             leaving_for: self.leaving_since.map(|since| now.since(since)),
             has_just_failed: gate.controllers().has_just_failed(now),
-            worth_a_move: gate.controllers().worth_a_move(now),
             has_slow_request: gate.addresses.carries_slow_request(
                 now,
                 self.leaving_since,

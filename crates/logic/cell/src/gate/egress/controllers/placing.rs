@@ -71,13 +71,6 @@ impl Controllers {
         self.slots.iter().filter(|it| it.reach.has_failed(now)).filter_map(|it| it.place).collect()
     }
 
-    /// Those of them that a follower's trial may show it to reach.
-    pub(crate) fn worth_a_move(&self, now: Instant) -> ControllerSet {
-        let is_worth =
-            |it: &&Controller| it.reach.has_failed(now) && !it.reach.distrusts_trials(now);
-        self.slots.iter().filter(is_worth).filter_map(|it| it.place).collect()
-    }
-
     pub(crate) fn unreached_names(&self, now: Instant) -> Vec<String> {
         let unreached = self.slots.iter().filter(|it| it.reach.has_failed(now));
         unreached.map(|controller| controller.config.name.to_string()).collect()
