@@ -47,4 +47,6 @@ def run(trigger: bool) -> None:
         confirmed += station.ask(write(value), 2) == write(value)
         time.sleep(0.3)
     require(len(ran) > 5, f"only {len(ran)} writes ran")
-    verdict(confirmed < 10, f"{len(ran)} writes ran, {confirmed} were confirmed; {len(reads)} reads")
+    verdict(
+        confirmed < 10, f"{len(ran)} writes ran, {confirmed} were confirmed; {len(reads)} reads"
+    )

@@ -45,4 +45,6 @@ def run(trigger: bool) -> None:
     took = time.monotonic() - began
     terms = [it for it in plant.log("--events") if it.get("event") == "term"]
     leads = [(it["time"][14:19], it.get("leader") or it.get("node")) for it in terms]
-    verdict(not is_served or took > 25, f"served: {is_served}, after {took:.0f} s; leaders: {leads}")
+    verdict(
+        not is_served or took > 25, f"served: {is_served}, after {took:.0f} s; leaders: {leads}"
+    )

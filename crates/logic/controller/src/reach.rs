@@ -38,6 +38,8 @@ pub struct Reach {
     is_path_cut: bool,
     /// A connection has been made all the same, so a firewall must be blocking the check.
     is_check_refuted: bool,
+    /// No failure counts against the other follower.
+    is_other_untried: bool,
     trial: Trial,
 }
 
@@ -68,8 +70,8 @@ impl Reach {
         let back_off = RETRY_GAP * ((1 << self.failed_leads.saturating_sub(1).min(6)) - 1);
         // Otherwise two nodes could pass the lead back and forth, and never try the third.
         let is_first_trial = matches!(self.trial, Trial::Trying { succeeded_before: false, .. });
-        let back_off = if is_first_trial { back_off.max(2 * LASTING) } else { back_off };
-        let is_news = is_connected && self.lacked_until.is_none();
+        let gives_way = is_first_trial && self.is_other_untried && !is_for_writes;
+        let is_news = is_connected && self.lacked_until.is_none() && !gives_way;
         self.failed_at.take_if(|at| is_news && now.since(*at) >= back_off);
     }
 
@@ -163,7 +165,13 @@ impl Reach {
     }
 
     /// Says whether to hold a connection, for the sake of a leader that may lack one.
-    pub fn advance_trial(&mut self, now: Instant, leader_lacks: bool) -> bool {
+    pub fn advance_trial(
+        &mut self,
+        now: Instant,
+        leader_lacks: bool,
+        is_other_untried: bool,
+    ) -> bool {
+        self.is_other_untried = is_other_untried;
         // Once a leader has been served, the next lack is a new fault.
         self.lacked_until.take_if(|at| now.since(*at) >= 2 * RETRY_GAP);
         if leader_lacks {

@@ -37,37 +37,16 @@ impl DeviceConnection {
             return false;
         }
         let is_second_copy = self.pass_echo_check(step, reply, fit);
-        let flight = &mut self.flights[place];
-        let claim = self.sequels.claim(step, &flight.job, fit, reply);
-        let device = &mut *step.device;
+        let claim = self.sequels.claim(step, &self.flights[place].job, fit, reply);
         match claim {
             Claim::InFlight => {}
             Claim::Sequel => return false,
-            Claim::Unchecked | Claim::Uncheckable => {
-                let flight = self.flights.take(place);
-                self.note_life(step, &flight);
-                if claim == Claim::Unchecked {
-                    self.repeats.push(flight.job);
-                } else {
-                    step.note(Trouble::Deferred(asked));
-                    flight.finish_arrived(step, None);
-                }
-                return true;
-            }
-            Claim::Unproven if flight.odd_reply.is_none() => {
-                flight.needs_proof = device.can_vet_connections();
-                let wait = if flight.needs_proof { ACK_POLL } else { device.settings.timeout / 2 };
-                flight.timeout_at = flight.timeout_at.min(step.now + wait);
-                flight.odd_reply = Some(reply.pdu.to_vec());
-                return true;
-            }
-            Claim::Either | Claim::Unproven => {
-                let flight = self.flights.take(place);
-                device.debts.enter(asked, flight.job.pdu());
-                self.withhold(step, flight, asked, reply);
+            _ => {
+                self.keep_possible_sequel(step, place, claim, reply);
                 return true;
             }
         }
+        let (flight, device) = (&mut self.flights[place], &mut *step.device);
         device.debts.meet(reply.unit);
         let fits = |unit, pdu: &[u8]| device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
         let debtor = device.debts.debtor(asked, reply.unit, fits);
@@ -133,6 +112,41 @@ impl DeviceConnection {
             self.withhold(step, flight, debtor.unwrap_or(asked), reply);
         }
         true
+    }
+
+    /// Takes a reply that may be a sequel as well as that of the request at `place`.
+    fn keep_possible_sequel(
+        &mut self,
+        step: &mut Step<'_>,
+        place: usize,
+        claim: Claim,
+        reply: Frame<'_>,
+    ) {
+        let flight = &mut self.flights[place];
+        if claim == Claim::Unproven && flight.odd_reply.is_none() {
+            flight.needs_proof = step.device.can_vet_connections();
+            let wait = if flight.needs_proof { ACK_POLL } else { step.settings().timeout / 2 };
+            flight.timeout_at = flight.timeout_at.min(step.now + wait);
+            flight.odd_reply = Some(reply.pdu.to_vec());
+            return;
+        }
+        let flight = self.flights.take(place);
+        let unit = flight.job.unit();
+        match claim {
+            Claim::Unchecked => {
+                self.note_life(step, &flight);
+                self.repeats.push(flight.job);
+            }
+            Claim::Uncheckable => {
+                self.note_life(step, &flight);
+                step.note(Trouble::Deferred(unit));
+                flight.finish_arrived(step, None);
+            }
+            _ => {
+                step.device.debts.enter(unit, flight.job.pdu());
+                self.withhold(step, flight, unit, reply);
+            }
+        }
     }
 
     /// Ends `flight` without `reply`, which `debtor` may have owed.

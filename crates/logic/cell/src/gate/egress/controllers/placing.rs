@@ -27,7 +27,12 @@ impl Controllers {
         let leader_lacks = leader_lacks(host, consensus);
         for (slot, it) in self.slots.iter_mut().enumerate() {
             let is_lacked = it.place.is_some_and(|place| leader_lacks.contains(place));
-            let is_on_trial = it.reach.advance_trial(now, is_lacked);
+            let is_untried = |peer| {
+                let failed = consensus.member(peer).map(|status| status.health.unreached);
+                failed.zip(it.place).is_some_and(|(failed, place)| !failed.contains(place))
+            };
+            let is_other_untried = is_lacked && all_are_alive && PEERS.into_iter().any(is_untried);
+            let is_on_trial = it.reach.advance_trial(now, is_lacked, is_other_untried);
             // A device may evict the old leader's connection for a new one, so one that is still
             // there gets to finish its writes first.
             let may_connect = it.is_wanted || !it.holds.awaits_peer(now, &it.config);
