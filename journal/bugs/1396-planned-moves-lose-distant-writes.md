@@ -22,3 +22,6 @@ One more read of each connection in a move.
 The case showed more than drops: with the whole delay on one side, some connections ended too.
 
 A model that tried the fix for UDP saw new stations move along. An established one still lost 8 writes in about 140 stops on a busy machine, against 1 in about 90 on 0.5.0. The first script also lost 5 of 1,421 once, under a load of about 100. Neither is traced.
+Six more runs with four times the writes, under a load of about 50, lost none of 28,945.
+
+The cause above was wrong about the round trip, which does move along. The tester's stations, behind a router, now lose nothing. The project's case has them on the nodes' own network, so by reading, the news of a move takes 600 ms to reach them, and the former holder waits for 250.

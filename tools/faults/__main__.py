@@ -21,8 +21,9 @@ PREPARE = 'mount -t tmpfs run /run; mount -t tmpfs shm /dev/shm; ip link set lo 
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
-def run(case: ModuleType, options: argparse.Namespace) -> bool:
-    """Runs one case in namespaces of its own, and says whether it ended as expected."""
+def run(case: ModuleType, options: argparse.Namespace) -> bool | None:
+    """Runs one case in namespaces of its own, and says whether it ended as expected. A crowded one
+    that could not be staged says nothing."""
     call = f"from {case.__name__} import run; run(trigger={not options.controls}); exit(1)"
     limit = ["timeout", "--signal=KILL", str(CASE_SECONDS_MAX)]
     command = [*limit, *ISOLATED, "sh", "-ec", PREPARE, "-", sys.executable, "-uBc", call]
@@ -41,7 +42,8 @@ def run(case: ModuleType, options: argparse.Namespace) -> bool:
     )
     wrong = complaint(Expect.SOUND if options.controls else case.EXPECT, done.returncode)
     if options.crowded and done.returncode == Result.UNSTAGED:
-        wrong = None
+        print(f"not staged: {case.__name__}", flush=True)
+        return None
     word = "FAILED" if wrong else "known issue" if done.returncode == Result.FAULT else "ok"
     shown = f"{wrong}\n{done.stdout}" if wrong else done.stdout.splitlines()[-1]
     name, seconds = case.__name__.rpartition(".")[2], time.monotonic() - started
@@ -71,8 +73,8 @@ def main() -> int:
         parser.error("there is no such case")
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, options), chosen))
-    print(f"{sum(results)} passed, {results.count(False)} failed")
-    return 0 if all(results) else 1
+    print(f"{results.count(True)} passed, {results.count(False)} failed")
+    return 0 if any(results) and False not in results else 1
 
 
 sys.exit(main())

@@ -11,10 +11,10 @@ use qgate_audit::feed::{Destination, Feed, Format, Kind, check_halls};
 use qgate_audit::log::{FetchRevision, Labels};
 use qgate_audit::search::Remote;
 use qgate_audit::{Error, TagCache};
-use qgate_config::{Plant, PublicKeys, Role};
+use qgate_config::{Cell, Plant, PublicKeys, Role};
 use qgate_tags::Tags;
 
-use super::log::remote;
+use super::log::{cells_with_halls, remote};
 use crate::metrics_file::MetricsFile;
 
 const TASK: &str = "feed";
@@ -92,9 +92,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     feed.keep_to(args.only);
     args.metrics.create(TASK)?;
-    let mut view = View::load(&args.plant)?;
+    let mut view = View::load(&args.plant, &args.hall)?;
     check_halls(&view.plant, &args.hall)?;
-    feed.keep_to_halls(&view.plant, &args.hall);
+    feed.keep_to_halls(&view.cells, &args.hall);
     if args.skip_history {
         feed.skip_history(&mut view.searcher)?;
     }
@@ -140,13 +140,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         unusable = view.refresh(&args.plant, &args.hall).err().map(|error| {
             Error::Refused(format!("it goes on with the plant as it was, since {error:#}"))
         });
-        feed.keep_to_halls(&view.plant, &args.hall);
+        feed.keep_to_halls(&view.cells, &args.hall);
     }
 }
 
 /// What the feed has made of the plant's files.
 struct View {
     plant: Plant,
+    /// Empty unless the feed keeps to some halls.
+    cells: Vec<Cell>,
     /// The key folder as it was read, with its roster.
     access: (PublicKeys, Option<String>),
     searcher: Remote,
@@ -155,11 +157,12 @@ struct View {
 }
 
 impl View {
-    fn load(file: &Path) -> anyhow::Result<Self> {
+    fn load(file: &Path, halls: &[String]) -> anyhow::Result<Self> {
         let plant = Plant::load(file)?;
         let access = Self::access(&plant)?;
         let (searcher, tags) = (remote(&plant, None)?, Labels::of(&plant)?.tags);
-        Ok(Self { plant, access, revisions: searcher.revisions(), searcher, tags })
+        let cells = if halls.is_empty() { Vec::new() } else { cells_with_halls(&plant)? };
+        Ok(Self { plant, cells, access, revisions: searcher.revisions(), searcher, tags })
     }
 
     fn access(plant: &Plant) -> anyhow::Result<(PublicKeys, Option<String>)> {
@@ -171,7 +174,7 @@ impl View {
         let plant = Plant::load(file)?;
         check_halls(&plant, halls)?;
         if plant != self.plant || Self::access(&plant)? != self.access {
-            *self = Self::load(file)?;
+            *self = Self::load(file, halls)?;
         }
         Ok(())
     }

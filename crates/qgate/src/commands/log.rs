@@ -13,8 +13,9 @@ use qgate_admin::Client;
 use qgate_audit::log::{self, FetchRevision, Labels, Note, Query};
 use qgate_audit::search::{Gap, Local, Remote, Searcher};
 use qgate_audit::{Error, Location, Source, TagCache};
-use qgate_config::Plant;
+use qgate_config::keys::Roster;
 use qgate_config::revision::Revision;
+use qgate_config::{Cell, Plant};
 use qgate_tags::Tags;
 
 /// Show who wrote what to the controllers, and whether it got there
@@ -112,12 +113,26 @@ fn tell_of_new_cells(file: &Path, mut known: BTreeSet<String>) {
     }
 }
 
+/// The plant's cells, removed ones too. It only names those whose hall is unknown.
+pub(super) fn cells_with_halls(plant: &Plant) -> anyhow::Result<Vec<Cell>> {
+    let roster = Roster::load(&plant.keys)?.unwrap_or_default();
+    let mut cells = [plant.cells.clone(), roster.removed_cells(plant)].concat();
+    for cell in roster.cells_of_unknown_hall(plant) {
+        cells.retain(|it| it.name != cell);
+        eprintln!(
+            "note: {cell} was removed before version 0.6.0, so its hall is unknown and it may be left out"
+        );
+    }
+    Ok(cells)
+}
+
 /// A searcher that asks the plant's nodes, or just `node`.
 pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote> {
     let mut remote = Remote::new(plant, Arc::new(Client::new(plant)?))?;
     if let Some(hall) = qgate_config::keys::own_token(plant).and_then(|token| token.hall) {
+        let cells = cells_with_halls(plant)?;
         let is_in_hall =
-            |cell: &str| plant.cell(cell).is_some_and(|it| it.hall.as_ref() == Some(&hall));
+            |cell: &str| cells.iter().any(|it| it.name == cell && it.hall.as_ref() == Some(&hall));
         eprintln!("note: your token is only for the cells of hall {hall}");
         remote = remote.only_cells(is_in_hall).only_hall(Some(hall));
     }

@@ -242,7 +242,8 @@ fn a_feed_keeps_to_its_halls() {
     let mut plant = Plant::load(folders.site.path("plant")).unwrap();
     plant.cells[0].hall = Some("north".into());
     let lines = |hall: &str| {
-        let text = fed(&folders, Format::Jsonl, |feed| feed.keep_to_halls(&plant, &[hall.into()]));
+        let text =
+            fed(&folders, Format::Jsonl, |feed| feed.keep_to_halls(&plant.cells, &[hall.into()]));
         text.lines().count()
     };
     assert_eq!(["north", "south"].map(lines), [5, 0]);

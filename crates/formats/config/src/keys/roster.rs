@@ -44,6 +44,9 @@ pub struct Roster {
     /// The cells that left the plant file together with their nodes, which may still run them.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     abandoned: BTreeSet<String>,
+    /// Each cell's last hall, whose readers keep it when it's removed. Empty text stands for none.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    halls: BTreeMap<String, String>,
     /// Every address that each node's peer port has had.
     nodes: BTreeMap<String, Vec<Address>>,
     /// Every cell that the plant has had, since a removed cell's chain stays on its disks.
@@ -210,9 +213,16 @@ impl Roster {
         let cell = |(name, placement): (&str, &Placement)| Cell {
             name: name.to_owned(),
             nodes: placement.nodes.clone(),
+            hall: self.halls.get(name).filter(|it| !it.is_empty()).cloned(),
             ..Cell::default()
         };
         removed.map(cell).collect()
+    }
+
+    /// The removed cells that may have been in any hall, since 0.5.0 didn't note it.
+    pub fn cells_of_unknown_hall(&self, plant: &Plant) -> impl Iterator<Item = String> {
+        let removed = self.removed_cells(plant).into_iter().map(|it| it.name);
+        removed.filter(|it| !self.halls.contains_key(it))
     }
 
     /// When a cell was last [forgotten](Self::forget), if ever.
@@ -275,6 +285,8 @@ impl Roster {
         }
         if node.is_none() {
             self.note_retired(plant);
+            let hall = |it: &Cell| (it.name.clone(), it.hall.clone().unwrap_or_default());
+            self.halls.extend(plant.cells.iter().map(hall));
             self.drop_doubts_of_unlisted_nodes(plant);
         }
         let passed_on = self.assign_devices(plant, node)?;
@@ -391,6 +403,10 @@ impl Roster {
         for cell in BTreeSet::from_iter(shared.cells.keys().chain(shared.forgotten.keys())) {
             self.merge_cell(&shared, cell);
         }
+        let is_news =
+            |cell: &String| shared.revision > self.revision || !self.halls.contains_key(cell);
+        let halls = Vec::from_iter(shared.halls.into_iter().filter(|it| is_news(&it.0)));
+        self.halls.extend(halls);
         // The node may have missed a plant file, as one does that was switched off.
         if shared.revision > self.revision {
             (self.revision, self.nodes, self.devices) =

@@ -11,8 +11,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use jiff::Timestamp;
 use qgate_audit::search::Tallies;
-use qgate_config::Plant;
 use qgate_config::keys::{Token, TokenRole};
+use qgate_config::{Cell, Plant};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -42,6 +42,9 @@ pub(super) struct Caller {
     /// The node whose key came in the place of a token.
     #[serde(skip)]
     node: Option<String>,
+    /// The cells that have left the plant file, to which the same limits apply.
+    #[serde(skip)]
+    removed: Arc<[Cell]>,
     /// The token, which the other nodes ask for when they are given a share of a search.
     #[serde(skip)]
     pub(super) token: Option<String>,
@@ -105,7 +108,11 @@ impl Caller {
     }
 
     pub(super) fn has_cell(&self, plant: &Plant, cell: &str) -> bool {
-        let mut named = plant.cells.iter().filter(|it| it.name.eq_ignore_ascii_case(cell));
+        let mut named = plant
+            .cells
+            .iter()
+            .chain(&*self.removed)
+            .filter(|it| it.name.eq_ignore_ascii_case(cell));
         match &self.node {
             Some(node) => named.any(|it| it.has_node(node)),
             None => self.hall.is_none() || named.any(|it| it.hall == self.hall),
@@ -130,13 +137,14 @@ pub(super) async fn authorise(
         _ = shared.is_starting.subscribe().wait_for(|is_starting| !is_starting).await;
     }
     let identity = shared.identity();
+    let removed = identity.removed.clone();
     let unauthorised = |reason: &str| Err(Refusal(StatusCode::UNAUTHORIZED, reason.into()));
     let (granted, caller) = match (channel, presented.as_deref().map(|it| identity.access.find(it)))
     {
         (Channel::Plain, _) => return unauthorised("this needs https:// and a token"),
         (Channel::Node, None) => {
             let node = Some(connection.node.clone().unwrap_or_default());
-            (TokenRole::Auditor, Caller { node, ..Caller::default() })
+            (TokenRole::Auditor, Caller { node, removed, ..Caller::default() })
         }
         (_, None) => return unauthorised(NEEDS_TOKEN),
         (_, Some(None)) => {
@@ -159,7 +167,7 @@ pub(super) async fn authorise(
                 _ => TokenRole::Auditor,
             };
             let (name, hall, token) = (name.clone(), hall.clone(), presented.clone());
-            (most.min(*role), Caller { name, role: Some(*role), hall, node: None, token })
+            (most.min(*role), Caller { name, role: Some(*role), hall, node: None, removed, token })
         }
     };
     if granted < needed {

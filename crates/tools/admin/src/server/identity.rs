@@ -4,7 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use qgate_config::{AccessKeys, Fingerprint, KeyError, Node, NodeSecret, Plant, Tls};
+use qgate_config::keys::Roster;
+use qgate_config::{AccessKeys, Cell, Fingerprint, KeyError, Node, NodeSecret, Plant, Tls};
 use rustls::ServerConfig;
 
 use crate::client::{Credential, Dialer};
@@ -12,6 +13,8 @@ use crate::tls::{alpn, web_server};
 
 pub(super) struct Identity {
     pub(super) plant: Arc<Plant>,
+    /// The cells that have left the plant file.
+    pub(super) removed: Arc<[Cell]>,
     pub(super) fingerprint: Fingerprint,
     pub(super) node: Node,
     pub(super) access: AccessKeys,
@@ -49,6 +52,8 @@ impl Identity {
         let node = plant.named_node(name).map_err(KeyError::from)?.clone();
         let NodeKeys { tls, secret, access } = keys;
         let tls = tls.with_itself(name);
+        // Without it, a reader with limits is refused the removed cells.
+        let roster = Roster::load(&plant.keys).ok().flatten().unwrap_or_default();
         let (web, web_authority) = web_server(&node, &secret)?;
         let speaking = |mut config: ServerConfig, protocol: &[u8]| {
             config.alpn_protocols = vec![protocol.to_vec()];
@@ -56,6 +61,7 @@ impl Identity {
         };
         Ok(Self {
             access,
+            removed: roster.removed_cells(&plant).into(),
             for_commands: speaking(tls.anonymous_server_config(), alpn::COMMAND),
             for_nodes: speaking((*tls.server_config()).clone(), alpn::NODE),
             for_web: speaking(web, alpn::WEB),

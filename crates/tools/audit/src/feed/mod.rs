@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 pub use destination::Destination;
 pub use line::Format;
 use qgate_chain::{Record, Topic, WallTime};
-use qgate_config::Plant;
+use qgate_config::Cell;
 use qgate_history::SEGMENT_RECORDS;
 pub use selection::{Kind, check_halls};
 pub use stream::TlsReceiver;
@@ -120,9 +120,9 @@ impl Feed {
         self.kinds = kinds;
     }
 
-    /// Reads only the cells that `plant` has in these halls, if any are named.
-    pub fn keep_to_halls(&mut self, plant: &Plant, halls: &[String]) {
-        self.halls = (!halls.is_empty()).then(|| Halls::of(plant, halls));
+    /// Reads only those of `cells` that are in these halls, if any are named.
+    pub fn keep_to_halls(&mut self, cells: &[Cell], halls: &[String]) {
+        self.halls = (!halls.is_empty()).then(|| Halls::of(cells, halls));
     }
 
     /// What is left of the pause that the receiver has asked for.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qgate_chain::{Answer, DropReason, Outcome, Record, Topic};
-use qgate_config::Plant;
+use qgate_config::{Cell, Plant};
 
 use crate::error::{Error, unknown_name};
 use crate::search::Entry;
@@ -82,17 +82,17 @@ pub(super) struct Halls {
 }
 
 impl Halls {
-    pub(super) fn of(plant: &Plant, halls: &[String]) -> Self {
+    pub(super) fn of(all: &[Cell], halls: &[String]) -> Self {
         let cells = |wanted| {
-            let cells = plant.cells.iter();
-            let cells =
-                cells.filter(|it| it.hall.as_ref().is_some_and(|it| halls.contains(it)) == wanted);
+            let cells = all
+                .iter()
+                .filter(|it| it.hall.as_ref().is_some_and(|it| halls.contains(it)) == wanted);
             cells.map(|it| it.name.clone()).collect()
         };
         Self { inside: cells(true), outside: cells(false) }
     }
 
-    /// A removed cell has no hall, so it goes by whether the feed `has_followed` it.
+    /// A removed cell may be unknown, and then goes by whether the feed `has_followed` it.
     pub(super) fn include(&self, cell: &str, has_followed: bool) -> bool {
         self.inside.contains(cell) || has_followed && !self.outside.contains(cell)
     }
