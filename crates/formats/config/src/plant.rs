@@ -22,7 +22,7 @@ pub const FLOATING_PORT: u16 = 502;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Plant {
-    /// A write is forwarded within this time of its arrival, or never. It can be from 5 to 10,000.
+    /// A write leaves its node within this time of its arrival, or never. It can be from 5 to 10,000.
     #[serde(rename = "deadline_ms", with = "millis")]
     pub deadline: Duration,
     /// The longest that a packet may lie in the network, and so how long a new leader may have to
@@ -304,7 +304,8 @@ pub struct Controller {
     /// Set it if the device needs this pause between an answer and the next request.
     #[serde(rename = "gap_ms", with = "millis")]
     pub gap: Duration,
-    /// Set it if the device closes idle connections, and has no watchdog. The node reads `probe`
+    /// It keeps a connection open on a device that closes idle ones. Don't set it if that has a
+    /// watchdog. The node reads `probe`
     /// after this much idleness, unless it has ended the connection because the writers have left.
     /// 0 means never.
     #[serde(rename = "keep_alive_ms", with = "millis")]
@@ -321,7 +322,8 @@ pub struct Controller {
     pub probe_unit: Option<u8>,
     /// Turn it off if the device ignores every read. Writes then never wait for `probe`.
     pub answers_reads: bool,
-    /// Turn it off if the device serves only one request on each connection.
+    /// If the device serves only one request on each connection, turning it off saves the requests
+    /// by which the node would learn that.
     pub reuse_connections: bool,
     /// Turn it off if a gateway's units must get every poll, even while they don't answer.
     pub back_off_dead_units: bool,

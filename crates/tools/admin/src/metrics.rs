@@ -127,7 +127,8 @@ fn of_traffic(m: &mut Scope<'_, '_>, cell: &CellSnapshot) {
     m.counter("writes_forwarded_total", "Writes that reached a controller.", counts.forwarded);
     m.counter("writes_in_doubt_total", "Writes whose fate is unknown.", counts.in_doubt);
     m.counter("writes_late_total", "Writes acknowledged after their deadline.", counts.late);
-    let help = "Late writes that a later write may have overtaken.";
+    let help = "Late writes that a later write may have overtaken. The log also gives that mark to \
+                unanswered writes, which don't count here.";
     m.counter("writes_overtaken_total", help, counts.overtaken);
     m.counter("resends_total", "Resent writes answered from the log.", counts.resends);
     let reasons = DropReason::ALL.map(DropReason::name).into_iter().zip(counts.dropped);
