@@ -12,15 +12,15 @@ A node took any write at the end of a count of 256 ids for new, and refused it w
 ## Fix
 Only a leader gives exception 10, once the write's time is up. A write under the id of a refusal that is unacknowledged, was repeated or left late is dropped, and its connection closes.
 
-A station that gives up on an answer which its TCP then takes can still get exception 10 for its retry, since the first try has a receipt. 20,000 seeds of `--repeats` counted 904 exceptions for commands of which some try ran, before or after. They were not traced one by one.
-
-A first try that a cut keeps until its retry has been refused can still run, even at a `run_once` address. That failed one of 10,000 fresh seeds. It is a form of bug 90.
+That left 907 false exceptions in 20,000 seeds of `--repeats`, with two causes. A receipt ended the memory of a run, though the program had not read the answer. And a first try that a cut had kept ran after its retry had been refused.
+Every node now remembers each command of the last minute, whatever its receipt, and a refusal bars equal frames on older connections. [The design](../true-refusals.md) has the rule.
 
 ## Test
-`node_without_a_quorum_tells_of_no_drop` and `retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept`. The checker's excuse for a crossed refusal is gone.
+`node_without_a_quorum_tells_of_no_drop`, `retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept`, and the simulator's `refusals.rs`. The checker `TrueRefusals` goes by each command's true identity, and knows no receipts.
+The black box's `judged_drops_get_exception_10` demands the exception for a write that runs out of time behind a slow one.
 
 ## Cost
-Stations get silence without a quorum, in overload, and for a write that is dropped early.
+Stations get silence without a quorum, in overload, for a write that is dropped early, for a command that has run in the last minute, and for a minute after their leader's restart.
 
 ## Attempts
-[The design](../receipts-need-evidence.md) has the attempt to repeat the refusal.
+[An earlier design](../receipts-need-evidence.md) has the attempt to repeat the refusal. The first fix stopped at the receipts, and the manual assumed the rest away, which was no fix.

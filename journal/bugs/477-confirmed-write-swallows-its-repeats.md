@@ -16,8 +16,11 @@ The fix of bug 466 is undone, so a planned stop without a source address no long
 [The judge of repeats](../repeats-from-the-chain.md) replaced the lists. A confirmation that is under 300 ms late earns a receipt, which ends the case that was found.
 It stays open for a later one. A station that has read that and one that has timed out and will retry send the same acknowledgement, and a receipt would run that retry twice.
 
+The first fix of bug 1302 made it worse. The kernel dates only its newest acknowledgement, so a node that paused after a prompt answer at a `run_once` address gave no receipt.
+The kernel also adds up for how long any bytes were unacknowledged, and that sum now bounds the time.
+
 ## Test
-The case `planned_stop_swallows_repeats` fails without the undoing and passes with it. `paused_leader_swallows_repeats` pauses for 900 ms, and is expected to fail.
+`a_pause_after_a_prompt_answer_costs_a_write_that_runs_once_no_receipt`. The case `planned_stop_swallows_repeats` fails without the undoing and passes with it. `paused_leader_swallows_repeats` pauses for 900 ms, and is expected to fail.
 
 ## Cost
 Bug 466 is open again.

@@ -152,7 +152,7 @@ def play(args: argparse.Namespace) -> None:
             print(args.start, file=record)
             if args.command == "controllers":
                 # They outlast the nodes' last `status`, which would otherwise find them down.
-                Controllers(controllers, record).run(end + 2 * SETTLE)
+                Controllers(controllers, record, plant.deadline).run(end + 2 * SETTLE)
                 return
             floor = Floor(plant, record, args.host)
             if args.command == "flood":

@@ -2,13 +2,14 @@
 
 import selectors
 import socket
+import threading
 import time
 from collections import deque
 from contextlib import suppress
 from typing import NamedTuple, TextIO
 
 from . import wire
-from .layout import Controller
+from .layout import SLOW, Controller
 
 
 class Arrival(NamedTuple):
@@ -20,8 +21,8 @@ class Arrival(NamedTuple):
 
 
 class Controllers:
-    def __init__(self, controllers: list[Controller], record: TextIO) -> None:
-        self.record = record
+    def __init__(self, controllers: list[Controller], record: TextIO, deadline: float) -> None:
+        self.record, self.deadline = record, deadline
         self.selector = selectors.DefaultSelector()
         self.newest: dict[tuple[str, bytes], int] = {}
         # When the latest rounds of reading began. What came before the oldest has been read, even
@@ -70,5 +71,13 @@ class Controllers:
             answer = wire.write_answer(pdu)
             if serial := wire.serial_of(pdu):
                 self.newest[station] = serial
-        with suppress(OSError):
-            sock.send(wire.Frame(frame.transaction, frame.unit, answer).encode())
+        reply = wire.Frame(frame.transaction, frame.unit, answer).encode()
+        if to.name == SLOW and pdu[0] != wire.READ:
+            threading.Timer(1.5 * self.deadline, send, (sock, reply)).start()
+        else:
+            send(sock, reply)
+
+
+def send(sock: socket.socket, reply: bytes) -> None:
+    with suppress(OSError):
+        sock.send(reply)

@@ -6,12 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 NODE_NAMES = ("a", "b", "c")
-CONTROLLERS = ("oven", "mixer", "pump", "press", "dryer", "valve", "fan", "belt")
+# It takes longer than the deadline for each write, so that one behind is dropped.
+SLOW = "lift"
+CONTROLLERS = ("oven", "mixer", "pump", "press", "dryer", "valve", "fan", "belt", SLOW)
 # Stations that wait for each answer use the first three, so an exception names one request.
 SETTINGS = {
     "press": "max_in_flight = 4\n",
     "fan": 'on_drop = "exception"\n',
     "belt": 'on_drop = "exception"\nmax_in_flight = 4\n',
+    SLOW: 'on_drop = "exception"\n',
 }
 
 # The numbers of a station that may write only these registers, and of one that no rule lists.

@@ -372,6 +372,11 @@ SPOILERS: list[tuple[Callable[[Trace], checks.Findings], list[Spoiler]]] = [
     (service.harmless_faults_cost_nothing, [lambda r: outage(r, "restart", "a", 0.06)]),
     (service.doubts_come_from_faults, [change("log", 0, outcome="in_doubt")]),
     (service.drops_are_told_where_asked, [unjudged_refusal]),
+    (service.judged_drops_get_exception_10, [change("requests", 0, style="pair")]),
+    (
+        service.judged_drops_get_exception_10,
+        [change("requests", 0, style="pair"), lambda r: drop(r, 0, 1)],
+    ),
     (service.refused_writes_are_on_record, [uncounted_write]),
     (service.refused_writes_are_on_record, [lambda r: count_unlogged(r, 2, 3, 0)]),
     (service.logs_are_current, [lambda r: r.events.append(STALE)]),

@@ -64,6 +64,16 @@ def drops_are_told_where_asked(trace: Trace) -> Findings:
             yield f"{node} gave {len(told)} writes exception 10 with no leader's verdict"
 
 
+@timed
+def judged_drops_get_exception_10(trace: Trace) -> Findings:
+    """A command that runs out of time behind a slow one gets it, since no try of it has run."""
+    pair = [r for r in trace.record.requests if r.style == "pair" and r.sent]
+    dropped = [r for r in pair if not trace.received.get((r.station, r.pdu))]
+    if pair and not dropped:
+        yield "no write was dropped behind a slow one"
+    yield from (f"no exception for {request}" for request in dropped if not request.refused)
+
+
 @check
 def refused_writes_are_on_record(trace: Trace) -> Findings:
     """A node that lived to serve a connection again has logged or counted all that came before."""

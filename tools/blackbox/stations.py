@@ -11,7 +11,7 @@ from typing import TextIO
 
 from . import wire
 from .capture import MODBUS_PORT
-from .layout import LIMITED, UNLISTED, Controller, Fault, Plant
+from .layout import LIMITED, SLOW, UNLISTED, Controller, Fault, Plant
 
 # A station waits this many deadlines for an answer.
 PATIENCE = 2.4
@@ -195,6 +195,14 @@ class Station:
                 yield 0.05
             yield 0.1
 
+    def pair(self) -> Behaviour:
+        """Sends two writes at once, before the first fault."""
+        self.connect()
+        yield 0.2
+        for serial in (1, 2):
+            self.send("write", wire.tagged_write(self.number, serial))
+        yield float("inf")
+
     def babble(self) -> Behaviour:
         """Follows each malformed request with a good one."""
         for serial in range(1, 2**32):
@@ -212,6 +220,8 @@ class Floor:
         self.behaviours: list[Behaviour] = []
 
     def add_stations(self, controllers: list[Controller], rate: float) -> None:
+        slow = [it for it in controllers if it.name == SLOW]
+        controllers = [it for it in controllers if it.name != SLOW]
         each = rate / len(controllers) / len(self.addresses)
         for controller in (it for it in controllers if it.floating):
             self.behaviours.append(Station(self, "floating", "any", controller).pipeline(3 * each))
@@ -230,6 +240,8 @@ class Floor:
             telling = [each for each in controllers if each.on_drop == "exception"]
             babbled = [controllers[place], *telling][place % (1 + len(telling))]
             self.behaviours.append(Station(self, "babble", node, babbled).babble())
+        # That node leads one cell, and follows in the others.
+        self.behaviours += [Station(self, "pair", "b", it).pair() for it in slow]
 
     def add_ruled(self, controller: Controller, hosts: list[str]) -> None:
         """Stations that try what the rules forbid. Only `lab` has hosts for them."""

@@ -10,7 +10,9 @@
 mod ages;
 mod judge;
 mod series;
+mod tries;
 
 pub use ages::Ages;
 pub use judge::{Commands, Policy, Verdict, Witnesses};
 pub use series::{Command, RETRY_WINDOW, Series};
+pub use tries::{Tries, Try};

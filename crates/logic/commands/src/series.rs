@@ -1,6 +1,6 @@
 //! The attempts at one command whose station may have gone without the answer.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
@@ -10,7 +10,7 @@ use qgate_chain::{WallTime, Write};
 pub const RETRY_WINDOW: Duration = Duration::from_secs(60);
 
 /// A digest of a write's host, controller, unit and PDU. It's never stored or sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Command(u64);
 
 /// The attempts at one command that aren't known to have been answered.
@@ -23,8 +23,13 @@ pub struct Series {
 impl Command {
     /// What `write` is an attempt at.
     pub fn of(write: &Write<'_>) -> Self {
+        Self::at(write.controller, write)
+    }
+
+    /// The same, with something else in place of its controller's name.
+    pub(crate) fn at(device: impl Hash, write: &Write<'_>) -> Self {
         let host = write.station.ip().to_canonical();
-        Self(FixedState::default().hash_one((host, write.controller, write.unit, write.pdu)))
+        Self(FixedState::default().hash_one((host, device, write.unit, write.pdu)))
     }
 }
 

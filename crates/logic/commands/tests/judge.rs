@@ -149,20 +149,7 @@ fn a_receipt_settles_a_write_and_a_timeout_only_lets_its_retry_run() {
         leader.settle(1, kind);
         assert_eq!(leader.log(again(3000, 700), USUAL), New);
         assert_eq!(leader.judge_again(ONCE), if has_timed_out { Ambiguous(1) } else { New });
-        assert_eq!(leader.commands.follows_silence(2, &leader.node), has_timed_out);
     }
-}
-
-#[test]
-fn a_drop_is_kept_from_a_station_whose_earlier_try_is_open_wherever_that_is_logged() {
-    let mut leader = Leader::after(Changing, None);
-    leader.log(write(20, 701, Session::new(1, 700, Changing)), USUAL);
-    assert_eq!([1, 2].map(|it| leader.commands.follows_silence(it, &leader.node)), [false, true]);
-
-    let mut leader = Leader::after(Changing, Some(Outcome::Dropped(DropReason::Late)));
-    leader.log(again(40, 1), USUAL);
-    leader.log(write(20, 701, Session::new(1, 700, Changing)), USUAL);
-    assert!(leader.commands.follows_silence(2, &leader.node));
 }
 
 #[test]
@@ -348,7 +335,6 @@ fn a_frame_for_what_may_be_the_same_device_does_not_run() {
         let mut leader = Leader::after(Counting, Some(ANSWERED));
         leader.node.forgot_names = forgot_names;
         assert_eq!(leader.log(Write { controller, ..again(3000, 700) }, USUAL), verdict);
-        assert_eq!(leader.commands.follows_silence(2, &leader.node), verdict != New);
     }
 }
 

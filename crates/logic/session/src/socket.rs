@@ -84,6 +84,8 @@ pub struct TcpState {
     pub since_received: Duration,
     /// How long ago an acknowledgement last came.
     pub since_acknowledged: Duration,
+    /// For how long in all it has had bytes that weren't acknowledged.
+    pub busy: Duration,
     /// Whether any data has come.
     pub has_received: bool,
     /// Whether a segment has come ahead of an earlier one.

@@ -146,6 +146,7 @@ impl Env {
         let state = &mut self.connections[connection];
         state.backlog.clear();
         if self.network.stations_reach(state.node, self.now) {
+            self.history.connections[connection].close_came_at.get_or_insert(self.now);
             self.break_end(connection);
         }
     }
@@ -206,6 +207,8 @@ impl Env {
             return self.break_end(connection);
         }
         let mut end = shared.borrow_mut();
+        let busy_for = end.busy_for(self.now);
+        end.counts.busy += busy_for;
         while let Some((written_at, bytes)) = end.outbox.pop_front() {
             end.heard_at = self.now;
             end.counts.bytes_acknowledged += bytes.len() as u64;
@@ -357,7 +360,10 @@ impl World {
                     next_at = until;
                     break;
                 }
-                Some(Segment::Fin) => (end.has_fin, end.heard_at) = (true, *now),
+                Some(Segment::Fin) => {
+                    (end.has_fin, end.heard_at) = (true, *now);
+                    history.connections[connection].close_came_at.get_or_insert(*now);
+                }
                 None => break,
             }
         }

@@ -127,6 +127,8 @@ pub struct Connection {
     pub closed_at: Option<Time>,
     /// When it also stopped reading, which is later after a half close.
     pub left_at: Option<Time>,
+    /// When the node's machine learnt of that close.
+    pub close_came_at: Option<Time>,
     /// The request whose timeout made it do so.
     pub timed_out_on: Option<usize>,
     /// When the node's process closed its end.
@@ -376,6 +378,7 @@ impl Connection {
             replies: Vec::new(),
             closed_at: None,
             left_at: None,
+            close_came_at: None,
             timed_out_on: None,
             dropped_at: None,
             broken_at: None,

@@ -364,6 +364,16 @@ fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time(
     assert_eq!(verdicts(&mut rig), [Closed]);
 }
 
+/// Bug 477. The station's next request has hidden the time of its acknowledgement.
+#[test]
+fn a_pause_after_a_prompt_answer_costs_a_write_that_runs_once_no_receipt() {
+    let mut rig = Rig::new(SETTINGS);
+    let write = rig.ask(&command(1, 1));
+    answer(&mut rig, &write, true);
+    rig.pause(900);
+    assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, Delivered)]);
+}
+
 #[test]
 // Open bug 1511.
 #[should_panic(expected = "it counts as taken")]

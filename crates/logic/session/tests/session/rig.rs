@@ -83,6 +83,9 @@ impl Rig {
     /// Lets time pass while it doesn't.
     pub(crate) fn pause(&mut self, ms: u32) {
         self.wire.now = self.wire.now + ms * MS;
+        if self.wire.is_cut {
+            self.wire.state.busy += ms * MS;
+        }
     }
 
     /// Has bytes reach the socket, where they lie unread.

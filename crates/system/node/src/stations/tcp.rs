@@ -77,6 +77,7 @@ impl Socket for TcpSocket {
             since_sent: Duration::from_millis(info.tcpi_last_data_sent.into()),
             since_received: Duration::from_millis(info.tcpi_last_data_recv.into()),
             since_acknowledged: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+            busy: Duration::from_micros(info.tcpi_busy_time),
             has_received: info.tcpi_data_segs_in > 0,
             has_reordered: info.tcpi_rcv_ooopack > 0,
             has_in_flight: info.tcpi_unacked > 0,

@@ -125,6 +125,28 @@ impl<'a> Attempt<'a> {
             || write.connection() != other.connection() && looks_so
     }
 
+    /// When its station began to connect.
+    pub(super) fn opened_at(self) -> Time {
+        let mut requests = self.history().requests.iter();
+        requests
+            .find(|it| it.connection() == self.request.connection())
+            .unwrap_or(self.request)
+            .sent
+    }
+
+    /// The latest time that the leader of a `later` write can have given its arrival, unless it knew of
+    /// its run. One that hasn't logged it goes by when it read the record.
+    pub(super) fn may_be_refused_at(self, later: Self) -> Option<Time> {
+        let (history, cell) = (self.history(), self.history().cell_of(self.number));
+        let between = self.logged.id.index as usize..later.logged.id.index as usize;
+        let is_inherited =
+            self.evidence.records[cell][between].iter().any(|it| matches!(it, Record::Term { .. }));
+        match is_inherited || self.logged.outcomes.contains(&Outcome::InDoubt) {
+            true => Some(Time::MAX),
+            false => self.run.is_none().then(|| self.request.arrived + history.deadline),
+        }
+    }
+
     /// The first moment at which the manual allows it this receipt.
     pub(super) fn earned(self, receipt: Receipt) -> Option<Time> {
         match receipt {

@@ -9,7 +9,6 @@ use qgate_commands::Series;
 use super::attempts::{
     Attempt, DELAY_MAX, LONG_WINDOW, PROMPT, at_least, at_most, command, likeness,
 };
-use super::confirmations::taken_replies;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::history::{History, Request};
@@ -39,50 +38,23 @@ pub(super) fn repeats_held_back(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
-/// No station gets exception 10 for the repeat of a write that ran, and whose answer it lacks, nor
-/// for its retry under another id.
-pub(super) fn true_refusals(evidence: &Evidence<'_>) -> Finding {
-    let refusals = taken_replies(evidence).filter(|it| it.2.is_refusal());
-    let mut refused = refusals.peekable();
-    let all = refused.peek().map(|_| evidence.series(command)).unwrap_or_default();
-    for (number, request, seen) in refused {
-        let series = all.get(&command(request)).map_or(&[][..], Vec::as_slice);
-        for (place, &first) in series.iter().enumerate() {
-            // The manual assumes that TCP keeps no try until after its retry.
-            let was_kept = request.arrived < first.request.arrived
-                && !(request.runs_once && first.request.command == request.command);
-            let is_repeat = || match likeness(first.request) == likeness(request) {
-                true => holds_back(first, request),
-                false => {
-                    first.request.command == request.command
-                        && request.arrived.abs_diff(first.request.arrived) < at_least(LONG_WINDOW)
-                }
-            };
-            ensure!(
-                !(first.run.is_some() && first.number < number && is_repeat())
-                    || first.may_be_satisfied_at(&series[place + 1..]) <= seen.written_at
-                    || evidence.excuses(
-                        "exception 10: a cut kept a try until after its retry",
-                        number,
-                        was_kept
-                    ),
-                "request {number} got exception 10, though {} ran: {}",
-                first.number,
-                describe(evidence.history, first.request, request)
-            );
-        }
-    }
-    Ok(())
-}
-
 /// A frame is held back only for an equal one that its leader could have taken for unsettled.
 pub(super) fn only_repeats_held_back(evidence: &Evidence<'_>) -> Finding {
+    let commands = evidence.series(command);
     for series in evidence.series(likeness).values() {
         for (place, &again) in series.iter().enumerate() {
             let (number, of) = (again.number, again.logged.repeats);
             let is_replayed = again.logged.is_dropped_as(DropReason::Replayed);
             if !is_replayed && !again.logged.is_dropped_as(DropReason::Duplicate) {
                 ensure!(of.is_none() || again.run.is_none(), "request {number} ran as a repeat");
+                continue;
+            }
+            if !is_replayed
+                && of.is_none()
+                && evidence.history.tells_of_drops
+                && may_be_withdrawn(&commands[&command(again.request)], again)
+            {
+                evidence.count("a write was held back after an equal one's drop", number);
                 continue;
             }
             // A node itself drops a retry that has crossed its answer, and names no original.
@@ -157,6 +129,17 @@ pub(super) fn retries_marked(evidence: &Evidence<'_>) -> Finding {
         }
     }
     Ok(())
+}
+
+/// Whether it may have been sent before an equal command on another connection, which
+/// may have got exception 10.
+fn may_be_withdrawn(tries: &[Attempt<'_>], write: Attempt<'_>) -> bool {
+    tries.iter().take_while(|it| it.number != write.number).any(|it| {
+        !it.logged.is_dropped_as(DropReason::Duplicate)
+            && (it.request.connection(), it.logged.write.origin.incarnation)
+                != (write.request.connection(), write.logged.write.origin.incarnation)
+            && Some(write.opened_at()) <= it.may_be_refused_at(write)
+    })
 }
 
 /// Whether an equal frame must not run while `first` is unsettled.

@@ -108,6 +108,11 @@ impl End {
         self.is_broken |= end == Some(StreamEnd::Reset);
     }
 
+    /// For how long it has now had bytes that aren't acknowledged.
+    pub(crate) fn busy_for(&self, now: Time) -> Duration {
+        self.outbox.front().map_or(Duration::ZERO, |it| now.saturating_sub(it.0))
+    }
+
     /// How many bytes can be read.
     fn readable(&self) -> usize {
         if self.missing > 0 { self.gap_at } else { self.inbox.len() }
@@ -315,6 +320,7 @@ impl Socket for StationSocket {
             since_sent: since(end.sent_at),
             since_received: since(end.received_at),
             since_acknowledged: since(end.heard_at),
+            busy: end.counts.busy + end.busy_for(now),
             has_received: end.received > 0,
             has_in_flight: !end.outbox.is_empty(),
             ..end.counts

@@ -281,7 +281,7 @@ fn retry_of_a_write_that_its_node_has_refused_is_no_duplicate() {
 
 #[test]
 fn retry_of_a_refused_write_runs_though_the_frame_before_it_was_in_a_race() {
-    let mut world = plant(Settings { window: 1, ..Settings::default() }, 0);
+    let mut world = plant(Settings { window: 1, ..crate::telling() }, 0);
     world.poll(B, 0);
     world.run_for(ms(20));
     world.inject(Fault::StallController(0), ms(44));

@@ -134,7 +134,7 @@ fn first_write_of_a_connection_may_take_its_whole_deadline() {
 #[test]
 fn refusal_is_kept_back_like_an_answer() {
     for pause in [100, 900] {
-        let (mut world, first) = station_with_one_id(Settings::default(), 1, B);
+        let (mut world, first) = station_with_one_id(crate::telling(), 1, B);
         world.inject(Fault::StallController(0), ms(80));
         world.write(C, 0);
         world.run_for(ms(5));
@@ -149,7 +149,7 @@ fn refusal_is_kept_back_like_an_answer() {
 
 #[test]
 fn write_that_a_slow_device_kept_waiting_is_refused_aloud() {
-    let usual = Settings { window: 1, controller_deadline: Some(ms(500)), ..Settings::default() };
+    let usual = Settings { window: 1, controller_deadline: Some(ms(500)), ..crate::telling() };
     let (mut world, first) = station_with_one_id(usual, 1_800, B);
     world.poll(A, 0);
     world.run_for(ms(10));

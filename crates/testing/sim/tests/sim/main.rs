@@ -19,6 +19,7 @@ mod overload;
 mod power_cuts;
 mod receipts;
 mod recovery;
+mod refusals;
 mod rejoining;
 mod repeats;
 mod resends;
@@ -119,6 +120,16 @@ fn counting(mut world: World) -> World {
 /// Like [`on_one_cell`], with such stations.
 fn on_one_counting_cell(script: impl Fn(World)) {
     on_one_cell(|world| script(counting(world)));
+}
+
+/// A plant whose dropped writes get exception 10, so that their replies have the reasons.
+fn telling() -> Settings {
+    Settings { tells_of_drops: true, ..Settings::default() }
+}
+
+/// Like [`on_one_cell`], in such a plant.
+fn on_one_telling_cell(script: impl Fn(World)) {
+    (0..8).for_each(|seed| script(plant(telling(), seed)));
 }
 
 /// A plant whose controllers are on loopback behind the fence, where no packet lies in transit.

@@ -130,6 +130,21 @@ fn slow_answer_settles_a_write_that_runs_once_only_if_its_station_is_said_to_wai
     }
 }
 
+/// Bug 1302.
+#[test]
+fn station_that_leaves_at_once_settles_its_write_unless_that_runs_once() {
+    for (pdu, expected) in [(DOSE, 1), (SETPOINT, 2)] {
+        for parting in [Parting::Closes, Parting::Resets] {
+            let mut world = dosing_plant();
+            let first = received(&mut world, B, &pdu, None);
+            world.part(first, parting);
+            world.run_for(ms(200));
+            world.resend(first);
+            assert_eq!(runs(world, first), expected, "{pdu:?} {parting:?}");
+        }
+    }
+}
+
 #[test]
 fn timeout_across_a_change_of_leader_settles_nothing() {
     for fault in [Fault::Kill(A, Moment::Now), Fault::Pause(A, Moment::Now), Fault::Isolate(A)] {

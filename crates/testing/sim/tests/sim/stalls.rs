@@ -147,7 +147,7 @@ fn node_that_stops_by_plan_waits_until_its_stalled_write_is_out_of_transit() {
 #[test]
 fn no_controller_stays_held_once_a_stall_is_over_and_its_writes_are_answered() {
     for seed in 0..200 {
-        let usual = Settings::default();
+        let usual = crate::telling();
         let load = Load { gap: ms(10), ..usual.load };
         let mut world = plant(Settings { load, service_time: ms(1), ..usual }, seed);
         world.set_loaded(true);
@@ -167,7 +167,7 @@ fn no_controller_stays_held_once_a_stall_is_over_and_its_writes_are_answered() {
 /// Behind a backlog each write leaves at its last moment, and so is unacknowledged at its deadline.
 #[test]
 fn drops_behind_a_backlog_are_put_down_to_the_busy_controller() {
-    let usual = Settings::default();
+    let usual = crate::telling();
     let load = Load { gap: ms(2), polls: 0.0, ..usual.load };
     let mut world = plant(Settings { load, wire_time: ms(4), ..usual }, 0);
     world.set_loaded(true);
@@ -181,7 +181,7 @@ fn drops_behind_a_backlog_are_put_down_to_the_busy_controller() {
 
 #[test]
 fn writes_behind_one_in_a_stalled_link_are_dropped_as_held() {
-    on_one_cell(|mut world| {
+    crate::on_one_telling_cell(|mut world| {
         write_into(&mut world, Fault::StallSide(0), 900);
         world.run_for(ms(300));
         let request = write(&mut world, A);
@@ -350,7 +350,7 @@ fn write_that_nothing_shows_to_be_in_time_does_not_look_prompt() {
 #[test]
 fn no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller() {
     for polls_first in [false, true] {
-        on_one_cell(|mut world| {
+        crate::on_one_telling_cell(|mut world| {
             (0..4).for_each(|_| assert!(forwards(&mut world, A)));
             world.inject(Fault::StallSide(0), ms(300));
             _ = if polls_first { world.poll(B, 0) } else { world.write(B, 0) };
@@ -370,7 +370,7 @@ fn no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller() {
 
 #[test]
 fn drop_behind_a_slow_write_is_put_down_to_a_busy_controller_though_its_polls_are_quick() {
-    let usual = Settings { ack_delay: ms(60), retransmit_after: None, ..Settings::default() };
+    let usual = Settings { ack_delay: ms(60), retransmit_after: None, ..crate::telling() };
     let mut world = plant(Settings { window: 1, ..usual }, 0);
     for round in 0..6 {
         for _ in 0..3 {

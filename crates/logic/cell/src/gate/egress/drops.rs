@@ -66,6 +66,7 @@ impl Egress {
         }
         self.controllers.handle_truncated(len);
         self.repeats.handle_truncated(len);
+        self.refusals.handle_truncated(len);
         self.deferred.retain(|deferred| deferred.write.index < len);
     }
 
@@ -88,6 +89,7 @@ impl Egress {
     ) {
         let strangers = self.controllers.configure(configs, consensus.log().len());
         self.watches.configure(&self.controllers);
+        self.refusals.configure(&self.controllers);
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
@@ -161,7 +163,7 @@ impl Egress {
         if let Outcome::Dropped(AddressMoved | ControllerBusy | Held | LeaderLost | Overload) =
             outcome
         {
-            self.tell_of_try(host, requester);
+            self.refusals.tries.end(host.instant(), write.index, &outcome);
         }
         self.settle_after(host, consensus, write, requester, outcome, Duration::ZERO);
     }

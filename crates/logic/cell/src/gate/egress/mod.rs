@@ -9,6 +9,7 @@ mod drops;
 mod marks;
 mod outcomes;
 mod polls;
+mod refusals;
 mod repeats;
 mod unresolved;
 mod watch;
@@ -22,6 +23,7 @@ use qgate_controller::Requester;
 
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
+use self::refusals::Refusals;
 use self::repeats::Repeats;
 use self::watch::Watches;
 use crate::config::ControllerConfig;
@@ -43,6 +45,7 @@ pub(crate) struct Egress {
     /// For each peer, the index from which on it has yet to hear of the unanswered writes.
     untold_from: [Option<u64>; 2],
     pub(in crate::gate) repeats: Repeats,
+    refusals: Refusals,
     pub(crate) watches: Watches,
     pub(in crate::gate) counts: Counts,
 }
@@ -69,7 +72,8 @@ impl Egress {
     pub(in crate::gate) fn new(cell: CellKey, controllers: Vec<ControllerConfig>) -> Self {
         let (outcomes, deferred, terms_led, counts) = Default::default();
         let controllers = Controllers::new(cell, controllers);
-        let mut watches = Watches::default();
+        let (mut watches, mut refusals) = (Watches::default(), Refusals::default());
+        refusals.configure(&controllers);
         watches.configure(&controllers);
         Self {
             cell,
@@ -81,6 +85,7 @@ impl Egress {
 
             untold_from: [None; 2],
             repeats: Repeats::default(),
+            refusals,
             watches,
             counts,
         }

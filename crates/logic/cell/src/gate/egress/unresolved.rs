@@ -144,7 +144,8 @@ impl Egress {
 
     /// Notes that committed records may be lost. A write that this node's chain lacks may then have
     /// been forwarded under such a record, whatever became of it here.
-    pub(in crate::gate) fn handle_possible_loss(&mut self, log: &Log) {
+    pub(in crate::gate) fn handle_possible_loss(&mut self, now: Instant, log: &Log) {
+        self.refusals.tries.handle_gap(now);
         self.outcomes.doubt_drops_from(log.commit_len());
         self.deferred.clear();
         self.repeats.handle_possible_loss();

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
+use qgate_commands::Try;
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros, wire};
 use qgate_controller::{
     Accepts, Dispatch, Permit, QueuedWrite, Requester, StationKey, WriteResult,
@@ -138,10 +139,12 @@ impl Egress {
     /// Takes the committed outcome of the write at `index`.
     pub(in crate::gate) fn apply_outcome(
         &mut self,
+        now: Instant,
         log: &Log,
         index: u64,
         outcome: Outcome<&[u8]>,
     ) {
+        self.refusals.tries.end(now, index, &outcome);
         self.controllers.resolve(log, index, &outcome);
         if outcome.is_final() {
             self.outcomes.handle_committed(index);
@@ -176,8 +179,15 @@ impl Egress {
     ) {
         let Proposal { condition, arrival, wait_us, delay_max, body, .. } = *proposal;
         let now = host.instant();
+        self.follow_tries(now, consensus.log(), consensus.log().len());
+        let telling = slot.filter(|&slot| self.controllers[slot].config.repeats.tells_of_drops);
+        let its_try = telling.map(|slot| Try::new(&record, slot, arrival.min(now)));
+        let opened_at = arrival - Duration::from_micros(proposal.open_us.into());
         let policy = slot.map(|slot| self.controllers[slot].config.repeats.policy(record.pdu));
         let deadline = proposal.deadline.and_then(|cutoff| {
+            if its_try.is_some_and(|it| self.refusals.tries.may_be_withdrawn(it, opened_at)) {
+                return Err(DropReason::Duplicate);
+            }
             let write = (&record, policy.unwrap_or_default());
             self.repeats.check_not_outrun(consensus, write, (arrival, cutoff))
         });
@@ -205,11 +215,9 @@ impl Egress {
         let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
         self.repeats.push(now, consensus, write.index, arrival.min(now));
-        match slot {
-            _ if !is_judged => {}
-            Ok(slot) => self.screen(host, consensus, (write.index, slot), &record),
-            // Without its controller's settings, it can't be judged.
-            Err(_) => self.tell_of_try(host, requester),
+        self.refusals.push(now, write.index, its_try.filter(|_| is_judged));
+        if let (true, Ok(slot)) = (is_judged, slot) {
+            self.screen(host, consensus, (write.index, slot), &record);
         }
 
         let queued = admitted.and_then(|(slot, deadline)| {
@@ -260,8 +268,10 @@ impl Egress {
         assert!(outcome.is_final(), "the appender knows what became of its write");
         let (mut outcome, mut has_earlier_try) = (outcome, false);
         if let Outcome::Dropped(reason) = &mut outcome {
-            (*reason, has_earlier_try) = self.last_verdict(host, consensus, write.index, *reason);
+            *reason = self.last_verdict(host, consensus, write.index, *reason);
+            has_earlier_try = !self.refusals.tries.refuse(write.index, *reason);
         }
+        self.refusals.tries.end(host.instant(), write.index, &outcome);
         let lateness = self.outcomes.marks.get(write);
         host.journal.note(self.cell, write, Progress::ended(outcome, lateness));
         self.counts.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
@@ -282,13 +292,9 @@ impl Egress {
         }
         if is_committed {
             return self.reply_to_write(host, requester, Some(write), outcome, worked);
-        } else if !has_earlier_try {
-            host.reply(
-                self.cell,
-                requester,
-                &Message::Withdrawn { sequence: requester.origin.sequence },
-            );
         }
+        let sequence = requester.origin.sequence;
+        host.reply(self.cell, requester, &Message::Withdrawn { sequence });
         let place = self.deferred.partition_point(|deferred| deferred.write.index < write.index);
         self.deferred.insert(
             place,

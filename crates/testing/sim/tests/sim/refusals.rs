@@ -1,0 +1,83 @@
+//! Exception 10 says that no try of a command has run, or will (bug 1306).
+
+use qgate_sim::{Fault, Moment, NODES, World, ms};
+
+use crate::{A, B, C, FOR_GOOD, deliveries, is_held_back, passes, plant, telling, write};
+
+/// Has the next write miss its deadline behind another, and says whether it then gets exception 10.
+fn is_refused(world: &mut World, send: impl FnOnce(&mut World) -> Option<usize>) -> (usize, bool) {
+    world.inject(Fault::StallController(0), ms(70));
+    world.write(C, 0);
+    world.run_for(ms(5));
+    let request = send(world).unwrap();
+    world.run_for(ms(80));
+    let history = world.history();
+    assert!(history.requests[request].answer().is_none());
+    let replies = &history.connections[history.requests[request].connection()].replies;
+    (request, replies.iter().any(|it| it.request == Some(request) && it.is_refusal()))
+}
+
+#[test]
+fn command_that_has_run_within_a_minute_gets_no_exception_whatever_its_receipt() {
+    for (wait, loses_leader, expected) in
+        [(500, false, false), (3_000, true, false), (62_000, false, true), (62_000, true, true)]
+    {
+        let mut world = plant(telling(), 0);
+        let first = write(&mut world, B);
+        world.run_for(ms(500));
+        if loses_leader {
+            world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+        }
+        world.run_for(ms(wait));
+        assert_eq!(is_refused(&mut world, |it| it.repeat(first)).1, expected, "after {wait} ms");
+        assert!(is_refused(&mut world, |it| it.write(B, 0)).1, "another command gets it");
+        passes(world);
+    }
+}
+
+#[test]
+fn nodes_that_have_restarted_give_no_exception_for_a_minute() {
+    let mut world = plant(telling(), 0);
+    let first = write(&mut world, B);
+    world.run_for(ms(2_000));
+    NODES.into_iter().for_each(|node| world.inject(Fault::Kill(node, Moment::Now), ms(100)));
+    for (wait, expected) in [(5_000, false), (60_000, true)] {
+        world.connect_anew(first);
+        world.run_for(ms(wait));
+        assert_eq!(is_refused(&mut world, |it| it.repeat(first)).1, expected, "after {wait} ms");
+    }
+}
+
+#[test]
+fn try_that_a_cut_has_kept_does_not_run_after_its_retry_was_refused() {
+    for loses_leader in [false, true] {
+        let mut world = plant(telling(), 0);
+        let poll = world.poll(B, 0).unwrap();
+        world.run_for(ms(20));
+        world.lose_next_segment(poll, ms(2_000));
+        let first = world.write(B, 0).unwrap();
+        world.run_for(ms(150));
+        world.stop_waiting(first);
+        world.connect_anew(first);
+        assert!(is_refused(&mut world, |it| it.retry(first)).1);
+        if loses_leader {
+            world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+        }
+        world.run_for(ms(3_000));
+        assert!(is_held_back(&passes(world), first));
+    }
+}
+
+#[test]
+fn refused_command_runs_at_once_on_its_own_connection_or_a_new_one() {
+    for connects_anew in [false, true] {
+        let mut world = plant(telling(), 0);
+        let (refused, was_told) = is_refused(&mut world, |it| it.write(B, 0));
+        if connects_anew {
+            world.connect_anew(refused);
+        }
+        world.repeat(refused);
+        world.run_for(ms(100));
+        assert_eq!((was_told, deliveries(&passes(world), refused)), (true, 1));
+    }
+}

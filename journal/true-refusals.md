@@ -1,0 +1,24 @@
+# Exception 10 goes by runs, and not by receipts
+
+## The problem
+
+In 20,000 seeds of `--repeats`, 907 stations took exception 10 for a command of which some try ran ([bug 1306](bugs/1306-exception-10-for-a-command-that-ran.md)). The checker passed them, since it shared the product's rule: a try with a receipt no longer counted.
+A receipt shows that a station's TCP took an answer, or that the station left early. That is enough to let an equal frame run, since a plant repeats commands all day. It isn't enough to tell a station that nothing ran, where silence is always true.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Trust only receipts that came within 100 ms | A cut can keep the request for longer than that, unseen. Rejected by reasoning. |
+| Only the leader remembers the last minute | No exception for a minute after each failover, which is when most writes are dropped. Rejected by reasoning. |
+| A Bloom filter of all commands | It needs no setting, but a false match makes silence a matter of chance, so that no test can demand the exception. Rejected by reasoning. |
+| Every node keeps an exact set, for the controllers that give the exception | Chosen. It holds at most 50,000 commands, and a cell that overflows it is silent for a minute. |
+| No exception on a young connection, since a first try may still be on its way | It would end the exception for every client that connects for each command. Rejected by reasoning. |
+| A refusal bars equal frames on connections that are older than the refused try | Chosen. A proposal now says how old its connection is. |
+
+The set replaced the judge's own index of unsettled commands, `follows_silence`.
+
+## Wrong guesses
+
+- The first version barred a connection that had opened at the very moment of the refused try. A scripted test showed that, and a lead of 10 ms now covers the error of a relayed time.
+- The new checker first counted a retry that a station sends *because* of the exception.
