@@ -25,7 +25,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | Controllers | [The line](devices.md), [order through a stalled link](order-across-connections.md), [replies without ids](replies-without-ids.md), [slow controllers](slow-controllers.md), [watchdogs](watchdogs.md), [lost packets](lost-packets-to-controllers.md) |
 | Between nodes | [One stream for steady cells](streams.md), [lossy links](lossy-peer-links.md), [polls through the leader](polls-through-the-leader.md), [where leads and addresses go](spreading.md), [handing over connections](busy-handover.md) |
 | Storage | [One log for all cells](shared-log.md), [the flush schedule](flush-schedule.md), [history as columns](history-format.md), [torn sectors](torn-sectors.md), [record format 5](record-format-5.md) |
-| Losses | [The roster](roster.md), [when a chain may begin](births.md), [accepted losses](accepted-losses.md), [restored folders](restored-folders.md), [two nodes after a power cut](restart-with-two.md) |
+| Losses | [The roster](roster.md), [when a chain may begin](births.md), [accepted losses](accepted-losses.md), [restored folders](restored-folders.md), [records that wait on one disk](records-without-a-quorum.md), [two nodes after a power cut](restart-with-two.md) |
 | Changes | [Signed revisions](revisions.md), [one set of rules for each write](switching-revisions.md), [moving a cell](moving-a-cell.md), [keys](keys.md), [releasing a cell](release.md) |
 | Audit | [When an answer is whole](whole-answers.md), [states and lots](outlines-states-and-lots.md), [a proof of one record](proof-of-one-record.md), [changes behind the gate's back](watch.md), [the feed](feed.md), [pruning](pruning.md), [the archive as the backup](backup.md) |
 | Speed | [Several loops](several-loops.md), [what a small node carries](capacity.md), [how the program is built](building-the-program.md), [a fair comparison with etcd](benchmark.md), [many machines](many-machines.md), [a flood on a slice of the plant](flood-on-a-slice.md) |

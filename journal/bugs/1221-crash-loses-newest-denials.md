@@ -12,13 +12,16 @@ The records that count denied writes are paid for from the cell's share of 500 M
 A planned stop logs it at once, unless the node has a full backlog of an outage.
 
 ## Fix
-None. The manual now gives the true span.
+The node puts the count on its disk up to five times a second, [under the id that its record will have](../records-without-a-quorum.md#counts-that-wait-for-their-budget). Its next process logs it.
 
 ## Test
-`crash_loses_newest_denials`, in `tools/faults`, shows it.
+`crash_loses_newest_denials`, in `tools/faults`, was an expected failure.
+
+## Cost
+A flood of denied writes makes an otherwise idle node flush five times a second. A crash still loses the count of its last quarter of a second, as it loses any write that has yet to be flushed.
 
 ## Attempts
-None was built.
+Two ways were weighed first, and not built.
 
-- Keeping the count on the node's disk, as in an outage, doesn't work with a quorum. The kept record takes the process's next sequence, so any write that is logged before the next sweep makes it look logged too. It would also let any host cause a write to the disk at each sweep.
+- Keeping the count just as in an outage doesn't work with a quorum. The kept record takes the process's next sequence, so any write that is logged before the next sweep makes it look logged too. It would also let any host cause a write to the disk at each sweep.
 - A saved-up burst of counts would cover a flood's first minute, and then leave the same gap.

@@ -7,10 +7,13 @@ A model that had written none of the product.
 One node took a release without a quorum, and failed. The cell was moved off it. On its return it forgot the release, and no report tells of it.
 
 ## Cause
-`forget_departed` drops a release whether or not the chain has it.
+`forget_departed` dropped a release whether or not the chain had it.
 
 ## Fix
-**Open,** and nothing was tried. The node is no member any more, so it needs a way to hand a record to the cell's present nodes.
+The node keeps the release, and the order that names its person, until it has [handed them to the cell's present nodes](../records-without-a-quorum.md#after-a-move). One of those logs the release and its end, unless the chain shows both already or that node is released too.
 
 ## Test
-The case `move_loses_an_unlogged_release` shows it.
+The case `move_loses_an_unlogged_release` was an expected failure.
+
+## Cost
+Such a release counts until the old node is back, since nobody knows when the cables were put right.

@@ -11,16 +11,16 @@ In a later seed the first record said `in_doubt`, since its leader had been lost
 The chain's summary remembers the newest record of 64 processes, as in [bug 34](034-logged-twice-after-restarts.md). It had forgotten the one that refused the write.
 
 ## Fix
-None. It is open. Both records have the same id, so a reader can tell that they are one write.
+The summary keeps the time of the last write of each node's forgotten processes. A kept write that is no later [gets a note in place of a record](../records-without-a-quorum.md#processes-that-the-chain-has-forgotten).
 
 ## Test
-The simulator's `refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once` is marked as expected to fail. It was not shown on real processes.
+The simulator's `refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once` was an expected failure. `write_that_ran_as_its_node_was_cut_off_is_not_called_dropped_after_a_restore` has a write that was forwarded. It was not shown on real processes.
 
 ## Cost
-None.
+Up to 2 KB in a summary, and a search of a short list for each write. A process that wrote only before format 6 has no such time, so its refusals can still be logged twice, both times as dropped.
 
 ## Attempts
-None was built. A process that the summary doesn't know has either been forgotten or never had a record logged, and in the second case its refusals must be logged. A longer list would only move the bound.
+At first none was built. A process that the summary doesn't know has either been forgotten or never had a record logged, and in the second case its refusals must be logged. A longer list would only move the bound.
 Telling the two apart takes a search of the sealed history, which may have been trimmed.
 
 Two rules were weighed later. One discards the refusals of a process that the restored disk's own summary knew and the chain's has forgotten. It misses a process that had logged nothing when the copy was made.

@@ -10,7 +10,7 @@ from ..modbus import Device
 from ..plant import DEVICE, PORT, Plant, cell, controller
 
 BUG = 1221
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

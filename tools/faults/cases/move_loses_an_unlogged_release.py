@@ -12,7 +12,7 @@ from ..modbus import Device, write
 from ..plant import CELL, DEVICE, FILE, Plant
 
 BUG = 1527
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

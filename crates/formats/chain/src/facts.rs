@@ -6,6 +6,7 @@ use crate::assignments::{ADDRESSES_MAX, Destination};
 use crate::record::Record;
 use crate::steps::StepsBack;
 use crate::topic::Topic;
+use crate::writers::Writers;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Facts {
@@ -14,6 +15,7 @@ pub(crate) struct Facts {
     /// The chain began in this format or a later one, and no loss has been accepted since.
     pub(crate) is_whole: bool,
     pub(crate) steps_back: StepsBack,
+    pub(crate) writers: Writers,
 }
 
 impl Facts {
@@ -25,6 +27,9 @@ impl Facts {
             _ => self.is_whole,
         };
         self.steps_back.apply(record);
+        if let Record::Refused { origin, time, .. } = *record {
+            self.writers.note(origin, time);
+        }
         if let Record::Destination { address, device, .. } = *record {
             self.destinations.retain(|earlier| earlier.device != device);
             self.destinations.push(Destination { device: device.into(), address, since: index });

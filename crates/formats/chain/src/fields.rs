@@ -1,5 +1,8 @@
 //! The fields that several kinds of record share.
 
+use std::fmt;
+
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{DecodeError, Reader};
@@ -15,6 +18,13 @@ pub const LONG_PDU_BYTES_MAX: usize = 2000;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct WallTime(pub i64);
+
+impl fmt::Display for WallTime {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let nearest = if self.0 < 0 { Timestamp::MIN } else { Timestamp::MAX };
+        write!(f, "{:.6}", Timestamp::from_microsecond(self.0).unwrap_or(nearest))
+    }
+}
 
 /// Identifies something that a node asked to have logged, so that it's logged only once however
 /// often it's offered.
@@ -35,6 +45,17 @@ impl Origin {
     pub fn incarnation_of(node: &str, random: u64) -> u64 {
         let mask = (1 << RANDOM_BITS) - 1;
         Hash::ZERO.link(node.as_bytes()).tag() & !mask | random & mask
+    }
+
+    /// A second incarnation of the same process, for records that can't keep to its sequence. A
+    /// chain takes it for another node's.
+    pub fn twin_of(incarnation: u64) -> u64 {
+        incarnation ^ 1 << RANDOM_BITS
+    }
+
+    /// The id of a note in this record's place, which a chain takes for yet another node's.
+    pub fn stand_in(self) -> Self {
+        Self { incarnation: self.incarnation ^ 2 << RANDOM_BITS, ..self }
     }
 
     /// The part that its node's incarnations share.

@@ -31,6 +31,7 @@ mod topic;
 mod unread;
 mod unsettled;
 mod write;
+mod writers;
 
 pub use assignments::{Destination, Exemption, Holder, Layout, Members, Names};
 pub use bytes::DecodeError;

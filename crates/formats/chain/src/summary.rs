@@ -315,6 +315,16 @@ impl Summary {
         newest.is_some_and(|newest| newest.sequence >= origin.sequence)
     }
 
+    /// Whether it has reached this record or its [stand-in](Origin::stand_in).
+    pub fn accounts_for(&self, origin: Origin) -> bool {
+        self.has_reached(origin) || self.has_reached(origin.stand_in())
+    }
+
+    /// Whether the chain may hold this write or count, though it [hasn't reached](Self::has_reached) it.
+    pub fn may_have_forgotten(&self, origin: Origin, time: WallTime) -> bool {
+        self.facts.as_ref().is_some_and(|it| it.writers.may_have_forgotten(origin, time))
+    }
+
     /// The newest record of each process that is remembered, least recently seen first.
     pub fn origins(&self) -> &[Origin] {
         &self.origins
@@ -370,6 +380,7 @@ impl Summary {
     fn open_write(&mut self, record: &Write<'_>, hash: Hash) {
         let write = WriteRef { index: self.len, tag: hash.tag() };
         self.open.push_back(write);
+        self.facts.iter_mut().for_each(|it| it.writers.note(record.origin, record.time));
         if !self.layouts.is_empty() {
             self.unread.push(write, record);
         }
@@ -431,8 +442,11 @@ impl Summary {
 
     fn note_origin(&mut self, origin: Origin) {
         let seen = self.origins.iter().rposition(|seen| seen.incarnation == origin.incarnation);
-        if let Some(stale) = seen.or_else(|| self.place_to_free()) {
+        if let Some(stale) = seen {
             self.origins.remove(stale);
+        } else if let Some(place) = self.place_to_free() {
+            let process = self.origins.remove(place);
+            self.facts.iter_mut().for_each(|it| it.writers.forget(process));
         }
         self.origins.push(origin);
     }
@@ -449,7 +463,14 @@ impl Summary {
             later.iter().filter(|it| it.node() == self.origins[place].node()).count() >= 2
         };
         let dead = (0..self.origins.len()).find(|&place| self.version() >= 4 && is_dead(place));
-        Some(dead.unwrap_or(0))
+        // Nor may a process be pushed out by the older ones whose writes it passes on.
+        let wrote_at = |place: usize| self.facts.as_ref()?.writers.latest(self.origins[place]);
+        let Some(first) = dead.filter(|&it| wrote_at(it).is_some()) else {
+            return dead.or(Some(0));
+        };
+        let is_kin = |place: usize| self.origins[place].node() == self.origins[first].node();
+        let kin = (first..ORIGINS_MAX / 2).filter(|&it| is_kin(it) && is_dead(it));
+        Some(kin.filter_map(|it| Some((wrote_at(it)?, it))).min().map_or(first, |it| it.1))
     }
 }
 

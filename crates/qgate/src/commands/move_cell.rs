@@ -97,8 +97,16 @@ impl Move<'_> {
                 self.cell.nodes.iter().try_for_each(|node| self.await_member(node))?;
                 return self.check_reach(&self.cell.nodes, &self.cell.nodes);
             };
+            let was_logging =
+                !self.is_silent(&old) && self.status(&old).is_ok_and(|it| it.writable);
             self.replace(&old, new)?;
             println!("{}: the chain now names {}", self.cell.name, self.placement.nodes.join(", "));
+            if !was_logging {
+                println!(
+                    "{old} may hold refused writes or a release that the chain lacks. If you can, \
+                     let it run and reach these nodes before you take it out of the plant file."
+                );
+            }
         }
     }
 

@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_priority::Mutex;
+use qgate_store::Store;
 
 use crate::command::Command;
 use crate::history::HistoryServices;
 use crate::loops::Loops;
 use crate::setup::SharedSetup;
+use crate::supervisor::bequests;
 use crate::throttle::Throttle;
 use crate::transport::PeerChannel;
 use crate::transport::handshake::{self, HandshakeError, Inbound, Purpose};
@@ -33,6 +35,7 @@ struct PeerPort {
     setup: SharedSetup,
     loops: Loops,
     history: HistoryServices,
+    store: Store,
     histories: AtomicUsize,
     unauthenticated: Mutex<Vec<Unauthenticated>>,
     refusal_log: Mutex<Throttle>,
@@ -51,10 +54,18 @@ pub(crate) fn open(
     setup: SharedSetup,
     loops: Loops,
     history: HistoryServices,
+    store: Store,
 ) -> io::Result<()> {
     let (histories, unauthenticated, refusal_log) = Default::default();
-    let port =
-        Arc::new(PeerPort { setup, loops, history, histories, unauthenticated, refusal_log });
+    let port = Arc::new(PeerPort {
+        setup,
+        loops,
+        history,
+        store,
+        histories,
+        unauthenticated,
+        refusal_log,
+    });
     let receive_all = move || {
         loop {
             if let Err(error) = listener.accept().and_then(|accepted| port.receive(accepted)) {
@@ -116,6 +127,9 @@ impl PeerPort {
                 self.histories.fetch_sub(1, Ordering::Relaxed);
             }
             Purpose::Roster => roster::tell(&self.setup.current(), stream)?,
+            Purpose::Bequest => {
+                bequests::receive(&self.setup.current(), &self.loops, &self.store, &peer, stream)?;
+            }
         }
         Ok(())
     }

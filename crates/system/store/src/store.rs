@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::JoinHandle;
 
-use qgate_cell::{CellId, Restored};
+use qgate_cell::{CellId, KeptKey, Restored};
 use qgate_history::Folder;
 use qgate_priority::background::Mutex;
 use qgate_priority::channel::channel;
@@ -219,6 +219,12 @@ impl Store {
             return Ok(false);
         };
         Ok(Folder(stored.path.clone()).has_archived_files()?)
+    }
+
+    /// What the engines have kept of a cell, as of the last flush.
+    pub fn kept(&self, cell: CellId) -> Vec<(KeptKey, Box<[u8]>)> {
+        let flushed = self.0.shared.flushed();
+        flushed.state.cells.get(&cell).into_iter().flat_map(|log| log.kept.clone()).collect()
     }
 
     /// The data folder.

@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use qgate_cell::{Parting, Phase};
+use fastrand::Rng;
+use qgate_cell::{KeptKey, Parting, Phase};
 use qgate_chain::Members;
 
 use crate::clock::{Time, ms};
@@ -23,6 +24,9 @@ const STEP_TIME_MAX: Duration = ms(250);
 /// The share of orders that are lost.
 const INTERRUPTIONS: f64 = 0.3;
 
+/// What a former member has kept of the cell.
+pub(crate) type Bequest = Vec<(KeptKey, Box<[u8]>)>;
+
 pub(crate) struct Operator {
     /// The nodes that the plant file names.
     wanted: [Name; 3],
@@ -34,6 +38,8 @@ pub(crate) struct Operator {
     parting: Option<(Name, Parting)>,
     /// Until then the command isn't running, so it retires no node.
     away_until: Time,
+    /// Those that old nodes go on offering.
+    bequests: Vec<Bequest>,
 }
 
 /// The members of a cell that has never moved.
@@ -71,6 +77,7 @@ impl World {
             step: None,
             parting: None,
             away_until: Time::ZERO,
+            bequests: Vec::new(),
         };
         let name = self.machines[node].name;
         self.operator.get_or_insert_with(new).wanted[node] = name.successor().unwrap_or(name);
@@ -102,7 +109,7 @@ impl World {
         for (node, name) in operator.known.nodes.iter().enumerate() {
             let name = Name::parse(name).expect("the operator chose the name");
             if self.machines[node].name != name {
-                self.bring_in(name);
+                operator.bequests.push(self.bring_in(name));
                 operator.step = None;
             }
         }
@@ -114,7 +121,23 @@ impl World {
             self.give_to_machine(name.node, Input::Inherit(parting));
         }
         self.take_step(&mut operator);
+        operator.bequests.retain(|bequest| self.offer(bequest));
         self.operator = Some(operator);
+    }
+
+    /// Gives a bequest to a member that can log it, and says whether the chain still lacks any of it.
+    fn offer(&mut self, bequest: &Bequest) -> bool {
+        let can_log = |&node: &NodeIndex| {
+            self.machines[node].is_awake(self.env.now)
+                && self.status(node, 0).is_some_and(|it| it.writable)
+        };
+        let Some(heir) = NODES.into_iter().find(can_log) else { return true };
+        let engine = &self.machines[heir].process.as_ref().expect("it is awake").shard.engine;
+        let is_lacking = !engine.has_logged_kept(self.env.cell_ids[0], bequest);
+        if is_lacking {
+            self.give_to_machine(heir, Input::TakeOver(bequest.clone()));
+        }
+        is_lacking
     }
 
     /// Has the node that has left do so for good, once the record is committed or is overdue.
@@ -226,13 +249,18 @@ impl World {
     }
 
     /// The old machine may never hear that it was replaced, and start again as if it weren't.
-    fn bring_in(&mut self, name: Name) {
+    /// Otherwise it hands over what it has kept.
+    fn bring_in(&mut self, name: Name) -> Bequest {
         let new = Machine::new(name, &mut self.env);
         let mut old = std::mem::replace(&mut self.machines[name.node], new);
         if old.process.is_none() && old.is_member() && self.env.rng.bool() {
             old.start(&mut self.env);
         }
-        self.machines.extend(old.process.is_some().then_some(old));
+        if old.process.is_some() {
+            self.machines.push(old);
+            return Bequest::new();
+        }
+        old.disk.open(&self.env.cell_ids, &mut Rng::with_seed(0)).remove(0).kept
     }
 
     /// Notes in a machine's roster what its engine knows, and stops a node that was replaced.

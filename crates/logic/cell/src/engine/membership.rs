@@ -1,9 +1,11 @@
 //! Moving a cell to other nodes.
 
-use qgate_chain::Members;
-use qgate_consensus::{CellId, Journal, MoveError, Now, Parting, Past};
+use qgate_chain::{Members, Origin, Topic};
+use qgate_consensus::{CellId, Journal, KeptKey, MoveError, Now, Parting, Past};
 
 use super::Engine;
+use crate::host::Host;
+use crate::replica::Replica;
 
 impl<J: Journal> Engine<J> {
     /// A cell's nodes, with `since` at 0 if it has never moved. A change comes with
@@ -61,6 +63,40 @@ impl<J: Journal> Engine<J> {
     /// Takes the last word of the node that this one replaces. No second process may be given it.
     pub fn inherit(&mut self, now: Now, cell: CellId, parting: Parting) {
         self.control(now, cell, |replica, host| replica.consensus.inherit(host, parting));
+    }
+
+    /// Has the records logged that a former member [kept](Journal::keep) of a cell.
+    pub fn take_over_kept(&mut self, now: Now, cell: CellId, kept: &[(KeptKey, Box<[u8]>)]) {
+        self.control(now, cell, |replica, host| replica.gate.ingress.take_over(host, kept));
+    }
+
+    /// Whether they are all committed.
+    pub fn has_logged_kept(&self, cell: CellId, kept: &[(KeptKey, Box<[u8]>)]) -> bool {
+        self.cells.find(cell).is_some_and(|it| it.gate.ingress.has_logged(it.consensus.log(), kept))
+    }
+
+    /// Forgets what this node kept of a cell that has left it.
+    pub fn forget_kept(&mut self, now: Now, cell: CellId, keys: impl Iterator<Item = KeptKey>) {
+        self.set_time(now);
+        let host: &mut Host = &mut self.host;
+        keys.for_each(|key| host.keep(cell, key, None));
+    }
+
+    /// As [`Self::handle_note`], in the name of a present or former member. It gives the note's id.
+    pub fn handle_note_of(
+        &mut self,
+        now: Now,
+        cell: CellId,
+        node: &str,
+        topic: Topic,
+        text: &str,
+    ) -> Option<Origin> {
+        self.traffic_by_id(now, cell, |it, host| it.gate.ingress.note_of(host, node, topic, text))?
+    }
+
+    /// Whether this node has released a cell, or has heard that it should.
+    pub fn is_released(&self, cell: CellId) -> bool {
+        self.cells.find(cell).is_some_and(Replica::is_released)
     }
 
     /// Starts handing over one cell, whose further requests are ignored. Says whether removing it

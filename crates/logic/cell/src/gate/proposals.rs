@@ -1,6 +1,6 @@
 //! What the leader makes of a record that a node proposes.
 
-use qgate_chain::{DropReason, Outcome, Record, Summary};
+use qgate_chain::{DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, Topic, Write};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, PeerId};
 use qgate_controller::Requester;
@@ -43,6 +43,17 @@ impl Gate {
         };
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+        if matches!(condition, Condition::Refused | Condition::Unreported)
+            && is_inherited(host, peer, origin)
+            && let Some(tip) = consensus.tip().filter(|_| consensus.is_open_in(term))
+        {
+            if tip.accounts_for(origin) {
+                return Ok(());
+            } else if record.time().is_some_and(|time| tip.may_have_forgotten(origin, time)) {
+                note_in_its_place(host, consensus, origin.stand_in(), &record);
+                return Ok(());
+            }
+        }
         let came = if let Condition::Unreported = condition {
             arrival.min(host.instant())
         } else {
@@ -90,4 +101,31 @@ impl Gate {
         }
         Ok(())
     }
+}
+
+/// Whether the record of this id is from another process than its proposer.
+fn is_inherited(host: &Host, proposer: Option<PeerId>, origin: Origin) -> bool {
+    let own = proposer.map_or(Some(host.identity.incarnation), |it| host.link(it).incarnation());
+    own.is_some_and(|own| ![own, Origin::twin_of(own)].contains(&origin.incarnation))
+}
+
+/// A second record could call a forwarded write dropped, and none could lose a refusal.
+fn note_in_its_place(
+    host: &mut Host,
+    consensus: &mut Consensus,
+    origin: Origin,
+    kept: &Record<'_>,
+) {
+    let what = match *kept {
+        Record::Write(Write { station, controller, unit, pdu, time, .. }) => {
+            let pdu =
+                String::from_iter(pdu.iter().take(PDU_BYTES_MAX).map(|it| format!("{it:02x}")));
+            format!("a write of {time} from {station} to unit {unit} of {controller} ({pdu})")
+        }
+        Record::Refused { count, time, .. } => format!("a count of {count} refusals since {time}"),
+        _ => kept.kind().to_owned(),
+    };
+    let text = &format!("an old disk had {what}, which may be logged already");
+    let (node, time, topic) = (&host.identity.name.clone(), host.now.wall, Topic::Recovered);
+    consensus.propose_record(host, &Record::Note { origin, time, topic, node, text });
 }

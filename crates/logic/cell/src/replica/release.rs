@@ -57,6 +57,10 @@ impl Replica {
         self.release != Release::Closing
     }
 
+    pub(crate) fn is_released(&self) -> bool {
+        self.release.since().is_some()
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.release == Release::Closed
     }

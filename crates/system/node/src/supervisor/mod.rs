@@ -3,6 +3,7 @@
 //! Whatever can fail or wait is done here, before the event loop hears of it, so a reload that is refused
 //! changes nothing.
 
+pub(crate) mod bequests;
 mod births;
 mod changes;
 mod drain;
@@ -25,6 +26,7 @@ use qgate_config::{Cell, Controller, Edition, Entrance, Plant};
 use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender};
 use qgate_store::Store;
 
+use self::bequests::Bequests;
 use self::owed_notes::OwedNotes;
 use self::releases::Releases;
 use crate::backend::AdminBackend;
@@ -66,6 +68,7 @@ pub(crate) struct Supervisor {
     pub(crate) releases: Releases,
     noted_rules: NotedRules,
     owed_notes: OwedNotes,
+    bequests: Bequests,
     /// This machine's own files, as of the last start or reload.
     given: Edition,
     rehearsed: Option<changes::Rehearsed>,
@@ -166,6 +169,7 @@ impl Supervisor {
             move_error: None,
             releases,
             owed_notes,
+            bequests: Bequests::default(),
             rehearsed: None,
             tags_seen: None,
             former_rules: Vec::new(),
@@ -177,8 +181,9 @@ impl Supervisor {
         };
         supervisor.apply(&setup)?;
         supervisor.backend.open();
-        let Surroundings { setup: shared, history, fence, .. } = supervisor.surroundings.clone();
-        peer_port::open(peer_port, shared, supervisor.loops.clone(), history)?;
+        let Surroundings { setup: shared, history, fence, store, .. } =
+            supervisor.surroundings.clone();
+        peer_port::open(peer_port, shared, supervisor.loops.clone(), history, store)?;
 
         let (version, plant) = (env!("CARGO_PKG_VERSION"), &setup.edition.plant.digest);
         let revision = setup.revision_id().map(tracing::field::display);
@@ -196,6 +201,7 @@ impl Supervisor {
             self.passing.watch_leases();
             releases::remind(&mut self);
             owed_notes::settle(&mut self);
+            bequests::hand_over(&mut self);
             editions::follow_tags(&mut self);
             let setup = self.setup();
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);

@@ -11,17 +11,18 @@ use std::path::Path;
 
 use qgate_admin::Author;
 use qgate_audit::Source;
-use qgate_cell::CellId;
+use qgate_cell::{CellId, Now};
 use qgate_chain::{Act, Action, Origin, Record, Topic, WallTime};
 use qgate_config::is_name;
 use qgate_config::revision::check_reason;
 use qgate_durable as durable;
 use qgate_store::Store;
+use serde::{Deserialize, Serialize};
 
 use super::Supervisor;
-use crate::clock;
 use crate::loops::Loops;
 use crate::rule_notes::topic_of;
+use crate::{Engine, clock};
 
 const FILE: &str = "rules.owed";
 /// A node that catches up doesn't read all that it has missed. A note further back is logged again.
@@ -55,6 +56,27 @@ pub(super) enum Note {
     Text(Topic, String),
     /// With its person, subject and reason, and the time of the order.
     Act(Action, [String; 3], WallTime),
+}
+
+/// The operators' orders among one cell's notes, for another node to log.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Orders {
+    from: u64,
+    lines: Vec<String>,
+}
+
+impl Orders {
+    /// Those that the chain of `cell` doesn't have from `node`.
+    pub(super) fn unlogged(
+        &self,
+        store: &Store,
+        node: &str,
+        cell: &str,
+    ) -> Result<Vec<Note>, qgate_audit::Error> {
+        let (logged, _) = own_notes(store, node, cell, self.from)?;
+        let notes = self.lines.iter().filter_map(|line| Note::parse(line));
+        Ok(notes.filter(|note| !logged.contains(note)).collect())
+    }
 }
 
 /// Notes for the engine, by cell.
@@ -180,6 +202,22 @@ impl OwedNotes {
         due
     }
 
+    pub(super) fn orders(&self, cell: &str) -> Option<Orders> {
+        let Owed { from, notes, .. } = self.0.get(cell)?;
+        let acts = notes.iter().filter(|note| matches!(note, Note::Act(..)));
+        let lines = Vec::from_iter(acts.map(Note::to_string));
+        (!lines.is_empty()).then_some(Orders { from: *from, lines })
+    }
+
+    /// Forgets `orders`, which another node has logged.
+    pub(super) fn forget(&mut self, data: &Path, cell: &str, orders: &Orders) {
+        if let Some(owed) = self.0.get_mut(cell) {
+            owed.notes.retain(|note| !orders.lines.contains(&note.to_string()));
+        }
+        self.0.retain(|_, owed| !owed.notes.is_empty());
+        self.save(data);
+    }
+
     fn of(&mut self, store: &Store, cell: &str) -> &mut Owed {
         let new =
             || Owed { from: chain_len(store, cell), notes: VecDeque::new(), hold: Hold::Over };
@@ -218,25 +256,26 @@ pub(super) fn send(loops: &Loops, node: &str, due: Due) {
     for (cell, notes) in due {
         let (id, node) = (CellId::of(&cell), node.to_owned());
         loops.of(&cell).with_engine(move |engine, now| {
-            for note in &notes {
-                match *note {
-                    Note::Text(topic, ref text) => engine.handle_note(now, id, topic, text),
-                    Note::Act(action, [ref person, ref subject, ref reason], time) => {
-                        engine.handle_record(now, id, |origin| {
-                            Record::Act(Act {
-                                origin,
-                                time,
-                                action,
-                                node: &node,
-                                person,
-                                subject,
-                                reason,
-                            })
-                        });
-                    }
-                }
-            }
+            notes.iter().for_each(|note| _ = offer(engine, now, id, &node, note));
         });
+    }
+}
+
+/// Has `note` logged in the name of `node`, and gives its id.
+pub(super) fn offer(
+    engine: &mut Engine,
+    now: Now,
+    cell: CellId,
+    node: &str,
+    note: &Note,
+) -> Option<Origin> {
+    match *note {
+        Note::Text(topic, ref text) => engine.handle_note_of(now, cell, node, topic, text),
+        Note::Act(action, [ref person, ref subject, ref reason], time) => {
+            engine.handle_record(now, cell, |origin| {
+                Record::Act(Act { origin, time, action, node, person, subject, reason })
+            })
+        }
     }
 }
 

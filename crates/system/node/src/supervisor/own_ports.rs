@@ -36,7 +36,7 @@ pub(super) fn follow(node: &mut Supervisor, new: &Setup) -> Result<(), Error> {
     if !node.peer_ports.contains(&port) {
         let listener = listen(new.node().listen_address(port), "peers")?;
         let Surroundings { setup, history, .. } = node.surroundings.clone();
-        peer_port::open(listener, setup, node.loops.clone(), history)?;
+        peer_port::open(listener, setup, node.loops.clone(), history, node.store().clone())?;
         node.peer_ports.push(port);
     }
     Ok(())

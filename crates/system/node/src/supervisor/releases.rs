@@ -12,12 +12,14 @@ use std::time::{Duration, Instant};
 use qgate_admin::{Author, BackendError, ReleaseOrder};
 use qgate_audit::ReleaseFile;
 use qgate_audit::log::Utc;
-use qgate_cell::CellId;
-use qgate_chain::{Action, ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Topic, WallTime};
+use qgate_cell::{CellId, Now};
+use qgate_chain::{Action, ENDED_BY_REMOVAL, Origin, RELEASE_REMINDER_SECONDS, Topic, WallTime};
 
 use super::Supervisor;
+use super::bequests::has_left;
 use super::drain::drain;
-use super::owed_notes::{Note, own_notes};
+use super::owed_notes::{Note, offer, own_notes};
+use crate::loops::Loops;
 use crate::{Engine, clock};
 
 const REMINDER_GAP: Duration = Duration::from_secs(RELEASE_REMINDER_SECONDS as u64);
@@ -29,6 +31,8 @@ const ADOPTION_TIME_MAX: Duration = Duration::from_millis(500);
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
 /// A smaller step of the wall clock doesn't move a release's start.
 const STEP_MIN_US: i64 = 1_000_000;
+/// How long `qgate release` may take to reach all of a cell's nodes.
+const ORDER_TIME_MAX_US: i64 = 15_000_000;
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
@@ -57,6 +61,22 @@ impl Releases {
 
     pub(crate) fn since(&self, cell: &str) -> Option<WallTime> {
         self.file.since.get(cell).copied()
+    }
+
+    /// The time by which the nodes know the release of `cell`, and its start.
+    pub(super) fn times(&self, cell: &str) -> Option<[WallTime; 2]> {
+        self.since(cell).map(|since| [since, self.start(cell, since).0])
+    }
+
+    /// Forgets the releases of the cells that have left this node.
+    pub(super) fn forget(&mut self, has_left: impl Fn(&str) -> bool) {
+        let before = self.file.since.len();
+        self.file.since.retain(|cell, _| !has_left(cell));
+        if self.file.since.len() < before
+            && let Err(error) = self.file.save()
+        {
+            tracing::warn!("can't forget the release of a cell that has left this node: {error}");
+        }
     }
 
     /// When the release that the nodes know by the time `since` began, by today's clock.
@@ -155,16 +175,34 @@ fn follow_removals(node: &mut Supervisor) {
     }
 }
 
-/// No order to undo reaches a node that the cell has left.
+/// No order to undo reaches a node that the cell has left. After a move, the chain is told first.
 fn forget_departed(node: &mut Supervisor) {
-    let (setup, before) = (node.setup(), node.releases.file.since.len());
+    let setup = node.setup();
     let is_member = |cell: &str| setup.roster.placement(cell).is_some_and(|it| it.has(&setup.name));
-    node.releases.file.since.retain(|cell, _| is_member(cell));
-    if node.releases.file.since.len() < before
-        && let Err(error) = node.releases.file.save()
-    {
-        tracing::warn!("can't forget the release of a cell that has left this node: {error}");
+    node.releases.forget(|cell| !is_member(cell) && !has_left(&setup, cell, &setup.name));
+}
+
+/// Has the chain tell of the release of a former member, unless it shows that and its end already.
+/// Gives the ids of the records that it takes, or nothing if the engine can't take them.
+pub(super) fn take_over(
+    engine: &mut Engine,
+    now: Now,
+    cell: CellId,
+    node: &str,
+    [since, start]: [WallTime; 2],
+) -> Option<Vec<Origin>> {
+    // The nodes of one release begin it a moment apart.
+    let soon_after = WallTime(since.0.saturating_add(ORDER_TIME_MAX_US));
+    let is_over = |it: &qgate_chain::Releases| {
+        it.ended_at() >= Some(since) && it.overlap(since, soon_after, 0)
+    };
+    if engine.applied(cell)?.releases().is_some_and(is_over) {
+        return Some(Vec::new());
     }
+    let end = format!("the cell's move ended the release that began at {}", Utc(start));
+    let end = (!engine.is_released(cell)).then_some(Note::Text(Topic::Resumed, end));
+    let notes = [Note::Text(Topic::Released, reminder(Utc(start)))].into_iter().chain(end);
+    notes.map(|note| offer(engine, now, cell, node, &note)).collect()
 }
 
 /// A release that was `heard` of has its time from another clock, and that node notes its own start.
@@ -192,7 +230,10 @@ fn undo(node: &mut Supervisor, cell: &str, by: Author) -> Result<(), BackendErro
     // A release that the node has only just heard of would otherwise begin after its end.
     adopt_heard(node);
     let give_up_at = Instant::now() + ADOPTION_TIME_MAX;
-    while node.releases.contains(cell) && !is_writable(node, cell) && Instant::now() < give_up_at {
+    while node.releases.contains(cell)
+        && !is_writable(node.loops(), cell)
+        && Instant::now() < give_up_at
+    {
         thread::sleep(COMMIT_CHECK_GAP);
     }
     let Some(since) = node.releases.file.since.remove(cell) else { return Ok(()) };
@@ -214,9 +255,9 @@ fn undo(node: &mut Supervisor, cell: &str, by: Author) -> Result<(), BackendErro
     ended
 }
 
-fn is_writable(node: &Supervisor, cell: &str) -> bool {
+pub(super) fn is_writable(loops: &Loops, cell: &str) -> bool {
     let id = CellId::of(cell);
-    let status = node.loops().of(cell).with_engine(move |engine, _| engine.cell_status(id));
+    let status = loops.of(cell).with_engine(move |engine, _| engine.cell_status(id));
     status.recv().ok().flatten().is_some_and(|status| status.writable)
 }
 
@@ -224,14 +265,15 @@ fn note_release(node: &Supervisor, cell: &str, since: WallTime) {
     if node.setup().is_removed(cell) {
         return;
     }
-    let text = format!(
-        "released since {}, so writes may pass the gate unlogged",
-        node.releases.start(cell, since)
-    );
+    let text = reminder(node.releases.start(cell, since));
     let id = CellId::of(cell);
     node.loops().of(cell).with_engine(move |engine, now| {
         engine.handle_note(now, id, Topic::Released, &text);
     });
+}
+
+fn reminder(start: Utc) -> String {
+    format!("released since {start}, so writes may pass the gate unlogged")
 }
 
 /// Returns once the chain shows the end of the release, so that no restart can lose it.

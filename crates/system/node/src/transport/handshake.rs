@@ -22,6 +22,8 @@ const STALL_TIME_MAX: Duration = Duration::from_secs(30);
 const HISTORY: u8 = u8::MAX;
 /// Marks one for the roster, in the place of that lane's count, which for history is 0.
 const ROSTER: u8 = 1;
+/// Marks one for a bequest, in the same place.
+const BEQUEST: u8 = 2;
 
 /// A blocking, authenticated connection that this node opened.
 pub(crate) type Outbound = StreamOwned<ClientConnection, TcpStream>;
@@ -37,6 +39,8 @@ pub(crate) enum Purpose {
     History,
     /// The listener's roster.
     Roster,
+    /// What the dialer has yet to log in a cell that has left it.
+    Bequest,
 }
 
 /// Why two nodes could not connect.
@@ -114,6 +118,7 @@ pub(crate) fn accept(
     theirs.check_version()?;
     let purpose = match from.index {
         HISTORY if from.count == ROSTER => Purpose::Roster,
+        HISTORY if from.count == BEQUEST => Purpose::Bequest,
         HISTORY => Purpose::History,
         _ if to.count != loops => return Err(HandshakeError::Loops(from.count)),
         _ if from.index < from.count && to.index < to.count => Purpose::Link { from, to },
@@ -155,6 +160,7 @@ impl Greeting {
             Purpose::Link { from, to } => (from, to),
             Purpose::History => (history, history),
             Purpose::Roster => (Lane { count: ROSTER, ..history }, history),
+            Purpose::Bequest => (Lane { count: BEQUEST, ..history }, history),
         };
         Self { version: PROTOCOL_VERSION, from, to }
     }

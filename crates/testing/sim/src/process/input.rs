@@ -64,6 +64,7 @@ pub(crate) enum Input {
     },
     Members(Members),
     Inherit(Parting),
+    TakeOver(crate::moves::Bequest),
     RunRevision(crate::Revision),
     ConsultRevision(crate::Revision),
     Reload {
@@ -102,6 +103,7 @@ impl Input {
             | Self::Replace { .. }
             | Self::Members(_)
             | Self::Inherit(_)
+            | Self::TakeOver(_)
             | Self::RunRevision(_)
             | Self::ConsultRevision(_)
             | Self::Reload { .. } => Source::Commands,
@@ -188,6 +190,7 @@ impl System<'_> {
                 engine.set_members(now, self.env.cell_ids[0], members, rank(self.caller, 0));
             }
             Input::Inherit(parting) => engine.inherit(now, self.env.cell_ids[0], parting),
+            Input::TakeOver(kept) => engine.take_over_kept(now, self.env.cell_ids[0], &kept),
             Input::RunRevision(revision) => {
                 for &cell in &self.env.cell_ids {
                     // Only a node with a roster tells its peers what it runs.

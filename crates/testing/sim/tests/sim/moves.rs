@@ -328,8 +328,6 @@ fn three_old_nodes_that_know_of_no_move_start_no_second_chain() {
 }
 
 #[test]
-// Open bug 1331.
-#[should_panic(expected = "the chain lacks it")]
 fn move_loses_no_refusal_that_the_old_node_has_kept() {
     let mut world = plant(Settings::default(), 0);
     world.inject(Fault::Isolate(C), ms(700));

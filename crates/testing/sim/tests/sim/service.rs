@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qgate_cell::Reply;
+use qgate_chain::Record;
 use qgate_sim::{Fault, Ids, LinkQuality, Load, Moment, Settings, World, ms, us};
 
 use crate::{A, B, C, lost_writes, passes, plant, write};
@@ -160,8 +161,6 @@ fn a_stop_loses_no_refusal_of_a_cell_that_has_not_begun_and_has_lost_its_control
 }
 
 #[test]
-// Open bug 1336.
-#[should_panic(expected = "LoggedOnce")]
 fn refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once() {
     let mut world = plant(Settings::default(), 0);
     world.inject(Fault::Isolate(C), ms(600));
@@ -169,6 +168,26 @@ fn refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once() {
     world.write(C, 0).unwrap();
     world.run_for(ms(400));
     world.back_up(C);
+    restore_after_many_restarts(world);
+}
+
+#[test]
+fn write_that_ran_as_its_node_was_cut_off_is_not_called_dropped_after_a_restore() {
+    let mut world = plant(Settings::default(), 0);
+    let ran = world.write(C, 0).unwrap();
+    let len = world.status(A, 0).unwrap().len;
+    while world.status(A, 0).unwrap().len == len {
+        world.run_for(us(10));
+    }
+    world.inject(Fault::Isolate(C), ms(600));
+    world.run_for(ms(500));
+    assert_eq!(crate::deliveries(world.history(), ran), 1);
+    world.back_up(C);
+    restore_after_many_restarts(world);
+}
+
+/// The chain must then note that C's disk had a write, and not log that again.
+fn restore_after_many_restarts(mut world: World) {
     world.run_for(ms(500));
     for _ in 0..70 {
         world.inject(Fault::Kill(C, Moment::Now), ms(10));
@@ -176,7 +195,8 @@ fn refusal_on_a_disk_that_is_restored_after_many_restarts_is_logged_once() {
     }
     world.inject(Fault::RollBack(C), ms(10));
     world.run_for(ms(500));
-    passes(world);
+    let is_note = |it| matches!(it, Record::Note { text, .. } if text.contains("had a write of"));
+    assert_eq!(crate::records(&passes(world)).filter(|it| is_note(it.1)).count(), 1);
 }
 
 /// A station with one id has only their order to go by.

@@ -1,10 +1,13 @@
 //! What a node keeps on its own disk, because the chain lacks it and a restart must not lose it.
 //!
-//! Those are the writes that it took or refused without a quorum, until they are logged. The encoding is
-//! part of the data folder's format.
+//! Those are the writes that it took or refused without a quorum, and its count of forbidden ones,
+//! until they are logged. The encoding is part of the data folder's format.
 
-use qgate_chain::{DropReason, Origin, Record};
-use qgate_consensus::{KeptKey, Log, wire};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qgate_chain::{DropReason, Origin, Record, WallTime};
+use qgate_consensus::{Instant, KeptKey, Log, wire};
 use serde::{Deserialize, Serialize};
 
 use super::Ingress;
@@ -19,6 +22,10 @@ const COUNT: u8 = 1;
 /// The earlier processes whose refusals go to the leader at a time. The chain knows which records
 /// it has only of its last 64 processes, and a leader would log the others' again.
 const INHERITED_PROCESSES_MAX: usize = 8;
+/// A host that may not write costs the disk a flush this often at most.
+const FORBIDDEN_COUNT_GAP: Duration = Duration::from_millis(200);
+/// A handover that takes longer may be cut short.
+const HANDOVER_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 enum Kept<'a> {
@@ -52,29 +59,77 @@ pub(super) struct OnDisk {
     unreported: Vec<u64>,
     /// The record that stands for this process's count of refusals.
     count: Option<Vec<u8>>,
+    /// The same for its forbidden writes, and when that may next change.
+    forbidden: (Option<Record<'static>>, Instant),
+    leaving_since: Option<Instant>,
+}
+
+impl OnDisk {
+    pub(super) fn is_slow_to_leave(&mut self, now: Instant, is_leaving: bool) -> bool {
+        is_leaving && now.since(*self.leaving_since.get_or_insert(now)) > HANDOVER_TIME
+    }
 }
 
 impl Ingress {
     /// Takes up what an earlier process kept.
     pub(crate) fn recall(&mut self, host: &mut Host, kept: &[(KeptKey, Box<[u8]>)]) {
         for &(key, ref value) in kept {
-            match wire::take(&mut &value[..]) {
-                Ok(kept @ (Kept::Refusal { reason, body } | Kept::Unreported { reason, body }))
-                    if let Some(origin) = Record::decode(body).ok().and_then(|it| it.origin()) =>
-                {
+            match read(key, value) {
+                Some((origin, fate, body)) => {
                     self.on_disk.refusals.push((key, origin));
-                    let condition = match kept {
-                        Kept::Refusal { .. } => Condition::Refused,
-                        Kept::Unreported { .. } => Condition::Unreported,
-                    };
-                    self.on_disk.inherited.push((origin, (condition, reason), body.into()));
+                    self.on_disk.inherited.push((origin, fate, body.into()));
                 }
-                _ => host.keep(self.cell.id, key, None),
+                None => host.keep(self.cell.id, key, None),
             }
         }
-        // A leader takes a process's records only in their order.
-        self.on_disk.inherited.sort_by_key(|(origin, ..)| (origin.incarnation, origin.sequence));
+        // A leader takes a process's records only in their order, and doubts those that are older
+        // than a process which it has forgotten.
+        let time = |body| Record::decode(body).ok()?.time();
+        let times = self.on_disk.inherited.iter().map(|it| (it.0.incarnation, time(&it.2)));
+        let times: BTreeMap<u64, Option<WallTime>> = times.collect();
+        self.on_disk.inherited.sort_by_key(|&(Origin { incarnation, sequence }, ..)| {
+            (times[&incarnation], incarnation, sequence)
+        });
         self.pass_on_inherited(host);
+    }
+
+    /// Takes up what a former member kept. That one keeps it until the chain has it.
+    pub(crate) fn take_over(&mut self, host: &mut Host, kept: &[(KeptKey, Box<[u8]>)]) {
+        let known = BTreeSet::from_iter(self.on_disk.refusals.iter().map(|it| it.0));
+        let new =
+            kept.iter().filter(|(key, value)| !known.contains(key) && read(*key, value).is_some());
+        self.recall(host, &Vec::from_iter(new.cloned()));
+    }
+
+    /// Whether `log` has committed every record among `kept`.
+    pub(crate) fn has_logged(&self, log: &Log, kept: &[(KeptKey, Box<[u8]>)]) -> bool {
+        let chain = log.applied();
+        self.on_disk.inherited.is_empty()
+            && kept
+                .iter()
+                .filter_map(|(key, value)| read(*key, value))
+                .all(|it| chain.accounts_for(it.0))
+    }
+
+    /// Keeps the count of forbidden writes while it waits for its budget, and then has it logged.
+    pub(super) fn keep_forbidden_count(&mut self, host: &mut Host, is_leaving: bool) {
+        let Some((count, is_final)) = self.relay.forbidden_count(host, is_leaving) else { return };
+        let (kept, change_at) = self.on_disk.forbidden;
+        if !is_final && (kept == Some(count) || host.instant() < change_at) {
+            return;
+        }
+        let (origin, body) = (count.origin().expect("a count has one"), &count.to_body());
+        let (key, reason) = ((REFUSAL, origin.incarnation, origin.sequence), DropReason::Denied);
+        if kept.and_then(|it| it.origin()) != Some(origin) {
+            self.on_disk.refusals.push((key, origin));
+        }
+        self.put(host, key, Some(Kept::Refusal { reason, body }));
+        // All of a node's cells share one flush.
+        let next = (host.instant().0 + 1).next_multiple_of(FORBIDDEN_COUNT_GAP.as_nanos() as u64);
+        self.on_disk.forbidden = (Some(count), Instant(next));
+        if is_final {
+            self.relay.inherit(host, origin, (Condition::Refused, reason), body);
+        }
     }
 
     /// Gives the relay the refusals of a few more processes.
@@ -90,7 +145,8 @@ impl Ingress {
     /// Brings the disk up to date. A node that `has_quorum` logs its refusals soon enough.
     pub(super) fn keep(&mut self, host: &mut Host, log: &Log, has_quorum: bool) {
         let cell = self.cell.id;
-        for (key, _) in self.on_disk.refusals.extract_if(.., |it| log.applied().has_reached(it.1)) {
+        for (key, _) in self.on_disk.refusals.extract_if(.., |it| log.applied().accounts_for(it.1))
+        {
             host.keep(cell, key, None);
         }
         if !self.on_disk.inherited.is_empty() && !self.relay.has_inherited(host) {
@@ -145,4 +201,13 @@ impl Ingress {
         kept.iter().for_each(|kept| wire::put(value, kept));
         host.base.keep(self.cell.id, key, kept.map(|_| &value[..]));
     }
+}
+
+fn read((kind, ..): KeptKey, mut value: &[u8]) -> Option<(Origin, Fate, &[u8])> {
+    let (fate, body) =
+        match wire::take(&mut value).ok().filter(|_| matches!(kind, REFUSAL | COUNT))? {
+            Kept::Refusal { reason, body } => ((Condition::Refused, reason), body),
+            Kept::Unreported { reason, body } => ((Condition::Unreported, reason), body),
+        };
+    Some((Record::decode(body).ok()?.origin()?, fate, body))
 }

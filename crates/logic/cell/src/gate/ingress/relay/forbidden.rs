@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
-use qgate_chain::WallTime;
+use qgate_chain::{Origin, Record, WallTime};
 use qgate_consensus::Instant;
 
+use super::Relay;
 use super::refusals::Refusals;
+use crate::host::Host;
 
 /// What forbidden writes may add to one node's disk.
 const NODE_BYTES_PER_DAY: u64 = 500_000_000;
@@ -27,14 +29,33 @@ pub(super) struct ForbiddenBudget {
     full_at: Instant,
     /// The writes that have been neither logged nor put in a count's record.
     uncounted: Option<Refusals>,
+    /// The sequence of that record, once it has been asked for.
+    sequence: Option<u64>,
     /// When the next such record is paid for.
     count_at: Instant,
+}
+
+impl Relay {
+    /// The record that counts the forbidden writes so far, and whether it's now final and to be logged.
+    /// It has its id while later records pass it, so that id lies outside the process's sequence.
+    pub(in crate::gate::ingress) fn forbidden_count(
+        &mut self,
+        host: &Host,
+        is_last_chance: bool,
+    ) -> Option<(Record<'static>, bool)> {
+        let count = self.forbidden.uncounted?;
+        let incarnation = Origin::twin_of(host.identity.incarnation);
+        let sequence = *self.forbidden.sequence.get_or_insert(self.next_sequence);
+        let is_final = self.logs_counts()
+            && self.forbidden.take_count(host.instant(), is_last_chance).is_some();
+        Some((count.record(Origin { incarnation, sequence }), is_final))
+    }
 }
 
 impl ForbiddenBudget {
     pub(super) fn new() -> Self {
         let (full_at, count_at) = Default::default();
-        Self { byte_time: byte_time(1), full_at, uncounted: None, count_at }
+        Self { byte_time: byte_time(1), full_at, uncounted: None, sequence: None, count_at }
     }
 
     /// Sets the share to what a disk that holds this many cells can give each.
@@ -62,9 +83,9 @@ impl ForbiddenBudget {
     }
 
     /// The count so far, if its record is paid for or this is the last chance to log it.
-    pub(super) fn take_count(&mut self, now: Instant, is_last_chance: bool) -> Option<Refusals> {
+    fn take_count(&mut self, now: Instant, is_last_chance: bool) -> Option<Refusals> {
         let count = self.uncounted.take_if(|_| is_last_chance || now >= self.count_at)?;
-        self.count_at = now + self.byte_time * OVERHEAD_BYTES;
+        (self.sequence, self.count_at) = (None, now + self.byte_time * OVERHEAD_BYTES);
         Some(count)
     }
 }
