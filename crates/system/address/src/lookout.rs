@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
+use qgate_config::Port;
+use qgate_paths::PING_PORT;
+
 use crate::arp::{Arp, Operation};
 use crate::openings::Openings;
 use crate::packet_socket::Opener;
@@ -25,6 +28,8 @@ pub(crate) struct Outlook {
     pub(crate) isolated: BTreeMap<Ipv4Addr, u32>,
     /// The machine's addresses and its cells' source addresses, whose traffic is no station's attempt.
     pub(crate) own: BTreeSet<Ipv4Addr>,
+    /// The other nodes. One that has no route to a controller sends its checks of that path here.
+    pub(crate) peers: BTreeSet<Ipv4Addr>,
 }
 
 #[derive(Default)]
@@ -46,7 +51,8 @@ impl Lookout {
         } else {
             all.is_floating(to) && !all.ports(to).any(|it| it == port)
         };
-        if !is_blocked || self.syns.contains(&opener) {
+        let is_check = port == Port::tcp(PING_PORT) && self.outlook.peers.contains(&from);
+        if !is_blocked || is_check || self.syns.contains(&opener) {
             return None;
         } else if sequence.is_some() {
             self.syns.truncate(SYNS_KEPT);
@@ -57,7 +63,7 @@ impl Lookout {
 
     /// The attempt that a controller's question shows, once it has gone unanswered.
     pub(crate) fn handle_arp(&mut self, now: Instant, interface: u32, arp: Arp) -> Option<Attempt> {
-        let Outlook { openings, stand_ins, isolated, own } = &self.outlook;
+        let Outlook { openings, stand_ins, isolated, own, .. } = &self.outlook;
         let ends @ [from, to] = [arp.sender, arp.target];
         if isolated.get(&from) != Some(&interface)
             || arp.operation != (Operation::Request { epoch: None })

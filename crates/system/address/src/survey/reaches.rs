@@ -73,6 +73,7 @@ impl Surveyor {
         let sources = sites.iter().filter(|(_, site)| site.is_source).map(|(&it, _)| it);
         let own = assigned.chain(sources).filter_map(v4);
         outlook.own.extend(own.filter(|&it| !openings.is_floating(it)));
+        outlook.peers.extend(self.plan.peers.iter().copied().filter_map(v4));
         outlook
     }
 
