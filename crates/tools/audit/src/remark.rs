@@ -27,6 +27,9 @@ pub struct NewRemark {
     /// The person for whom a screen or a server speaks
     #[arg(long, value_name = "NAME")]
     pub user: Option<String>,
+    /// Marks the tries of one note, so that it is logged once however often it is sent
+    #[arg(long, value_name = "ID")]
+    pub id: Option<String>,
     /// The note, such as the reason for a change
     pub text: String,
 }
