@@ -12,13 +12,15 @@ A node stored whatever placement an order had, and the highest `since` won for g
 ## Fix
 A node takes a later placement only from another node's roster, which it asks for. It replaces a member only as its own plant file says.
 
-One order still rests on the operator's word, since its record may be unable to commit before: `Retire`. A node takes it only if its plant file moves the cell off it, and only for its own place. The chain is then owed an `act`. So while a move is pending, an operator who forges that order can still make the leaving node believe in a step that no record has.
+The record behind the order `Retire` may be unable to commit before it. So the leaving node asks the new members' admin ports, and obeys only if one has that record in its log, with the term that the order states. Its plant file must also move the cell off it.
 
 ## Test
-`no_node_takes_an_operators_word_for_where_a_cell_is`, in `crates/qgate/tests/node/administrators/mod.rs`, was seen to fail on the program of 0.5.0, and to pass with the fix. No test covers the `act`.
+`no_node_takes_an_operators_word_for_where_a_cell_is` and `a_node_retires_from_a_pending_move_only_on_a_record_that_a_member_has`, in `crates/qgate/tests/node/administrators/mod.rs`.
 
 ## Cost
 A node that reaches no node which knows of a move can't learn of it from the command.
 
 ## Attempts
 Checking only the names against the revision was weighed, and not built. It would pass a false `since` for the present nodes, which blocks every later move.
+
+The first check of `Retire` also looked for the cell in the admin port's plant, which lacks a cell that the node has left. So it refused every such order, and its own test passed. `a_cell_outlasts_a_node_that_fails_under_the_record_of_a_move` caught that.

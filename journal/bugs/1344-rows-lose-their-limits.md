@@ -22,5 +22,5 @@ A revision of 0.5.0 with such a list runs as it did, until `init` or `apply` has
 ## Attempts
 While looking for the same mistake, we found that a second header with other titles was skipped as a row, so that its `Max` was read as a `Scale`. [The design](../files-that-guard.md) has the options.
 
-A second model tested that repair, and found what is still open. A stored list of a retired root can neither stay, since nothing verifies it, nor go, since nothing tells it from an issuing authority's.
-`init --check` objects before the upgrade, when the old program can still remove it. The cure is to let a list stay that the nodes already have, but `init` checks the file without the last revision. `a_stored_list_of_a_retired_authority_blocks_no_change` is expected to fail.
+A second model found that the checks of `station_ca` blocked an upgraded plant. A stored list of a retired root could neither stay, since nothing verifies it, nor go, since nothing tells it from an issuing authority's.
+Such a list may now stay if a revision in the key folder has all its entries. It revokes by its issuer's name, as in 0.5.0, and may go once none of the authorities beside it is left. `a_stored_list_of_a_retired_authority_blocks_no_change` covers that.

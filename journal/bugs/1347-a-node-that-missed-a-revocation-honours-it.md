@@ -12,11 +12,14 @@ A node asked only its peers, and only once it was serving.
 ## Fix
 A node asks its peers before it takes any token. It also visits the plant's other nodes in turn, and takes their newest revision that is no trial.
 
-**Still open:** a node that lacks the chain's revision answers the polls of a certificate that this revokes. The leader drops its writes. A node that reaches no other must go by what it has, and a spare does until its first visit succeeds.
+A node that can't run a rightly signed revision still takes its keys, tokens and `station_ca`. That needs no disk and no new port, and the node does it again after each start.
+
+**Still open:** a node that reaches no other goes by the tokens that it has. It holds the same bytes and hears the same silence whether its peers are dead or have revoked a token, and in the first case that token must be able to release the cell. A certificate gets no write through such a node, and no poll after a start (bug 1339).
+A node that runs a rival revision keeps its own credentials until `apply --after` joins the two.
 
 ## Test
 `a_node_that_missed_a_revocation_asks_its_peers_before_it_takes_any_token` was seen to fail on the program of 0.5.0, and to pass with the fix. `nodes_that_slept_through_a_change_of_administrator_catch_up` and `a_dark_hall_fetches_a_revocation_from_behind_another_halls_trial` cover the visits.
-`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` shows what is left.
+`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile` is expected to fail.
 
 ## Cost
 Tokens wait up to 1.5 s after a start if a peer is silent. Each node makes one more connection every 10 s.

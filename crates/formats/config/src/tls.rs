@@ -21,7 +21,8 @@ use rustls::{
     ServerConnection, SignatureScheme,
 };
 
-use crate::{KeyError, NodeSecret, Plant, PublicKeys};
+use crate::keys::Credentials;
+use crate::{KeyError, NodeSecret, Plant, PublicKey, PublicKeys};
 
 /// One node's side of its links to the plant's other nodes.
 ///
@@ -39,7 +40,7 @@ impl Tls {
     pub fn load(plant: &Plant, node: &str) -> Result<Self, KeyError> {
         let secret = NodeSecret::load(plant, node)?;
         let is_peer = |name: &str| name != node && plant.node(name).is_some();
-        let pins = Pins::new(&PublicKeys::load(plant)?, is_peer);
+        let pins = Pins::new(PublicKeys::load(plant)?.iter(), is_peer);
 
         let der = secret.signing_key().to_pkcs8_der().expect("an Ed25519 key has a PKCS #8 form");
         let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(der.as_bytes()))
@@ -52,8 +53,18 @@ impl Tls {
 
     /// Also trusts its own key as that of `node`, for the commands that run on the node's machine.
     pub fn with_itself(&self, node: &str) -> Self {
-        let (mut pins, identity) = (self.pins.clone(), self.identity.clone());
-        Arc::make_mut(&mut pins.names).insert(identity.cert[0].to_vec(), node.to_owned());
+        let mut pins = self.pins.clone();
+        Arc::make_mut(&mut pins.names).insert(self.identity.cert[0].to_vec(), node.to_owned());
+        self.with_pins(pins)
+    }
+
+    /// Has `node` trust the other nodes of `plant` by these `keys` instead.
+    pub fn with_keys(&self, node: &str, plant: &Plant, keys: &Credentials) -> Self {
+        self.with_pins(Pins::new(keys.keys(), |name| name != node && plant.node(name).is_some()))
+    }
+
+    fn with_pins(&self, pins: Pins) -> Self {
+        let identity = self.identity.clone();
         Self { server: Arc::new(pins.server(&identity, Arc::new(pins.clone()))), pins, identity }
     }
 
@@ -76,7 +87,7 @@ impl Tls {
 
     /// For a client with no node key, which accepts only `node` at the far end.
     pub fn anonymous_client_config(keys: &PublicKeys, node: &str) -> ClientConfig {
-        Pins::new(keys, |name| name == node).client().with_no_client_auth()
+        Pins::new(keys.iter(), |name| name == node).client().with_no_client_auth()
     }
 
     /// Starts the handshake of a connection that a peer opened.
@@ -111,8 +122,11 @@ struct Pins {
 }
 
 impl Pins {
-    fn new(keys: &PublicKeys, trusts: impl Fn(&str) -> bool) -> Self {
-        let trusted = keys.iter().filter(|(name, public)| !public.retired && trusts(name));
+    fn new<'a>(
+        keys: impl Iterator<Item = (&'a str, &'a PublicKey)>,
+        trusts: impl Fn(&str) -> bool,
+    ) -> Self {
+        let trusted = keys.filter(|(name, public)| !public.retired && trusts(name));
         let names = trusted.map(|(name, public)| (spki(&public.key), name.to_owned())).collect();
         let provider = Arc::new(aws_lc_rs::default_provider());
         Self { names: Arc::new(names), expected: None, provider }

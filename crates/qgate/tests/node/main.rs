@@ -13,6 +13,7 @@ mod editions;
 mod lifecycle;
 mod limits;
 mod loops;
+mod missed_revisions;
 mod moves;
 mod office;
 mod one_chain;

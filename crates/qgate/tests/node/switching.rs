@@ -330,6 +330,7 @@ fn a_lone_node_that_starts_ahead_of_its_chain_finds_the_chains_revision_and_serv
     office.rig.cluster.nodes[0].kill();
     office.rig.cluster.nodes[0].start().unwrap();
     office.await_revisions(&[2]);
+    office.apply("again").ends(1, "The files are those of revision 2");
     eventually(|| {
         let mut station = office.rig.station_at(HOSTS[0], 0, 0);
         station.send(&POLL);

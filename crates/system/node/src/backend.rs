@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qgate_admin::{
-    Author, Backend, BackendError, Declaration, Disk, FenceMode, LostTime, MoveAnswer, Offer,
-    ReleaseOrder, Snapshot, Taken,
+    Author, Backend, BackendError, CellSnapshot, Declaration, Disk, FenceMode, LostTime,
+    MoveAnswer, Offer, ReleaseOrder, Snapshot, Taken,
 };
 use qgate_audit::prune::NewStart;
 use qgate_audit::{NewRemark, Source};
 use qgate_cell::{CellId, Now};
 use qgate_chain::{Action, Origin, Topic};
-use qgate_config::keys::{MoveOrder, MoveStep, Roster};
+use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 use qgate_config::revision::{Revision, Shelf};
 use qgate_config::{Honoured, StationTrust};
 use qgate_fence::Mode;
@@ -98,6 +98,18 @@ impl AdminBackend {
         Ok(all)
     }
 
+    fn unbriefed(&self, cells: &[CellSnapshot]) -> Result<Vec<String>, BackendError> {
+        let asked = Vec::from_iter(cells.iter().filter(|it| !it.status.writable).map(|cell| {
+            let (id, event_loop) = (CellId::of(&cell.name), self.loops.of(&cell.name));
+            (&cell.name, event_loop.with_engine(move |it, _| it.may_have_missed_revision(id)))
+        }));
+        let mut names = Vec::new();
+        for (name, asked) in asked {
+            names.extend(answer(&asked)?.then(|| name.clone()));
+        }
+        Ok(names)
+    }
+
     fn check_archive_is_read(&self, cell: &str) -> Result<(), BackendError> {
         match self.surroundings.store.has_unread_archive(CellId::of(cell)).map_err(refused)? {
             true => Err(refused("it has not read the archive in its folder; restart the node")),
@@ -159,6 +171,7 @@ impl Backend for AdminBackend {
             peers,
             cells,
             removed_cells: Vec::new(),
+            unbriefed: Vec::new(),
             has_read_token: setup.has_read_token,
             awaiting_consent: own.filter(|cell| setup.awaits_consent(cell)).cloned().collect(),
             blocked: self.surroundings.addresses.blocked().rows(std::time::Instant::now()),
@@ -175,6 +188,7 @@ impl Backend for AdminBackend {
         snapshot.cells.sort_by(|one, other| one.name.cmp(&other.name));
         snapshot.removed_cells =
             snapshot.cells.extract_if(.., |cell| setup.is_removed(&cell.name)).collect();
+        snapshot.unbriefed = self.unbriefed(&snapshot.cells)?;
         // A node that shares only removed cells with this one may be switched off for good.
         let served = setup.served();
         let needed = HashSet::<_>::from_iter(served.peers_of(&setup.name).map(|it| &it.name));
@@ -240,6 +254,12 @@ impl Backend for AdminBackend {
         Ok(MoveAnswer { old_copy, ..answer })
     }
 
+    fn logged_members(&self, cell: &str) -> Result<Option<(Placement, u64)>, BackendError> {
+        let id = CellId::of(cell);
+        let logged = answer(&self.loops.of(cell).with_engine(move |it, _| it.logged_members(id)))?;
+        Ok(logged.map(|(it, term)| (Placement::new(it.nodes, it.since), term)))
+    }
+
     fn roster(&self) -> Result<Roster, BackendError> {
         Ok(self.surroundings.setup.current().roster.clone())
     }
@@ -254,6 +274,15 @@ impl Backend for AdminBackend {
 
     fn consider(&self, offer: Offer) -> Result<Taken, BackendError> {
         self.order(OFFER_TIME_MAX, |answer| Order::Consider(offer, answer))
+    }
+
+    fn confirm_revision(&self) -> Result<(), BackendError> {
+        let setup = self.surroundings.setup.current();
+        for cell in setup.plant.cells_of(&setup.name).map(|cell| &cell.name) {
+            let id = CellId::of(cell);
+            self.loops.of(cell).with_engine(move |engine, now| engine.confirm_revision(now, id));
+        }
+        Ok(())
     }
 
     fn consult(&self, revision: Arc<Revision>) -> Result<(), BackendError> {

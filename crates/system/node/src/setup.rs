@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use qgate_admin::NodeKeys;
 use qgate_cell::{CellId, Past, Timing};
-use qgate_config::keys::{AccessKeys, Consents, KnownKeys, Marks, PendingMove, Roster};
-use qgate_config::revision::{Revision, RevisionId, Shelf};
+use qgate_config::keys::{
+    AccessKeys, Consents, Credentials, KnownKeys, Marks, PendingMove, Roster,
+};
+use qgate_config::revision::{Revision, RevisionError, RevisionId, Shelf};
 use qgate_config::{
     Cell, Edition, Fingerprint, Honoured, Node, NodeSecret, Part, Plant, PublicKeys, Rules,
     StationTls, StationTrust, Tls,
@@ -51,6 +53,8 @@ pub(crate) struct Setup {
     /// Set when a peer names another than this, or than before. All of a node's setups share it.
     pub(crate) has_heard_other: Arc<AtomicBool>,
     pub(crate) revision: Option<Arc<Revision>>,
+    /// A later one that the node can't run. Its keys, tokens and certificates hold all the same.
+    pub(crate) heeded: Option<Arc<Revision>>,
     /// A setting of the revision that takes effect only with a restart.
     pub(crate) awaits_restart: Option<&'static str>,
     pub(crate) edition: Edition,
@@ -100,7 +104,22 @@ impl Setup {
         } else if self.keys.plant_id() != new.keys.plant_id() {
             return Err(Error::OtherPlant);
         }
-        Ok(new)
+        match &self.heeded {
+            Some(later) if new.revision_id().is_none_or(|id| later.follows(&id)) => {
+                new.heeding(later.clone())
+            }
+            _ => Ok(new),
+        }
+    }
+
+    /// The same, but it admits the nodes, tokens and certificates of a `later` revision.
+    pub(crate) fn heeding(mut self, later: Arc<Revision>) -> Result<Self, Error> {
+        let plant = later.plant()?;
+        self.access = AccessKeys::of_revision(&later).ok_or(RevisionError::Damaged)?;
+        self.tls = self.tls.with_keys(&self.name, &plant, &Credentials::of(&later));
+        let trust = StationTrust::of_revision(&later, &plant)?;
+        self.station_tls = self.station_tls.zip(trust).map(|(it, new)| it.trusting(new).into());
+        Ok(Self { heeded: Some(later), ..self })
     }
 
     /// With a `revision`, the `given` plant only says where this machine's secrets are.
@@ -188,6 +207,7 @@ impl Setup {
             fingerprint,
             has_heard_other: running.map(|it| it.has_heard_other.clone()).unwrap_or_default(),
             revision,
+            heeded: None,
             awaits_restart,
             edition,
             plant,

@@ -36,6 +36,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
     fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError>;
 
+    /// As for [`MoveAnswer::logged`].
+    fn logged_members(&self, cell: &str) -> Result<Option<(Placement, u64)>, BackendError>;
+
     /// Where the node knows the plant's cells to be.
     fn roster(&self) -> Result<Roster, BackendError>;
 
@@ -47,6 +50,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Checks a revision, and unless it's a rehearsal keeps it and runs it.
     fn consider(&self, offer: Offer) -> Result<Taken, BackendError>;
+
+    /// Takes an administrator's word that the revision which the node runs is the newest.
+    fn confirm_revision(&self) -> Result<(), BackendError>;
 
     /// Lets the node's cells judge writes by a revision that their chains name.
     fn consult(&self, revision: Arc<Revision>) -> Result<(), BackendError>;

@@ -53,6 +53,8 @@ pub struct Snapshot {
     pub removed_cells: Vec<CellSnapshot>,
     /// The cells that it takes for new, and that no administrator has yet let it begin.
     pub awaiting_consent: Vec<String>,
+    /// The cells in which it has heard no peer since its start, and so may have missed a revision.
+    pub unbriefed: Vec<String>,
     /// Whether `read.token` lay beside its key when it last took up its files.
     pub has_read_token: bool,
     /// The connections that didn't get through at its addresses.

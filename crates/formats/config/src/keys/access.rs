@@ -10,6 +10,7 @@ use super::{
     read, read_own,
 };
 use crate::Plant;
+use crate::revision::Revision;
 
 /// One of the two tokens that a whole plant shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +55,10 @@ impl Role {
     pub(super) fn load_hash(self, plant: &Plant) -> Result<[u8; 32], KeyError> {
         read(plant, self.hash_file(), from_hex)
     }
+
+    pub(super) fn hash_in(self, revision: &Revision) -> Option<[u8; 32]> {
+        from_hex(revision.key_file(self.hash_file()).trim())
+    }
 }
 
 /// What a node checks presented keys against.
@@ -66,12 +71,21 @@ pub struct AccessKeys {
 impl AccessKeys {
     /// Reads the hashes from the plant's key folder.
     pub fn load(plant: &Plant) -> Result<Self, KeyError> {
-        let entry = |role: Role, may| {
-            role.load_hash(plant).map(|hash| (role, Token::shared(role.name(), may, hash)))
-        };
-        let admin = entry(Role::Admin, TokenRole::Admin)?;
-        let shared = [admin, entry(Role::Read, TokenRole::Auditor)?];
-        Ok(Self { shared, named: Tokens::load(plant)? })
+        let [admin, read] = Role::BOTH.map(|role| role.load_hash(plant));
+        Ok(Self::new([admin?, read?], Tokens::load(plant)?))
+    }
+
+    /// Those of a revision, if it has them all.
+    pub fn of_revision(revision: &Revision) -> Option<Self> {
+        let [admin, read] = Role::BOTH.map(|role| role.hash_in(revision));
+        Some(Self::new([admin?, read?], revision.tokens()))
+    }
+
+    fn new([admin, read]: [[u8; 32]; 2], named: Tokens) -> Self {
+        let roles =
+            [(Role::Admin, TokenRole::Admin, admin), (Role::Read, TokenRole::Auditor, read)];
+        let shared = roles.map(|(role, may, hash)| (role, Token::shared(role.name(), may, hash)));
+        Self { shared, named }
     }
 
     /// The tokens that have names of their own.

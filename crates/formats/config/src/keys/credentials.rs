@@ -6,8 +6,8 @@ use std::fs;
 use super::node::{self, KeyList, LIST_FILE};
 use super::tokens::SHARED_ADMIN;
 use super::{
-    Folder, KeyError, PUBLIC, PublicKey, PublicKeys, Role, Token, Tokens, from_hex, if_there,
-    tokens, with_keyed_nodes,
+    Folder, KeyError, PUBLIC, PublicKey, PublicKeys, Role, Token, Tokens, if_there, tokens,
+    with_keyed_nodes,
 };
 use crate::revision::Revision;
 use crate::{Fingerprint, Plant};
@@ -28,7 +28,7 @@ pub struct Credentials {
 impl Credentials {
     /// Those that `revision` has.
     pub fn of(revision: &Revision) -> Self {
-        let hash = |role: Role| Some((role, from_hex(revision.key_file(role.hash_file()).trim())?));
+        let hash = |role: Role| Some((role, role.hash_in(revision)?));
         Self {
             nodes: node::parse_list(&revision.key_file(LIST_FILE)).unwrap_or_default(),
             tokens: revision.tokens(),
@@ -74,7 +74,7 @@ impl Credentials {
         all.map(|(id, name)| (id, format!("{name} {}", Fingerprint(id)))).collect()
     }
 
-    fn keys(&self) -> impl Iterator<Item = (&str, &PublicKey)> {
+    pub(crate) fn keys(&self) -> impl Iterator<Item = (&str, &PublicKey)> {
         self.nodes.iter().flat_map(|(node, keys)| keys.iter().map(move |key| (&**node, key)))
     }
 

@@ -236,6 +236,13 @@ impl Revision {
         Self::load(&plant.keys.join(Self::FILE))
     }
 
+    /// Those that can be read in a key `folder`: its own, and then all that it has seen, newest first.
+    pub fn all_in(folder: &Path) -> impl Iterator<Item = Self> + use<> {
+        let (own, shelf) = (folder.join(Self::FILE), Shelf::of(folder));
+        let seen = shelf.ids().into_iter().flatten().rev().map(move |id| shelf.get(id));
+        std::iter::once_with(move || Self::load(&own)).chain(seen).filter_map(|it| it.ok()?)
+    }
+
     /// Makes this the one in the plant's key folder.
     pub(crate) fn save_in_key_folder(&self, plant: &Plant) -> Result<(), RevisionError> {
         self.save(&plant.keys.join(Self::FILE))

@@ -6,12 +6,13 @@ mod trust;
 mod verifier;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::NoServerSessionStorage;
+use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{Error, ServerConfig};
 use x509_parser::asn1_rs::{FromDer, Oid, Utf8String, oid};
@@ -97,20 +98,29 @@ impl StationTls {
         trust: StationTrust,
         self_made: impl FnOnce() -> Result<NodeCertificate, String>,
     ) -> Result<Self, CertificateFileError> {
-        let (path, trust) = (&Self::path_of(plant, node), Arc::new(trust));
+        let path = &Self::path_of(plant, node);
         let own = if path.exists() { parse_own(&read(path)?) } else { self_made() };
         let own = SingleCertAndKey::from(own.and_then(certified).map_err(at(path))?);
+        Ok(Self::new(trust.into(), Arc::new(own)))
+    }
+
+    /// Shows the same certificate, and lets in others.
+    pub fn trusting(&self, trust: StationTrust) -> Self {
+        Self::new(trust.into(), self.server.cert_resolver.clone())
+    }
+
+    fn new(trust: Arc<StationTrust>, own: Arc<dyn ResolvesServerCert>) -> Self {
         let mut server = ServerConfig::builder_with_provider(Arc::new(default_provider()))
             .with_protocol_versions(&[&rustls::version::TLS13, &rustls::version::TLS12])
             .expect("the provider has both")
             .with_client_cert_verifier(trust.clone())
-            .with_cert_resolver(Arc::new(own));
+            .with_cert_resolver(own);
         // A resumed session would skip the check of its certificate.
         (server.session_storage, server.send_tls13_tickets) =
             (Arc::new(NoServerSessionStorage {}), 0);
         let mut short = server.clone();
         short.max_fragment_size = Some(SHORT_RECORD_LEN);
-        Ok(Self { trust, server: server.into(), server_with_short_records: short.into() })
+        Self { trust, server: server.into(), server_with_short_records: short.into() }
     }
 }
 
@@ -131,6 +141,10 @@ impl StationCertificate {
                 _ => return Err("its role is no UTF8String of up to 255 bytes"),
             },
         };
+        // A node's own certificate may allow any use, and its key lies on that node's disk.
+        if role.is_empty() && trust.nodes.iter().any(|host| is_for_host(own, host)) {
+            return Err("it has no role and names a node's host, so it is that node's own");
+        }
         let mut name = name_of(own);
         name.truncate(name.floor_char_boundary(u8::MAX.into()));
         // A station may send along an old one of its authority's, which the check has passed over.
@@ -173,6 +187,16 @@ fn name_of(certificate: &X509Certificate<'_>) -> String {
         None if subject.iter().next().is_some() => subject.to_string(),
         None => format!("serial {}", certificate.raw_serial_as_string()),
     }
+}
+
+fn is_for_host(certificate: &X509Certificate<'_>, host: &str) -> bool {
+    let names = certificate.subject_alternative_name().ok().flatten();
+    names.iter().flat_map(|it| &it.value.general_names).any(|it| match (it, host.parse()) {
+        (GeneralName::DNSName(name), _) => name.eq_ignore_ascii_case(host),
+        (GeneralName::IPAddress(octets), Ok(IpAddr::V4(host))) => *octets == host.octets(),
+        (GeneralName::IPAddress(octets), Ok(IpAddr::V6(host))) => *octets == host.octets(),
+        _ => false,
+    })
 }
 
 fn parse_own(text: &str) -> Result<NodeCertificate, String> {

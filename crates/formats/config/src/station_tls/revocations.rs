@@ -60,8 +60,20 @@ impl Revocations {
         Ok(all)
     }
 
-    pub(super) fn check_verified(&self) -> Result<(), String> {
-        self.0.values().find(|it| !it.is_verified).map_or(Ok(()), |it| {
+    /// Fails for an unverified list, unless one of the `earlier` files has all that it says.
+    pub(super) fn check_verified(
+        &self,
+        mut earlier: impl Iterator<Item = Self>,
+    ) -> Result<(), String> {
+        let mut new = Vec::from_iter(self.0.values().filter(|it| !it.is_verified));
+        while !new.is_empty()
+            && let Some(Self(earlier)) = earlier.next()
+        {
+            new.retain(|it| {
+                earlier.get(&it.key).is_none_or(|old| !it.serials.is_subset(&old.serials))
+            });
+        }
+        new.first().map_or(Ok(()), |it| {
             Err(format!(
                 "the signature of the list of revocations by {} fits no certificate in the file; add \
                  that of its authority, or have the list signed with SHA-256 and without RSA-PSS",

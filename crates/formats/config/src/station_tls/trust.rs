@@ -29,6 +29,8 @@ pub struct StationTrust {
     authorities: Vec<Authority>,
     revocations: Revocations,
     pedigrees: Arc<Pedigrees>,
+    /// The hosts of the plant's nodes.
+    pub(super) nodes: Vec<String>,
     /// Why a part of the file can't be read. That part may revoke anyone, so nobody is admitted.
     pub(super) unread: Option<String>,
 }
@@ -46,17 +48,34 @@ pub(super) struct Authority {
 }
 
 impl StationTrust {
-    /// Reads the plant's `station_ca`, if it has one. All of it must be of use.
+    /// Reads the plant's `station_ca`, if it has one. All of it must be of use, apart from the lists
+    /// that a revision in the key folder has too. Those can't be removed.
     pub fn load(plant: &Plant) -> Result<Option<Self>, CertificateFileError> {
-        let load = |path| Self::parse(read(path)?).and_then(Self::checked).map_err(at(path));
-        plant.station_ca.as_deref().map(load).transpose()
+        let check =
+            |(trust, path): (Self, _)| trust.checked(Self::earlier(plant)).map_err(at(path));
+        Self::load_signed(plant)?.zip(plant.station_ca.as_deref()).map(check).transpose()
     }
 
     /// The same for the files of a revision, which a node must run even if an earlier release has
     /// signed them with less care.
     pub fn load_signed(plant: &Plant) -> Result<Option<Self>, CertificateFileError> {
-        let load = |path| Self::parse(read(path)?).map_err(at(path));
+        let load = |path| Ok(Self::parse(read(path)?).map_err(at(path))?.for_nodes_of(plant));
         plant.station_ca.as_deref().map(load).transpose()
+    }
+
+    /// Those of the revisions in the plant's own key folder, newest first.
+    fn earlier(plant: &Plant) -> impl Iterator<Item = Self> {
+        let revisions = Revision::all_in(plant.secrets.as_ref().unwrap_or(&plant.keys));
+        revisions.filter_map(|it| Self::readable_in(&it))
+    }
+
+    /// The `station_ca` of a revision, unless it has none that could admit anybody.
+    pub fn readable_in(revision: &Revision) -> Option<Self> {
+        Self::of_revision(revision, &revision.plant().ok()?).ok()?
+    }
+
+    fn for_nodes_of(self, plant: &Plant) -> Self {
+        Self { nodes: plant.nodes.iter().map(|node| node.host.clone()).collect(), ..self }
     }
 
     /// The `station_ca` that the `plant` of a `revision` names.
@@ -66,7 +85,7 @@ impl StationTrust {
     ) -> Result<Option<Self>, CertificateFileError> {
         let parse = |path: &Path| {
             let text = pem::tidy(&revision.files().text(path).unwrap_or_default());
-            Self::parse(text).map_err(at(path))
+            Ok(Self::parse(text).map_err(at(path))?.for_nodes_of(plant))
         };
         plant.station_ca.as_deref().map(parse).transpose()
     }
@@ -88,7 +107,7 @@ impl StationTrust {
     pub fn check_follows(&self, earlier: &Self) -> Result<(), CertificateFileError> {
         // Its stations may come by way of any authority that has the name of one above it.
         let has_stations = |by: &Revoker| {
-            !by.is_verified
+            !by.is_verified && earlier.authorities.iter().any(|it| self.has(it))
                 || self.trusts(&by.key)
                 || self.authorities.iter().any(|it| by.above.contains(&it.name))
         };
@@ -131,8 +150,13 @@ impl StationTrust {
     /// Whether `other` admits a certificate that this doesn't.
     pub(crate) fn is_narrower_than(&self, other: &Self) -> bool {
         let is_new = |key: &[u8]| self.trusts(key) && !other.trusts(key);
-        !other.authorities.iter().all(|it| self.has(it))
+        other.adds_an_authority_to(self)
             || self.revocations.beyond(&other.revocations).iter().any(|(by, _)| !is_new(&by.key))
+    }
+
+    /// Whether it trusts one that `other` doesn't.
+    pub fn adds_an_authority_to(&self, other: &Self) -> bool {
+        !self.authorities.iter().all(|it| other.has(it))
     }
 
     fn has(&self, authority: &Authority) -> bool {
@@ -192,11 +216,12 @@ impl StationTrust {
             authorities: admitting.map(|it| mark(&it.identity)).collect(),
             revoked: revocations.marks().collect(),
         });
-        Ok(Self { verifier: verifier(&roots)?, authorities, revocations, pedigrees, unread, text })
+        let (verifier, nodes) = (verifier(&roots)?, Vec::new());
+        Ok(Self { verifier, authorities, revocations, pedigrees, nodes, unread, text })
     }
 
-    fn checked(mut self) -> Result<Self, String> {
-        self.revocations.check_verified()?;
+    fn checked(mut self, earlier: impl IntoIterator<Item = Self>) -> Result<Self, String> {
+        self.revocations.check_verified(earlier.into_iter().map(|it| it.revocations))?;
         let unusable = self.authorities.iter().find(|it| !it.is_usable).map(|it| {
             let name = &it.name;
             format!("{name} has a key that no node can check; use RSA, a NIST curve or Ed25519")
@@ -232,6 +257,9 @@ mod tests {
     use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
     use super::*;
+    use crate::PlantId;
+    use crate::keys::SigningKey;
+    use crate::revision::Files;
 
     fn params(name: &str, is_ca: bool) -> CertificateParams {
         let mut params = CertificateParams::default();
@@ -261,16 +289,26 @@ mod tests {
     }
 
     #[test]
-    // Open bug 1344.
-    #[should_panic(expected = "it can neither stay nor go")]
     fn a_stored_list_of_a_retired_authority_blocks_no_change() {
         let [root, retired] = ["root", "retired"].map(|name| {
             CertifiedIssuer::self_signed(params(name, true), KeyPair::generate().unwrap()).unwrap()
         });
-        let [stored, without] = [list_by(&retired), String::new()]
-            .map(|rest| StationTrust::parse(root.pem() + &rest).unwrap());
-        let may_go = without.check_follows(&stored).is_ok();
-        assert!(may_go || stored.checked().is_ok(), "it can neither stay nor go");
+        let (folder, key) = (tempfile::tempdir().unwrap(), SigningKey::from_bytes(&[7; 32]));
+        let (text, mut files) = (root.pem() + &list_by(&retired), Files::default());
+        let nodes = [1, 2, 3].map(|n| {
+            format!("[[node]]\nname = 'n{n}'\nhost = '10.0.0.{n}'\npeer_port = 1\nadmin_port = 2\n")
+        });
+        let cell = "[[cell]]\nname = 'paint'\nnodes = ['n1', 'n2', 'n3']\n\
+                    controller = [{ name = 'oven', address = '10.0.1.1:502', port = 6001 }]";
+        files.insert("plant.toml", format!("station_ca = 'ca.pem'\n{}{cell}", nodes.concat()));
+        files.insert("ca.pem", text);
+        files.write(folder.path()).unwrap();
+        let plant = Plant::load(folder.path().join("plant.toml")).unwrap();
+        assert!(StationTrust::load(&plant).is_err(), "a new list must be verified");
+
+        let stored = Revision::sign(PlantId([7; 16]), (&[], &[]), files, ("admin", &key), "old");
+        stored.unwrap().write_out(folder.path()).unwrap();
+        assert!(StationTrust::load(&plant).is_ok(), "it can neither stay nor go");
     }
 
     /// 0.5.0 signed such files, and refused an issuing authority's certificate in them.
@@ -290,6 +328,6 @@ mod tests {
             assert_eq!(verdict.is_ok(), is_admitted);
         }
         assert!(mended.check_follows(&stored).is_ok() && older.check_follows(&stored).is_err());
-        assert!(stored.checked().is_err() && mended.checked().is_ok());
+        assert!(stored.checked([]).is_err() && mended.checked([]).is_ok());
     }
 }

@@ -20,6 +20,16 @@ impl<J: Journal> Engine<J> {
         Some(self.cells.find(cell)?.consensus.log().applied())
     }
 
+    /// Whether a cell serves no poll here, because this node may have missed a revision.
+    pub fn may_have_missed_revision(&self, cell: CellId) -> bool {
+        self.cells.find(cell).is_some_and(|replica| replica.gate.revisions.awaits_peers())
+    }
+
+    /// Takes an administrator's word that the revision which this node runs is the newest.
+    pub fn confirm_revision(&mut self, now: Now, cell: CellId) {
+        self.control(now, cell, |replica, _| replica.gate.revisions.confirm());
+    }
+
     /// Both names of a cell.
     pub fn cell_key(&self, id: CellId) -> Option<CellKey> {
         Some(CellKey { id, number: self.cells.number_of(id)? })

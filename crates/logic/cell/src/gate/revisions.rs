@@ -8,17 +8,12 @@
 //! From when any node runs the first one until that is logged, the leader's plant file stands in for
 //! it. Before then, each node's own file has the last word.
 
-use std::time::Duration;
-
 use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, WriteVersion};
 use qgate_consensus::{Consensus, Instant, PEERS, PeerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{ControllerConfig, Meaning};
 use crate::host::Host;
-
-/// A node that has heard no peer by then is alone, and polls by the revision that it has.
-const FIRST_WORD_WITHIN: Duration = Duration::from_secs(5);
 
 /// What a plant file says of one cell's requests.
 pub trait Rulebook: Send {
@@ -76,13 +71,17 @@ pub(crate) struct Revisions {
     held: Vec<(RevisionRef, Box<dyn CellRevision>)>,
     /// The plant file that this process ran before any revision.
     files: Option<Box<dyn Rulebook>>,
-    /// When the cell started here, until a peer says what it runs.
-    unheard_since: Option<Instant>,
+    /// Whether a peer or an administrator has told this process which revision is the newest.
+    is_briefed: bool,
 }
 
 impl Revisions {
-    pub(super) fn new(now: Instant) -> Self {
-        Self { unheard_since: Some(now), ..Self::default() }
+    pub(super) fn new(_: Instant) -> Self {
+        Self::default()
+    }
+
+    pub(crate) fn confirm(&mut self) {
+        self.is_briefed = true;
     }
 
     pub(crate) fn own(&self) -> Option<RevisionRef> {
@@ -110,7 +109,7 @@ impl Revisions {
     /// As the leader, changes the cell to a later revision that two nodes run.
     pub(crate) fn advance(&mut self, host: &mut Host, consensus: &mut Consensus) {
         // A peer's first status follows any word of its revision.
-        self.unheard_since.take_if(|_| PEERS.into_iter().any(|it| consensus.known(it).is_some()));
+        self.is_briefed |= PEERS.into_iter().any(|it| consensus.known(it).is_some());
         if let Some(next) = self.agreed().and_then(|id| self.get(id))
             && consensus.is_open_in(consensus.term())
             && in_force(consensus).is_none_or(|present| next.follows(present))
@@ -206,14 +205,15 @@ impl Revisions {
         let present = in_force(consensus);
         self.own.map(|it| it.number) < present.map(|it| it.number)
             && self.rulebook(present).is_none_or(|rules| {
-                own.filter(|it| rules.lists(it.meanings[0][0], &it.name)).count()
+                own.filter(|it| it.meanings.iter().all(|&[tcp, _]| rules.lists(tcp, &it.name)))
+                    .count()
                     < rules.controllers()
             })
     }
 
-    /// Whether it runs a revision, and has only just started and heard no peer that could know a later one.
-    pub(super) fn awaits_peers(&self, now: Instant) -> bool {
-        self.own.is_some() && self.unheard_since.is_some_and(|it| now < it + FIRST_WORD_WITHIN)
+    /// Whether the revision that it runs may have been replaced while the node was down.
+    pub(crate) fn awaits_peers(&self) -> bool {
+        self.own.is_some() && !self.is_briefed
     }
 
     fn go_by_files(&self, present: Option<RevisionRef>) -> bool {

@@ -66,18 +66,25 @@ impl Outlook {
         Ok(())
     }
 
-    /// Fails if the draft gives back a station's certificate that a head has revoked.
-    pub(super) fn check_certificates(&self) -> anyhow::Result<()> {
-        if let Some(own) = StationTrust::load(&self.draft.plant)? {
-            self.trusts().try_for_each(|earlier| own.check_follows(&earlier))?;
+    /// Fails if the draft gives back a station's certificate that any revision before it has revoked.
+    /// The heads may lack its authority, or have no `station_ca` at all.
+    pub(super) fn check_certificates(&self, plant: &Plant) -> anyhow::Result<()> {
+        let Some(own) = StationTrust::load(&self.draft.plant)? else { return Ok(()) };
+        let is_before =
+            |it: &Revision| self.lineage.heads.iter().any(|head| head.0.covers(&it.id()));
+        let earlier = Revision::all_in(&plant.keys).filter(is_before);
+        let present = Vec::from_iter(self.trusts());
+        present.iter().try_for_each(|it| own.check_follows(it))?;
+        if present.is_empty() || present.iter().any(|it| own.adds_an_authority_to(it)) {
+            let mut trusts = earlier.filter_map(|it| StationTrust::readable_in(&it));
+            trusts.try_for_each(|it| own.check_follows(&it))?;
         }
         Ok(())
     }
 
     /// A `station_ca` that can't be read admits nobody, and must not bar its own repair.
     fn trusts(&self) -> impl Iterator<Item = StationTrust> {
-        let heads = self.lineage.heads.iter();
-        heads.filter_map(|(head, _)| StationTrust::of_revision(head, &head.plant().ok()?).ok()?)
+        self.lineage.heads.iter().filter_map(|(head, _)| StationTrust::readable_in(head))
     }
 
     /// A line for each key, token and certificate that the draft begins or ends on some node.

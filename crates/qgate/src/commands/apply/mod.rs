@@ -50,7 +50,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let keys = signing_keys(&plant)?;
     let outlook = Outlook::fetch(&plant)?;
     outlook.require_seen(&plant, &args.after)?;
-    outlook.check_certificates()?;
+    outlook.check_certificates(&plant)?;
     let changes = outlook.changes_of_access();
     let Outlook { standings, lineage, mut draft } = outlook;
     let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));

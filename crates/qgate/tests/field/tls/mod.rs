@@ -6,7 +6,7 @@ mod revocations;
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
 use std::thread;
@@ -22,7 +22,7 @@ use self::authority::{Authority, Client, certificate, expiring, role_extension};
 use crate::addresses::{FLOATING, GATE, addressed, attach, holder};
 use crate::clients::{assert_logged, pymodbus_server, python};
 use crate::recorder::{Message, Recorder, receive, send};
-use crate::rig::{Lan, NODES, PLANT_FILE, PORT, Rig, controller, eventually, succeeded};
+use crate::rig::{Lan, NODES, PLANT_FILE, PORT, Rig, eventually, succeeded};
 use crate::station::{Station, Verdict, connect, write_pdu};
 
 const TLS_PORT: u16 = 6802;
@@ -194,13 +194,20 @@ fn a_node_that_lacks_a_revision_runs_the_writes_of_just_the_certificates_that_it
     barred.iter_mut().for_each(|(_, client)| await_service(client));
     await_service(&mut kept);
 
-    // The stations' node can't open the new port, and so can't run the revision.
-    let _occupant = TcpListener::bind(site.rig.gate(site.node, PORT + 1)).unwrap();
-    let belt = Recorder::new();
-    site.rig.plant.cells[0].controllers.push(controller("belt", belt.address, PORT + 1));
+    // The stations' node runs a rival, and so takes nothing from the revision.
+    let others = [1, 2].map(|step| (site.node + step) % 3);
+    others.iter().for_each(|&node| site.rig.pause(node));
+    let copy =
+        "mkdir rival && cp -r keys plant.toml station-ca.pem rival && echo >> rival/plant.toml";
+    succeeded(
+        Command::new("sh").args(["-c", copy]).current_dir(site.rig.folder()).output().unwrap(),
+    );
+    site.rig.qgate(&["apply", "rival/plant.toml", "--reason", "a rival"]);
+    site.rig.pause(site.node);
+    others.iter().for_each(|&node| site.rig.signal(node, Signal::CONT));
     fs::write(&ca_file, site.authority.pem() + &site.authority.revocation_pem("stolen")).unwrap();
-    site.rig.init();
-    site.rig.qgate(&["apply", PLANT_FILE, "--reason", "a theft", "--force"]);
+    site.rig.qgate(&["apply", PLANT_FILE, "--reason", "a theft"]);
+    site.rig.signal(site.node, Signal::CONT);
     eventually("the chain has the revision", || {
         let events = site.rig.qgate(&["log", "--plant", PLANT_FILE, "--events"]).stdout;
         String::from_utf8(events).unwrap().contains("a theft").then_some(())

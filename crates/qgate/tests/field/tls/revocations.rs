@@ -86,8 +86,6 @@ fn an_older_file_gives_no_certificate_back() {
 }
 
 #[test]
-// Open bug 1347.
-#[should_panic(expected = "the poll is answered")]
 fn a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate() {
     let mut site = Site::new();
     site.start();
@@ -103,6 +101,37 @@ fn a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate() {
     await_service(&mut client(&site, own, "kept"));
     let answer = stolen.exchange(&(7, 1, vec![3, 0, 50, 0, 1]));
     assert!(answer.is_err(), "the poll is answered");
+}
+
+#[test]
+fn an_authority_that_comes_back_brings_no_revoked_certificate_along() {
+    let mut site = Site::new();
+    site.start();
+    let (own, file) = (&site.authority, site.rig.folder().join(CA_FILE));
+    let revoking = own.pem() + &own.revocation_pem("stolen");
+    for text in [revoking.clone(), Authority::new("other").pem()] {
+        fs::write(&file, text).unwrap();
+        site.apply();
+    }
+    fs::write(&file, own.pem()).unwrap();
+    let done = site.rig.qgate(&["apply", PLANT_FILE, "--reason", "going back"]);
+    assert!(String::from_utf8_lossy(&done.stderr).contains("no longer revokes"), "{done:?}");
+    fs::write(&file, revoking).unwrap();
+    site.apply();
+}
+
+#[test]
+fn a_nodes_own_certificate_is_no_stations() {
+    let mut site = Site::new();
+    site.start();
+    let named = |host: &str, role| {
+        let mut params = certificate("b", role);
+        params.subject_alt_names = vec![rcgen::SanType::IpAddress(host.parse().unwrap())];
+        site.connect(&site.authority.station(params)).exchange(&write(2))
+    };
+    let node = &site.rig.plant.nodes[1].host;
+    assert!(named(node, None).is_err());
+    assert!(named("10.0.9.9", None).is_ok() && named(node, Some("guest")).is_ok());
 }
 
 fn client(site: &Site, signer: &Authority, name: &str) -> Client {

@@ -297,3 +297,20 @@ fn no_node_takes_an_operators_word_for_where_a_cell_is() {
     office.apply("left").succeeds();
     assert_eq!(accepting(&office, &otto.token), 0);
 }
+
+#[test]
+fn a_node_retires_from_a_pending_move_only_on_a_record_that_a_member_has() {
+    let mut office = Office::start_for(TWO_HALLS, |plant| plant.cells.truncate(1));
+    office.rig.plant.cells[0].nodes[0] = office.name(3);
+    office.apply("move").succeeds();
+    let (cell, client) = (&office.rig.plant.cells[0], Client::admin(&office.rig.plant).unwrap());
+    let order = |placement, step| {
+        client.move_cell(&office.name(0), &MoveOrder { cell: cell.name.clone(), placement, step })
+    };
+    let present = Placement::new([0, 1, 2].map(|node| office.name(node)), 0);
+    order(present.clone(), MoveStep::Leave).unwrap();
+    let invented = Placement::new(cell.nodes.clone(), 999);
+    order(invented, MoveStep::Retire { logged_term: 999 }).expect_err("no record names that step");
+    assert_eq!(order(present.clone(), MoveStep::Stay).unwrap().placement, present);
+    office.qgate(&format!("move plant.toml --cell {}", cell.name)).succeeds();
+}

@@ -87,16 +87,24 @@ fn take(
     if old.revision_id() == Some(new.id()) {
         return Ok(old);
     }
-    new.check_line(old.keys.plant_id(), old.revision_id(), old.access.named(), steps)?;
+    // Such a one has been checked, and may since have revoked its own signer.
+    if old.heeded.as_ref().is_none_or(|it| it.id() != new.id()) {
+        new.check_line(old.keys.plant_id(), old.revision_id(), old.access.named(), steps)?;
+    }
     let fits =
         |it: &Rehearsed| Arc::ptr_eq(&it.from, &old) && it.to.revision_id() == Some(new.id());
-    let new = match node.rehearsed.take().filter(|it| !is_rehearsal && fits(it)) {
-        Some(rehearsed) => Arc::unwrap_or_clone(rehearsed.to),
-        None => old.successor(&node.options, Plant::clone(&old.file), Some(new))?,
+    let setup = match node.rehearsed.take().filter(|it| !is_rehearsal && fits(it)) {
+        Some(rehearsed) => Ok(Arc::unwrap_or_clone(rehearsed.to)),
+        None => old.successor(&node.options, Plant::clone(&old.file), Some(new.clone())),
     };
     if !is_rehearsal {
-        return change_over(node, new);
+        return setup.and_then(|it| change_over(node, it)).inspect_err(|_| {
+            if let Err(error) = heed(node, new) {
+                tracing::error!("can't even take up the revision's revocations: {error}");
+            }
+        });
     }
+    let new = setup?;
     room_for_stations(&new, crate::make_room_for_files()?)?;
     node.passing.check(&new)?;
     super::own_ports::check(node, &new)?;
@@ -110,6 +118,21 @@ fn take(
             .try_for_each(|it| node.listen(&new, cell, it, &mut open).map(drop))?;
     }
     Ok(node.rehearsed.insert(Rehearsed { from: old, to: Arc::new(new) }).to.clone())
+}
+
+/// A revocation must not wait for a busy port or a full disk. This stores nothing, since a starting
+/// node asks its peers again.
+fn heed(node: &mut Supervisor, later: Arc<Revision>) -> Result<(), Error> {
+    let old = node.setup();
+    if old.heeded.as_ref().is_some_and(|it| it.covers(&later.id())) {
+        return Ok(());
+    }
+    let new = Arc::new(Setup::clone(&old).heeding(later)?);
+    let admin = node.admin.prepare(new.served().clone(), new.node_keys())?;
+    let (plan, listeners) = node.plan(&new)?;
+    node.run_plan(plan, listeners);
+    node.admin.reload(admin);
+    Ok(())
 }
 
 fn change_over(node: &mut Supervisor, new: Setup) -> Result<Arc<Setup>, Error> {

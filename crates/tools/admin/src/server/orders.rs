@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{FromRequestParts, Query};
+use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use qgate_config::keys::MoveOrder;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use qgate_config::keys::{MoveOrder, MoveStep, Placement};
 use qgate_config::revision::check_reason;
 use serde::Deserialize;
 
 use super::access::Caller;
 use super::monitor::call;
 use super::refusal::Refusal;
-use super::shared::Shared;
+use super::shared::{Node, Shared};
 use crate::{Author, Backend, BackendError, Declaration, MoveAnswer, ReleaseOrder};
 
 type Answer<T> = Result<Json<T>, Refusal>;
@@ -29,7 +30,41 @@ pub(super) async fn move_cell(
     operator: Operator,
     Json(order): Json<MoveOrder>,
 ) -> Answer<MoveAnswer> {
+    if let MoveStep::Retire { logged_term } = order.step {
+        check_logged(&operator.shared, &order, logged_term).await?;
+    }
     operator.order(order.cell.clone(), move |node, by| node.move_cell(&order, by)).await
+}
+
+/// Retiring makes a step final before its record commits, so one of the new members must have that.
+async fn check_logged(shared: &Shared, order: &MoveOrder, term: u64) -> Result<(), BackendError> {
+    let (identity, Placement { nodes, since, .. }) = (shared.identity(), &order.placement);
+    let path = format!("/api/node/members/{}", order.cell);
+    if !qgate_config::is_name(&order.cell) {
+        return Err(BackendError::Refused("no cell can have that name".into()));
+    }
+    // A silent member is the usual cause of this order, and must not hold it up.
+    let mut answers = FuturesUnordered::new();
+    for node in nodes.iter().filter_map(|node| identity.plant.node(node)) {
+        answers.push(identity.dialer.get::<Option<(Placement, u64)>>(&node.name, &path));
+    }
+    while let Some(answer) = answers.next().await {
+        if let Ok(Some((logged, last_term))) = answer
+            && (&logged.nodes, logged.since) == (nodes, *since)
+            && last_term >= term
+        {
+            return Ok(());
+        }
+    }
+    let why = format!("it finds no node that knows of a move to {}", nodes.join(", "));
+    Err(BackendError::Refused(why))
+}
+
+pub(super) async fn logged_members(
+    State(shared): Node,
+    Path(cell): Path<String>,
+) -> Answer<Option<(Placement, u64)>> {
+    Ok(Json(call(&shared.backend, move |backend| backend.logged_members(&cell)).await?))
 }
 
 pub(super) async fn release(operator: Operator, Json(order): Json<ReleaseOrder>) -> Answer<()> {

@@ -61,7 +61,12 @@ pub(super) async fn offer(
     let taken = call(&shared.backend, move |backend| {
         let refused = |error: RevisionError| BackendError::Refused(error.to_string());
         let (revision, steps) = Revision::unpack_line(&packed).map_err(refused)?;
-        backend.consider(Offer { revision: Arc::new(revision), steps, is_rehearsal: rehearsal })
+        let offer = Offer { revision: Arc::new(revision), steps, is_rehearsal: rehearsal };
+        let taken = backend.consider(offer)?;
+        if !rehearsal {
+            backend.confirm_revision()?;
+        }
+        Ok(taken)
     });
     Ok(Json(taken.await?))
 }

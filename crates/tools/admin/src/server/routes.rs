@@ -41,6 +41,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node/trend/{cell}", get(trend))
         .route("/api/node/authority", get(authority))
         .route("/api/node/roster", get(roster))
+        .route("/api/node/members/{cell}", get(orders::logged_members))
         .route("/api/node/honoured", get(honoured))
         .route("/api/node/standing", get(revisions::standing))
         .route("/api/plant", get(console::plant))

@@ -10,7 +10,7 @@ use qgate_admin::{
     LineState, MoveAnswer, NodeKeys, PeerSnapshot, Server, Snapshot,
 };
 use qgate_cell::{CellStatus, Counters, Phase};
-use qgate_config::keys::MoveOrder;
+use qgate_config::keys::{MoveOrder, Placement};
 use qgate_config::{Plant, Role, keys};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -252,6 +252,14 @@ impl Backend for Script {
         }
         self.declared.lock().unwrap().extend((!word.rehearsal).then(|| word.cell.clone()));
         Ok(())
+    }
+
+    fn confirm_revision(&self) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    fn logged_members(&self, _: &str) -> Result<Option<(Placement, u64)>, BackendError> {
+        Ok(None)
     }
 
     fn consent(&self, _: Vec<String>) -> Result<(), BackendError> {

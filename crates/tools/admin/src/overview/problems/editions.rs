@@ -23,6 +23,12 @@ impl Overview {
         let number = |id: Option<RevisionId>| id.map_or(0, |id| id.number);
         let newest = number(known.last().copied());
         for node in running {
+            for cell in &node.unbriefed {
+                let title = "No poll passes, because the node may have missed a revision";
+                let advice = "It has heard no peer since its start. Start one, or run `qgate apply \
+                              PLANT --reason TEXT` where the newest files are.";
+                found.add(Critical, title, advice).node(&node.name).cell(cell);
+            }
             if known.iter().filter(|id| id.number == number(node.revision)).count() > 1 {
                 let advice = "Two administrators changed the plant at once. \
                               `qgate apply PLANT --reason TEXT` says how to join their changes.";
