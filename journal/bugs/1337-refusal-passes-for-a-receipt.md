@@ -23,3 +23,5 @@ The wait alone would only make the race rarer. Demanding `close_notify` would sh
 At first the empty connection had to outlast the batch's own time. Another model showed that a slow receiver with a limit on idle connections then got the same batch for ever.
 It also measured only 7,000 lines a second to such a receiver, which is less than a flood. So batches over TLS may now grow to 32 MiB, from 4.
 A third model then lost lines to a receiver that takes 2 s to refuse. So the empty connection must now also end promptly on the feed's close, or outlast the batch. This is still a judgement by time, which a refusal whose delay varies can fool.
+A fourth lost lines again, since only one of those two times included its handshake. Both now count from the handshake's end, and `slow_handshake_loses_feed_lines` failed without that.
+No rule on evidence was found. Such a receiver reads and closes alike whether it stores a batch or not.

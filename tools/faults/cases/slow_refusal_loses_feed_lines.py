@@ -19,6 +19,10 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    refuse(after=2 if trigger else 0.5)
+
+
+def refuse(after: float, handshake: float = 0) -> None:
     Device(DEVICE)
     plant = Plant().start_all()
     shell(CERTIFY, cwd=plant.folder)
@@ -27,9 +31,10 @@ def run(trigger: bool) -> None:
     listener, stored, refuses = socket.create_server(("127.0.0.1", 6514)), bytearray(), True
 
     def serve(sock: socket.socket) -> None:
+        time.sleep(handshake)
         with contextlib.suppress(OSError), context.wrap_socket(sock, server_side=True) as tls:
             if is_refused := refuses:
-                time.sleep(2 if trigger else 0.5)
+                time.sleep(after)
                 tls.settimeout(0.01)
             while more := tls.recv(65536):
                 stored.extend(b"" if is_refused else more)

@@ -72,7 +72,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
             Err(Failure::Other(error)) if !error.is_cold() => return Err(error.into()),
             Err(
-                error @ (Failure::Gap { .. } | Failure::BeforeStart { .. } | Failure::Other(_)),
+                error @ (Failure::Gap { .. }
+                | Failure::BeforeStart { .. }
+                | Failure::Unfinished { .. }
+                | Failure::Other(_)),
             ) => {
                 eprintln!("error: {error}");
                 code = if code == ExitCode::SUCCESS { ExitCode::from(2) } else { code };

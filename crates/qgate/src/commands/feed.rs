@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use qgate_audit::feed::{Destination, Feed, Format, Kind, check_halls};
 use qgate_audit::log::{FetchRevision, Labels};
-use qgate_audit::search::Remote;
+use qgate_audit::search::{Remote, Searcher};
 use qgate_audit::{Error, TagCache};
 use qgate_config::{Cell, Plant, PublicKeys, Role};
 use qgate_tags::Tags;
 
-use super::log::{cells_with_halls, remote};
+use super::log::{ADDED, cells_with_halls, remote};
 use crate::metrics_file::MetricsFile;
 
 const TASK: &str = "feed";
@@ -118,6 +118,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             Err(error) => return Err(error.into()),
         };
         failures.extend(unusable.take());
+        let unknown = view.searcher.unknown_cells().into_iter();
+        failures.extend(unknown.map(|cell| Error::Refused(format!("{cell}: {ADDED}"))));
         match feed.awaits_archive() {
             Some(_) if args.once && failures.is_empty() => continue,
             Some(cell) => failures.push(Error::Refused(format!("{cell}: its archive is slow"))),
@@ -160,7 +162,8 @@ impl View {
     fn load(file: &Path, halls: &[String]) -> anyhow::Result<Self> {
         let plant = Plant::load(file)?;
         let access = Self::access(&plant)?;
-        let (searcher, tags) = (remote(&plant, None)?, Labels::of(&plant)?.tags);
+        let (searcher, tags) =
+            (remote(&plant, None)?.only_halls(halls.to_vec()), Labels::of(&plant)?.tags);
         let cells = if halls.is_empty() { Vec::new() } else { cells_with_halls(&plant)? };
         Ok(Self { plant, cells, access, revisions: searcher.revisions(), searcher, tags })
     }

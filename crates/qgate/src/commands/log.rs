@@ -113,6 +113,10 @@ fn tell_of_new_cells(file: &Path, mut known: BTreeSet<String>) {
     }
 }
 
+/// What a reader says of each of its searcher's unknown cells.
+pub(super) const ADDED: &str =
+    "a revision has added this cell; copy the plant's current files here";
+
 /// The plant's cells, removed ones too. It only names those whose hall is unknown.
 pub(super) fn cells_with_halls(plant: &Plant) -> anyhow::Result<Vec<Cell>> {
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
@@ -134,7 +138,7 @@ pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote
         let is_in_hall =
             |cell: &str| cells.iter().any(|it| it.name == cell && it.hall.as_ref() == Some(&hall));
         eprintln!("note: your token is only for the cells of hall {hall}");
-        remote = remote.only_cells(is_in_hall).only_hall(Some(hall));
+        remote = remote.only_cells(is_in_hall).only_halls([hall]);
     }
     Ok(match node {
         Some(node) => remote.only_on(&plant.named_node(node)?.name),

@@ -6,10 +6,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::bail;
+use qgate_audit::search::Searcher;
 use qgate_audit::witness::{Round, Witness};
 use qgate_config::Plant;
 
-use super::log::remote;
+use super::log::{ADDED, remote};
 use crate::metrics_file::MetricsFile;
 
 const TASK: &str = "witness";
@@ -39,7 +40,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.metrics.create(TASK)?;
     let mut is_current = true;
     loop {
-        let round = witness.round(&plant, &remote(&plant, None)?)?;
+        let mut nodes = remote(&plant, None)?;
+        let mut round = witness.round(&plant, &nodes)?;
+        round.unseen.extend(nodes.unknown_cells().into_iter().map(|cell| (cell, ADDED)));
         report(&round);
         if round.alarms.is_empty() && round.unseen.is_empty() && is_current {
             args.metrics.note_success(TASK);

@@ -37,6 +37,8 @@ use crate::witness;
 const DRAFT_AGE_MAX: Duration = Duration::from_hours(12);
 /// A cell that fills a segment sooner needs no parts, which would double the room that it takes.
 const PARTS_AFTER: Duration = Duration::from_hours(12);
+/// An end that is unsigned for longer awaits a node that is down, and mustn't fail every run.
+const SIGNED_WITHIN: Duration = Duration::from_secs(60);
 
 /// How many of a cell's archived segments each run reads again. All of them could take days.
 const RECHECKED_SEGMENTS: usize = 4;
@@ -144,6 +146,8 @@ pub enum Failure {
         "{place} begins at record {first}, which this node's copy doesn't reach, so nothing was archived; if the node is catching up, run this again, but if the cell has begun afresh, move that folder to a safe place and make an empty one"
     )]
     BeforeStart { place: String, first: u64 },
+    #[error("the last records of the removed cell {cell} aren't signed yet; run this again")]
+    Unfinished { cell: String },
     #[error(transparent)]
     Other(#[from] Error),
 }
@@ -476,6 +480,9 @@ impl<'a> Archiver<'a> {
         unless_cold(keep_values(&folder, &storage, &signers, turn))?;
         self.check_share(cell, &[])?;
         cold.map_or(Ok(()), Err)?;
+        if is_removed && !adds_nothing && awaits_signatures(rest, &storage)? {
+            return Err(Failure::Unfinished { cell: cell.to_owned() });
+        }
         let kept = kept.unwrap_or(match archived_len + SEGMENT_RECORDS {
             _ if has_left => Kept::Moved,
             end if end <= chain.snapshot().blocks_end() => Kept::Unsigned(end),
@@ -855,6 +862,14 @@ fn copy_part(
         return Err(copy.damaged(Flaw::Changed.within(start..end)));
     }
     Ok(end - from)
+}
+
+/// Whether the archive lacks the end of a chain, which is so new that its nodes may still sign it.
+fn awaits_signatures(chain: &Chain, storage: &Arc<dyn Storage>) -> Result<bool, Error> {
+    let Some(last) = chain.range().last() else { return Ok(false) };
+    let since = (Timestamp::now() - SIGNED_WITHIN).as_microsecond();
+    Ok(latest_time(chain, segment_of(last))?.is_some_and(|it| it.0 > since)
+        && Snapshot::of_archive(Arc::clone(storage))?.blocks_end() <= last)
 }
 
 /// Deletes the segments that lie before the start of the history, and counts them. A crash leaves

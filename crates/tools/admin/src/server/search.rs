@@ -121,7 +121,7 @@ async fn answer(
         });
         let all = Remote::new(&plant, peers)?.only_cells(|cell| caller.has_cell(&plant, cell));
         let own = Revision::of_key_folder(&plant).ok().flatten().map(|it| it.id());
-        let all = all.only_hall(caller.hall.clone()).as_of(own);
+        let all = all.only_halls(caller.hall.clone()).as_of(own);
         let (tags, revisions) = (tags.unwrap_or_default(), all.revisions());
         let labels = Labels { plant: Some(&plant), tags, past: Some((&revisions, &cache)) };
         Ok(qgate_audit::answer(&mut narrow(all), &query, &labels, out)?)

@@ -90,6 +90,8 @@ pub(super) struct Stream {
     socket: TcpStream,
     tls: Option<Box<ClientConnection>>,
     receiver: Option<Box<TlsReceiver>>,
+    /// When its handshakes ended.
+    opened_at: Instant,
 }
 
 impl Stream {
@@ -103,7 +105,7 @@ impl Stream {
         socket.set_nodelay(true)?;
         socket.set_write_timeout(Some(NETWORK_TIMEOUT))?;
         socket.set_read_timeout(Some(NETWORK_TIMEOUT))?;
-        Ok(Self { socket, tls: None, receiver: None })
+        Ok(Self { socket, tls: None, receiver: None, opened_at: Instant::now() })
     }
 
     pub(super) fn encrypted(receiver: &TlsReceiver) -> io::Result<Self> {
@@ -114,8 +116,12 @@ impl Stream {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket).map_err(failed_handshake)?;
         }
-        let mut stream =
-            Self { socket, tls: Some(tls.into()), receiver: Some(receiver.clone().into()) };
+        let mut stream = Self {
+            socket,
+            tls: Some(tls.into()),
+            receiver: Some(receiver.clone().into()),
+            opened_at: Instant::now(),
+        };
         if receiver.client_certificate.is_some() {
             stream.await_refusal(began.elapsed() + REFUSAL_WAIT).map_err(blame_certificate)?;
         }
@@ -140,7 +146,6 @@ impl Stream {
     }
 
     fn send_and_close(&mut self, text: &[u8]) -> io::Result<()> {
-        let sent_at = Instant::now();
         self.send(text).map_err(|error| self.has_closed().err().unwrap_or(error))?;
 
         // An early close travels ahead of the last acknowledgement, so it is looked for after that.
@@ -180,14 +185,14 @@ impl Stream {
         // trust. Only the second also drops a connection on which nothing was sent.
         let is_bare = self.tls.as_mut().is_some_and(|tls| tls.reader().read(&mut [0]).is_err());
         let Some(receiver) = self.receiver.as_ref().filter(|_| is_bare) else { return Ok(()) };
-        let (began, batch_time) = (Instant::now(), sent_at.elapsed());
+        let (began, batch_time) = (Instant::now(), self.opened_at.elapsed());
         let mut empty = Self::encrypted(receiver)?;
         empty.await_refusal(2 * began.elapsed() + ACCEPTANCE_WAIT)?;
         // A slow refusal would end this one as soon as it ended the last, whatever we do.
         let closed_at = Instant::now();
         _ = empty.close().and_then(|()| empty.has_closed());
         let margin = ACCEPTANCE_WAIT / 4;
-        match closed_at.elapsed() < margin || began.elapsed() > batch_time + margin {
+        match closed_at.elapsed() < margin || empty.opened_at.elapsed() > batch_time + margin {
             true => Ok(()),
             false => Err(io::Error::other("it closes each connection soon after the handshake")),
         }

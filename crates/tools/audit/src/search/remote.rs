@@ -25,8 +25,8 @@ pub struct Remote {
     nodes: Arc<dyn Nodes>,
     homes: Homes,
     only: Option<String>,
-    /// Its reader may see only the cells of this hall.
-    hall: Option<String>,
+    /// Its reader may see only the cells of these halls, if there are any.
+    halls: Vec<String>,
     /// The last revision whose cells it has compared with its own, and those that it lacks.
     compared: (Option<RevisionId>, Vec<String>),
 }
@@ -34,8 +34,8 @@ pub struct Remote {
 impl Remote {
     /// Asks whichever nodes are best.
     pub fn new(plant: &Plant, nodes: Arc<dyn Nodes>) -> Result<Self, Error> {
-        let (only, hall, compared) = Default::default();
-        Ok(Self { nodes, homes: Homes::of(plant)?, only, hall, compared })
+        let (only, halls, compared) = Default::default();
+        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, compared })
     }
 
     /// Reads only the copies on `node`, which may also hold cells that the roster lacks.
@@ -50,8 +50,9 @@ impl Remote {
     }
 
     /// Takes no cell of another hall for one that it lacks.
-    pub fn only_hall(self, hall: Option<String>) -> Self {
-        Self { hall, ..self }
+    pub fn only_halls(mut self, halls: impl IntoIterator<Item = String>) -> Self {
+        self.halls.extend(halls);
+        self
     }
 
     /// Says which revision its plant is, so that this needn't be fetched to compare their cells.
@@ -115,7 +116,9 @@ impl Searcher for Remote {
         let newest = self.homes.newest.get_mut().expect("no holder panics").take();
         if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.compared.0) {
             let plant = self.nodes.revision(&node, id).and_then(|it| it.plant().ok());
-            let is_in_hall = |it: &Cell| self.hall.is_none() || it.hall == self.hall;
+            let is_in_hall = |it: &Cell| {
+                self.halls.is_empty() || it.hall.as_ref().is_some_and(|it| self.halls.contains(it))
+            };
             // If it can't be had now, the next round tries again.
             if let Some(cells) =
                 plant.map(|it| it.cells.into_iter().filter(is_in_hall).map(|it| it.name))
