@@ -869,7 +869,7 @@ fn awaits_signatures(chain: &Chain, storage: &Arc<dyn Storage>) -> Result<bool, 
     let Some(last) = chain.range().last() else { return Ok(false) };
     let since = (Timestamp::now() - SIGNED_WITHIN).as_microsecond();
     Ok(latest_time(chain, segment_of(last))?.is_some_and(|it| it.0 > since)
-        && Snapshot::of_archive(Arc::clone(storage))?.blocks_end() <= last)
+        && Snapshot::of_archive(Arc::clone(storage))?.range().end <= last)
 }
 
 /// Deletes the segments that lie before the start of the history, and counts them. A crash leaves
