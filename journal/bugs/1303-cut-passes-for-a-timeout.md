@@ -10,13 +10,13 @@ The way to a controller was cut for 1.2 s after its TCP had taken a write. The w
 The line called an answer lost only if a reply to its keepalive showed that. In a cut, nothing replies.
 
 ## Fix
-A timeout counts only if the device's TCP has answered a question in its last eighth. A cut that begins after that question, and takes an answer from that eighth, still passes.
+A timeout counts only if the device's TCP answers a question that is put when the time is up. The write stays open for that answer, for 40 ms at most.
 
 ## Test
-`cut_on_the_way_to_the_controller_is_no_timeout`. `cut_in_the_last_eighth_of_a_timeout_is_none_either` is an expected failure. Both first scripts now show one run.
+`cut_on_the_way_to_the_controller_is_no_timeout` and `cut_in_the_last_eighth_of_a_timeout_is_none_either`. Both first scripts now show one run.
 
 ## Cost
-A UDP controller, or a node without `CAP_NET_RAW`, has no such evidence. There, one unanswered write holds its equal frames back for the window.
+A UDP controller, or a node without `CAP_NET_RAW`, has no such evidence. There, one unanswered write holds its equal frames back for the window. Elsewhere a write's timeout takes a round trip more.
 
 ## Attempts
-None failed.
+The first fix asked in the last eighth of the timeout, so as not to lengthen it. A cut that began after that question still passed.

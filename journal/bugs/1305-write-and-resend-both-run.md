@@ -12,13 +12,18 @@ A FIN that arrived with its write passed for a prompt close. Equal frames on two
 ## Fix
 Partly fixed. A FIN earns nothing, and equal frames on different connections always take turns. Bug 1263 was not staged again, so its end rests on reasoning.
 
-Both still run outside `run_once` if they have a fixed id and arrive together on one connection. They also do if a cut holds the first up, and its old connection stays open and takes the answer.
+That left a fixed id's write that a loss held up until its retry, on the same connection or another. The probes date it: a loss of 200 ms costs one of them, or one shows the missing bytes.
+Until a later probe finds the stream whole, a write carries the time for which it may have been kept. It is then no part of a pipeline of equal frames, and a run of an equal frame in that time holds it back. At `run_once` addresses that time also counts against its receipt.
+
+**Still open** for a connection that isn't probed. The gate then gets the very packets that two programs on one host would send. A cell with over 2,048 recent writes forgets the run after a deadline.
 
 ## Test
-The case `held_write_and_retry_both_run` is now sound. `write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once` remains an expected failure.
+The case `held_write_and_retry_both_run`, and `write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once`. `so_it_does_if_its_station_is_not_probed` is an expected failure.
 
 ## Cost
-Programs on one host that send the same frame are served one at a time.
+Programs on one host that send the same frame are served one at a time. For about 75 ms after a lost probe, one of them can get silence.
 
 ## Attempts
-[The design](../receipts-need-evidence.md) says why the exemption stays on one connection.
+[The design](../receipts-need-evidence.md) says why the exemption stays on a connection that has lost nothing.
+Dating every such request early was rejected by reasoning, since each lost probe would then close a pipeline under one id. Keeping all settled writes for 400 ms broke the bound on memory in a flood.
+In 10,000 seeds of `--repeats`, the double runs at `run_once` addresses after a kept first try fell from 51 to 37.

@@ -155,6 +155,8 @@ impl Freshness {
         socket.probe(probe, false)?;
         if position.announced.wrapping_sub(position.expected).cast_signed() > 0 {
             self.note_setback(now);
+        } else if !(state.is_small_stack || self.watch().is_some_and(PathWatch::is_silent)) {
+            self.setback.end = self.setback.end.min(now);
         }
         Ok(self.missing.is_overdue(now, stream(state, position))
             && self.begin_proof(now, socket, false))

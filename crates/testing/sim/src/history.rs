@@ -39,6 +39,8 @@ pub struct History {
     pub lacks_ids: bool,
     /// Whether a dropped write gets exception 10.
     pub tells_of_drops: bool,
+    /// Whether the nodes have the privileges to probe their stations.
+    pub probes_stations: bool,
     /// Whether the stations flood the nodes, or the nodes' work takes time.
     pub may_overload: bool,
     /// How many controllers each cell has.

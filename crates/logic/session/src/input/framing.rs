@@ -167,6 +167,20 @@ fn may_begin_a_standard_request(start: &[u8]) -> bool {
         && !matches!(Length::of_request(pdu), Length::Known(length) if length + 1 != stated)
 }
 
+/// Whether these bytes are the start of a request of the standard, as far as any layout can show.
+pub(super) fn is_unfinished_request(start: &[u8]) -> bool {
+    let with = |byte: u8| [start, &[byte]].concat();
+    let ends_with = |byte| {
+        rtu::Frame::parse_request(&with(byte)).is_ok_and(|it| {
+            it.is_some_and(|it| {
+                Length::of_request(it.pdu) != Length::Open && classify(it.pdu).is_ok()
+            })
+        })
+    };
+    matches!(rtu::Frame::parse_request(start), Ok(None))
+        && (start.len() >= 7 && may_begin_an_rtu_write(&with(0)) || (0..=255).any(ends_with))
+}
+
 fn may_begin_an_rtu_write(start: &[u8]) -> bool {
     let [_unit, function, _, _, high, low, byte_count, _, ..] = *start else { return true };
     let (quantity, bytes) = (u32::from(u16::from_be_bytes([high, low])), u32::from(byte_count));

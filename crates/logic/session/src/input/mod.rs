@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
-use qgate_types::{Instant, Now, Timing};
+use qgate_types::{Instant, Now, TIMEOUT_MIN, Timing};
 
 pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
@@ -52,6 +52,7 @@ pub(crate) struct Input {
     kept: Option<Box<Kept>>,
     /// The size of the last piece that ended in the middle of a frame, and the gap behind it.
     last_cut: (usize, Duration),
+    longest_piece: usize,
     padding: Padding,
     /// Set around a move between nodes.
     passage: Option<Box<Passage>>,
@@ -108,6 +109,7 @@ impl Input {
             partial_since: Instant::NEVER,
             kept: None,
             last_cut: Default::default(),
+            longest_piece: 0,
             padding: Padding::default(),
             passage: None,
         }
@@ -281,15 +283,27 @@ impl Input {
             self.last_cut = (kept.piece.received.len, gap);
         }
         let pause = |gap: Duration| (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
-        // Behind a full piece, a last zero is as likely as ever. Better late than a byte short.
+        let (len, spare) = (piece.received.len, Timing::new(settings.deadline).cutoff() / 2);
+        let has_rival = self.padding.has_rival(settings.dialect, stream);
         let pause_ends = came_at
             + match self.last_cut {
-                (len, gap) if len == piece.received.len => pause(gap),
-                _ => pause(gap).min(Timing::new(settings.deadline).cutoff() / 2),
+                (full, gap) if full == len && has_rival => pause(gap).max(spare),
+                // Unless further bytes clear it, it's only logged.
+                _ if has_rival => settings.deadline.max(*FRAME_PAUSE.end()),
+                // Behind a full piece, a last zero is as likely as ever. Better late than a byte short.
+                (full, gap) if full == len => pause(gap),
+                // Nothing has yet shown whether a piece of this size is a full one.
+                _ if self.longest_piece < len => pause(gap).max(TIMEOUT_MIN / 2).min(spare),
+                _ => pause(gap).min(spare),
             };
+        self.longest_piece = self.longest_piece.max(len);
         let may_go_on = self.held_since().unwrap_or(now) < pause_ends;
-        let mut rest =
-            self.take_frames(socket, settings.dialect, (stream, piece), may_go_on, take)?;
+        let mut rest = match has_rival {
+            true => stream,
+            false => {
+                self.take_frames(socket, settings.dialect, (stream, piece), may_go_on, take)?
+            }
+        };
         if !rest.is_empty() {
             // Nagle's algorithm may be holding the rest back until this part is acknowledged.
             socket.acknowledge();

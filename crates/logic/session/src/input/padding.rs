@@ -5,10 +5,11 @@
 //! the connection has shown, and given up only once no request can begin there.
 
 use qgate_modbus::function::*;
-use qgate_modbus::{Dialect, rtu};
+use qgate_modbus::{Dialect, Length, rtu};
 use qgate_types::{Instant, TIMEOUT_MIN};
 
 use super::PARTIAL_FRAME_TIME_MAX;
+use super::framing::is_unfinished_request;
 
 pub(super) const PADDING_MAX: usize = 2;
 /// What adapters are known to add. It stands in for a habit that has yet to show.
@@ -131,13 +132,33 @@ impl Padding {
         };
         let mut starts = (likely..=last).chain((0..likely).rev());
         let zeros = stream[..last].iter().take_while(|&&byte| byte == 0).count();
-        let start = [likely, last, zeros.max(likely)]
+        // A request of the standard that is just all that has come beats one that leaves a byte over.
+        let is_exact = |&start: &usize| {
+            parse(start).is_ok_and(|it| {
+                it.is_some_and(|it| {
+                    start + it.wire_len() == stream.len()
+                        && Length::of_request(it.pdu) != Length::Open
+                })
+            })
+        };
+        let start = (likely..=zeros)
+            .find(is_exact)
             .into_iter()
+            .chain([likely, last, zeros.max(likely)])
             .find(is_whole)
             .or_else(|| starts.find(may_begin));
         let (padding, request) = stream.split_at(start.unwrap_or(likely));
         padding.clone_into(&mut self.bytes);
         request
+    }
+
+    /// Whether the whole frame that begins what [`Self::strip`] has left may be none, but padding and
+    /// the start of a longer one.
+    pub(super) fn has_rival(&self, dialect: Dialect, stream: &[u8]) -> bool {
+        let mut starts = 1..=self.doubtful.saturating_sub(self.bytes.len());
+        !starts.is_empty()
+            && matches!(rtu::Frame::parse_first_request(dialect, stream), Ok(Some(_)))
+            && starts.any(|start| stream[start - 1] == 0 && is_unfinished_request(&stream[start..]))
     }
 
     /// How many of the first bytes there is reason to take for padding.
@@ -213,11 +234,14 @@ mod tests {
         for piece in rest.chunks(size) {
             let stream = [padding.bytes(at(50)), &partial, piece].concat();
             partial = padding.strip(Dialect::Standard, &stream).to_vec();
-            if let Some(frame) = rtu::Frame::parse_request(&partial).unwrap() {
+            if let Some(frame) = rtu::Frame::parse_request(&partial).unwrap()
+                && !padding.has_rival(Dialect::Standard, &partial)
+            {
                 return partial[..frame.wire_len()].to_vec();
             }
         }
-        Vec::new()
+        // Nothing more comes, so a frame that has waited for its rival is taken.
+        if rtu::Frame::parse_request(&partial).unwrap().is_some() { partial } else { Vec::new() }
     }
 
     #[test]
@@ -254,15 +278,8 @@ mod tests {
     }
 
     #[test]
-    fn a_rare_zero_makes_no_broadcast_that_ends_amid_a_piece() {
-        assert!((10..=35).all(|size| unit_after_a_rare_zero(size) == 6));
-    }
-
-    #[test]
-    // Open bug 1308.
-    #[should_panic(expected = "it made a broadcast")]
-    fn nor_one_that_ends_with_a_piece() {
-        assert_eq!(unit_after_a_rare_zero(7), 6, "it made a broadcast");
+    fn a_rare_zero_makes_no_broadcast_wherever_the_pieces_end() {
+        assert!((1..=35).all(|size| unit_after_a_rare_zero(size) == 6));
     }
 
     #[test]

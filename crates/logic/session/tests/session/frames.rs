@@ -3,7 +3,7 @@
 use qgate_session::{OUTSTANDING_MAX, Settings};
 use qgate_types::Reply;
 
-use crate::rig::{Rig, SETTINGS, command, mbap, rtu};
+use crate::rig::{Rig, SETTINGS, Seen, command, mbap, rtu};
 
 const WRITE: [u8; 5] = [6, 0, 117, 0, 1];
 
@@ -67,6 +67,68 @@ fn a_vendor_command_in_slow_pieces_of_one_size_keeps_its_last_byte() {
     rig.wait(40);
     rig.feed(&earlier[6..]);
     assert_eq!(with_a_late_zero(&mut rig, 6), [[65, 1, 0, 0x50]]);
+}
+
+/// Bug 1320. A USB adapter passes on what it has every 16 ms.
+#[test]
+fn the_first_piece_of_its_size_waits_for_half_its_deadline() {
+    let mut rig = Rig::rtu();
+    rig.feed(&rtu(1, &WRITE));
+    let mut commands = (0..=255).map(|last| [65, 1, 2, 3, 4, 5, 6, 7, 8, last]);
+    let pdu = commands.find(|it| rtu(1, it).ends_with(&[0])).unwrap();
+    rig.feed(&rtu(1, &pdu)[..12]);
+    rig.pause(16);
+    assert!(rig.feed(&[]).is_empty() && rig.feed(&[0]).is_empty());
+    rig.pause(40);
+    assert_eq!(rig.feed(&[]), [pdu]);
+}
+
+/// Bug 1308. Each request's first seven bytes make a broadcast with the zero.
+#[test]
+fn a_rare_zero_makes_no_broadcast_that_could_run() {
+    let makes_one = |it: &Vec<u8>| rtu(0, &it[..5]) == [&[0], &it[..7]].concat();
+    let long = rtu(6, &[&[16, 6, 0x80, 0, 13, 26][..], &[7; 26]].concat());
+    let shorts = (0..1_u32 << 24).map(|it| rtu(6, &[&[6][..], &it.to_be_bytes()].concat()));
+    for next in [long].into_iter().chain(shorts).filter(makes_one).take(2) {
+        for is_finished in [true, false] {
+            let mut rig = Rig::rtu();
+            (0..2).for_each(|_| _ = rig.exchange(&rtu(1, &WRITE)));
+            rig.wait(5);
+            assert!(rig.feed(&[0]).is_empty() && rig.feed(&next[..7]).is_empty());
+            rig.pause(if is_finished { 100 } else { 500 });
+            let late = rig.wire.now - rig.session.timing().deadline;
+            rig.send(if is_finished { &next[7..] } else { &[] });
+            let [Seen { arrived, .. }] = &rig.read()[..] else { panic!("one request has come") };
+            let expected = if is_finished { (6, false) } else { (0, true) };
+            assert_eq!((arrived.ticket.unit, arrived.at.instant < late), expected);
+        }
+    }
+}
+
+/// What is taken of these bytes if they come one by one just after a reply, and then 30 ms pass.
+fn byte_by_byte(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let mut rig = Rig::rtu();
+    (0..2).for_each(|_| _ = rig.exchange(&rtu(1, &WRITE)));
+    let mut taken = Vec::new();
+    for &byte in bytes {
+        rig.wait(1);
+        taken.extend(rig.feed(&[byte]));
+    }
+    rig.pause(30);
+    [taken, rig.feed(&[])].concat()
+}
+
+#[test]
+fn a_broadcast_whose_rest_could_begin_a_request_is_in_time_if_it_comes_byte_by_byte() {
+    assert_eq!(byte_by_byte(&rtu(0, &[6, 22, 3, 0, 1])), [[6, 22, 3, 0, 1]]);
+}
+
+#[test]
+// Open bug 1308.
+#[should_panic(expected = "it made a broadcast")]
+fn a_request_that_comes_so_behind_a_rare_zero_may_stall_anywhere() {
+    let next = rtu(6, &[&[16, 6, 0x80, 0, 13, 26][..], &[7; 26]].concat());
+    assert!(byte_by_byte(&[&[0], &next[..7]].concat()).is_empty(), "it made a broadcast");
 }
 
 #[test]

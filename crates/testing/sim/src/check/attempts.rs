@@ -125,6 +125,15 @@ impl<'a> Attempt<'a> {
             || write.connection() != other.connection() && looks_so
     }
 
+    /// Whether it was kept on its way, or a probe shortly before it may have been.
+    pub(super) fn may_seem_kept(self) -> bool {
+        let (history, write) = (self.history(), self.request);
+        let before = write.arrived.saturating_sub(DELAY_MAX)..write.arrived;
+        history.probes_stations
+            && (write.sent + PROMPT < write.arrived
+                || history.may_be_cut_from_stations(history.node_of(write), before))
+    }
+
     /// When its station began to connect.
     pub(super) fn opened_at(self) -> Time {
         let mut requests = self.history().requests.iter();
@@ -135,16 +144,26 @@ impl<'a> Attempt<'a> {
     }
 
     /// The latest time that the leader of a `later` write can have given its arrival, unless it knew of
-    /// its run. One that hasn't logged it goes by when it read the record.
+    /// its run. One that hasn't logged it goes by when it read the record, at the latest as it was elected.
     pub(super) fn may_be_refused_at(self, later: Self) -> Option<Time> {
         let (history, cell) = (self.history(), self.history().cell_of(self.number));
-        let between = self.logged.id.index as usize..later.logged.id.index as usize;
-        let is_inherited =
-            self.evidence.records[cell][between].iter().any(|it| matches!(it, Record::Term { .. }));
-        match is_inherited || self.logged.outcomes.contains(&Outcome::InDoubt) {
-            true => Some(Time::MAX),
-            false => self.run.is_none().then(|| self.request.arrived + history.deadline),
-        }
+        let is_term =
+            |&it: &u64| matches!(self.evidence.records[cell][it as usize], Record::Term { .. });
+        // After a loss, a write is logged again as in doubt.
+        let anew = self.logged.outcomes.contains(&Outcome::InDoubt).then_some(self.logged.id.index);
+        let Some(term) = (self.logged.id.index..later.logged.id.index).rfind(is_term).or(anew)
+        else {
+            return self.run.is_none().then(|| self.request.arrived + history.deadline);
+        };
+        let committed_at = |index| history.cells[cell].committed_at(index);
+        let has_known_run = matches!(self.logged.outcomes[..], [Outcome::Forwarded { .. }, ..])
+            && self
+                .logged
+                .settled_at
+                .and_then(|it| committed_at(it.max(term)))
+                .is_some_and(|at| at + history.deadline < later.request.arrived);
+        (!has_known_run)
+            .then(|| committed_at(term).unwrap_or(later.request.arrived) + history.deadline)
     }
 
     /// The first moment at which the manual allows it this receipt.

@@ -32,12 +32,16 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
             let gave_it =
                 |got: &&Delivery| got.ran <= seen.at && got.answer.as_deref() == Some(pdu);
             // Two equal frames of a pipeline may share one reply. No command is then confirmed without a run.
-            let is_twin = |(twin, it, got): (usize, &Request, &Delivery)| {
+            let mut is_twin = |(twin, it, got): (usize, &Request, &Delivery)| {
                 it.connection() == request.connection()
                     && likeness(it) == likeness(request)
                     && !it.heard
                     && gave_it(&got)
                     && twins.insert(twin)
+            };
+            // Such a frame is just what its retry would be.
+            let was_open = |it: &(usize, &Request, _)| {
+                it.0 < number && !history.was_replied_by(it.1, Some(request.arrived))
             };
             ensure!(
                 is_the_lines
@@ -46,7 +50,13 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
                         "reply: an equal frame of its pipeline ran instead",
                         number,
                         history.connections[request.connection()].ids == Ids::ByOrder
-                            && evidence.forwarded().any(is_twin)
+                            && evidence.forwarded().any(&mut is_twin)
+                    )
+                    || evidence.excuses(
+                        "reply: a new command had the id and bytes of an open one, which ran",
+                        number,
+                        history.connections[request.connection()].ids.are_reused()
+                            && evidence.forwarded().filter(was_open).any(is_twin)
                     ),
                 "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
             );

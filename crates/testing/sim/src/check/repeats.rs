@@ -15,6 +15,10 @@ use crate::history::{History, Request};
 
 /// A calm cell's leader has a receipt this long after the answer.
 const TOLD_WITHIN: Duration = ms(400);
+/// A node takes no write for kept up any longer by a loss that has raised no doubt.
+const KEPT_MAX: Duration = ms(900);
+/// For so long after a refusal, an equal frame on an older connection doesn't run.
+const BARRED_FOR: Duration = ms(10_000);
 /// A station that has counted so many ids in a row has neither fixed ones nor a counter of one byte.
 pub(super) const COUNTED_MIN: u32 = 256;
 
@@ -138,7 +142,9 @@ fn may_be_withdrawn(tries: &[Attempt<'_>], write: Attempt<'_>) -> bool {
         !it.logged.is_dropped_as(DropReason::Duplicate)
             && (it.request.connection(), it.logged.write.origin.incarnation)
                 != (write.request.connection(), write.logged.write.origin.incarnation)
-            && Some(write.opened_at()) <= it.may_be_refused_at(write)
+            && it.may_be_refused_at(write).is_some_and(|at| {
+                write.opened_at() <= at && write.request.arrived < at + at_most(BARRED_FOR)
+            })
     })
 }
 
@@ -179,6 +185,7 @@ fn why_it_should_run(
     let has_crossed = !is_dropped
         && (repeat.arrived + PROMPT * 4 / 5 <= original.arrived
             || again.may_be_resent_by(original)
+            || again.may_seem_kept() && repeat.arrived < original.arrived + KEPT_MAX
             || original.connection() == repeat.connection()
                 && !first.is_pipelined_with(repeat, PROMPT * 4 / 5)
                 && history.delivered(original).is_some_and(|it| repeat.sent < it.at));

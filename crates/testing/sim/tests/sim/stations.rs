@@ -231,21 +231,35 @@ fn station_with_one_id_falls_a_reply_behind_if_its_retry_crosses_a_lost_answer()
     assert!(Promise::TrueConfirmations.check(&history).is_err());
 }
 
-/// Bug 91. The gate sees just what two programs on one host would send.
+/// Bug 1305.
+#[test]
+fn write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once() {
+    for elsewhere in [true, false] {
+        assert_eq!(runs_if_held_up_until_its_retry(true, elsewhere), 1, "{elsewhere}");
+    }
+}
+
+/// Without probes, the gate sees just what two programs on one host would send.
 #[test]
 // Open bug 1305.
 #[should_panic(expected = "the command ran twice")]
-fn write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once() {
-    let mut world = plant_with(&[Ids::Constant]);
+fn so_it_does_if_its_station_is_not_probed() {
+    assert_eq!(runs_if_held_up_until_its_retry(false, true), 1, "the command ran twice");
+}
+
+fn runs_if_held_up_until_its_retry(probes_stations: bool, elsewhere: bool) -> usize {
+    let usual = qgate_sim::Settings { probes_stations, ..Default::default() };
+    let load = qgate_sim::Load { ids: &[Ids::Constant], ..usual.load };
+    let mut world = crate::plant(qgate_sim::Settings { load, ..usual }, 0);
     let poll = world.poll(B, 0).unwrap();
     world.run_for(ms(20));
     world.lose_next_segment(poll, ms(200));
     let first = world.write(B, 0).unwrap();
     world.run_for(ms(199));
     world.stop_waiting(first);
-    world.resend_through(C, first);
+    _ = if elsewhere { world.resend_through(C, first) } else { world.resend(first) };
     world.run_for(ms(200));
-    assert_eq!(deliveries(&passes(world), first), 1, "the command ran twice");
+    deliveries(&passes(world), first)
 }
 
 #[test]
