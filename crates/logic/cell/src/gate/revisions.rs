@@ -76,10 +76,6 @@ pub(crate) struct Revisions {
 }
 
 impl Revisions {
-    pub(super) fn new(_: Instant) -> Self {
-        Self::default()
-    }
-
     pub(crate) fn confirm(&mut self) {
         self.is_briefed = true;
     }
