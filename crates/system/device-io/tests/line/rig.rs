@@ -188,7 +188,7 @@ impl<N: Network> Rig<N> {
     }
 
     /// Drives the line only when it asks, so that a forgotten timer shows as a hang.
-    fn run(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> bool {
+    pub(crate) fn run(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> bool {
         let end = N::now() + span;
         self.drive();
         while !done(self) {

@@ -100,6 +100,22 @@ fn a_device_is_in_reach_once_it_answers_and_until_a_probe_times_out() {
     assert_eq!(rig.queue.reached, Some(false));
 }
 
+#[test]
+fn it_is_served_again_within_five_timeouts_of_the_end_of_random_faults() {
+    for seed in 0..60 {
+        fastrand::seed(seed);
+        let round_trip = [1, 10, 80][seed as usize % 3] * MS;
+        let mut rig = rig(0.0, round_trip);
+        for _ in 0..fastrand::u8(1..20) {
+            rig.network.loss = fastrand::choice([0.0, 0.3, 1.0]).unwrap();
+            rig.network.answer_time = fastrand::choice([round_trip, 2 * TIMEOUT]).unwrap();
+            rig.exchange(true, TIMEOUT);
+        }
+        (rig.network.loss, rig.network.answer_time) = (0.0, round_trip);
+        assert!(rig.outage(true, TIMEOUT, 5 * TIMEOUT) <= 5 * TIMEOUT, "seed {seed}");
+    }
+}
+
 impl Network for Datagrams {
     type Sockets = Self;
 

@@ -49,6 +49,7 @@ pub(super) struct Link {
 
 struct Connection {
     established_at: Instant,
+    least_delay: Duration,
     /// The device has ended it, in whatever way.
     is_reset: bool,
     node: Tcp,
@@ -92,6 +93,9 @@ impl Link {
     /// Carries each packet on the wire to its end, and says whether the socket has news.
     fn carry(&mut self, socket: SocketId) -> bool {
         let it = self.open.get_mut(&socket.0).expect("the socket is open");
+        if !it.to_node.is_empty() {
+            it.least_delay = it.least_delay.min(self.delay);
+        }
         let (received, mut is_heard) = (it.node.received, false);
         for packet in it.to_node.drain(..) {
             if let Some(overheard) = &mut it.overheard {
@@ -157,6 +161,7 @@ impl Sockets for Link {
         let is_lost = (self.loses)(if dial.is_ping { Kind::Ping } else { Kind::Handshake });
         let connection = Connection {
             established_at: if is_lost { Instant::NEVER } else { now() + self.delay },
+            least_delay: self.delay,
             is_reset: false,
             node: Tcp::new(LINUX),
             device: Tcp::new(self.stack),
@@ -177,8 +182,8 @@ impl Sockets for Link {
         true
     }
 
-    fn least_round_trip(&self, _: SocketId) -> Duration {
-        Duration::from_micros(200)
+    fn least_round_trip(&self, socket: SocketId) -> Duration {
+        self.open[&socket.0].least_delay + Duration::from_micros(200)
     }
 
     fn fence(&mut self, socket: SocketId, limit: Instant) -> io::Result<Instant> {

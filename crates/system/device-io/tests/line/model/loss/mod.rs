@@ -3,6 +3,7 @@
 mod chaos;
 mod floods;
 mod link;
+mod recovery;
 mod tcp;
 
 use std::time::Duration;
