@@ -9,7 +9,7 @@ use super::channel::ChannelMode;
 use super::codec::Codec;
 use super::connection::DeviceConnection;
 use super::destination::Aim;
-use super::device::{Device, Units};
+use super::device::Device;
 use super::dialer::Goal;
 use super::health::Trouble;
 use super::step::Step;
@@ -143,7 +143,7 @@ impl Connections {
             && stayed >= REACTION_MAX
             && device.settings.settle.is_zero()
             && !device.holds_writes()
-            && device.round_trip.is_some_and(|it| it < margin);
+            && device.round_trips.least().is_some_and(|it| it < margin);
         true
     }
 
@@ -180,7 +180,7 @@ impl Connections {
         self.aim.follow(step);
         self.aim.apply(step);
         step.device.health.forget_advice();
-        (step.device.units, step.device.round_trip) = (Units::default(), None);
+        (step.device.units, step.device.round_trips) = Default::default();
         meet(step.device);
         true
     }

@@ -45,7 +45,7 @@ impl<'a> Step<'a> {
     pub(crate) fn handshake_wait(&self) -> Duration {
         // Until one has been timed, only a long deadline can tell of a distant controller.
         let guess = || (self.timing().wire_margin() / 2).min(ROUND_TRIP_GUESS_MAX);
-        let round_trip = self.device.round_trip.unwrap_or_else(guess);
+        let round_trip = self.device.round_trips.least().unwrap_or_else(guess);
         let least = HANDSHAKE_WAIT / if self.device.link.is_lossy() { 5 } else { 1 };
         round_trip.saturating_mul(3).clamp(least, HANDSHAKE_WAIT_MAX)
     }

@@ -220,10 +220,9 @@ impl Channel {
             } else if connection.requests == 0 || !step.device.is_single_use() {
                 self.fill_batch(step, connection, accepts);
             } else if connection.checks_echo() {
-                let has_room = connection.room(now, step.device) > 0;
-                self.batch.extend(has_room.then(|| probe_for_echo(step)).flatten());
+                self.send_own_read(step, connection, probe_for_echo);
             } else if connection.is_idle() && is_on_trial(connection, now, step.device) {
-                self.batch.extend(probe(step));
+                self.send_own_read(step, connection, |step| probe(step));
             } else if now >= spent_at(connection, step.device) {
                 return Ok(Some(Ending::Spent));
             }
@@ -236,6 +235,17 @@ impl Channel {
             connection.send(step, &mut self.batch)?;
         }
         Ok(connection.flights().all(|flight| flight.job.is_probe()).then_some(Ending::Retired))
+    }
+
+    fn send_own_read(
+        &mut self,
+        step: &mut Step<'_>,
+        connection: &DeviceConnection,
+        read: fn(&mut Step<'_>) -> Option<Job>,
+    ) {
+        if connection.room(step.now, step.device) > 0 {
+            self.batch.extend(read(step));
+        }
     }
 
     /// What the connection may be given, unless it should finish and close.
@@ -310,7 +320,6 @@ fn is_on_trial(connection: &DeviceConnection, now: Instant, device: &Device) -> 
         && settings.reuse_connections
         && settings.answers_reads
         && device.reuse.is_trial_due(now)
-        && connection.room(now, device) > 0
 }
 
 /// When to replace a connection that is good for only one request.

@@ -3,6 +3,7 @@
 use super::{Channel, ChannelMode};
 use crate::Supersedes;
 use crate::line::connection::DeviceConnection;
+use crate::line::device::RoundTrips;
 use crate::line::dialer::{End, Goal, Handshake};
 use crate::line::step::Step;
 use crate::line::timing::RETEST_AFTER;
@@ -24,7 +25,7 @@ impl Channel {
         if self.carries_writes()
             && self.dialer.failing_since.is_some_and(|at| step.now >= at + RETEST_AFTER)
         {
-            step.device.round_trip = None;
+            step.device.round_trips = RoundTrips::default();
         }
         let wait = step.handshake_wait();
         let Handshake { began_at, path, end } =
@@ -42,8 +43,7 @@ impl Channel {
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
             let socket = self.dialer.socket;
-            let round_trip = Some(step.sockets.least_round_trip(socket));
-            step.device.round_trip = round_trip.into_iter().chain(step.device.round_trip).min();
+            step.device.round_trips.note(step.sockets.least_round_trip(socket));
             let connection = DeviceConnection::new(socket, path, step);
             self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);

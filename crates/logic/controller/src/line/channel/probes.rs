@@ -139,7 +139,7 @@ pub(super) fn obey(step: &mut Step<'_>, connection: &DeviceConnection, demand: D
 /// isn't paid for a station that only called in, or a device that `keep_alive_ms` says has no watchdog.
 fn is_worth_a_hang_up(step: &Step<'_>, stayed: Duration) -> bool {
     let (device, timing) = (&*step.device, step.timing());
-    let mut wait = device.round_trip.unwrap_or_default() + device.settings.settle;
+    let mut wait = device.round_trips.least().unwrap_or_default() + device.settings.settle;
     if device.must_answer_first() {
         wait += device.speed.answer_time() + device.settings.gap;
     }

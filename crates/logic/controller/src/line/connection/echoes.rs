@@ -57,7 +57,7 @@ impl DeviceConnection {
         if let Some(read) = self.flights.front_mut()
             && read.checks_echo
             && read.bytes.end <= self.stream.acknowledged
-            && step.backlog().writes > 0
+            && step.backlog().writes + step.backlog().polls > 0
         {
             let ends_at = (read.sent_at + FRAME_GAP).max(step.now + ACK_POLL);
             read.timeout_at = read.timeout_at.min(ends_at);

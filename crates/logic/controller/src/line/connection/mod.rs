@@ -50,7 +50,7 @@ use crate::line::sockets::{SocketId, SocketPath, Sockets};
 use crate::line::step::Step;
 use crate::line::stream::SocketStream;
 use crate::line::timing::{
-    ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part,
+    ACK_DELAY_USUAL, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part,
 };
 use crate::{Barrier, WriteResult};
 
@@ -137,7 +137,7 @@ impl DeviceConnection {
             requests: 0,
             answers: 0,
             codec: device.codec(),
-            round_trip: device.round_trip.unwrap_or_default().min(ACK_DELAY_MAX),
+            round_trip: device.ping_time(),
             flights: Fifo::default(),
             dated: 0,
             timed_from: 0,
@@ -299,6 +299,8 @@ impl DeviceConnection {
             self.stray_bytes = 0;
         }
         let patience = match (is_trial, awaits_only_echo) {
+            // Its end would count as a cut if the device's TCP had yet to acknowledge it.
+            _ if checks_echo => Duration::MAX,
             (true, _) => device.speed.answer_patience(),
             (_, true) => device.settings.timeout / 2,
             _ => Duration::MAX,

@@ -280,6 +280,8 @@ impl DeviceConnection {
             device.link.note_oddity();
         }
         let took = now.since(flight.sent_at);
+        device.round_trips.note_answer(took, flight.stalled_at.is_some());
+        self.round_trip = device.ping_time();
         if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
             if took > COSTLY && Self::note_unit_failure(step, flight) {
                 step.note(Trouble::UnitDown(job.unit()));

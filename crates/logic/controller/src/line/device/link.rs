@@ -11,6 +11,8 @@ const LOSSY_PATIENCE: Duration = ACK_POLL.saturating_mul(3);
 /// How many plain answers show a device's habit at first, and after one that wasn't plain.
 const PLAIN_AT_FIRST: u16 = 4;
 const PLAIN_AGAIN: u16 = 4096;
+/// So many slow round trips in a row show that the path has changed.
+const TRIPS: usize = 3;
 
 /// The packets that a line has seen to be lost, and what it has done about them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,5 +95,37 @@ impl Link {
     pub(crate) fn patience(&self, is_write: bool, round_trip: Duration) -> Duration {
         let longest = if self.is_lossy() { LOSSY_PATIENCE + round_trip } else { Duration::MAX };
         self.answered_within(is_write).min(longest)
+    }
+}
+
+/// The way to the device and back. A stall may slow any one trip, and only a slower path several in a row.
+#[derive(Default)]
+pub(crate) struct RoundTrips {
+    latest: [Option<Duration>; TRIPS],
+    /// The times of the latest answers, if each came after what seemed a stall.
+    stalled: Vec<Duration>,
+}
+
+impl RoundTrips {
+    pub(crate) fn note(&mut self, round_trip: Duration) {
+        self.latest.rotate_right(1);
+        self.latest[0] = Some(round_trip);
+    }
+
+    /// An answer includes the device's time, so it counts only where it disproves the handshakes.
+    pub(crate) fn note_answer(&mut self, took: Duration, seemed_stalled: bool) {
+        match seemed_stalled {
+            true => self.stalled.push(took),
+            false => self.stalled.clear(),
+        }
+        if self.stalled.len() == TRIPS {
+            self.latest = [self.stalled.drain(..).min(); TRIPS];
+        } else if Some(took) < self.least() {
+            self.note(took);
+        }
+    }
+
+    pub(crate) fn least(&self) -> Option<Duration> {
+        self.latest.into_iter().flatten().min()
     }
 }

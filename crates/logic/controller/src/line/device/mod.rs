@@ -23,6 +23,7 @@ pub(crate) use self::debts::{Debts, PROMPT_PART, Withheld};
 use self::deferred::Deferred;
 use self::link::Link;
 pub use self::link::Losses;
+pub(crate) use self::link::RoundTrips;
 use self::probe::probe_unlike;
 pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;
@@ -33,7 +34,7 @@ pub(crate) use self::units::Units;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Diagnostics;
-use crate::line::timing::SILENCES_MAX;
+use crate::line::timing::{ACK_DELAY_MAX, SILENCES_MAX};
 
 /// How many broadcasts may await their acknowledgement on a Modbus TCP connection.
 pub(crate) const BROADCASTS_MAX: usize = 12;
@@ -55,8 +56,7 @@ pub(crate) struct Device {
     pub(crate) quiet_until: Instant,
     /// When the newest connection was made.
     pub(crate) connected_at: Instant,
-    /// The shortest round trip of a handshake. A stall may have slowed any one.
-    pub(crate) round_trip: Option<Duration>,
+    pub(crate) round_trips: RoundTrips,
     /// It has closed one connection to make room for another.
     pub(crate) has_evicted: bool,
     /// The queue has asked for a new handshake on the write connection.
@@ -101,6 +101,11 @@ impl Device {
     /// Whether a new connection shows nothing until the device has answered on it.
     pub(crate) fn must_answer_first(&self) -> bool {
         self.is_short_of_connections() || self.speaks_udp()
+    }
+
+    /// No ping can be answered sooner than this.
+    pub(crate) fn ping_time(&self) -> Duration {
+        self.round_trips.least().unwrap_or_default().min(ACK_DELAY_MAX)
     }
 
     /// `connection/datagrams.rs` lists what follows from this.

@@ -213,3 +213,20 @@ fn a_device_that_only_takes_writes_loses_no_confirmation_to_the_check_for_an_ech
         assert!(fates.iter().all(|it| *it == Fate::Answered), "{habit}, {pause} ms: {fates:?}");
     }
 }
+
+#[test]
+// Open bug 1500.
+#[should_panic(expected = "its station has given up")]
+fn its_first_confirmation_comes_well_before_its_timeout() {
+    let device = Device::speaking(RtuOverTcp, async |peer, request| {
+        if request.pdu[0] == 6 {
+            peer.answer(&request);
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false))
+            .in_step();
+    let start = now();
+    assert_eq!(rig.write(1), Fate::Answered);
+    assert!(now() < start + super::TIMEOUT / 2, "its station has given up");
+}

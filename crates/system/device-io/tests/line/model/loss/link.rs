@@ -49,6 +49,7 @@ pub(super) struct Link {
 
 struct Connection {
     established_at: Instant,
+    is_announced: bool,
     least_delay: Duration,
     /// The device has ended it, in whatever way.
     is_reset: bool,
@@ -119,7 +120,8 @@ impl Link {
         let bytes = it.device.read(usize::MAX);
         bytes.windows(5).for_each(|pdu| _ = self.arrivals.entry(pdu.to_vec()).or_insert(now()));
         _ = self.far_end.send(now(), socket, &bytes);
-        let has_news = is_heard || it.is_reset || it.node.received > received;
+        let is_new = now() >= it.established_at && !std::mem::replace(&mut it.is_announced, true);
+        let has_news = is_new || is_heard || it.is_reset || it.node.received > received;
         self.transmit(socket);
         has_news
     }
@@ -161,6 +163,7 @@ impl Sockets for Link {
         let is_lost = (self.loses)(if dial.is_ping { Kind::Ping } else { Kind::Handshake });
         let connection = Connection {
             established_at: if is_lost { Instant::NEVER } else { now() + self.delay },
+            is_announced: false,
             least_delay: self.delay,
             is_reset: false,
             node: Tcp::new(LINUX),

@@ -1,8 +1,10 @@
-//! The bounds are those of the manual, under "After a fault" in `docs/internals/devices.md`.
+//! Each kind of controller meets losses, cuts, stalls, nonsense and changes of leader, on three TCP
+//! stacks and a path that may stay slower than it was.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::thread;
+use std::time::Duration;
 
 use fastrand::Rng;
 use qgate_config::{Controller, MatchReplies, Protocol};
@@ -16,21 +18,24 @@ use crate::model::clock::{now, sleep, until};
 use crate::model::device::Device;
 use crate::rig::MS;
 
-/// A kind of controller, its settings, and how many timeouts it may take to come back.
-type Controllers = [(&'static str, fn(&mut Controller), u32); 11];
+/// The manual states this bound.
+const OUTAGE_MAX: Duration = TIMEOUT.saturating_mul(20);
+
+/// Kinds of controller, and their settings.
+type Controllers = [(&'static str, fn(&mut Controller)); 11];
 
 const CONTROLLERS: Controllers = [
-    ("plain", |_| {}, 5),
-    ("pipelining", |it| it.max_in_flight = 8, 5),
-    ("with one connection", |it| it.max_connections = Some(1), 5),
-    ("with several", |it| it.max_connections = Some(4), 5),
-    ("with one request on each", |it| it.reuse_connections = false, 5),
-    ("settling", |it| it.settle = 100 * MS, 5),
-    ("pausing", |it| it.gap = 20 * MS, 5),
-    ("without ids", |it| it.match_replies = MatchReplies::Order, 15),
-    ("serial", |it| it.protocol = Protocol::RtuOverTcp, 15),
-    ("echoing", |it| it.protocol = Protocol::RtuOverTcp, 15),
-    ("write-only", |it| (it.protocol, it.answers_reads) = (Protocol::RtuOverTcp, false), 15),
+    ("plain", |_| {}),
+    ("pipelining", |it| it.max_in_flight = 8),
+    ("with one connection", |it| it.max_connections = Some(1)),
+    ("with several", |it| it.max_connections = Some(4)),
+    ("with one request on each", |it| it.reuse_connections = false),
+    ("settling", |it| it.settle = 100 * MS),
+    ("pausing", |it| it.gap = 20 * MS),
+    ("without ids", |it| it.match_replies = MatchReplies::Order),
+    ("serial", |it| it.protocol = Protocol::RtuOverTcp),
+    ("echoing", |it| it.protocol = Protocol::RtuOverTcp),
+    ("write-only", |it| (it.protocol, it.answers_reads) = (Protocol::RtuOverTcp, false)),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,14 +49,14 @@ enum Mood {
 /// Set `CHAOS_SEEDS` for a longer run.
 #[test]
 fn every_kind_of_controller_is_soon_served_again_after_random_faults() {
-    let seeds = std::env::var("CHAOS_SEEDS").map_or(396, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("CHAOS_SEEDS").map_or(1188, |seeds| seeds.parse().unwrap());
     for seeds in Vec::from_iter(0..seeds).chunks(8) {
         thread::scope(|scope| seeds.iter().for_each(|&seed| _ = scope.spawn(move || run(seed))));
     }
 }
 
 fn run(seed: usize) {
-    let (name, adjust, timeouts) = CONTROLLERS[seed % CONTROLLERS.len()];
+    let (name, adjust) = CONTROLLERS[seed % CONTROLLERS.len()];
     let (stack, distance) = ([LINUX, LWIP, NAGLE][seed % 3], [0, 10, 80][seed / 3 % 3] * MS);
     let mut settings = Controller::default();
     adjust(&mut settings);
@@ -66,7 +71,8 @@ fn run(seed: usize) {
         let (share, is_one_way, mut dice) =
             (rng.choice([0, 0, 5, 30, 100]).unwrap(), rng.bool(), rng.fork());
         rig.network.loses = Box::new(move |kind| {
-            let is_spared = is_one_way && matches!(kind, Kind::Request | Kind::Copy | Kind::NodesAck);
+            let is_spared =
+                is_one_way && matches!(kind, Kind::Request | Kind::Copy | Kind::NodesAck);
             !is_spared && dice.u8(..100) < share
         });
         rig.network.delay = rng.choice([distance, distance, 2 * TIMEOUT]).unwrap();
@@ -80,9 +86,8 @@ fn run(seed: usize) {
     (rig.network.loses, rig.network.delay) = (Box::new(|_| false), distance);
     rig.queue.wanted = true;
     mood.set(Mood::Sound);
-    let outage = rig.outage(reads, TIMEOUT, 200 * TIMEOUT);
-    println!("OUT {name}|{distance:?}|{:.1}|{seed}|{:?}", outage.div_duration_f32(TIMEOUT), rig.report().diagnosis);
-    assert!(outage <= 100*timeouts * TIMEOUT, "seed {seed}, {name}: {:?}", rig.report());
+    let outage = rig.outage(reads, TIMEOUT, OUTAGE_MAX);
+    assert!(outage <= OUTAGE_MAX, "seed {seed}, {name}: {:?}", rig.report());
 }
 
 fn moody(settings: Controller, echoes: bool, mood: Rc<Cell<Mood>>, seed: u64) -> Device {
