@@ -84,10 +84,9 @@ fn cut_on_the_way_to_the_controller_is_no_timeout() {
 }
 
 #[test]
-// Open bug 1303.
-#[should_panic(expected = "it ran again")]
 fn cut_in_the_last_eighth_of_a_timeout_is_none_either() {
     assert_eq!(runs_with_a_cut_after(0.95), 1, "it ran again");
+    assert_eq!(runs_with_a_cut_after(0.99), 1);
 }
 
 /// How often an unanswered write and its resend run, if a cut begins after this share of its timeout.
