@@ -21,4 +21,4 @@ A list can't hold such a row for a controller that the plant doesn't have yet.
 ## Attempts
 Another model then found two more ways round a station's limit: a skipped row of that name, and a second listing of the device. Both are now refused, and their cases are kept.
 
-A second model found that these checks refuse two safe files: a skipped row of the limited name on a controller that the station can't write, and a second listing where it may write only other addresses. That cost stands. The row or the listing has to be corrected.
+A second model found that these checks refuse two safe files: a skipped row of the limited name on a controller that the station can't write, and a second listing where it may write only other addresses. A skipped row now counts only where a bounded rule covers its controller, or if the plant lacks that controller. A second listing counts only where the station can reach the limited addresses through it. `a_file_is_refused_only_if_a_station_could_get_round_its_limit` covers both.

@@ -37,6 +37,7 @@ pub use units::Units;
 
 use self::blank::Blank;
 use self::sheet::{Contents, Refusal};
+pub use self::unusable::SkippedName;
 use self::unusable::summarize;
 use self::value::{Encoding, Type};
 
@@ -59,7 +60,7 @@ pub struct Tags {
     blanks: BTreeMap<(String, String), Vec<Blank>>,
     /// The rows that gave no tag, and why.
     skipped: Vec<String>,
-    skipped_names: Vec<(u64, String)>,
+    skipped_names: Vec<SkippedName>,
     doubts: Option<TagError>,
     /// No tag ends further than this from its start.
     reach: u16,
@@ -155,9 +156,9 @@ impl Tags {
         &self.skipped
     }
 
-    /// The line and the name, in lower case, of each of those that can be written.
-    pub fn skipped_names(&self) -> impl Iterator<Item = (u64, &str)> {
-        self.skipped_names.iter().map(|(line, name)| (*line, &**name))
+    /// Those of them that name something which can be written.
+    pub fn skipped_names(&self) -> &[SkippedName] {
+        &self.skipped_names
     }
 
     /// The controllers that have tags and aren't among the `known` ones, each as `CELL/NAME`.

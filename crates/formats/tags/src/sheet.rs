@@ -14,7 +14,7 @@ use crate::numbers::{decimal, whole};
 use crate::own_form::LAST_TITLES;
 use crate::place::Numbering;
 use crate::shape::{self, Shape};
-use crate::unusable::Unusable;
+use crate::unusable::{SkippedName, Unusable};
 use crate::value::{Encoding, Type};
 use crate::{Bounds, Limit, Tag, key, scaling};
 
@@ -36,8 +36,7 @@ pub(crate) struct Contents {
     pub(crate) tags: Vec<Tag>,
     pub(crate) blanks: Vec<Blank>,
     pub(crate) skipped: Vec<SheetError>,
-    /// The line and the name, in lower case, of each of those that can be written.
-    pub(crate) skipped_names: Vec<(u64, String)>,
+    pub(crate) skipped_names: Vec<SkippedName>,
     /// Where it has been read in one of two ways.
     pub(crate) doubts: Refusal,
 }
@@ -91,8 +90,7 @@ pub(crate) fn read(bytes: &[u8], hints: &Hints) -> Result<Contents, Refusal> {
             Err(Unusable::Skipped(why)) => {
                 skipped.push(row.error(why));
                 if !numbering.reach(&columns, row).is_some_and(is_input) {
-                    let name = columns.field(row, "name").and_then(|it| plain(it).ok());
-                    skipped_names.extend(name.map(|it| (row.line, it.to_lowercase())));
+                    skipped_names.extend(skipped_name(&columns, hints, row));
                 }
                 blanks.extend(blank(&columns, numbering, hints, row));
             }
@@ -354,6 +352,13 @@ fn blank(columns: &Columns<'_>, numbering: Numbering, hints: &Hints, row: &Row) 
         unit,
         span,
     })
+}
+
+fn skipped_name(columns: &Columns<'_>, hints: &Hints, row: &Row) -> Option<SkippedName> {
+    let name = plain(columns.field(row, "name")?).ok()?.to_lowercase();
+    let controller = columns.field(row, "controller").or(hints.controller.as_deref());
+    let (cell, controller) = (cell_of(columns, hints, row), controller.unwrap_or_default().into());
+    Some(SkippedName { line: row.line, name, cell, controller })
 }
 
 fn cell_of(columns: &Columns<'_>, hints: &Hints, row: &Row) -> Option<String> {

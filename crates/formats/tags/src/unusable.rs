@@ -14,6 +14,25 @@ pub(crate) enum Unusable {
     Wrong(String),
 }
 
+/// A skipped row that names something which can be written.
+#[derive(Debug)]
+pub struct SkippedName {
+    /// Where it starts in the list.
+    pub line: u64,
+    /// In lower case.
+    pub name: String,
+    pub(crate) cell: Option<String>,
+    pub(crate) controller: String,
+}
+
+impl SkippedName {
+    /// Whether the row is for this controller.
+    pub fn is_of(&self, cell: &str, controller: &str) -> bool {
+        self.cell.as_ref().is_none_or(|own| own.eq_ignore_ascii_case(cell))
+            && self.controller.eq_ignore_ascii_case(controller)
+    }
+}
+
 impl From<String> for Unusable {
     fn from(problem: String) -> Self {
         Self::Wrong(problem)

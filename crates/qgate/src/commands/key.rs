@@ -76,12 +76,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                  is to end too. Otherwise `qgate apply` takes it in, or says what stands in its way"
             );
             all.save_keys_of(&plant, &node)?;
-            let next = format!(
-                "{}.\nIf a disk of {node} with read.token on it has left your hands, also run `qgate \
-                 key replace-read`",
-                share(&format!("{node}.pub"))
-            );
-            (keys::retire_node_keys(&plant, &node)?, next)
+            let mut written = keys::retire_node_keys(&plant, &node)?;
+            let mut next = share(&format!("{node}.pub"));
+            if all.has_bundled_token() {
+                written.extend(keys::replace_access_key(&plant, Role::Read)?);
+                next = format!(
+                    "Older bundles held read.token beside that key, so it is replaced too. Give the \
+                     new one to those who use it.\n{}",
+                    share(&format!("{node}.pub, read.sha256 and `tokens`"))
+                );
+            }
+            (written, next)
         }
         Action::ReplaceAdmin(plant) => replace_access_key(plant, Role::Admin)?,
         Action::ReplaceRead(plant) => replace_access_key(plant, Role::Read)?,

@@ -10,6 +10,7 @@ mod dialects;
 mod disks;
 mod earlier_revisions;
 mod editions;
+mod halls;
 mod lifecycle;
 mod limits;
 mod loops;

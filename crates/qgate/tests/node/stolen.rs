@@ -122,3 +122,41 @@ fn status_names_a_node_on_which_an_old_bundle_has_left_the_shared_token() {
         office.await_status(0, |it| it.to_string().contains("The node has read.token") == warns);
     }
 }
+
+/// A plant whose first node's bundle is one of 0.5.0, and a client with a copy of that.
+fn upgraded() -> (Office, Client) {
+    let office = Office::start_for("--cells 2 --halls 2 --controllers 1", |plant| {
+        let tokens = std::fs::read_to_string(plant.keys.join("tokens")).unwrap();
+        let old = tokens.lines().filter(|line| !line.starts_with("unbundled"));
+        std::fs::write(plant.keys.join("tokens"), Vec::from_iter(old).join("\n")).unwrap();
+    });
+    office
+        .shell(&format!("cp keys/read.token etc/{0}/keys && cp -r etc/{0} stolen", office.name(0)));
+    office.apply("upgraded").succeeds();
+    let thief = Client::new(&Plant::load(office.folder.join("stolen/plant.toml")).unwrap());
+    (office, thief.unwrap())
+}
+
+#[test]
+fn retiring_a_key_ends_the_shared_token_that_lay_beside_it_and_no_later_one() {
+    let (office, thief) = upgraded();
+    for (node, replaces) in [(0, true), (1, false)] {
+        let key =
+            |step| office.qgate(&format!("key {step} plant.toml --node {}", office.name(node)));
+        key("replace").succeeds();
+        assert_eq!(key("retire").succeeds().out.contains("Wrote keys/read.token"), replaces);
+        office.apply("stolen --force").ends(1, " of 6");
+        assert!(thief.revisions(&office.name(3)).unwrap_err().is_token_refused());
+    }
+}
+
+#[test]
+// Open bug 1350.
+#[should_panic(expected = "it reads another hall")]
+fn an_upgraded_nodes_disk_reads_only_its_own_cells() {
+    let (office, thief) = upgraded();
+    let cell = &office.rig.plant.cells[1].name;
+    assert!(thief.report(&office.name(1)).is_ok());
+    let ran = office.qgate(&format!("log --plant stolen/plant.toml --cell {cell} --events"));
+    assert!(!ran.out.contains("genesis"), "it reads another hall");
+}

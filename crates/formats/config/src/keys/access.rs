@@ -133,12 +133,15 @@ pub fn replace_access_key(plant: &Plant, role: Role) -> Result<Vec<PathBuf>, Key
     write_hash(plant, &mut folder, role)?;
     if role == Role::Admin {
         tokens.renew_signer(plant, &mut folder)?;
+    } else {
+        tokens.unbundled.insert(hex::encode(role.load_hash(plant)?));
     }
     tokens.save(&mut folder)?;
     Ok(folder.written)
 }
 
 pub(super) fn init(plant: &Plant, folder: &mut Folder) -> Result<(), KeyError> {
+    let had_reader = folder.has(Role::Read.hash_file()) || folder.has(Role::Read.token_file());
     for role in Role::BOTH {
         if folder.has(role.hash_file()) {
             role.load_hash(plant)?;
@@ -150,6 +153,10 @@ pub(super) fn init(plant: &Plant, folder: &mut Folder) -> Result<(), KeyError> {
         write_hash(plant, folder, role)?;
     }
     let mut tokens = Tokens::load(plant)?;
+    if !had_reader {
+        tokens.unbundled.insert(hex::encode(Role::Read.load_hash(plant)?));
+        tokens.save(folder)?;
+    }
     if folder.has(Role::Admin.token_file()) && tokens.iter().all(|it| it.name != SHARED_ADMIN) {
         tokens.renew_signer(plant, folder)?;
         tokens.save(folder)?;

@@ -49,6 +49,11 @@ pub enum BundleError {
     NotInitialised,
     #[error("the files have changed since revision {0}; run `qgate apply` first")]
     NotApplied(u64),
+    #[error(
+        "revision {1} is a trial in another hall, and no earlier one suits {0}; first run `qgate \
+         apply` for the whole plant, or name other nodes with --node"
+    )]
+    InTrial(String, u64),
     #[error(transparent)]
     Revision(#[from] RevisionError),
     #[error("can't use {}: {cause}", path.display())]
@@ -131,7 +136,9 @@ impl Bundle {
     /// Writes `node`'s files into `folder`, and says whether its secret key is among them.
     pub fn write(&self, node: &str, folder: &Path) -> Result<bool, BundleError> {
         self.plant.named_node(node).map_err(KeyError::from)?;
-        let (public, secrets) = (self.public_files(node)?, self.secret_files(node)?);
+        let before_trial = self.before_trial(node)?;
+        let shared = before_trial.as_ref().unwrap_or(self);
+        let (public, secrets) = (shared.public_files(node)?, self.secret_files(node)?);
         let mut private = DirBuilder::new();
         private.recursive(true).mode(PRIVATE_FOLDER).create(folder).map_err(at(folder))?;
         if folder.join(&self.keys).canonicalize().ok() == self.plant.keys.canonicalize().ok() {
@@ -143,7 +150,7 @@ impl Bundle {
         for name in [&secret, Role::Read.token_file()] {
             if_present(fs::remove_file(folder.join(&self.keys).join(name))).map_err(at(folder))?;
         }
-        self.documents.write(folder).map_err(at(folder))?;
+        shared.documents.write(folder).map_err(at(folder))?;
         for (files, mode) in [(&public, PUBLIC), (&secrets, SECRET)] {
             for (name, contents) in files.iter() {
                 let path = self.keys.join(name);
@@ -151,6 +158,29 @@ impl Bundle {
             }
         }
         Ok(secrets.get(secret).is_some())
+    }
+
+    /// Whether its files are just those of the key folder's revision.
+    pub fn is_signed(&self) -> bool {
+        matches!(self.revision, Some((_, true)))
+    }
+
+    /// During a trial in another hall, the files that `node` is meant to run. Its peers would fetch the trial.
+    fn before_trial(&self, node: &str) -> Result<Option<Self>, BundleError> {
+        let Some((trial, true)) = self.revision.as_ref().filter(|it| it.0.is_trial_without(node))
+        else {
+            return Ok(None);
+        };
+        let refusal = || BundleError::InTrial(node.into(), trial.id().number);
+        let is_meant = |it: &Revision| trial.follows(&it.id()) && !it.is_trial_without(node);
+        let earlier = Revision::all_in(&self.plant.keys).find(is_meant).ok_or_else(refusal)?;
+        let folder = tempfile::tempdir().map_err(at(&std::env::temp_dir()))?;
+        earlier.write_out(folder.path())?;
+        let steps = Shelf::of(&self.plant.keys).steps_to(&earlier)?;
+        let bundle = Self::gather(&folder.path().join(PLANT_FILE))?;
+        let suits = bundle.keys == self.keys && bundle.public.of(node) == self.public.of(node);
+        let bundle = Self { steps, revision: Some((earlier, true)), ..bundle };
+        suits.then_some(Some(bundle)).ok_or_else(refusal)
     }
 
     /// The node and its peers get `.pub` files, and all other nodes share one list.

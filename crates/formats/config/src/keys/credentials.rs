@@ -52,6 +52,13 @@ impl Credentials {
         self.nodes.get(node)?.iter().rfind(|it| !it.retired)
     }
 
+    /// Whether `read.token` is so old that the nodes' bundles have held it.
+    pub fn has_bundled_token(&self) -> bool {
+        self.shared
+            .get(&Role::Read)
+            .is_some_and(|it| !self.tokens.unbundled.contains(&hex::encode(it)))
+    }
+
     /// One sentence for each that works in only one of these and those `before`.
     pub fn changes_from(&self, before: &Self) -> BTreeSet<String> {
         let [old, new] = [before, self].map(Self::working);

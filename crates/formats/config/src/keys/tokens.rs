@@ -68,6 +68,9 @@ pub struct Token {
 pub struct Tokens {
     /// The hashes of the shared tokens that have been replaced, in hex.
     pub(super) replaced: BTreeSet<String>,
+    /// The same for each `read.token` that no bundle has held. Before version 0.6.0, all did.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) unbundled: BTreeSet<String>,
     #[serde(rename = "token")]
     list: Vec<Token>,
 }
@@ -200,6 +203,7 @@ impl Tokens {
     /// Takes in every token and every revocation of `other`.
     pub(super) fn merge(&mut self, other: Self) {
         self.replaced.extend(other.replaced);
+        self.unbundled.extend(other.unbundled);
         other.list.into_iter().for_each(|token| self.insert(token));
     }
 

@@ -36,7 +36,7 @@ use crate::{
 pub const BYTES_MAX: usize = 32 << 20;
 /// The length of a reason, which must fit in a record.
 pub const REASON_BYTES_MAX: usize = 500;
-/// Format 1 had one signature, and neither `edits` nor `plant_wide`.
+/// Format 1 had one signature, and no `edits`, `plant_wide` or `tried_on`.
 const FORMAT: u16 = 2;
 /// Comes before the hash in what is signed.
 const LABEL: &[u8] = b"qgate revision 1";
@@ -82,6 +82,8 @@ pub struct Extras {
     pub edits: BTreeSet<String>,
     /// Whether it is meant for every node, and is no trial in one hall.
     pub is_plant_wide: bool,
+    /// The nodes of that hall, if it is one.
+    pub tried_on: BTreeSet<String>,
 }
 
 /// A revision whose signatures match the keys that it names. [`Self::check`] says whose those are.
@@ -110,6 +112,8 @@ struct Header {
     other_keys: Vec<PublicKey>,
     #[serde(default)]
     plant_wide: bool,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    tried_on: BTreeSet<String>,
     /// The ids of all edits that it and those before it have carried out.
     #[serde(default)]
     edits: BTreeSet<String>,
@@ -183,7 +187,7 @@ impl Revision {
         extras: Extras,
     ) -> Result<Self, RevisionError> {
         check_reason(reason)?;
-        let Extras { other_keys, mut edits, is_plant_wide } = extras;
+        let Extras { other_keys, mut edits, is_plant_wide, tried_on } = extras;
         edits.extend(earlier.iter().flat_map(|it| it.header.edits.clone()));
         let public = |key: &SigningKey| PublicKey { key: key.verifying_key(), retired: false };
         let ids = earlier.iter().map(Self::id).chain(lost.iter().copied());
@@ -202,6 +206,7 @@ impl Revision {
             key: public(key),
             other_keys: other_keys.iter().map(public).collect(),
             plant_wide: is_plant_wide,
+            tried_on,
             edits,
             follows,
             files: files.iter().map(|(path, contents)| (path.to_owned(), contents.len())).collect(),
@@ -325,6 +330,11 @@ impl Revision {
     /// Whether any node may fetch it from any other. Otherwise it spreads only among peers.
     pub fn is_plant_wide(&self) -> bool {
         self.header.plant_wide
+    }
+
+    /// Whether it is a trial on other nodes than this one.
+    pub(crate) fn is_trial_without(&self, node: &str) -> bool {
+        !self.header.tried_on.is_empty() && !self.header.tried_on.contains(node)
     }
 
     /// Frees the plant file and the tags, of a revision that matters only for its keys and tokens.

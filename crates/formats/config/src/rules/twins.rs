@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::Rules;
+use super::rule::Subject;
 use crate::{Cell, Controller};
 
 type Listing<'a> = (&'a Cell, &'a Controller);
@@ -27,8 +28,13 @@ impl Rules {
         let places = [listing, twin].map(|(cell, it)| self.place(&cell.name, &it.name));
         let binds_alike = |station| {
             let [own, theirs] = places.each_ref().map(|it| self.station_grant(station, it).write);
-            let is_kept = |limit| own.limits().any(|it| it.imply(limit));
-            own.subjects().next().is_none() || theirs.limits().flat_map(|it| it.iter()).all(is_kept)
+            let reaches = |span| {
+                own.subjects()
+                    .any(|it| !matches!(it.1, Subject::Addresses(own) if !own.overlaps(&span)))
+            };
+            let mut exposed =
+                theirs.limits().flat_map(|it| it.iter()).filter(|it| reaches(it.0.span()));
+            exposed.all(|limit| own.limits().any(|it| it.imply(limit)))
         };
         let [own, theirs] =
             places.each_ref().map(|it| &self.limits[it.layout.expect("it is listed")]);

@@ -121,3 +121,29 @@ fn a_mistake_in_a_list_stops_nothing_unless_a_verdict_rests_on_the_list() {
     assert!(try_rules("", &format!("{TAGS}broken,oven,far")).unwrap_err().contains("line 5"));
     assert!(try_rules("", "name,controller,reference,max\nsensor,oven,30001,9").is_ok());
 }
+
+#[test]
+fn a_file_is_refused_only_if_a_station_could_get_round_its_limit() {
+    let is_refused = |twin: &str, rule: &str, row: &str| {
+        let rest =
+            twin.to_owned() + &crate::station("hmi", &["c1/oven tag 'setpoint' ..220", rule]);
+        let tags = format!("name,cell,controller,address\nsetpoint,c1,oven,40\n{row}");
+        let checked = |it: qgate_config::Rules| it.check_understood().map_err(|it| it.to_string());
+        crate::try_rules(&rest, &tags).and_then(checked).is_err()
+    };
+    for (owner, is_unsafe) in
+        [("c2,oven", false), ("c1,oven", true), (",oven", true), ("c2,kiln", true)]
+    {
+        assert_eq!(
+            is_refused("", "c1/oven", &format!("setpoint,{owner},50-52")),
+            is_unsafe,
+            "{owner}"
+        );
+    }
+    let twin = "[[cell.controller]]\nname = 'twin'\naddress = '10.0.2.1:502'\nport = 6009\n";
+    for (right, is_unsafe) in
+        [("holding 41-49", false), ("holding 30-40", true), ("function 6", true)]
+    {
+        assert_eq!(is_refused(twin, &format!("c3/twin {right}"), ""), is_unsafe, "{right}");
+    }
+}

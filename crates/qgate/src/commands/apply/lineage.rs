@@ -66,6 +66,29 @@ impl Outlook {
         Ok(())
     }
 
+    /// Fails if the draft drops a node that still runs a cell, since no revision would reach it again.
+    pub(super) fn check_none_is_orphaned(&self) -> anyhow::Result<()> {
+        let new = &self.draft.plant;
+        for old in self.lineage.heads.iter().filter_map(|(head, _)| head.plant().ok()) {
+            let nodes = old.nodes.into_iter().filter(|it| new.node(&it.name).is_none()).collect();
+            let dropped =
+                keys::with_keyed_nodes(&Plant { nodes, cells: Vec::new(), ..new.clone() });
+            for report in Client::signer(&dropped)?.reports().into_values().flatten() {
+                if let Some(cell) =
+                    report.snapshot.cells.iter().find(|it| new.cell(&it.name).is_none())
+                {
+                    bail!(
+                        "nothing changed: {} still runs cell {}, and would never hear of its removal; \
+                         keep the [[node]] sections until that is applied, or stop those nodes for good",
+                        report.snapshot.name,
+                        cell.name
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if the draft gives back a station's certificate that any revision before it has revoked.
     /// The heads may lack its authority, or have no `station_ca` at all.
     pub(super) fn check_certificates(&self, plant: &Plant) -> anyhow::Result<()> {

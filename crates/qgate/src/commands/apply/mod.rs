@@ -51,6 +51,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let outlook = Outlook::fetch(&plant)?;
     outlook.require_seen(&plant, &args.after)?;
     outlook.check_certificates(&plant)?;
+    outlook.check_none_is_orphaned()?;
     let changes = outlook.changes_of_access();
     let Outlook { standings, lineage, mut draft } = outlook;
     let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));
@@ -73,6 +74,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 other_keys: keys.iter().filter(|it| *it != key).cloned().collect(),
                 edits: draft.edits.clone(),
                 is_plant_wide: args.hall.is_none(),
+                tried_on: args.hall.iter().flat_map(|_| &targets).map(|&it| it.into()).collect(),
             };
             let id = PlantId::load(&plant)?;
             Revision::sign_with(id, (&earlier, &lost), files, (&name, key), &args.reason, extras)?
@@ -98,7 +100,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("Revision {} makes these changes of access:{changes}", revision.id().number);
     }
     delivery.deliver();
-    // A node that is down gets the revision when it starts, and the cell then begins.
     super::consent::give(&plant, 2);
     let code = delivery.finish();
     if let Err(error) = adopted {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use qgate_address::Addresses;
 use qgate_admin::{BackendError, Offer, Taken};
+use qgate_config::keys::Bundle;
 use qgate_config::revision::{Revision, RevisionError, Shelf};
 use qgate_config::{Edition, KeyError, Plant};
 
@@ -37,6 +38,8 @@ pub(super) fn reload(node: &mut Supervisor) -> Result<(), Error> {
     // A new secret comes with its public key.
     let is_in_vain = |part| part != "keys" && unused.contains(&part);
     match new.revision_id() {
+        // A bundle that `apply` has overtaken is no edit.
+        _ if Bundle::gather(&node.options.plant).is_ok_and(|it| it.is_signed()) => Ok(()),
         Some(id) if node.given.differences(&before).into_iter().any(is_in_vain) => {
             Err(Error::Unsigned(id))
         }

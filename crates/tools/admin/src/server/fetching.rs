@@ -117,8 +117,10 @@ impl<'a> Fetcher<'a> {
     async fn ask_peers(&mut self, own: &Snapshot) {
         let (identity, mut runs) = (self.shared.identity(), own.revision);
         for peer in own.peers.iter().filter(|peer| peer.plant_differs) {
+            // A removed cell keeps its nodes in touch, but is no reason to share a trial.
+            let is_peer = identity.plant.peers_of(&own.name).any(|it| it.name == peer.name);
             if let Err(error) =
-                self.catch_up_with(&identity.dialer, (&peer.name, true), &mut runs).await
+                self.catch_up_with(&identity.dialer, (&peer.name, is_peer), &mut runs).await
             {
                 tracing::debug!(peer = %peer.name, "can't fetch its revision: {error}");
             }

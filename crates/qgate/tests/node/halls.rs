@@ -1,0 +1,69 @@
+//! Changes that are meant for some of a plant's nodes reach just those.
+
+use crate::office::Office;
+
+const TWO_HALLS: &str = "--cells 2 --halls 2 --controllers 1";
+
+fn try_in_first_hall(office: &Office) {
+    office.set_scale("2");
+    office.apply("trial --hall h1").ends(0, "3 of 3");
+}
+
+#[test]
+fn a_trial_does_not_spread_through_a_removed_cell() {
+    let mut office = Office::start_for("--cells 3 --halls 2 --controllers 1", |plant| {
+        std::fs::remove_file(plant.keys.join("roster")).unwrap();
+        plant.cells.sort_by_key(|cell| cell.name.ends_with('2'));
+        plant.cells[2].nodes = [2, 3, 4].map(|node| plant.nodes[node].name.clone());
+    });
+    office.rig.plant.cells.pop();
+    office.apply("removed").succeeds();
+    try_in_first_hall(&office);
+    office.rig.await_snapshot(3, |it| it.peers.iter().any(|peer| peer.plant_differs));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    office.await_revisions(&[2, 2, 2, 1, 1, 1]);
+}
+
+#[test]
+fn a_bundle_for_another_hall_has_the_revision_from_before_the_trial() {
+    let mut office = Office::start_for(TWO_HALLS, |_| {});
+    office.apply("first").succeeds();
+    try_in_first_hall(&office);
+    office.run_only(0..5);
+    office.qgate("bundle plant.toml --to etc").succeeds();
+    office.shell(&format!("rm -r data/{}", office.name(5)));
+    office.run_only(0..6);
+    office.await_revisions(&[2, 2, 2, 1, 1, 1]);
+}
+
+#[test]
+fn a_running_cell_cannot_be_removed_together_with_its_nodes() {
+    let mut office = Office::start_for(TWO_HALLS, |_| {});
+    office.apply("first").succeeds();
+    office.rig.plant.cells.pop();
+    let nodes = office.rig.plant.nodes.split_off(3);
+    office.apply("both").ends(2, "would never hear of its removal");
+    office.rig.plant.nodes.extend(nodes);
+    office.apply("cell").succeeds();
+    office.rig.plant.nodes.truncate(3);
+    office.apply("nodes").succeeds();
+}
+
+#[test]
+fn a_reload_on_an_overtaken_bundle_is_no_refusal() {
+    let office = Office::start(|_| {});
+    office.apply("first").succeeds();
+    office.shell(&format!("echo '[[mistake' >> etc/{}/plant.toml", office.name(0)));
+    office.rig.signal_reload();
+    office.rig.await_snapshot(0, |it| it.reload_error.is_some());
+    for scale in ["2", "3"] {
+        office.qgate("bundle plant.toml --to stale").succeeds();
+        office.set_scale(scale);
+        office.apply("scale").succeeds();
+    }
+    office.rig.signal_reload();
+    office.rig.await_snapshot(0, |it| it.reload_error.is_some());
+    office.shell("cp -r stale/* etc");
+    office.rig.signal_reload();
+    office.rig.await_snapshot(0, |it| it.reload_error.is_none());
+}

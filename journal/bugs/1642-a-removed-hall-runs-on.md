@@ -1,0 +1,22 @@
+# 1642: a hall that is removed with its nodes runs on
+
+## Found by
+A model that tested the operator's tools on real processes.
+
+## How it showed
+Going back to before a hall was added succeeded. Its cell went on taking writes, and no later revocation reached it.
+
+## Cause
+`apply` spoke only to the nodes of the new file.
+
+## Fix
+It asks the nodes that the change drops, and refuses while one of them runs a cell that goes too.
+
+## Test
+`a_running_cell_cannot_be_removed_together_with_its_nodes`.
+
+## Cost
+Going back past a hall's addition takes two changes. A dropped node that doesn't answer still counts as gone.
+
+## Attempts
+Delivering the revision to those nodes was weighed. A node can't run a plant file that lacks it.
