@@ -13,11 +13,12 @@ The leader compared only a write's name and address with the chain's revision, a
 Each request carries a digest of the port or floating address that it came by and of its device, from its arrival on. It goes no further unless the chain's revision has a controller with that digest, which also says whether a read is logged. A leader that is behind on one of its controllers hands over.
 
 A node that runs a revision serves no poll after its start until it has heard a peer, or `apply` has reached it. It used to give up waiting after 5 s.
+A node that can't run its peers' revision gives up each floating address whose meaning that changes.
 
 **Still open:** a running node that is cut off polls by the revision that it has. It sees the same silence whether its peers are dead or have taken a revision, and polls must go on in the first case. A node that has never run a revision doesn't wait either, since a plant that is changed by files has no command that could end the wait.
 
 ## Test
-The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now. `a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied` covers the start, and `a_running_node_that_a_revision_never_reached_polls_no_wrong_device` is expected to fail.
+The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now. `a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied` covers the start, `a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up` covers the addresses, and `a_running_node_that_a_revision_never_reached_polls_no_wrong_device` is expected to fail.
 
 ## Cost
 A controller whose ports or addresses change loses requests until the nodes and the chain agree. A poll's budget between nodes rose from 40 to 46 bytes.
@@ -28,6 +29,6 @@ A digest of the whole cell would have cost every controller its requests at each
 The first digest covered `logged_reads`. A test showed that a stale node then answered no poll of that controller at all.
 
 The next digest still covered all of a controller's ports. A testing model showed two losses that this caused: a stale node served nothing at an unchanged floating address, and a lone node stopped its polls when it took a new `tls_port`.
-It also showed a stale leader keeping the lead when a revision only added a controller, and a returning node polling the wrong device before it had heard a peer. All four are mended. A stale node still keeps a floating address that now leads elsewhere, and serves nothing there.
+It also showed a stale leader keeping the lead when a revision only added a controller, and a returning node polling the wrong device before it had heard a peer. All four are mended.
 
 Having `apply` refuse to exchange ports while a node is away would close the rest. It was not built, since one dead node would then block the replacement of any device.

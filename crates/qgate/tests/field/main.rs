@@ -23,6 +23,7 @@ mod routes;
 mod rules;
 mod spreading;
 mod station;
+mod swaps;
 mod tls;
 mod udp;
 mod unfit;

@@ -93,6 +93,7 @@ pub(crate) fn run(engine: &mut Engine, now: Now, setup: &Setup, cell: &str) {
         Some(revision) => engine.run_revision(now, id, signed(revision, rules, trust)),
         None => engine.run_files(now, id, Box::new(ForCell::new((), rules, trust))),
     }
+    engine.review_addresses(now, id);
 }
 
 /// Gives each cell of `setup` a `revision` that the node doesn't run, with its `rules` and `trust`.
@@ -106,7 +107,10 @@ pub(crate) fn consult(
     for cell in setup.plant.cells_of(&setup.name).map(|cell| &cell.name) {
         let (id, rules) = (CellId::of(cell), CellRules::new(rules.clone(), cell));
         let given = signed(revision, rules, trust.clone());
-        loops.of(cell).with_engine(move |engine, now| engine.consult_revision(now, id, given));
+        loops.of(cell).with_engine(move |engine, now| {
+            engine.consult_revision(now, id, given);
+            engine.review_addresses(now, id);
+        });
     }
 }
 

@@ -30,6 +30,15 @@ impl<J: Journal> Engine<J> {
         self.control(now, cell, |replica, _| replica.gate.revisions.confirm());
     }
 
+    /// Leaves to the peers each floating address at which this node could serve nothing. Call it
+    /// whenever the cell has been given a revision.
+    pub fn review_addresses(&mut self, now: Now, cell: CellId) {
+        self.control(now, cell, |Replica { gate, .. }, _| {
+            let (revisions, controllers) = (&gate.revisions, &gate.egress.controllers);
+            gate.addresses.shun(|slot| revisions.is_astray(&controllers[slot].config));
+        });
+    }
+
     /// Both names of a cell.
     pub fn cell_key(&self, id: CellId) -> Option<CellKey> {
         Some(CellKey { id, number: self.cells.number_of(id)? })

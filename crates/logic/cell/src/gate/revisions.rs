@@ -207,6 +207,15 @@ impl Revisions {
             })
     }
 
+    /// Whether both peers run a later revision, in which this controller's floating address means
+    /// something else.
+    pub(crate) fn is_astray(&self, own: &ControllerConfig) -> bool {
+        let later = self.agreed().filter(|it| self.own.is_none_or(|own| own.number < it.number));
+        let [_, floating] = own.meanings;
+        let rules = later.and_then(|id| self.get(id));
+        rules.is_some_and(|rules| !floating.iter().all(|&it| rules.lists(it, &own.name)))
+    }
+
     /// Whether the revision that it runs may have been replaced while the node was down.
     pub(crate) fn awaits_peers(&self) -> bool {
         self.own.is_some() && !self.is_briefed

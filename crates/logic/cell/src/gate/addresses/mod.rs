@@ -83,6 +83,14 @@ impl Addresses {
         former.iter_mut().for_each(|floating| floating.note_holder(host, None));
     }
 
+    /// Stands for no floating address that has a controller which `is_astray`.
+    pub(crate) fn shun(&mut self, is_astray: impl Fn(usize) -> bool) {
+        for floating in &mut self.floating {
+            let is_shunned = floating.slots().any(&is_astray);
+            floating.is_shunned = is_shunned;
+        }
+    }
+
     /// Takes a cell that is being removed out of the count of each node's addresses.
     pub(crate) fn forget_holders(&mut self, host: &mut Host) {
         self.floating.iter_mut().for_each(|it| it.note_holder(host, None));
