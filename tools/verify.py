@@ -30,8 +30,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 OUTCOMES, NOTE, TERMS = 3, 6, (1, 15)
 WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
+LATE_MARKS = 8, 14
 LOSS_ACCEPTED, PRUNED = 8, 13
 PATH_MAX = 16
+BLOCK_RECORDS = 4096
+EMPTY_SUMMARY = bytes(37)
 FORMATS = range(1, 7)
 IN_DOUBT, DROPPED, REPEAT, FIRST_RECEIPT = 0, 1, 6, 16
 SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
@@ -44,6 +47,7 @@ KINDS |= {0: "genesis", 3: "outcomes", 4: "resend", 5: "refused", 6: "note", 8: 
 KINDS |= {9: "address", 10: "members", 11: "exemption", 13: "layout", 14: "maybe_late"}
 KINDS |= {17: "revision", 18: "act", 19: "remark", 20: "opened", 21: "closed", 22: "observed"}
 KINDS |= {23: "renewed", 26: "destination"}
+HEAD = {"node": str, "len": int, "hash": str, "signature": str, "path": [str]}
 # The fields that an export's first line may have, and their types. The key `str` stands for any.
 MANIFEST: dict[Any, Any] = {
     **dict.fromkeys(("format", "plant", "cell"), str),
@@ -51,7 +55,8 @@ MANIFEST: dict[Any, Any] = {
     **dict.fromkeys(("first", "left_out"), int),
     "keys": {str: [str]},
     "former": {str: int},
-    "heads": [{"node": str, "len": int, "hash": str, "signature": str, "path": [str]}],
+    "heads": [HEAD],
+    "seal": [HEAD],
     "asked": {"from": str | None, "to": str | None, "start": int | None, "before": int | None},
     "revision": {"number": int, "hash": str},
 }
@@ -105,7 +110,9 @@ class Proof:
         if self.first_time is not None and self.last_time is not None:
             lines += [f"This proves the time from {utc(self.first_time)} to {utc(self.last_time)}."]
         if self.signed < self.length:
-            lines += [f"The records from {self.signed} on rest on the word of one node."]
+            lines += [
+                f"The records from {self.signed} on rest on the word of one node: ignore them."
+            ]
         for index in self.losses:
             lines += [f"LOSS ACCEPTED at record {index}: earlier records may be missing."]
         return "\n".join(lines)
@@ -310,6 +317,15 @@ def frames(data: bytes, kinds: bytes) -> Iterator[Reader]:
             yield Reader(content)
 
 
+def check_start(data: bytes, skipped: int, first: int) -> None:
+    """A file begins with its only summary, which is empty at the chain's start."""
+    starts = list(frames(data, b"S"))
+    if len(starts) != 1 or data[8:9] != b"S":
+        raise NotIntact(f"a file of the segment at record {first} has no proper start")
+    if first == 0 and starts[0].rest() != b"S" + b"\1" * skipped + EMPTY_SUMMARY:
+        raise NotIntact("the chain's first file claims a past")
+
+
 def parts(folder: Path, length: int) -> Iterator[bytes]:
     """The frames of the parts that go on from a segment's start at `length`, with no gap."""
     files = {(int(p.stem[:16]), int(p.stem[17:])): p for p in folder.glob("*-*.part")}
@@ -322,6 +338,10 @@ def parts(folder: Path, length: int) -> Iterator[bytes]:
         data = files[start, length].read_bytes()
         if not data.startswith(b"qgatePT1"):
             raise NotIntact(f"{files[start, length].name} is not a part")
+        check_start(data[8:], 1, first)
+        firsts = [int.from_bytes(block.data[1:9]) for block in frames(data[8:], b"BDEF")]
+        if firsts != list(range(start, length, BLOCK_RECORDS)):
+            raise NotIntact(f"{files[start, length].name} has other blocks than its name says")
         yield data[8:]
 
 
@@ -362,27 +382,49 @@ def archived_blocks(folder: Path, start: int) -> Iterator[Reader]:
         data = path.read_bytes()
         if not data.startswith(tuple(b"qgateSG%d" % version for version in FORMATS)):
             raise NotIntact(f"{path.name} is not a segment")
+        check_start(data[8:], 0, first)
         yield from frames(data[8:], b"BDEF")
     # Each part begins with a longer copy of the block in which the one before ends.
     growing = parts(folder, sealed_length(folder))
     yield from {b.data[1:9]: b for part in growing for b in frames(part, b"BDEF")}.values()
 
 
+def scope_of(records: list[Record]) -> bytes:
+    """What a block must say of its records, since a search skips it on that word."""
+    earliest, latest, lowest = 2**63 - 1, -(2**63), 2**64 - 1
+    for record in records:
+        body, time = record.body, record.time()
+        if body[0] == OUTCOMES:
+            lowest = min([lowest, *(index for index, _, _ in statements(body))])
+        elif body[0] in LATE_MARKS:
+            lowest = min(lowest, int.from_bytes(body[25:33], "big"))
+        if time is not None:
+            is_early = body[0] in WRITES[1:] and body[25] & 2
+            early_ms = int.from_bytes(body[26:30], "big") if is_early else 0
+            earliest, latest = min(earliest, time - 1000 * early_ms), max(latest, time)
+    return struct.pack(">qqQ", max(earliest, -(2**63)), latest, lowest)
+
+
 def archived_records(folder: Path, start: Start) -> Iterator[Record]:
     length, head = start.first, start.prev
     for block in archived_blocks(folder, start.first):
         width = 25 if block.take(1) == b"F" else 19
-        first, count, _scope = block.unsigned(8), block.unsigned(4), block.take(24)
+        first, count, scope = block.unsigned(8), block.unsigned(4), block.take(24)
         prev, last, checks = block.take(32), block.take(32), block.take(count)
         if (first, prev) != (length, head):
             raise NotIntact(f"record {length} doesn't follow from the one before")
-        columns = Columns(block.rest(), width)
+        columns, records = Columns(block.rest(), width), []
         for check in checks:
             body = columns.body()
             length, head = length + 1, link(head, body)
             if head[0] != check or (length == first + count and head != last):
                 raise NotIntact(f"record {length - 1} doesn't have its hash")
-            yield Record(length - 1, body, head)
+            records.append(Record(length - 1, body, head))
+        if any(column.rest() for column in columns.columns):
+            raise NotIntact(f"the block at record {first} has more than its records")
+        if scope != scope_of(records):
+            raise NotIntact(f"the block at record {first} misstates its times or its outcomes")
+        yield from records
 
 
 def archived_heads(folder: Path, start: int) -> Iterator[Head]:
@@ -422,6 +464,7 @@ def check_archive(folder: Path, key_folder: Path) -> Proof:
     signers = read_keys(key_folder, folder.resolve().name)
     start = read_start(folder, key_folder)
     proof = prove(archived_records(folder, start), archived_heads(folder, start.first), signers)
+    print("Only `qgate verify` checks an archive's summaries, outlines and revisions too.")
     if start.first:
         print(f"PRUNED before record {start.first}: {start.words!r}")
     if proof.reached < proof.length:
@@ -476,11 +519,16 @@ def exported_records(first: int, lines: Iterable[str], extras: set[str]) -> Iter
 
 def outcomes(body: bytes) -> Iterator[tuple[int, int, int | None]]:
     """Each outcome's index and code, and its wait if the write was forwarded."""
+    return (it for it in statements(body) if it[1] < REPEAT)
+
+
+def statements(body: bytes) -> Iterator[tuple[int, int, int | None]]:
     fields = Reader(body[1:])
     while fields.offset < len(fields.data):
         index, code = fields.unsigned(8), fields.unsigned(1)
         if code >= REPEAT:
             fields.take(8 if code == REPEAT else 4)
+            yield index, code, None
             continue
         fields.take(1 if code == DROPPED else 0)
         yield index, code, fields.unsigned(4) if code > DROPPED else None
@@ -577,6 +625,33 @@ def read_keys(folder: Path, cell: str) -> Signers:
     return Signers(bytes.fromhex((folder / "plant.id").read_text()), cell, keys, former)
 
 
+def read_head(line: Any) -> Head:
+    digest, signature = bytes.fromhex(line["hash"]), bytes.fromhex(line["signature"])
+    path = tuple(map(bytes.fromhex, line.get("path", [])))
+    return Head(line["node"], line["len"], digest, signature, path)
+
+
+def check_seal(manifest: Any, signers: Signers, listed: Signers) -> None:
+    """Holds what the first line says of the chain outside the export against two nodes' word."""
+    context = [
+        manifest["first"],
+        *map(manifest.get("asked", {}).get, ("from", "to", "start", "before")),
+        manifest.get("left_out", 0),
+        *(manifest.get(hole, False) for hole in ("released", "lost", "passed")),
+        *map(manifest.get("revision", {}).get, ("number", "hash")),
+    ]
+    end = min(map(read_head, manifest["heads"]), key=lambda head: head.length)
+    digest = link(end.hash, json.dumps(context, separators=(",", ":")).encode())
+    signers, listed = (replace(it, cell=f"/export/{it.cell}") for it in (signers, listed))
+    first, second = seal = list(map(read_head, manifest["seal"]))
+    if not all((it.length, it.hash) == (end.length, digest) and listed.signed(it) for it in seal):
+        raise NotIntact("the export's first line has been changed")
+    if not all(signers.counts(it) and signers.signed(it) for it in seal):
+        raise NotProved("these keys don't show that the cell's nodes sealed it; get current ones")
+    if set(signers.keys[first.node]) & set(signers.keys[second.node]):
+        raise NotProved("both signatures of its seal are one node's")
+
+
 def check_export(path: Path, key_folder: Path | None) -> Proof:
     with path.open(encoding="utf-8-sig", errors="replace", newline="\n") as lines:
         try:
@@ -600,16 +675,7 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
                 f"They must be those of cell {signers.cell}, with the former nodes",
                 json.dumps(former),
             )
-        heads = [
-            Head(
-                h["node"],
-                h["len"],
-                bytes.fromhex(h["hash"]),
-                bytes.fromhex(h["signature"]),
-                tuple(map(bytes.fromhex, h.get("path", []))),
-            )
-            for h in manifest["heads"]
-        ]
+        heads = list(map(read_head, manifest["heads"]))
         used = [set(signers.keys.get(head.node, [])) for head in heads]
         is_older = manifest["format"] in ("qgate export 3", "qgate export 4")
         extras = {"tags", "earlier_values"} if is_older else set()
@@ -627,10 +693,13 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
         proof = prove(exported_records(manifest["first"], lines, extras), heads, signers, listed)
     if proof.reached < proof.length:
         raise NotIntact(f"record {proof.reached} was added after the last signature")
-    print(
-        "An export proves only its records: it can't show that no release, loss or passed",
-        "connection reached into its time, or which tags were in force.",
-    )
+    if "seal" in manifest:
+        check_seal(manifest, signers, listed)
+    else:
+        print(
+            "An export with NO SEAL proves only its records: it can't show that no release, loss or",
+            "passed connection reached into its time, or which tags were in force.",
+        )
     return proof
 
 

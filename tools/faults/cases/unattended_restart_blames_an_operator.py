@@ -11,7 +11,7 @@ from ..case import Expect, require, verdict
 from ..modbus import Device, write
 from ..plant import DEVICE, FILE, NODES, Plant
 
-BUG, EXPECT = 1394, Expect.FAULT
+BUG, EXPECT = 1394, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -45,11 +45,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
     let Some(place) = place else {
         let remote = remote(&plant, None)?;
-        let Fetched { report, unsigned, notes } =
+        let Fetched { report, unsigned, notes, unsealed } =
             export::fetch(&remote, &plant, &remote.named_cell(&cell)?, &window, &mut out)?;
         eprint!("{report}");
         tell_of_unsigned(unsigned);
         notes.iter().for_each(|note| eprintln!("note: {note}"));
+        unsealed.iter().for_each(|why| eprintln!("no seal from {why}"));
         return Ok(exit_code(&report));
     };
     let source = Source::open(&place, archive.as_ref())?;

@@ -128,7 +128,7 @@ fn verify_reports_a_loss_that_was_accepted() {
     );
     let output = Site::honest(&["a"], &bodies).qgate("verify plant a");
     let output = output.expect(0, &format!("paint in a: LOSS ACCEPTED at record {index}"));
-    assert!(output.out.ends_with("An operator accepted a loss of records in paint.\n"));
+    assert!(output.out.ends_with("A loss of records was accepted in paint.\n"));
 }
 
 #[test]

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use qgate_audit::search::{Account, Nodes, Remote, Replica};
-use qgate_audit::{Source, serve};
+use qgate_audit::{Source, export, serve};
 use qgate_config::Plant;
 use qgate_config::revision::{Revision, RevisionId};
 
-use crate::site::{NODES, Site};
+use crate::site::{NODES, Site, sign_as};
 
 /// By default each node keeps every cell in its folder with a quorum, and `c` leads.
 pub(crate) struct FolderNodes {
@@ -76,7 +76,12 @@ impl Nodes for FolderNodes {
         let is_down = matches!(self.said.lock().unwrap().get(node), Some(Account::Failed));
         let source = self.source(node).filter(|_| !is_down).ok_or("it is down")?;
         let mut answer = Vec::new();
-        serve(source, &self.plant, route, query, &mut answer).map_err(|it| it.to_string())?;
+        let sign = |subject: &str, len, hash| sign_as(&self.plant, node, subject, len, hash);
+        let served = match route {
+            "seal" => export::answer_seal(&source, query, &sign, &mut answer),
+            _ => serve(source, &self.plant, route, query, &mut answer),
+        };
+        served.map_err(|it| it.to_string())?;
         if let Some(place) = NODES.iter().position(|&name| name == node) {
             let bytes_max = &mut self.bytes_max.lock().unwrap()[place];
             if answer.len() > *bytes_max {

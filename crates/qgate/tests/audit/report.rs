@@ -429,8 +429,8 @@ fn each_time_without_the_guard_is_named_wherever_its_records_lie() {
         ([15, 25], "09:00:15 09:00:25 a connection to oven was passed"),
         ([35, 105], "09:00:50 09:01:30 the cell was released"),
         ([60, 70], "09:01:00 09:01:10 the cell was released"),
-        ([310, 320], "09:05:10 09:05:20 an operator accepted"),
-        ([290, 500], "09:05:00 09:06:40 an operator accepted"),
+        ([310, 320], "09:05:10 09:05:20 the cell went on although"),
+        ([290, 500], "09:05:00 09:06:40 the cell went on although"),
     ] {
         assert_says(
             &between(&site, times),

@@ -41,6 +41,11 @@ pub(crate) fn traffic(writes: u64) -> Bodies {
     Traffic::new("paint", writes, 1).collect()
 }
 
+pub(crate) fn sign_as(plant: &Plant, node: &str, cell: &str, len: u64, hash: Hash) -> SignedHead {
+    let (secret, id) = (NodeSecret::load(plant, node), PlantId::load(plant));
+    SignedHead::sign(secret.unwrap().signing_key(), &id.unwrap().0, cell, node, len, hash)
+}
+
 fn node_section(name: &str, host: u8) -> String {
     format!("[[node]]\nname='{name}'\nhost='127.0.0.{host}'\npeer_port=7400\nadmin_port=7401\n")
 }
@@ -122,8 +127,7 @@ impl Site {
     }
 
     pub(crate) fn sign_one(&self, node: &str, cell: &str, len: u64, hash: Hash) -> SignedHead {
-        let (secret, id) = (NodeSecret::load(&self.plant, node), PlantId::load(&self.plant));
-        SignedHead::sign(secret.unwrap().signing_key(), &id.unwrap().0, cell, node, len, hash)
+        sign_as(&self.plant, node, cell, len, hash)
     }
 
     /// Adds nodes that guard nothing, with their keys and a roster.

@@ -90,6 +90,9 @@ fn every_reader_has_the_tags_of_each_records_day() {
     let start = third.unwrap().unwrap()["index"].as_u64().unwrap();
     let part = format!("export plant.toml --cell {cell} --start {start} --before {}", start + 1);
     fs::write(office.folder.join("part"), office.qgate(&part).succeeds().out).unwrap();
+    assert!(!log(&office, "part --plant plant.toml").succeeds().err.contains("own word"));
+    let unsealed = part.replace("plant.toml", "plant.toml archive");
+    fs::write(office.folder.join("part"), office.qgate(&unsealed).succeeds().out).unwrap();
     let found =
         log(&office, "part --plant plant.toml").ends(0, "revision 2, on the export's own word");
     assert_eq!(readings(&found.out), "0: setpoint 30");

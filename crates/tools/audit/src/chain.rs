@@ -39,6 +39,8 @@ pub struct Chain {
     pub(crate) budget: Budget,
     /// The runs after those or the segments: from the tail and the write-ahead log, or from an export.
     recent: Vec<Arc<Records>>,
+    /// The whole copy, if this is only its beginning.
+    uncut: Option<Arc<Chain>>,
     /// Heads that the snapshot doesn't hold.
     heads: Vec<SignedHead>,
     /// Why the chain ends where it does, if not because there is no more.
@@ -78,6 +80,7 @@ impl Chain {
             released_since: None,
             outliners: None,
             budget: Budget::default(),
+            uncut: None,
             heads: Vec::new(),
             damage: snapshot.damage().cloned(),
             snapshot: Arc::new(snapshot),
@@ -91,6 +94,28 @@ impl Chain {
     pub(crate) fn starting_at(cell: &str, place: String, first: u64, prev: Hash) -> Self {
         let recent = vec![Arc::new(Records::new(first, prev))];
         Self { recent, ..Self::new(cell, place, Snapshot::default()) }
+    }
+
+    /// Its first `len` records, of which it must hold the last.
+    pub(crate) fn cut_at(&self, len: u64) -> Result<Self, Error> {
+        let run = self.run(len - 1)?;
+        let recent = vec![Arc::new(Records::new(run.range().start, run.prev()))];
+        let mut cut = Self { recent, uncut: Some(Arc::new(self.clone())), ..self.clone() };
+        run.iter().filter(|it| it.index < len).for_each(|it| cut.push(it.index, it.body, it.hash));
+        Ok(cut)
+    }
+
+    /// With any records that were cut off, which lead to its longest head.
+    pub(crate) fn uncut(&self) -> &Self {
+        self.uncut.as_deref().unwrap_or(self)
+    }
+
+    /// Where the records end that it reads from segments.
+    pub(crate) fn blocks_end(&self) -> u64 {
+        match self.recent.first() {
+            Some(run) if self.uncut.is_some() => run.range().start,
+            _ => self.snapshot.blocks_end(),
+        }
     }
 
     /// The start of the hash of the first `len` records, if this copy shows it. Damage there is an
@@ -212,7 +237,7 @@ impl Chain {
 
     /// The checked run that holds record `index`.
     pub(crate) fn run(&self, index: u64) -> Result<Arc<Records>, Error> {
-        if index < self.snapshot.blocks_end() {
+        if index < self.blocks_end() {
             return self.decoded.get(block_of(index), || {
                 self.segment(segment_of(index))?.records(index).map_err(|error| self.locate(error))
             });
@@ -235,7 +260,7 @@ impl Chain {
         index: u64,
         is_wanted: impl Fn(&Record<'_>) -> bool,
     ) -> Result<bool, Error> {
-        if index >= self.snapshot.blocks_end() {
+        if index >= self.blocks_end() {
             return Ok(true);
         }
         let mut has_one = false;
@@ -255,7 +280,7 @@ impl Chain {
             }
         };
         for first in self.runs(records.clone()) {
-            if first >= self.snapshot.blocks_end() {
+            if first >= self.blocks_end() {
                 self.run(first)?.iter().for_each(|linked| visit(linked.index, &linked.record()));
                 continue;
             }
@@ -282,7 +307,7 @@ impl Chain {
         index: u64,
         checked: &mut Vec<(Block, Arc<Records>)>,
     ) -> Result<Arc<Records>, Error> {
-        if index >= self.snapshot.blocks_end() {
+        if index >= self.blocks_end() {
             return self.run(index);
         }
         let block = self.block(index)?;
@@ -309,8 +334,8 @@ impl Chain {
     /// The block and the scope of each run in the segment that starts at `first`.
     pub(crate) fn scopes(&self, first: u64) -> Result<Vec<(u64, Scope)>, Error> {
         let mut scopes = Vec::new();
-        if first < self.snapshot.blocks_end() {
-            scopes.extend(self.segment(first)?.scopes());
+        if first < self.blocks_end() {
+            scopes.extend(self.segment(first)?.scopes().filter(|it| it.0 < self.blocks_end()));
         }
         let packed = self.packed.iter().map(|block| (block_of(block.range().start), block.scope()));
         scopes.extend(packed.filter(|&(run, _)| segment_of(run) == first));
@@ -422,7 +447,7 @@ impl Chain {
         if !self.snapshot.has_tail() {
             return Ok(self.range().end);
         }
-        let mut summary = self.snapshot.summary_at(self.snapshot.blocks_end())?;
+        let mut summary = self.snapshot.summary_at(self.blocks_end())?;
         for linked in self.recent.iter().flat_map(|run| run.iter()) {
             summary.apply(&linked.record(), linked.hash);
         }
@@ -431,8 +456,8 @@ impl Chain {
 
     /// The newest summary that is stored, which is an empty one in an export.
     pub(crate) fn last_summary(&self) -> Result<Summary, Error> {
-        let len = match self.snapshot.range().end {
-            _ if self.snapshot.has_tail() => self.snapshot.blocks_end(),
+        let len = match self.snapshot.range().end.min(self.range().end) {
+            _ if self.snapshot.has_tail() => self.blocks_end(),
             0 => return Ok(Summary::default()),
             end => segment_of(end - 1),
         };

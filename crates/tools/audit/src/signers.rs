@@ -84,7 +84,14 @@ impl Signers {
         self.may_sign(head) && self.is_genuine(head)
     }
 
-    /// The same, even if it had left the cell by then.
+    /// Whether these are the true heads of exactly two of its nodes, which share no key.
+    pub(crate) fn are_two(&self, heads: &[SignedHead]) -> bool {
+        let [one, other] = heads else { return false };
+        heads.iter().all(|head| self.signed(head))
+            && !self.keys[&one.node].iter().any(|key| self.keys[&other.node].contains(key))
+    }
+
+    /// Whether such a node signed this, even if it had left the cell by then.
     pub(crate) fn is_genuine(&self, head: &SignedHead) -> bool {
         self.is_genuine_for(&self.cell, head)
     }
@@ -117,6 +124,7 @@ impl Signers {
     /// Proves as many of the first `len` records as it can: returns the nearest heads of two nodes,
     /// shortest first, or none. Every link from record `len - 1` to them has been recomputed.
     pub(crate) fn prove(&self, chain: &Chain, len: u64) -> Result<Vec<SignedHead>, Error> {
+        let chain = chain.uncut();
         // Of each node, the first head that reaches `len`, or else its last.
         let mut nearest = BTreeMap::<String, SignedHead>::new();
         let held = chain.range();
@@ -163,12 +171,28 @@ pub(crate) fn reach(lens: impl IntoIterator<Item = u64>) -> u64 {
 /// The longest stored head under each node's name that lies within the chain, with its signature
 /// unchecked. A reader without keys goes by these, and `verify` makes sure that it may.
 pub(crate) fn claimed_heads(chain: &Chain) -> Result<Vec<SignedHead>, Error> {
-    let (mut longest, len) = (BTreeMap::new(), chain.range().end);
+    let (mut longest, len) = (BTreeMap::new(), chain.uncut().range().end);
     for first in chain.segments(len.saturating_sub(qgate_history::SEGMENT_RECORDS)..len) {
         let heads = chain.heads(first)?.into_iter().filter(|head| head.len <= len);
         longest.extend(heads.map(|head| (head.node.clone(), head)));
     }
     Ok(longest.into_values().collect())
+}
+
+/// An archive without its last records, if those only lead from one node's head to another's. One
+/// key is enough to invent them. Any other unsigned end is a finding of `verify`, and stays.
+pub(crate) fn signed_part(archive: Chain) -> Chain {
+    let cut = || {
+        let (held, heads) = (archive.range(), claimed_heads(&archive).ok()?);
+        let len = reach(heads.iter().map(|head| head.len));
+        let is_link = (held.start + 1..held.end).contains(&len)
+            && archive.damage().is_none()
+            && heads.iter().any(|head| head.len == held.end)
+            && are_recent(&archive, len..held.end).ok()?;
+        is_link.then(|| archive.cut_at(len).ok())?
+    };
+    // Damage is an error only for a reader that gets to it.
+    cut().unwrap_or(archive)
 }
 
 /// Whether `records` are few enough that their signatures may just not have come yet.

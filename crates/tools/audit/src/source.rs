@@ -20,7 +20,7 @@ use crate::export::{self, Export};
 use crate::location::Location;
 use crate::release_file::ReleaseFile;
 use crate::revisions::StoredRevisions;
-use crate::signers::Signers;
+use crate::signers::{Signers, signed_part};
 
 /// A sound node has flushed a record, and its knowledge that it is committed, well within this.
 pub(crate) const FLUSH_WAIT: Duration = Duration::from_millis(1500);
@@ -149,7 +149,11 @@ impl Source {
     /// The chain of a cell that a user named.
     pub fn chain(&self, cell: &str) -> Result<Chain, Error> {
         let cell = &self.named_cell(cell)?;
-        self.export().map_or_else(|| self.chain_or_empty(cell), |it| it.signed_by(&it.signers))
+        match &self.contents {
+            Contents::Export(export) => export.signed_by(&export.signers),
+            Contents::Archive => self.chain_or_empty(cell).map(signed_part),
+            _ => self.chain_or_empty(cell),
+        }
     }
 
     /// The same, once it has `len` records or `deadline` has passed. Only a running node's own

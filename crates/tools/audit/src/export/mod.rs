@@ -2,13 +2,13 @@
 
 mod read;
 mod remote;
+mod seal;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
-use std::ops::{Not, Range};
+use std::ops::Range;
 
 use qgate_chain::Record;
-use qgate_config::revision::RevisionId;
 use qgate_history::BLOCK_RECORDS;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,13 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::read::Export;
 pub(crate) use self::remote::answer;
 pub use self::remote::{Fetched, fetch};
+pub use self::seal::answer_seal;
+use self::seal::{Context, HOLES};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::jsonl;
 use crate::log::{Note, RawLine, Window};
-use crate::search::{self, Gap, Timeline};
+use crate::search;
 use crate::signers::{HeadLine, Signers};
 
 /// Every format that can be read. The last is written.
@@ -32,8 +34,6 @@ const FORMATS: [&str; 6] = [
     "qgate export 5",
     "qgate export 6",
 ];
-/// What the first line's `released`, `lost` and `passed` stand for.
-const HOLES: [Gap; 3] = [Gap::Released, Gap::Lost, Gap::Passed];
 /// The first line of formats 3 and 4 has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;
 
@@ -57,7 +57,7 @@ pub fn write(
     signers: &Signers,
     out: &mut dyn Write,
 ) -> Result<Written, Error> {
-    write_records(chain, window, extent(chain, window)?, signers, out)
+    write_records(chain.uncut(), window, extent(chain, window)?, signers, out)
 }
 
 /// Exports the `wanted` records of a window.
@@ -76,25 +76,11 @@ fn write_records(
         }
     };
     let heads = heads.iter().map(HeadLine::from).collect();
-    let (first, signers, asked) = (wanted.start, signers.clone(), window.clone());
     let (format, extras) = (FORMATS[FORMATS.len() - 1].into(), BTreeMap::new());
-    let left_out = wanted.end.saturating_sub(signed_len);
-    let holes = search::holes_in(chain, &wanted, window.times())?;
-    let [released, lost, passed] = HOLES.map(|hole| holes.contains(&hole));
-    let revision = Timeline::of(chain, first..first + 1).at(first).revision();
-    let manifest = Manifest {
-        format,
-        signers,
-        first,
-        heads,
-        asked,
-        left_out,
-        released,
-        lost,
-        passed,
-        revision,
-        extras,
-    };
+    let (first, left_out) = (wanted.start, wanted.end.saturating_sub(signed_len));
+    let context = Context::of(chain, window, first..wanted.end.min(signed_len), left_out)?;
+    let manifest =
+        Manifest { format, signers: signers.clone(), heads, context, seal: None, extras };
     jsonl::write(out, &manifest)?;
     for run in chain.walk(first..end) {
         for linked in run?.iter().filter(|linked| (first..end).contains(&linked.index)) {
@@ -123,44 +109,21 @@ struct Manifest {
     format: String,
     #[serde(flatten)]
     signers: Signers,
-    first: u64,
     heads: Vec<HeadLine>,
-    /// The range that it was made for. Its records go on to their outcomes and signatures.
-    #[serde(default)]
-    asked: Window,
-    /// How many of the records that were asked for had no two signatures yet.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    left_out: u64,
-    /// The cell was released for some of the time that was asked for.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    released: bool,
-    /// A loss that was accepted later may reach into that time.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    lost: bool,
-    /// A connection of another protocol was open at its first record.
-    #[serde(default, skip_serializing_if = "Not::not")]
-    passed: bool,
-    /// The revision whose tags its first record is read with.
+    #[serde(flatten)]
+    context: Context,
+    /// Two nodes' signatures over that. Only running nodes can give them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    revision: Option<RevisionId>,
+    seal: Option<[HeadLine; 2]>,
     /// Any other fields, which no reader may believe.
     #[serde(flatten, skip_serializing)]
     extras: BTreeMap<String, IgnoredAny>,
 }
 
 impl Manifest {
-    fn holes(&self) -> Vec<Gap> {
-        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed]);
-        stated.filter_map(|(hole, is_stated)| is_stated.then_some(hole)).collect()
-    }
-
     fn notes(&self) -> Vec<Note> {
-        self.holes().into_iter().map(|hole| Note::new(&self.signers.cell, hole)).collect()
+        self.context.holes().into_iter().map(|hole| Note::new(&self.signers.cell, hole)).collect()
     }
-}
-
-fn is_zero(count: &u64) -> bool {
-    *count == 0
 }
 
 /// From the first record in `window` to the last.

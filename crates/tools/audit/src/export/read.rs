@@ -7,7 +7,7 @@ use qgate_chain::{Category, Hash, Record, WallTime};
 use qgate_history::{Flaw, SignedHead};
 use rayon::prelude::*;
 
-use super::{FORMATS, Manifest};
+use super::{Context, FORMATS, Manifest};
 use crate::chain::Chain;
 use crate::error::{Error, at};
 use crate::log::{RawLine, Window, printable};
@@ -28,6 +28,8 @@ pub(crate) struct Export {
     /// Its first line is as its format prescribes.
     pub(crate) is_well_formed: bool,
     asked: Window,
+    /// Two nodes' signatures over the rest of its first line.
+    pub(crate) seal: Option<[SignedHead; 2]>,
     /// All its records.
     pub(crate) chain: Chain,
     /// Without the last ones, which only one node vouches for and which only lead to its head.
@@ -43,18 +45,24 @@ impl Export {
     ) -> Result<Self, Error> {
         let first_line = lines.next().transpose().map_err(at(place))?.unwrap_or_default();
         let manifest = serde_json::from_slice::<Manifest>(&first_line).ok();
-        let manifest = manifest.filter(|m| FORMATS.contains(&&*m.format) && m.first < 1 << 62);
+        let manifest =
+            manifest.filter(|it| FORMATS.contains(&&*it.format) && it.context.first < 1 << 62);
         let manifest = manifest.ok_or(Error::NoChains(place.to_owned()))?;
-        let holes = manifest.holes();
-        let Manifest { format, signers, first, heads, asked, revision, extras, .. } = manifest;
+        let Manifest { format, signers, heads, context, seal, extras } = manifest;
+        let heads: Vec<SignedHead> = heads.into_iter().map(Into::into).collect();
+        let seal = seal.map(|both| both.map(SignedHead::from));
+        let end = heads.iter().min_by_key(|it| it.len).map(|it| (it.len, context.digest(it.hash)));
+        let holes = context.holes();
+        let Context { first, asked, revision, .. } = context;
         let (may_have_extras, mut has_extras) =
             (FORMATS[2..4].contains(&&*format), !extras.is_empty());
         let is_well_formed = heads.len() <= SIGNERS_MIN
+            && seal.iter().flatten().all(|it| Some((it.len, it.hash)) == end)
+            && seal.iter().flatten().all(|it| signers.of_seals().is_genuine(it))
             && qgate_config::is_name(&signers.cell)
             && extras.keys().all(|field| may_have_extras && field == "tags");
 
         let start = |prev| Chain::starting_at(&signers.cell, place.to_owned(), first, prev);
-        let heads: Vec<SignedHead> = heads.into_iter().map(Into::into).collect();
         let signed_len = reach(heads.iter().map(|head| head.len));
         let (mut chain, mut head, mut signed) = (start(Hash::ZERO), None, None);
         let mut fitting = 0;
@@ -98,18 +106,27 @@ impl Export {
         signed.state_holes(holes);
         signed.stated_revision = Some(revision.map(InForce::Revision).unwrap_or_default());
         let fits_heads = fitting == SIGNERS_MIN;
-        Ok(Self { signers, heads, has_extras, is_well_formed, asked, chain, signed, fits_heads })
+        Ok(Self {
+            signers,
+            heads,
+            has_extras,
+            is_well_formed,
+            asked,
+            seal,
+            chain,
+            signed,
+            fits_heads,
+        })
     }
 
     /// Whether it has a head of each of two nodes among `signers`, and no other, and its records
-    /// lead to both. Only then does the shorter head say which records are signed.
+    /// lead to both. Only then does the shorter head say which records are signed. Any seal must be
+    /// that of two such nodes too.
     pub(crate) fn is_signed_by(&self, signers: &Signers) -> bool {
-        let [one, other] = &self.heads[..] else { return false };
-        let keys = |head: &SignedHead| signers.keys.get(&head.node).into_iter().flatten();
         self.fits_heads
             && self.is_well_formed
-            && self.heads.iter().all(|head| signers.signed(head))
-            && !keys(one).any(|key| keys(other).any(|it| it == key))
+            && signers.are_two(&self.heads)
+            && self.seal.as_ref().is_none_or(|seal| signers.of_seals().are_two(seal))
     }
 
     /// Gives a search each end of the export's own range that it leaves open. Nobody has signed that
@@ -147,7 +164,7 @@ impl Export {
             .signed
             .stated_revision
             .and_then(InForce::revision)
-            .filter(|_| wide.kinds == Kinds::Writes);
+            .filter(|_| wide.kinds == Kinds::Writes && self.seal.is_none());
         let gaps = [
             stated.map(|id| Gap::StatedRevision { revision: id.number }),
             (count > 0).then_some(Gap::Outside { count }),

@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use qgate_config::{Plant, PublicKeys};
 
-use super::{Manifest, extent, lines, with_outcomes, write_records};
+use super::{FORMATS, Manifest, extent, lines, with_outcomes, write_records};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::inquiry::Owed;
+use crate::jsonl;
 use crate::log::{Note, Query, Window};
 use crate::revisions::keys_since;
 use crate::search::{Gap, Remote, Standing, reaches_archive};
@@ -26,6 +27,8 @@ pub struct Fetched {
     pub unsigned: u64,
     /// Why the window may have still more records, or the controllers further writes.
     pub notes: Vec<Note>,
+    /// If two nodes haven't signed its first line, each one's reason.
+    pub unsealed: Vec<String>,
 }
 
 /// Has one of the cell's nodes make the export, and checks it against the plant's keys
@@ -46,16 +49,23 @@ pub fn fetch(
     let query = fields.map(|fields| fields.expect("every field is text or a number")).join("&");
     let tag = owed_tag.map(|tag| format!("&owed_tag={tag}")).unwrap_or_default();
     let mut failures = Vec::new();
-    for node in candidates.into_iter().map(|candidate| candidate.node) {
-        match remote.nodes().ask(&node, "export", &format!("owed={owed}{tag}&{query}")) {
+    let keepers = Vec::from_iter(candidates.iter().filter(|it| it.keeps).map(|it| &*it.node));
+    for node in candidates.iter().map(|candidate| &candidate.node) {
+        match remote.nodes().ask(node, "export", &format!("owed={owed}{tag}&{query}")) {
             Ok(answer) => {
                 let place = format!("the export from {node}");
-                let (mut unsigned, mut notes) = (0, Vec::new());
+                let (mut unsigned, mut notes, mut unsealed) = Default::default();
                 let copied = lines(answer).enumerate().map(|(number, line)| {
-                    let line = line?;
+                    let mut line = line?;
                     if number == 0 {
-                        let manifest = serde_json::from_slice::<Manifest>(&line)?;
-                        (unsigned, notes) = (manifest.left_out, manifest.notes());
+                        let mut manifest = serde_json::from_slice::<Manifest>(&line)?;
+                        // A reader of an earlier format would refuse a seal.
+                        if FORMATS.last() == Some(&&*manifest.format) {
+                            unsealed = manifest.seal(remote, &keepers, &query);
+                            line.clear();
+                            jsonl::write(&mut line, &manifest)?;
+                        }
+                        (unsigned, notes) = (manifest.context.left_out, manifest.notes());
                     }
                     out.write_all(&line).map(|()| line)
                 });
@@ -68,14 +78,13 @@ pub fn fetch(
                 let mut report = check(&keys)?;
                 // A key that the key folder lacks looks like a forgery.
                 if !report.is_intact() || !report.is_proved() {
-                    let (ids, get) = (remote.nodes().revision_ids(&node), |id| {
-                        remote.nodes().revision(&node, id)
-                    });
+                    let (ids, get) =
+                        (remote.nodes().revision_ids(node), |id| remote.nodes().revision(node, id));
                     let (later, revision) = keys_since(plant, ids, get)?;
                     report = Report { keys_of: revision.map(|it| it.heading()), ..check(&later)? };
                 }
                 notes.extend(doubt.map(|it| Note::new(cell, it)));
-                return Ok(Fetched { report, unsigned, notes });
+                return Ok(Fetched { report, unsigned, notes, unsealed });
             }
             Err(why) => failures.push(format!("{node}: {why}")),
         }
@@ -90,15 +99,7 @@ pub(crate) fn answer(
     query: &str,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
-    let (owed, rest) = Owed::split(query)?;
-    let Query { cell, window, .. } = Query::from_url_query(&rest)?;
-    let cell = cell.ok_or_else(|| Error::Refused("name a cell".into()))?;
-
-    let chain = owed.chain(source, &cell)?;
-    let held = chain.range();
-    if reaches_archive(&chain, window.indexes().start, window.times().as_ref())? {
-        return Err(Note::new(&cell, Gap::Archived { archived_before: held.start }).refusal());
-    }
+    let (chain, window) = asked_of(source, query)?;
     let signers = Signers::of(plant, &PublicKeys::load(plant)?, chain.cell());
     let wanted = extent(&chain, &window)?;
     let is_signed = |chain: &Chain| {
@@ -106,6 +107,19 @@ pub(crate) fn answer(
         let is_reached = signers.prove(chain, len)?.first().is_some_and(|head| head.len >= len);
         Ok(is_reached && chain.settled_len()? >= wanted.end)
     };
-    let chain = source.await_chain(&cell, Instant::now() + SIGNATURES_WAIT, is_signed)?;
+    let chain = source.await_chain(chain.cell(), Instant::now() + SIGNATURES_WAIT, is_signed)?;
     write_records(&chain, &window, wanted, &signers, out).map(drop)
+}
+
+/// The window that a node is asked for, and its copy of the chain if that has all of it.
+pub(super) fn asked_of(source: &Source, query: &str) -> Result<(Chain, Window), Error> {
+    let (owed, rest) = Owed::split(query)?;
+    let Query { cell, window, .. } = Query::from_url_query(&rest)?;
+    let cell = cell.ok_or_else(|| Error::Refused("name a cell".into()))?;
+    let chain = owed.chain(source, &cell)?;
+    let held = chain.range();
+    if reaches_archive(&chain, window.indexes().start, window.times().as_ref())? {
+        return Err(Note::new(&cell, Gap::Archived { archived_before: held.start }).refusal());
+    }
+    Ok((chain, window))
 }

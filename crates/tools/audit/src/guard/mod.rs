@@ -26,7 +26,7 @@ const FOR_EVER: WallTime = WallTime(i64::MAX);
 const UNBORN: &str = "the cell's log had not begun";
 const UNVOUCHED: &str = "no quorum confirms that this copy has the records of this time";
 const RELEASED: &str = "the cell was released, so stations could write past the gate";
-const LOST: &str = "an operator accepted that records of this time may be lost";
+const LOST: &str = "the cell went on although records of this time may be lost";
 const REMOVED: &str = "the cell was not in the plant file";
 const STRAY: &str = "a connection was passed earlier, to a device that this copy can't name";
 

@@ -46,12 +46,13 @@ const CROWDED: &str = "a controller has had writes to more addresses than a stat
     those that came last are missing. Search for them with `qgate log`";
 const CLOCKS: &str = "the nodes' clocks showed this time more than once, so all that changed in between \
     is uncertain. To choose a place in the chain, use --before";
-const LOST: &str = "an operator accepted a loss of records, so writes of this time may be \
+const LOST: &str = "the cell went on after a possible loss of records, so writes of this time may be \
     missing. Its events say when";
 const RELEASED: &str = "the cell was released for some of this time, so writes may have passed \
     the gate unlogged. Its events say when, once it has a quorum";
 const EXPORTED: &str = "an export can't show that the cell was never released in its time, and that no \
-    loss or passed connection reached into it. Ask the nodes or the archive for that";
+    loss or passed connection reached into it, beyond what two nodes knew if they sealed it. Ask the \
+    nodes or the archive for that";
 const RENAMED: &str = "the controllers changed during this time, so a name may stand for two \
     devices, or a device have two names. The event `layout` says when";
 const UNTAGGED: &str = "came at a time whose list of tags isn't known to have had this one. To search \

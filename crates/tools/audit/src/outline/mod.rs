@@ -127,7 +127,7 @@ impl Chain {
         let is_signed = |signers: &Arc<Signers>| {
             outline.signature().is_some_and(|it| signers.signed_outline(it))
         };
-        let last = outline.entries().last().filter(|it| it.len <= self.snapshot().blocks_end());
+        let last = outline.entries().last().filter(|it| it.len <= self.blocks_end());
         last.is_some_and(|last| self.claimed_hash(last.len).is_ok_and(|it| it == last.head))
             && self.outliners.as_ref().is_none_or(is_signed)
     }

@@ -71,8 +71,10 @@ pub struct Verdict {
     pub heads_gap: Option<Range<u64>>,
     /// Nothing says which nodes held the cell, so the signatures of any two have counted.
     pub has_any_signers: bool,
-    /// It is an export, whose first line nobody has signed.
-    pub is_export: bool,
+    /// It is an export whose first line nobody has signed.
+    pub is_unsealed: bool,
+    /// It is a node's folder, whose readers are also shown the records that two nodes haven't signed.
+    pub is_folder: bool,
     /// It is an older export with tags or old values, which no signature covers.
     pub has_extras: bool,
     /// The first contradiction in it, or else the first thing that it lacks.
@@ -111,6 +113,8 @@ pub enum Problem {
     FalseStart(String),
     #[error("the export's first line has been changed")]
     OddManifest,
+    #[error("the segment's summary misstates the records before it")]
+    FalseSummary,
     #[error("it differs from the copy in {0}")]
     Differs(String),
     #[error(
@@ -133,6 +137,10 @@ pub enum Problem {
     Unsigned,
     #[error("no node has signed the records, so anyone may have added them")]
     Unvouched,
+    #[error(
+        "the records lack a second node's signature, so whoever has this node's key may have added them; check another node's folder along with this one"
+    )]
+    Alone,
     #[error(
         "no signature in the archive reaches its end, so anyone may have added those records; `qgate archive` adds the signatures that follow a true end"
     )]
@@ -238,24 +246,25 @@ impl fmt::Display for Report {
         let lossy = self.copies.iter().filter(|copy| !copy.losses.is_empty());
         let lossy = BTreeSet::from_iter(lossy.map(|copy| &copy.cell));
         if !lossy.is_empty() {
-            write!(f, " An operator accepted a loss of records in {}.", abridged(lossy))?;
+            write!(f, " A loss of records was accepted in {}.", abridged(lossy))?;
         }
         let pruned = self.copies.iter().filter(|copy| copy.start.is_some());
         let pruned = BTreeSet::from_iter(pruned.map(|copy| &copy.cell));
         if !pruned.is_empty() {
             write!(f, " Older records of {} were pruned.", abridged(pruned))?;
         }
-        let is_cut = |copy: &&Verdict| copy.finding.is_none() && copy.signed_len < copy.records.end;
+        let is_cut =
+            |it: &&Verdict| it.is_folder && it.finding.is_none() && it.signed_len < it.records.end;
         let unsigned = BTreeSet::from_iter(self.copies.iter().filter(is_cut).map(|it| &it.cell));
         if !unsigned.is_empty() {
             let cells = abridged(unsigned);
             write!(f, " The newest records of {cells} rest on the word of one node.")?;
         }
-        if self.copies.iter().any(|copy| copy.is_export && copy.finding.is_none()) {
+        if self.copies.iter().any(|copy| copy.is_unsealed && copy.finding.is_none()) {
             write!(
                 f,
-                " An export proves only its records: it can't show that no release, loss or passed \
-                 connection reached into its time, or which tags were in force."
+                " An export with NO SEAL proves only its records: it can't show that no release, \
+                 loss or passed connection reached into its time, or which tags were in force."
             )?;
         }
         writeln!(f)
@@ -284,7 +293,14 @@ impl fmt::Display for Verdict {
         write!(f, "{cell} in {place}: intact, records {first} to {last} ({writes} writes), ")?;
         match signed_len.checked_sub(1).filter(|signed| records.contains(signed)) {
             Some(signed) if signed == last => write!(f, "all signed by two nodes"),
-            Some(signed) => write!(f, "signed by two nodes up to record {signed}"),
+            Some(signed) if self.is_folder => {
+                write!(f, "signed by two nodes up to record {signed}")
+            }
+            Some(signed) => write!(
+                f,
+                "signed by two nodes up to record {signed}; the later ones rest on the word of one \
+                 node, and no reader is shown them"
+            ),
             None => write!(f, "none signed by two nodes yet"),
         }?;
         if let Some((from, until)) = self.signed_period {
@@ -325,7 +341,7 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Departed, NoFirstValues, NoRevision, OpenEnd, Short, SignedAfterLeaving, Stored,
+            Alone, Departed, NoFirstValues, NoRevision, OpenEnd, Short, SignedAfterLeaving, Stored,
             UnfoundedOutline, UnknownKey, Unsigned, Unvouched,
         };
         matches!(
@@ -334,6 +350,7 @@ impl Finding {
                 | Short { .. }
                 | Unsigned
                 | Unvouched
+                | Alone
                 | OpenEnd
                 | NoRevision(_)
                 | NoFirstValues(_)

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use qgate_chain::Record;
 use qgate_history::{FileName, Flaw, SignedHead, VOUCHED_FORMAT};
 
 use super::finding::{Finding, Problem, Verdict};
 use super::stretch::Stretch;
-use super::{Cell, Copy, kept_heads};
+use super::{Cell, Copy, kept_heads, summaries};
 use crate::error::Error;
 use crate::proof::Failure;
 use crate::signers::{SIGNERS_MIN, Signers, are_recent, claimed_heads, reach};
@@ -65,10 +66,18 @@ impl Judge<'_> {
                 self.unvouched(copy, whole.signed.values().copied().fold(signed_len, u64::max));
         }
         if finding.is_none() {
+            finding = self.alone(copy, signed_len.max(records.start))?;
+        }
+        if finding.is_none() {
             let trusted = copy.chain.clone().trusting(Some(self.cell.signers.clone()));
             let lacking = trusted.lacking_first_values()?;
             finding =
                 lacking.map(|first| Problem::NoFirstValues(FileName::Values(first)).at(first));
+        }
+        if finding.is_none()
+            && (copy.source.is_archive() || copy.chain.snapshot().archived_len() > 0)
+        {
+            finding = summaries::first_false(&copy.chain)?.map(|it| Problem::FalseSummary.at(it));
         }
         let mut heads_gap = None;
         if finding.as_ref().is_none_or(Finding::is_lack) && copy.source.export().is_none() {
@@ -90,7 +99,8 @@ impl Judge<'_> {
             revisions: whole.revisions.clone(),
             heads_gap,
             has_any_signers: self.cell.signers.is_open,
-            is_export: copy.source.export().is_some(),
+            is_unsealed: copy.source.export().is_some_and(|export| export.seal.is_none()),
+            is_folder: copy.source.is_node_folder(),
             has_extras: copy.source.export().is_some_and(|export| export.has_extras),
             finding,
         })
@@ -200,6 +210,16 @@ impl Judge<'_> {
         (!is_vouched).then(|| problem.at(first.max(chain.range().start)))
     }
 
+    /// A finding if no other node's folder is there to bear out the records from `first` on.
+    fn alone(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
+        let mut tells_more = false;
+        // A node that stops hands on its lead and its addresses after it has had its last heads.
+        copy.chain.skim(first..copy.alone_len.max(first), |_, record| {
+            tells_more |= !matches!(record, Record::Term { .. } | Record::Address { .. });
+        })?;
+        Ok(tells_more.then(|| Problem::Alone.at(first)))
+    }
+
     /// A finding, unless the records from `first` on are few enough to be just the newest.
     fn unsigned(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
         let with_former = || Signers { former: BTreeMap::new(), ..self.cell.signers.clone() };
@@ -211,6 +231,10 @@ impl Judge<'_> {
             Some(export) if export.is_signed_by(&self.cell.signers) => None,
             Some(export) if export.is_signed_by(&with_former()) => {
                 Some(Problem::SignedAfterLeaving.at(first))
+            }
+            // No archiver copies records before two nodes have signed some.
+            None if copy.source.is_archive() && first == copy.chain.range().start => {
+                Some(Problem::Unsigned.at(first))
             }
             None if are_recent(&copy.chain, first..u64::MAX)? => self.false_claim(copy, first)?,
             _ => Some(Problem::Unsigned.at(first)),
