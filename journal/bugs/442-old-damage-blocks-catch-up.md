@@ -10,15 +10,14 @@ A cell was restored from an archive with one flipped bit in an old segment. It r
 A restore reads only the last segment. A catch-up copies all that its peers hold, and can't pass a block that neither can read.
 
 ## Fix
-None. The manual now says to leave such a segment and the older ones out of a restore, and `status` says what the damage costs.
-The finder's script passes when it is changed to leave out that segment's files. That advice was not tried for a damaged header of the last segment.
+A node that meets such a block asks both peers for it. If each has the full segment and gives no sound copy of the block, the node begins its copy at the next segment, and the chain notes that as damage. The peers keep their older records.
 
 ## Test
-`catch_up_gets_past_an_old_block_that_both_peers_have_lost` in `crates/system/store/tests/store/catch_up.rs` shows it, and is expected to fail. Without the damage, the node catches up.
+`catch_up_gets_past_an_old_block_that_both_peers_have_lost` in `crates/system/store/tests/store/catch_up.rs` was an expected failure.
 
 ## Cost
-None.
+The new node lacks the older records, so once all three disks have been replaced only the archive has them. Damage in the segment that is still growing blocks a catch-up until that segment is full.
 
 ## Attempts
-Two fixes were weighed, and neither was tried. Reading every segment in a restore would keep the cell down for as long as that takes, and would give up records that another node's copy might have.
-Starting a catch-up behind the damage needs both peers' word that they lack the block, which the protocol doesn't carry. Without that, one bad copy would cost the new node all the older records.
+Reading every segment in a restore was weighed. It would keep the cell down for as long as that takes, and would give up records that another node's copy might have.
+We first believed that the protocol can't carry a peer's word that it lacks a block. A block that is missing from an answer, or unsound, says just that.

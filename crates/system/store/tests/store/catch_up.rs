@@ -1,8 +1,6 @@
 //! What a node copies from a peer, and what it refuses to.
 
 use std::sync::Weak;
-use std::thread;
-use std::time::Duration;
 
 use qgate_cell::{CellId, Journal};
 use qgate_chain::{Hash, Record, Summary};
@@ -92,18 +90,14 @@ fn catch_up_turns_to_the_other_peer_if_a_copy_is_damaged_or_forked() {
 }
 
 #[test]
-// Open bug 1389.
-#[should_panic(expected = "it is stuck at the damage")]
 fn catch_up_gets_past_an_old_block_that_both_peers_have_lost() {
     let (switch, truth) = (Switch::default(), chain(CELL, SEGMENT_RECORDS as usize + 5000, 1));
     let _peers = ["a", "b"].map(|name| Member::join(&switch, name, &truth, spoil));
-    let c = Member::with(&switch, "c", &[]);
+    let mut c = Member::with(&switch, "c", &[]);
     c.services.fetch(CellId::of(CELL), "a");
-    let has_caught_up = (0..50).any(|_| {
-        thread::sleep(Duration::from_millis(100));
-        c.snapshot().range().end > SEGMENT_RECORDS
-    });
-    assert!(has_caught_up, "it is stuck at the damage");
+    c.node.wait_for_note("so this node's copy begins at record 1048576");
+    assert_eq!(c.fetch("a").head(), truth[truth.len() - 1].0);
+    assert_eq!(c.snapshot().range().start, SEGMENT_RECORDS);
 }
 
 #[test]
