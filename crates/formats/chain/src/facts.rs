@@ -8,6 +8,9 @@ use crate::steps::StepsBack;
 use crate::topic::Topic;
 use crate::writers::Writers;
 
+/// More notes than a cell's three nodes keep for a quorum to return.
+const NAMES_MAX: usize = 1024;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Facts {
     /// In chain order.
@@ -16,6 +19,8 @@ pub(crate) struct Facts {
     pub(crate) is_whole: bool,
     pub(crate) steps_back: StepsBack,
     pub(crate) writers: Writers,
+    /// The newest [named](crate::Origin::named) ids, in chain order.
+    pub(crate) names: Vec<u64>,
 }
 
 impl Facts {
@@ -27,6 +32,10 @@ impl Facts {
             _ => self.is_whole,
         };
         self.steps_back.apply(record);
+        if let Some(origin) = record.origin().filter(|it| it.is_named()) {
+            self.names.push(origin.sequence);
+            self.names.drain(..self.names.len().saturating_sub(NAMES_MAX));
+        }
         if let Record::Refused { origin, time, .. } = *record {
             self.writers.note(origin, time);
         }

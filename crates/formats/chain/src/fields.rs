@@ -47,6 +47,16 @@ impl Origin {
         Hash::ZERO.link(node.as_bytes()).tag() & !mask | random & mask
     }
 
+    /// The id of a record that any node may be given. It belongs to no process and no sequence.
+    pub fn named(name: u64) -> Self {
+        Self { incarnation: u64::MAX, sequence: name }
+    }
+
+    /// Whether it is such an id.
+    pub fn is_named(self) -> bool {
+        self == Self::named(self.sequence)
+    }
+
     /// A second incarnation of the same process, for records that can't keep to its sequence. A
     /// chain takes it for another node's.
     pub fn twin_of(incarnation: u64) -> u64 {

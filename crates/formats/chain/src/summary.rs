@@ -311,6 +311,9 @@ impl Summary {
 
     /// Whether the chain holds this record, or a later one from the same incarnation.
     pub fn has_reached(&self, origin: Origin) -> bool {
+        if origin.is_named() {
+            return self.facts.as_ref().is_some_and(|it| it.names.contains(&origin.sequence));
+        }
         let newest = self.origins.iter().rfind(|seen| seen.incarnation == origin.incarnation);
         newest.is_some_and(|newest| newest.sequence >= origin.sequence)
     }
@@ -391,7 +394,7 @@ impl Summary {
     }
 
     fn advance(&mut self, origin: Option<Origin>, hash: Hash) {
-        if let Some(origin) = origin {
+        if let Some(origin) = origin.filter(|it| !it.is_named()) {
             self.note_origin(origin);
         }
         if let Some(standing) = &mut self.standing {

@@ -17,9 +17,7 @@ impl Gate {
         host: &mut Host,
         make: impl FnOnce(Origin) -> Record<'a>,
     ) -> Option<Origin> {
-        let mut id = None;
-        self.ingress.relay.push_record(host, |origin| make(*id.insert(origin)));
-        id
+        self.ingress.keep_record(host, make)
     }
 
     /// As the leader, ends a passage that its log still has unchanged. The record is never offered
