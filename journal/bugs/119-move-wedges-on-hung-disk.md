@@ -68,5 +68,6 @@ The last of those changes first left the new node without records, if the return
 simulator found that. The new node now asks only afterwards, and 40,000 such seeds had no outage.
 No scripted test fails without that change: `new_node_follows_a_leader_that_missed_its_joining` passes either way, at each of 60 lengths of its cut.
 
-One single fault is left. If the link between the two that stay is cut just as the leader appends the record, writes stop until it is mended.
-Going on with the leader alone is what the first row undid. `cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step` shows it, and is expected to fail.
+The last single fault was a cut between the two that stay, which stopped the cell in 20 of the 2,000 runs of `cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step`. We had put them all down to the moment of the record, which was wrong.
+In 18 the old node was all that joined the other two, and each new try of the move took it away again. The command, and the simulator's operator, now check that link first.
+In two the leader had an uncommitted record that the other node couldn't get. It now hands the lead to the old node, which reaches both and commits its own replacement. Writes wait the 2 s until that node takes its place again.

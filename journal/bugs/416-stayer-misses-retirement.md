@@ -10,16 +10,17 @@ One node that stays was down, and the other failed just as the old node was reti
 A node without the record begins recovery, on the assumption that the new node can't have joined without it. The fix of bug 119 ended that.
 
 ## Fix
-None. Nothing is lost, and the cell goes on when the third node is back or has been declared lost.
+A full member stays one when it hears of a move whose record it lacks. A new node that joins one peer alone takes the absent one's recovery id from that peer, so a replaced machine can't pass for it.
+The race below is closed by two facts. A machine that the witness accepts after the move needs the new node too. And if the new node has met another id than the witness's, it accepts neither.
 
 ## Test
-The simulator's `node_that_missed_the_record_makes_a_quorum_with_the_new_one` shows it, and is expected to fail.
+The simulator's `node_that_missed_the_record_makes_a_quorum_with_the_new_one` was an expected failure. `machine_that_was_replaced_before_a_move_makes_no_quorum_with_the_new_node` fails if the new node takes no id from its witness. The model check covers neither.
 
 ## Cost
-None.
+One bit of the ballot. A node that restarts again before it has the record, or whose machine has rebooted, still needs both peers.
 
 ## Attempts
-Letting a full member stay one without the record ends the outage in that test, and passes the simulator's other moves. It was not kept, because the record is also what shows that the machine is the cell's present one.
-A machine that was replaced under its name before the move, and wakes later, lacks the record too. A new node that joined one peer alone has never met the true machine, so it would believe the old one, and those two would be a second quorum. This is from reading, and was not staged.
+Letting a full member stay one without the record ends the outage in that test, and passes the simulator's other moves. At first it was not kept, because the record is also what shows that the machine is the cell's present one.
+A machine that was replaced under its name before the move, and wakes later, lacks the record too. A new node that joined one peer alone has never met the true machine, so it would believe the old one, and those two would be a second quorum.
 
-A safe fix has the new node take the absent one's recovery id from its witness. That races with a replacement of the absent node during the two rounds, and the model check covers neither. We left the outage rather than risk a committed record.
+A safe fix has the new node take the absent one's recovery id from its witness. That races with a replacement of the absent node during the two rounds, and the model check covers neither.

@@ -184,6 +184,8 @@ pub(crate) struct BallotFlags {
     pub(crate) is_copy: bool,
     /// Their change times show another hand, which may only have changed their owner.
     pub(crate) is_touched: bool,
+    /// It has stayed a full member through a move whose record it has yet to apply.
+    pub(crate) has_missed_move: bool,
 }
 
 impl From<u8> for BallotFlags {
@@ -193,6 +195,7 @@ impl From<u8> for BallotFlags {
             owes_loss_note: bits & 2 != 0,
             is_copy: bits & 4 != 0,
             is_touched: bits & 8 != 0,
+            has_missed_move: bits & 16 != 0,
         }
     }
 }
@@ -203,6 +206,7 @@ impl From<BallotFlags> for u8 {
             | Self::from(flags.owes_loss_note) << 1
             | Self::from(flags.is_copy) << 2
             | Self::from(flags.is_touched) << 3
+            | Self::from(flags.has_missed_move) << 4
     }
 }
 

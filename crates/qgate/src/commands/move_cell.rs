@@ -135,7 +135,10 @@ impl Move<'_> {
         prepared.old_copy.map_or(Ok(()), |copy| self.check_old_copy(new, copy, &stayers))?;
         // The old node doesn't come back once it has been replaced.
         self.check_fitness(new, &stayers)?;
-        stayers.iter().try_for_each(|node| self.check_fitness(node, &[new.to_owned()]))?;
+        // The old node may be all that joins these two.
+        for (node, other) in stayers.iter().zip(stayers.iter().rev()) {
+            self.check_fitness(node, &[new.to_owned(), other.clone()])?;
+        }
 
         // If it doesn't answer, the leader checks that it's really gone.
         self.order(old, MoveStep::Leave).ok();

@@ -230,10 +230,15 @@ impl World {
         let is_ready = |node| {
             self.status(node, 0).is_some_and(|view| view.phase == Phase::Active && view.writable)
         };
+        let are_linked = |[one, other]: [NodeIndex; 2]| {
+            let name = self.machines[other].name.to_string();
+            self.status(one, 0).is_some_and(|view| !view.silent.contains(&name))
+        };
         let is_logged = |node| operator.away_until <= now && self.logged_move(node, 0).is_some();
         let is_next = |&node: &NodeIndex| {
             self.machines[node].name != operator.wanted[node]
-                && (others(node).map(is_ready) == [true; 2] || is_logged(node))
+                && (others(node).map(is_ready) == [true; 2] && are_linked(others(node))
+                    || is_logged(node))
         };
         let next = || NODES.into_iter().find(is_next).map(|node| (node, now + STEP_TIME_MAX));
         operator.step = operator.step.or_else(next);

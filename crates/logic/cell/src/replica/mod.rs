@@ -148,6 +148,9 @@ impl Replica {
         self.follow_consensus(host);
         // A new leader may lack the chain's revision only because it runs the next.
         self.gate.revisions.advance(host, &mut self.consensus);
+        if let Some(leaver) = self.consensus.only_committer(host) {
+            self.consensus.hand_over(host, leaver);
+        }
         self.place(host);
         let is_stuck = self.is_stuck(host);
         self.gate.choose_route(host, &self.consensus, is_stuck, self.may_relay());

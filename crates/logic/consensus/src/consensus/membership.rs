@@ -19,7 +19,7 @@ use super::{Change, Consensus};
 use crate::host::Host;
 use crate::journal::PeerRecoveryId;
 use crate::report::{MoveError, Phase};
-use crate::status::Fitness;
+use crate::status::{Connectivity, Fitness};
 
 impl Consensus {
     /// The cell's nodes, as far as this node knows them to be committed. It may not be among them.
@@ -106,6 +106,11 @@ impl Consensus {
         if let Some(logged) = logged.filter(|logged| logged.since > self.members.since) {
             self.handle_members(host, logged.clone());
         }
+        if self.storage.ballot().flags.has_missed_move
+            && self.log().applied().members() == Some(&self.members)
+        {
+            self.storage.change_ballot(host, |ballot| ballot.flags.has_missed_move = false);
+        }
     }
 
     /// Takes the word of the log, a peer or the roster that a move is committed.
@@ -122,8 +127,14 @@ impl Consensus {
         let Some(peers) = peers else { return };
         let is_new = |&peer: &PeerIndex| self.peer_name(host, peer) != host.link(peers[peer]).name;
         let replaced: Vec<_> = PEERS.into_iter().filter(is_new).collect();
-        // The newcomer can't have joined without this node, unless this node has missed something.
-        let is_current = has_record && replaced.len() == 1;
+        // A newcomer that joined without this node knows by its id whether it is the cell's machine.
+        // But after a restart, this node can't tell whether it has admitted one already.
+        let may_miss_it =
+            self.phase() == Phase::Active && !self.storage.ballot().flags.has_missed_move;
+        let is_current = (has_record || may_miss_it) && replaced.len() == 1;
+        if is_current && !has_record {
+            self.storage.change_ballot(host, |ballot| ballot.flags.has_missed_move = true);
+        }
         self.emptied = is_current.then(|| self.emptied(replaced[0])).flatten();
         for &peer in &replaced {
             self.changes.push_back(Change::Relinked { peer, old: self.peer_id(peer) });
@@ -137,6 +148,17 @@ impl Consensus {
         if !is_current && !replaced.is_empty() && self.phase() != Phase::Halted {
             self.begin_recovery(host, true);
         }
+    }
+
+    /// The old node of an uncommitted move, if only that one reaches both nodes that must commit it.
+    pub fn only_committer(&self, host: &Host) -> Option<PeerIndex> {
+        let next = self.tip()?.members().filter(|it| it.since > self.members.since)?;
+        let leaves =
+            |&peer: &PeerIndex| next.nodes.iter().all(|it| it != self.peer_name(host, peer));
+        let leaver = PEERS.into_iter().find(leaves)?;
+        let reaches_both =
+            self.possible_successor(host, leaver)?.connectivity >= Connectivity::Both;
+        (reaches_both && !self.is_alive(host, third(leaver))).then_some(leaver)
     }
 
     /// How much of this leader's log each node has flushed, leaving out one that is being replaced.

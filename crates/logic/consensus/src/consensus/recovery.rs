@@ -224,6 +224,7 @@ impl Consensus {
                     term.max(self.term()).max(self.log().end().term),
                     Vote::Spent,
                 );
+                self.identify_absent_peer(host);
                 let boot = host.identity.boot;
                 self.storage.change_ballot(host, |ballot| {
                     (ballot.recovered_in, ballot.flags.is_whole) = (Some(boot), true);

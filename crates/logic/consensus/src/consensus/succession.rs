@@ -10,7 +10,7 @@
 //! vouches only to the first who asks.
 
 use qgate_chain::Members;
-use qgate_types::{Instant, PEERS, PeerIndex, RETRY_GAP};
+use qgate_types::{Instant, PEERS, PeerIndex, RETRY_GAP, third};
 
 use super::recovery::Recovery;
 use super::{Consensus, State};
@@ -101,6 +101,22 @@ impl Consensus {
     /// The peer that this node recovers from without the other, if it does.
     pub fn sole_witness(&self) -> Option<PeerIndex> {
         self.inheritance?.sole_witness
+    }
+
+    /// Takes the absent peer's id from the sole witness, so that no replaced machine passes for it.
+    /// That is its latest, since any that the witness accepts after the move needs this node too.
+    pub(super) fn identify_absent_peer(&mut self, host: &mut Host) {
+        let Some(witness) = self.sole_witness() else { return };
+        let held = self.storage.ballot().peer_recovery_ids[third(witness)];
+        if held.is_void() {
+            return;
+        }
+        let told = self.known(witness).and_then(|status| status.thirds_recovery_id);
+        let agreed =
+            told.filter(|&it| [PeerRecoveryId::Unknown, PeerRecoveryId::Is(it)].contains(&held));
+        // An id that nobody has makes that peer recover.
+        let id = agreed.unwrap_or_else(|| host.draw());
+        self.set_peer_recovery_id(host, third(witness), PeerRecoveryId::Is(id));
     }
 
     /// Does without one peer if the two rounds take too long, for as long as the other vouches.

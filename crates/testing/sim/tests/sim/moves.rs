@@ -242,8 +242,6 @@ fn new_node_follows_a_leader_that_missed_its_joining() {
 }
 
 #[test]
-// Open bug 119.
-#[should_panic(expected = "writes have stopped")]
 fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
     // The moment is so short that one sweep can miss it.
     for (seed, delay_us) in (0..2_000).zip((0..50_000).step_by(500).cycle()) {
@@ -260,8 +258,6 @@ fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
 }
 
 #[test]
-// Open bug 416.
-#[should_panic(expected = "two sound nodes take no write")]
 fn node_that_missed_the_record_makes_a_quorum_with_the_new_one() {
     for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
         let mut world = plant(Settings::default(), seed);
@@ -275,8 +271,34 @@ fn node_that_missed_the_record_makes_a_quorum_with_the_new_one() {
             world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
             world.run_for(ms(4_000));
             assert!(forwards(&mut world, B), "two sound nodes take no write");
+            passes(world);
         }
     }
+}
+
+#[test]
+fn machine_that_was_replaced_before_a_move_makes_no_quorum_with_the_new_node() {
+    on_one_cell(|mut world| {
+        let wakes_at = world.now() + ms(5_000);
+        world.inject(Fault::Replace(B, Some(C)), ms(5_000));
+        world.run_for(ms(1_000));
+        world.begin_move(C);
+        assert!(world.run_until(ms(1_000), |it| it.status(C, 0).is_none()));
+        let len = world.status(A, 0).unwrap().len;
+        while world.status(A, 0).unwrap().len == len {
+            world.run_for(us(10));
+        }
+        world.inject(Fault::Kill(B, Moment::Now), wakes_at - world.now() + ms(1));
+        world.run_for(ms(3_000));
+        assert!(forwards(&mut world, C));
+        // The new node then hears only the old machine, and A only the true one.
+        world.run_for(wakes_at - world.now());
+        world.inject(Fault::CutLink(A, C), ms(300));
+        world.run_for(ms(120));
+        [A, C].into_iter().for_each(|node| _ = world.write(node, 0));
+        world.run_for(ms(100));
+        passes(world);
+    });
 }
 
 #[test]
