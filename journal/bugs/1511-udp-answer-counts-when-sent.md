@@ -10,13 +10,16 @@ A leader lost its cable to the stations as the controller ran a dose. The answer
 UDP acknowledges nothing, and a send succeeds without a carrier too.
 
 ## Fix
-Partly fixed. At `run_once` addresses it takes a prompt next request, as [bug 1302](1302-run-once-command-runs-twice.md) says. Elsewhere it is open.
+Partly fixed. At `run_once` addresses it takes a prompt next request, as [bug 1302](1302-run-once-command-runs-twice.md) says.
+Elsewhere the node must have heard a peer after it sent the answer. And a frame that directly repeats the last id of a count is held back, whatever the receipt.
+
+**Still open** if the answer is lost beyond the node's own cable, and the station has a fixed id or takes a new port. Its resend is then the very datagram of a slow heartbeat.
 
 ## Test
-`a_datagram_that_a_cut_has_lost_settles_nothing` and the case `lost_udp_answer_frees_resend` are expected to fail.
+The case `lost_udp_answer_frees_resend`, and `a_datagram_that_repeats_the_last_id_of_a_count_does_not_run`. `a_datagram_that_a_cut_has_lost_settles_nothing` is expected to fail.
 
 ## Cost
-None beyond that of bug 1302.
+A UDP write's receipt comes up to 300 ms later.
 
 ## Attempts
-None was built for other addresses. Demanding a prompt next request there would stop every slow heartbeat. Waiting until a peer has been heard after the answer is left to try.
+Demanding a prompt next request everywhere would stop every slow heartbeat.

@@ -16,7 +16,7 @@ from ..network import inside, plug
 from ..plant import FLOOR, NODES, PORT, Plant, cell, controller
 
 BUG = 1511
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 DOSE, BACK = write(77, 100), ("10.8.0.10", 502)
 
 

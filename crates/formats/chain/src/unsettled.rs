@@ -2,6 +2,8 @@
 //!
 //! A write is *unsettled* from its logging until it is dropped or has a receipt.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
@@ -16,7 +18,7 @@ use crate::statement::Statement;
 use crate::unread::digest;
 use crate::write::Write;
 
-/// Twice what a node can have under way in a cell. Beyond so many unsettled writes, the oldest is
+/// Twice what a node can have under way in a cell. Beyond so many unsettled writes, some are
 /// forgotten.
 const ATTEMPTS_MAX: usize = 1 << 15;
 /// The room for answers that are no echo.
@@ -185,11 +187,10 @@ impl<T> Unsettled<T> {
     /// no unsettled one.
     pub fn compact(&mut self, is_needed: impl Fn(&Attempt, &T) -> bool) {
         let unsettled = self.attempts.iter().filter(|it| !it.0.is_over()).count();
-        let mut excess = ATTEMPTS_MAX..unsettled;
-        self.attempts.retain(|(it, detail)| match it.is_over() {
-            true => is_needed(it, detail),
-            false => excess.next().is_none(),
-        });
+        self.attempts.retain(|(it, detail)| !it.is_over() || is_needed(it, detail));
+        if unsettled > ATTEMPTS_MAX {
+            self.forget(unsettled - ATTEMPTS_MAX);
+        }
         if self.attempts.capacity()
             > 4 * self.attempts.len()
                 + (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end())
@@ -207,6 +208,19 @@ impl<T> Unsettled<T> {
                 self.forward(place, answer.map_or(Answer::Unknown, Answer::Pdu));
             }
         }
+    }
+
+    /// Forgets so many unsettled writes. Those go first that the most others of their connection
+    /// have followed, so that one station's flood frees no other's resend.
+    fn forget(&mut self, count: usize) {
+        let (mut later, mut ranked) = (BTreeMap::new(), Vec::new());
+        for (it, _) in self.attempts.iter().rev().filter(|it| !it.0.is_over()) {
+            let followers = later.entry(it.connection).and_modify(|it| *it += 1).or_insert(0_usize);
+            ranked.push((Reverse(*followers), it.index));
+        }
+        let (first, ..) = ranked.select_nth_unstable(count);
+        let forgotten = BTreeSet::from_iter(first.iter().map(|it| it.1));
+        self.attempts.retain(|it| !forgotten.contains(&it.0.index));
     }
 
     fn end(&mut self, index: u64, outcome: Outcome<&[u8]>) {

@@ -13,6 +13,6 @@ mod series;
 mod tries;
 
 pub use ages::Ages;
-pub use judge::{Commands, Policy, Verdict, Witnesses};
+pub use judge::{Commands, Kept, Policy, Verdict, Witnesses};
 pub use series::{Command, RETRY_WINDOW, Series};
 pub use tries::{Tries, Try};

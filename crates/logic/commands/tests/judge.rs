@@ -289,8 +289,8 @@ fn a_write_lapses_only_after_every_window() {
 }
 
 #[test]
-fn settled_writes_take_no_room_and_past_its_bound_it_forgets_the_oldest() {
-    for (are_settled, remembered, verdict) in [(true, 1, Ambiguous(1)), (false, 32_768, New)] {
+fn settled_writes_take_no_room_and_unsettled_ones_have_a_bound() {
+    for (are_settled, remembered) in [(true, 1), (false, 32_768)] {
         let mut leader = Leader::after(Counting, Some(ANSWERED));
         for index in 2..=32_769_u64 {
             leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);
@@ -300,7 +300,7 @@ fn settled_writes_take_no_room_and_past_its_bound_it_forgets_the_oldest() {
         }
         leader.commands.tidy(at(51), DEADLINE);
         assert_eq!(leader.commands.remembered(), remembered);
-        assert_eq!(leader.log(again(3, 700), USUAL), verdict);
+        assert_eq!(leader.log(again(3, 700), USUAL), Ambiguous(1));
     }
 }
 
@@ -368,15 +368,44 @@ fn an_answer_that_is_no_echo_outlasts_compaction() {
 }
 
 #[test]
+fn no_flood_of_unsettled_writes_frees_another_connection_s_resend() {
+    assert_eq!(resend_after_a_flood(|_| 2), Ambiguous(1));
+}
+
+#[test]
 // Open bug 1312.
 #[should_panic(expected = "it was forgotten")]
-fn no_flood_of_unsettled_writes_frees_a_resend() {
+fn nor_does_one_that_has_a_connection_for_each_write() {
+    assert_ne!(resend_after_a_flood(|it| it), New, "it was forgotten");
+}
+
+fn resend_after_a_flood(connection: fn(u32) -> u32) -> Verdict {
     let mut leader = Leader::after(Counting, Some(ANSWERED));
-    for index in 2..=32_769_u64 {
-        leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);
+    for index in 2..=32_769_u32 {
+        let other = write(1, 1, Session::new(connection(index), 0, Opening));
+        leader.log(Write { pdu: &index.to_be_bytes(), ..other }, USUAL);
     }
     leader.commands.tidy(at(51), DEADLINE);
-    assert_ne!(leader.log(again(3000, 700), USUAL), New, "it was forgotten");
+    leader.log(again(3000, 700), USUAL)
+}
+
+/// Bug 1600.
+#[test]
+fn a_datagram_may_have_been_kept_for_three_seconds_while_its_retry_ran() {
+    for (ms, port, policy, verdict) in [
+        (2900, 1, USUAL, Ambiguous(1)),
+        (2900, 2, ONCE, Ambiguous(1)),
+        (2900, 2, USUAL, New),
+        (3000, 1, ONCE, New),
+    ] {
+        let mut leader = Leader::after(Opening, Some(ANSWERED));
+        leader.settle(1, Receipt::Delivered);
+        leader.commands.tidy(at(ms), DEADLINE);
+        let kept = write(ms, 700, Session::new(2, 699, Counting));
+        leader.log(Write { station: ([10, 0, 0, 1], port).into(), ..kept }, policy);
+        leader.commands.handle_kept(2, qgate_commands::Kept::Unseen);
+        assert_eq!(leader.judge_again(policy), verdict);
+    }
 }
 
 #[test]

@@ -306,7 +306,31 @@ fn over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once() {
         let write = rig.ask(&command(1, 1));
         answer(&mut rig, &write, runs_once);
         rig.wait(ms);
-        assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, delivery)]);
+        rig.exchange(&poll(2, 1));
+        assert_eq!(rig.ask(&command(3, 1)).deliveries, [(write.arrived.ticket, delivery)]);
+    }
+}
+
+/// Bug 1600.
+#[test]
+fn and_not_if_that_may_be_its_retry() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.wire.is_udp = true;
+    let write = rig.ask(&command(1, 1));
+    answer(&mut rig, &write, true);
+    rig.wait(50);
+    assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, Undelivered)]);
+}
+
+/// Bug 1511.
+#[test]
+fn a_datagram_that_repeats_the_last_id_of_a_count_does_not_run() {
+    for (ids, is_barred) in [([1, 2, 2], true), ([1, 2, 3], false), ([1, 1, 1], false)] {
+        let mut rig = Rig::new(SETTINGS);
+        rig.wire.is_udp = true;
+        ids[..2].iter().for_each(|&id| _ = rig.exchange(&command(id, 1)));
+        rig.wait(1_000);
+        assert_eq!(rig.ask(&command(ids[2], 1)).arrived.barred.is_some(), is_barred);
     }
 }
 

@@ -764,13 +764,22 @@ fn write_that_is_pipelined_behind_a_duplicate_under_one_id_does_not_run() {
 }
 
 #[test]
+fn station_on_a_timer_under_one_id_takes_no_confirmation_for_a_dropped_write() {
+    assert!(!is_dropped_write_confirmed_after(200));
+}
+
+#[test]
 // Open bug 1313.
 #[should_panic(expected = "it was confirmed, and never ran")]
-fn station_on_a_timer_under_one_id_takes_no_confirmation_for_a_dropped_write() {
+fn nor_does_it_if_its_period_could_be_a_timeout() {
+    assert!(!is_dropped_write_confirmed_after(400), "it was confirmed, and never ran");
+}
+
+fn is_dropped_write_confirmed_after(period_ms: u64) -> bool {
     let mut world = plant_with(&[Ids::ByOrder]);
     let dropped = world.write(B, 0).unwrap();
     world.refuse(dropped);
-    world.run_for(ms(200));
+    world.run_for(ms(period_ms));
     write(&mut world, B);
-    assert!(!world.history().requests[dropped].heard, "it was confirmed, and never ran");
+    world.history().requests[dropped].heard
 }

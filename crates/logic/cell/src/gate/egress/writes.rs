@@ -215,7 +215,7 @@ impl Egress {
         let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
         self.repeats.push(now, consensus, write.index, arrival.min(now));
-        self.repeats.handle_kept(write.index, proposal.kept_us);
+        self.repeats.handle_kept(write.index, &record, proposal.kept_us);
         self.refusals.push(now, write.index, its_try.filter(|_| is_judged));
         if let (true, Ok(slot)) = (is_judged, slot) {
             self.screen(host, consensus, (write.index, slot), &record);
