@@ -103,21 +103,24 @@ fn a_node_whose_roster_is_damaged_comes_back_by_itself() {
 }
 
 #[test]
-// Open bug 1336.
-#[should_panic(expected = "the note is logged twice")]
 fn a_note_that_is_sent_again_after_a_timeout_is_logged_once() {
     let mut office = Office::start(|_| {});
-    let note =
-        |office: &Office, text| office.qgate(&format!("note plant.toml --cell h1-c01 {text}"));
+    let note = |office: &Office, text: &str| {
+        office.qgate(&format!("note plant.toml --cell h1-c01 {text}"))
+    };
     office.run_only(0..1);
-    note(&office, "cleaned").ends(2, "no node has confirmed");
+    let failed = note(&office, "cleaned");
+    let (_, advice) = failed.err.split_once('`').expect("it names the id for a retry");
+    let again = format!("{} cleaned", advice.split('`').next().unwrap());
     office.run_only(0..3);
     office.rig.cluster.wait_until_ready().unwrap();
-    note(&office, "cleaned");
-    note(&office, "finished");
+    // Equal words without that id are a note of their own.
+    for text in [&again, "finished", "finished"] {
+        note(&office, text);
+    }
     eventually(|| {
         let log = office.qgate("log --plant plant.toml --events").out;
         assert!(log.matches("cleaned").count() < 2, "the note is logged twice");
-        log.contains("finished").then_some(()).ok_or(log)
+        (log.contains("cleaned") && log.matches("finished").count() == 2).then_some(()).ok_or(log)
     });
 }

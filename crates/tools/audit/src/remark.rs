@@ -1,6 +1,6 @@
 //! A note for a chain, as a person, a screen or a batch server gives it.
 
-use qgate_chain::{Origin, Purpose, Record, Remark, WallTime};
+use qgate_chain::{Hash, Origin, Purpose, Record, Remark, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
@@ -62,7 +62,15 @@ impl NewRemark {
             (_, true) => Purpose::End,
             _ => Purpose::Comment,
         };
-        Record::Remark(Remark { origin, time, purpose, person, user, lot, text })
+        let remark = Remark { origin, time, purpose, person, user, lot, text };
+        // An id that is used again for other words must not hide those.
+        let name = |id: &str| {
+            let words =
+                Record::Remark(Remark { origin: Origin::named(0), time: WallTime(0), ..remark });
+            Origin::named(Hash::ZERO.link(id.as_bytes()).link(&words.to_body()).tag())
+        };
+        let origin = self.id.as_deref().filter(|id| !id.is_empty()).map_or(origin, name);
+        Record::Remark(Remark { origin, ..remark })
     }
 
     fn texts(&self) -> [&str; 3] {
