@@ -344,6 +344,7 @@ impl Backend for AdminBackend {
         let sign = |subject: &str, len, hash| self.surroundings.setup.sign(subject, len, hash);
         let serve = |source| match route {
             "proof" => qgate_audit::proof::answer(&source, &setup.plant, query, &sign, out),
+            "seal" => qgate_audit::export::answer_seal(&source, query, &sign, out),
             "values" => qgate_audit::prune::answer_values(&source, &setup.plant, query, &sign, out),
             _ => qgate_audit::serve(source, &setup.plant, route, query, out),
         };
