@@ -285,6 +285,14 @@ impl Holds {
         if is_held { self.end_where(|hold| hold.write == write) } else { Vec::new() }
     }
 
+    /// Notes that such a handshake has also ended the connection of the unanswered write, if only time
+    /// had ended its hold. Says whether that is news.
+    pub fn prove_unanswered(&mut self, from: u64) -> bool {
+        let is_news = |&(write, _): &(WriteRef, u8)| write.index >= from && !self.is_proved(write);
+        let proved = self.unanswered.filter(is_news).filter(|_| self.is_empty());
+        proved.map(|(write, unit)| self.end_proved(write, unit)).is_some()
+    }
+
     /// Ends the holds that time has settled, and returns them.
     pub fn advance(&mut self, host: &mut Host, config: &ControllerConfig) -> Vec<Hold> {
         let margin = config.timing().wire_margin();
@@ -328,7 +336,8 @@ impl Holds {
         self.proved.shrink_to_fit();
     }
 
-    fn is_proved(&self, write: WriteRef) -> bool {
+    /// Whether a handshake or a reset has shown that `write` can no longer arrive.
+    pub fn is_proved(&self, write: WriteRef) -> bool {
         self.proved.iter().any(|&(proved, _)| proved == write)
     }
 

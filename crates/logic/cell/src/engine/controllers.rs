@@ -276,6 +276,13 @@ impl RequestSource for Visit<'_> {
         });
     }
 
+    fn handle_refusal(&mut self) {
+        let gate = &mut self.replica.gate;
+        gate.addresses
+            .destinations
+            .handle_handshake(self.slot, &gate.egress.controllers[self.slot]);
+    }
+
     fn handle_silence(&mut self, from: Instant) {
         self.controller_mut().handle_silence(from);
     }

@@ -176,8 +176,12 @@ impl Line {
         self.wake_at
     }
 
-    /// Changes the settings. If they differ, the line finishes its requests and connects anew.
+    /// Changes the settings. If that concerns the line, it finishes its requests and connects anew.
     pub fn reconfigure(&mut self, settings: Controller) {
+        // A new connection can trip the device's watchdog.
+        if is_same_line(&self.device.settings, &settings) {
+            self.device.settings.clone_from(&settings);
+        }
         self.connections.new_settings =
             (settings != self.device.settings).then(|| Box::new(settings));
         (self.wake_at, self.connections.steady) = Default::default();
@@ -329,4 +333,28 @@ impl Connections {
             .chain(polls)
             .filter_map(|it| it.connection.as_deref_mut())
     }
+}
+
+/// Whether they differ only in what the stations' side or the log goes by.
+fn is_same_line(old: &Controller, new: &Controller) -> bool {
+    let old = old.clone();
+    old.clone()
+        == Controller {
+            name: old.name,
+            port: old.port,
+            floating_address: old.floating_address,
+            floating_port: old.floating_port,
+            tls_port: old.tls_port,
+            udp_stations: old.udp_stations,
+            gateway: old.gateway,
+            repeat_window: old.repeat_window,
+            run_once: old.run_once,
+            station_timeout: old.station_timeout,
+            watch: old.watch,
+            on_drop: old.on_drop,
+            pass: old.pass,
+            may_reach: old.may_reach,
+            pass_mbit_s: old.pass_mbit_s,
+            ..new.clone()
+        }
 }

@@ -168,10 +168,14 @@ impl Connections {
         self.close_all(step);
         let device = &mut *step.device;
         let settings = self.new_settings.take().map_or_else(|| device.settings.clone(), |it| *it);
+        if settings.address != device.settings.address || self.aim.is_outdated() {
+            (device.familiar, device.read_whole) = Default::default();
+        }
         if settings.address != device.settings.address {
             self.aim = Aim::default();
         }
         if (&settings.address, Codec::of(&settings)) != (&device.settings.address, device.codec()) {
+            device.deferred = Default::default();
             (device.debts, device.shapes, device.adapter, self.is_alone) = Default::default();
         }
         device.former_backlog_max = device.backlog_max();

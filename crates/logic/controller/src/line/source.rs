@@ -77,6 +77,10 @@ pub trait RequestSource {
     /// first SYN left at that time. A reset from the controller proves as much of one's own.
     fn handle_handshake(&mut self, _began_at: Instant, _: Supersedes) {}
 
+    /// Reports that a handshake from the shared address and port was refused. A firewall may have
+    /// done that, so it ends no hold.
+    fn handle_refusal(&mut self) {}
+
     /// Reports from when the controller counts as silent, unless it first acknowledges or answers
     /// the request that keeps its writes waiting. That is [`Instant::NEVER`] if there is none.
     fn handle_silence(&mut self, _from: Instant) {}

@@ -24,7 +24,7 @@ struct Name {
     asked_at: Instant,
     /// The index of the device's newest record, and when this process first saw that.
     seen: Option<(u64, Instant)>,
-    /// An unanswered write whose connection a handshake from the source address has ended.
+    /// An unanswered write whose device has since accepted or refused the source address and port.
     superseded: Option<WriteRef>,
     /// The name no longer lists the chain's address.
     is_outdated: bool,
@@ -61,7 +61,7 @@ impl Destinations {
         is_news || name.is_leaving || name.is_outdated
     }
 
-    pub(super) fn handle_handshake(&mut self, slot: usize, controller: &Controller) {
+    pub(crate) fn handle_handshake(&mut self, slot: usize, controller: &Controller) {
         if let Some(name) = self.0.get_mut(&slot).filter(|_| !controller.is_held()) {
             name.superseded = controller.holds.unanswered();
         }
@@ -118,6 +118,7 @@ impl Name {
         let may_be_stalled = |write| {
             (chain.is_open(write) || chain.is_in_doubt(write))
                 && self.superseded != Some(write)
+                && !controller.holds.is_proved(write)
                 && Source::in_use_since(chain, &self.device).is_some()
         };
         self.is_outdated

@@ -129,7 +129,8 @@ impl Channel {
         let is_settling = self.connection.as_deref().is_some_and(settles);
         probe.is_draining() && step.device.holds_writes() && !is_here && !is_settling
             || step.now < debts.silent_until()
-            || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
+            || flights
+                .any(|it| it.job.is_probe() && !it.checks_echo && debts.is_owing(it.job.unit()))
             || may_have_successor(step)
     }
 

@@ -1,10 +1,13 @@
 //! Opening a connection, and what its handshake proves about earlier ones.
 
+use std::io::ErrorKind;
+
 use super::{Channel, ChannelMode};
 use crate::Supersedes;
 use crate::line::connection::DeviceConnection;
 use crate::line::device::RoundTrips;
 use crate::line::dialer::{End, Goal, Handshake};
+use crate::line::sockets::DialError;
 use crate::line::step::Step;
 use crate::line::timing::RETEST_AFTER;
 
@@ -28,18 +31,26 @@ impl Channel {
             step.device.round_trips = RoundTrips::default();
         }
         let wait = step.handshake_wait();
-        let Handshake { began_at, path, end } =
-            match self.dialer.advance(step.now, step.sockets, goal, wait) {
-                Ok(Some(handshake)) => handshake,
-                Ok(None) => return,
-                Err(error) => {
-                    // The device may admit only the shared address, and the lead must not move for that.
-                    if self.carries_writes() && step.device.probe.wants_close() {
-                        step.device.probe.forget_failures();
-                    }
-                    return self.note_outage(step, error.into());
+        let Handshake { began_at, path, end } = match self.dialer.advance(
+            step.now,
+            step.sockets,
+            goal,
+            wait,
+        ) {
+            Ok(Some(handshake)) => handshake,
+            Ok(None) => return,
+            Err(error) => {
+                // The device may admit only the shared address, and the lead must not move for that.
+                if self.carries_writes() && step.device.probe.wants_close() {
+                    step.device.probe.forget_failures();
                 }
-            };
+                let is_refused = matches!(&error, DialError::Failed(it) if it.kind() == ErrorKind::ConnectionRefused);
+                if is_refused && matches!(goal, Goal::Connect(Some(_))) {
+                    step.queue.handle_refusal();
+                }
+                return self.note_outage(step, error.into());
+            }
+        };
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
             let socket = self.dialer.socket;

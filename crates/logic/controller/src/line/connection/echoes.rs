@@ -1,9 +1,10 @@
 //! Whether a write's copy is its confirmation or an adapter's echo, if the device answers no read.
 //!
 //! A dead line echoes nothing, so only a read that follows the copy can tell. The write is confirmed
-//! once that read's echo can no longer come: a later request has been answered, the device has hung
-//! up, or a whole timeout has passed. A gateway may keep the read until its unit has answered, so no
-//! shorter silence counts.
+//! once a later request has been answered or the device has hung up, with no echo of that read before.
+//! If neither happens, silence must do.
+
+use std::time::Duration;
 
 use qgate_modbus::{Exception, Frame};
 use qgate_types::Instant;
@@ -12,9 +13,13 @@ use super::DeviceConnection;
 use super::order::Verdict;
 use crate::line::device::Fit;
 use crate::line::flight::Flight;
+use crate::line::health::Trouble;
 use crate::line::step::Step;
-use crate::line::timing::{ACK_POLL, FRAME_GAP};
+use crate::line::timing::{ACK_POLL, FRAME_GAP, TURNAROUND};
 
+/// A gateway may keep the read until its unit has answered, so this is as long as it can be. After
+/// 300 ms, a confirmation no longer settles a `run_once` write.
+const SILENCE: Duration = Duration::from_millis(270);
 /// So much noise may be a damaged echo of the read.
 const NOISE_MIN: usize = 4;
 
@@ -31,8 +36,12 @@ impl DeviceConnection {
         self.echo_check.is_some()
     }
 
-    pub(super) fn echo_check_ends_at(&self) -> Instant {
-        self.echo_check.map_or(Instant::NEVER, |it| it.ends_at)
+    /// When the check next needs attention, given that it has had some at `now`.
+    pub(super) fn echo_check_due_at(&self, now: Instant) -> Instant {
+        let Some(check) = self.echo_check else { return Instant::NEVER };
+        let read = self.flights.front().filter(|it| it.checks_echo);
+        let free_at = read.map(|it| it.sent_at + FRAME_GAP).filter(|&at| at > now);
+        free_at.unwrap_or(check.ends_at.max(now + ACK_POLL))
     }
 
     /// Keeps back the `copy` that has come for `write`.
@@ -47,29 +56,32 @@ impl DeviceConnection {
         self.end_any_doubt(step, Verdict::Unknown);
         step.device.adapter.is_check_due = true;
         step.device.debts.enter(write.job.unit(), copy);
+        let ends_at = (write.sent_at + SILENCE).max(step.now + step.settings().gap + TURNAROUND);
         self.doubted = Some(Box::new(Flight { odd_reply: Some(copy.to_vec()), ..write }));
-        let ends_at = step.now + step.settings().gap + step.settings().timeout;
         self.echo_check = Some(EchoCheck { ends_at, is_second });
     }
 
     /// Frees the line for other requests, and ends the check when its time is up.
-    pub(super) fn advance_echo_check(&mut self, step: &mut Step<'_>) {
-        if let Some(read) = self.flights.front_mut()
-            && read.checks_echo
-            && read.bytes.end <= self.stream.acknowledged
-            && step.backlog().writes + step.backlog().polls > 0
+    pub(super) fn advance_echo_check(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
+        let Some(EchoCheck { ends_at, .. }) = self.echo_check else { return Ok(()) };
+        // If this process was paused, the echo may have come with no event seen yet.
+        self.is_readable = true;
+        self.receive(step)?;
+        self.stream.refresh_acknowledged(step.sockets);
+        let (now, backlog) = (step.now, step.backlog());
+        if now >= ends_at && step.device.adapter.is_check_due {
+            self.end_any_doubt(step, Verdict::Unknown);
+        } else if now >= ends_at && !self.oldest_unacknowledged().is_some_and(|it| it.checks_echo) {
+            self.end_echo_check(step, true);
+        }
+        let is_in_the_way = |it: &Flight| it.checks_echo && now >= it.sent_at + FRAME_GAP;
+        if self.flights.front().is_some_and(is_in_the_way)
+            && self.input.is_empty()
+            && (backlog.writes + backlog.polls > 0 || !self.checks_echo())
         {
-            let ends_at = (read.sent_at + FRAME_GAP).max(step.now + ACK_POLL);
-            read.timeout_at = read.timeout_at.min(ends_at);
+            self.end_echo_test(step);
         }
-        if step.now >= self.echo_check_ends_at() {
-            self.stream.refresh_acknowledged(step.sockets);
-            let is_missing = self.oldest_unacknowledged().is_some_and(|it| it.checks_echo);
-            match is_missing || step.device.adapter.is_check_due {
-                true => self.end_any_doubt(step, Verdict::Unknown),
-                false => self.end_echo_check(step, true),
-            }
-        }
+        Ok(())
     }
 
     /// Notes a reply that has this `fit` to a later request. Says whether it's another copy of the write.

@@ -18,14 +18,14 @@ const READ_BODY_LEN: usize = 4;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Shift {
     No,
-    /// This probe is to show. Its answer `clears` those functions for good, by bit.
+    /// This probe is to show. Its answer `clears` requests of that function and length for good.
     Suspected {
         probe: (u8, [u8; 5]),
-        clears: u128,
+        clears: Option<(u8, usize)>,
     },
     /// It is in flight.
     Tested {
-        clears: u128,
+        clears: Option<(u8, usize)>,
     },
     /// The connection must end.
     Likely,
@@ -37,7 +37,7 @@ impl Shift {
             && job.is_probe()
         {
             let is_whole = answer[0] & !EXCEPTION_BIT == job.pdu()[0];
-            device.read_whole |= if is_whole { clears } else { 0 };
+            device.read_whole.extend(clears.filter(|_| is_whole));
             *self = if is_whole { Self::No } else { Self::Likely };
         } else if device.has_misread(job, answer) {
             self.suspect(device, job);
@@ -87,6 +87,14 @@ fn test_after(device: &Device, job: &Job) -> Option<Shift> {
     Frame { transaction, unit, pdu: &pdu }.encode(&mut bytes);
 
     let mut may_start = vec![false; bytes.len() + READ_BODY_LEN + 1];
+    // It may know the function, and have read only as much as that usually has.
+    let usual_len = match job.pdu()[0] {
+        DIAGNOSTICS => 4,
+        READ_FIFO => 2,
+        ENCAPSULATED => 3,
+        _ => 0,
+    };
+    may_start[usual_len] = usual_len < body.len();
     may_start[0] = true;
     for (start, &function) in bytes[HEADER_LEN..].iter().enumerate() {
         if !may_start[start] {
@@ -102,7 +110,7 @@ fn test_after(device: &Device, job: &Job) -> Option<Shift> {
         may_start[end + READ_BODY_LEN] |= matches!(function, READ_COILS..=READ_INPUT_REGISTERS);
     }
     // Such a server may fall back into step by chance, and would not after another body.
-    let clears = u128::from(!may_start[body.len()]) << (job.pdu()[0] % EXCEPTION_BIT);
+    let clears = (!may_start[body.len()]).then_some((job.pdu()[0], job.pdu().len()));
     Some(Shift::Suspected { probe: (unit, pdu), clears })
 }
 

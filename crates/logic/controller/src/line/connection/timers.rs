@@ -21,7 +21,7 @@ impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
-        let ready_at = ready_at.min(self.echo_check_ends_at());
+        let ready_at = ready_at.min(self.echo_check_due_at(now));
         match self.is_idle() {
             true => ready_at,
             false => (ready_at.min(self.due_at(device)))
@@ -52,11 +52,7 @@ impl DeviceConnection {
             let Device { debts, settings, .. } = &mut *step.device;
             debts.advance(now, settings.timeout, settings.answers_reads);
         }
-        if now >= self.echo_check_ends_at() {
-            self.is_readable = true;
-            self.receive(step)?;
-        }
-        self.advance_echo_check(step);
+        self.advance_echo_check(step)?;
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
         }

@@ -11,6 +11,7 @@ mod speed;
 mod strays;
 mod units;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qgate_config::{Controller, Protocol};
@@ -73,8 +74,8 @@ pub(crate) struct Device {
     pub(crate) listener: Option<(u8, Instant)>,
     /// By bit, the functions whose last request it answered, and not by calling them illegal.
     pub(crate) familiar: u128,
-    /// By bit, the functions that it has been shown to read whole even as it refuses them.
-    pub(crate) read_whole: u128,
+    /// The functions and lengths of the requests that it has been shown to read whole even as it refuses them.
+    pub(crate) read_whole: BTreeSet<(u8, usize)>,
     /// These five matter only without ids.
     pub(crate) debts: Debts,
     pub(crate) deferred: Deferred,
@@ -118,7 +119,8 @@ impl Device {
         job.is_write()
             && !sets_addresses(job.pdu()[0])
             && self.settings.protocol == Protocol::Tcp
-            && (self.familiar | self.read_whole) & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
+            && self.familiar & 1 << (job.pdu()[0] % EXCEPTION_BIT) == 0
+            && !self.read_whole.contains(&(job.pdu()[0], job.pdu().len()))
     }
 
     /// Notes the answer to `job`, and says whether the device may have left its body unread.

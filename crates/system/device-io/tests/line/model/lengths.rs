@@ -142,7 +142,7 @@ fn padding_that_no_header_promises_costs_a_pipeline_no_answer() {
     }
 }
 
-/// It sizes requests by their function, knows only 3 and 6, and notes each write that it runs.
+/// It sizes requests by their function, knows only 3, 6 and the usual size of 8, and notes each write that it runs.
 fn sizing_by_function(ran: Rc<RefCell<Vec<Vec<u8>>>>) -> Device {
     Device::on_connection(async move |peer| {
         let mut input = Vec::new();
@@ -150,7 +150,7 @@ fn sizing_by_function(ran: Rc<RefCell<Vec<Vec<u8>>>>) -> Device {
             until(|| peer.stream.is_readable()).await;
             input.extend(peer.stream.read());
             while let Some(&function) = input.get(7)
-                && let len = if matches!(function, 3 | 6) { 12 } else { 8 }
+                && let len = if matches!(function, 3 | 6 | 8) { 12 } else { 8 }
                 && len <= input.len()
             {
                 let frame = Vec::from_iter(input.drain(..len));
@@ -187,6 +187,17 @@ fn no_body_that_a_device_leaves_unread_turns_what_follows_into_another_write() {
         });
         assert_eq!(*ran.borrow(), sent);
     }
+}
+
+#[test]
+fn nor_does_a_longer_body_than_one_that_it_has_read_whole() {
+    let ran = Rc::default();
+    let mut rig = Rig::new(sizing_by_function(Rc::clone(&ran)).address, |_| {});
+    for len in [4, 6] {
+        rig.write_pdu(&[vec![8], vec![0; len]].concat());
+        rig.read(1);
+    }
+    assert!(ran.borrow().is_empty());
 }
 
 /// How many connections a sound device gets for a vendor's function that it doesn't know.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use qgate_config::{MatchReplies, Protocol};
+use qgate_config::{Controller, MatchReplies, Protocol};
 use qgate_controller::Demand;
 
 use super::clock::{now, sleep, until};
@@ -192,6 +192,18 @@ fn a_device_that_takes_one_client_loses_nothing_to_stations_that_connect_for_eac
             assert_eq!(rig.read(WATCHED), Fate::Answered);
         }
         assert_eq!(rig.report().connects, 5);
+    }
+}
+
+#[test]
+fn a_drive_keeps_its_connection_when_it_is_renamed() {
+    let device = Device::on_connection(Peer::behave);
+    let mut rig = Rig::new(device.address, |_| {});
+    for (timeout, connects) in [(TIMEOUT, 1), (2 * TIMEOUT, 2)] {
+        assert_eq!(rig.write(1), Fate::Answered);
+        let (name, address) = ("hoist".into(), device.address.into());
+        rig.line.reconfigure(Controller { name, address, timeout, ..Controller::default() });
+        assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, connects));
     }
 }
 
