@@ -452,11 +452,7 @@ impl<'a> Archiver<'a> {
                 }
                 copy => copy?,
             };
-            if !has_whole_heads(&copy, &*storage, first)?
-                || copy.heads(first)?.is_empty() && !chain.heads(first)?.is_empty()
-            {
-                return Err(copy.damaged(Flaw::Corrupt("heads file").within(first..end)).into());
-            }
+            check_whole_heads((&chain, &copy), &*storage, first)?;
             if absent || !stays {
                 copy_outlines(
                     &chain.clone().trusting(Some(signers.clone())),
@@ -767,13 +763,22 @@ fn archivable_len(chain: &Chain) -> Result<u64, Error> {
     Ok(0)
 }
 
-/// Whether the archive's file of heads is nothing but heads. In a node's folder a hole or a short end
-/// may come from a power cut, but this file was written whole.
-fn has_whole_heads(copy: &Chain, storage: &dyn Storage, first: u64) -> Result<bool, Error> {
+/// Checks that the archive's file of heads is nothing but heads. In a node's folder a hole or a short
+/// end may come from a power cut, but this file was written whole.
+fn check_whole_heads(
+    (own, copy): (&Chain, &Chain),
+    storage: &dyn Storage,
+    first: u64,
+) -> Result<(), Error> {
     let mut file = Vec::new();
     copy.heads(first)?.iter().for_each(|head| head.put(&mut file));
     let size = storage.open(FileName::Heads(first))?.map(|blob| blob.size());
-    Ok(size == Some(file.len() as u64))
+    if size != Some(file.len() as u64) || file.is_empty() && !own.heads(first)?.is_empty() {
+        return Err(
+            copy.damaged(Flaw::Corrupt("heads file").within(first..first + SEGMENT_RECORDS))
+        );
+    }
+    Ok(())
 }
 
 fn copy_heads(chain: &Chain, storage: &dyn Storage, first: u64) -> Result<(), Error> {

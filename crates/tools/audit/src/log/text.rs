@@ -2,7 +2,6 @@
 
 use std::{fmt, io};
 
-use jiff::Timestamp;
 use qgate_chain::WallTime;
 pub(crate) use qgate_text::printable;
 use serde::Serialize;
@@ -14,8 +13,7 @@ pub struct Utc(pub WallTime);
 
 impl fmt::Display for Utc {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let nearest = if self.0.0 < 0 { Timestamp::MIN } else { Timestamp::MAX };
-        write!(f, "{:.6}", Timestamp::from_microsecond(self.0.0).unwrap_or(nearest))
+        self.0.fmt(f)
     }
 }
 
