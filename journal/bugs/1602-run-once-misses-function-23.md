@@ -1,0 +1,22 @@
+# 1602: `run_once` missed the read of function 23
+
+## Found by
+A model that had written none of the product, on real processes. 0.5.0 has it too.
+
+## How it showed
+A register was in `logged_reads` and `run_once`. A station read it by function 23, the leader was killed, and the retry ran again.
+
+## Cause
+The rule looked at one span for each request, and function 23 has two.
+
+## Fix
+It looks at both.
+
+## Test
+`run_once_covers_what_function_23_reads`, and the finder's script.
+
+## Cost
+An exchange that only reads back a `run_once` address is now held to that address's rules.
+
+## Attempts
+None failed.
