@@ -49,7 +49,12 @@ impl Egress {
             (Supersedes::AllConnections, None) => return,
             // Only a leader's log shows whether a peer has stopped using the source address.
             (_, Some(since)) => {
-                holds.end_shared(began_at, (since + 1).max(*same_port_from), consensus.is_leader())
+                let from = (since + 1).max(*same_port_from);
+                let ended = holds.end_shared(began_at, from, consensus.is_leader());
+                if consensus.is_leader() && holds.prove_unanswered(from) {
+                    self.retell(PEERS);
+                }
+                ended
             }
         };
         for hold in ended.iter().filter(|hold| hold.cause == Cause::StalledHere) {
