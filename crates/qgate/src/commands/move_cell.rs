@@ -66,8 +66,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         placement,
         accounts: BTreeMap::new(),
     };
-    // Only a chain can be moved.
-    super::consent::give(&plant, 3);
     if let Err(error) = work.finish() {
         // A node that has left but hasn't been replaced takes its place again.
         work.share_placement()?;
@@ -276,6 +274,9 @@ impl Move<'_> {
             let status = status.and_then(|_| self.check_plant_file(node));
             let obstacle = match status.and_then(|()| self.status(node)) {
                 Ok(status) if status.phase == Phase::Active && status.writable => return Ok(()),
+                Ok(status) if !status.incomplete_disks.is_empty() => {
+                    anyhow!("the cell has no whole chain to move; `qgate status` says why")
+                }
                 Ok(status) if status.phase == Phase::Recovering && status.silent.is_empty() => {
                     hopeful_at = Instant::now();
                     anyhow!("it is still copying the chain")
