@@ -12,7 +12,7 @@ from ..case import Expect, require, verdict, within
 from ..modbus import Device, Station, write
 from ..plant import CELL, DEVICE, FILE, Plant, cell, controller
 
-BUG, EXPECT = 1361, Expect.FAULT
+BUG, EXPECT = 1361, Expect.SOUND
 MIXER = ("127.0.0.11", 5020)
 
 

@@ -6,7 +6,7 @@ The steps are those of `state_is_certain_of_a_device_that_was_lent`, which is al
 from ..case import Expect
 from . import state_is_certain_of_a_device_that_was_lent as lending
 
-BUG, EXPECT = 1523, Expect.FAULT
+BUG, EXPECT = 1523, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

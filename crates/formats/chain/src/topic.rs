@@ -33,11 +33,16 @@ pub enum Topic {
     Pruned = 13,
     /// The rules denied a poll. The text begins with its host's address.
     PollDenied = 14,
+    /// Writes could reach some controllers past the gate, from the note's time on. The text has
+    /// their names, each after a space but the first, and then a colon and the cause.
+    Unguarded = 15,
+    /// That had ended by the note's time. The text has the same form.
+    Guarded = 16,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -53,6 +58,8 @@ impl Topic {
         Self::SignInRefused,
         Self::Pruned,
         Self::PollDenied,
+        Self::Unguarded,
+        Self::Guarded,
     ];
 
     /// The word in logs.
@@ -73,12 +80,15 @@ impl Topic {
             Self::SignInRefused => "sign_in_refused",
             Self::Pruned => "pruned",
             Self::PollDenied => "poll_denied",
+            Self::Unguarded => "unguarded",
+            Self::Guarded => "guarded",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
+            Self::Unguarded | Self::Guarded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,
             Self::RulesChanged | Self::LossAccepted => 2,

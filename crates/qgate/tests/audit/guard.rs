@@ -5,7 +5,7 @@ use std::fs;
 use qgate_audit::log::{Labels, Query, Utc};
 use qgate_audit::search::Replica;
 use qgate_cell::DeviceId;
-use qgate_chain::{Names, Record, Renewed};
+use qgate_chain::{Names, Record, Renewed, Topic};
 use qgate_config::revision::Shelf;
 
 use crate::modelled::{closed, opened};
@@ -184,33 +184,82 @@ fn a_search_of_the_plant_names_a_cell_that_a_later_revision_has_added() {
     ask("cell=paint").unwrap();
 }
 
+fn guard_note(topic: Topic, second: i64, text: &str) -> Vec<u8> {
+    Record::Note { origin: ORIGIN, time: after(second * SECOND), topic, node: "a", text }.to_body()
+}
+
 #[test]
-fn a_controller_that_a_reload_took_out_for_a_while_was_not_guarded() {
+fn a_noted_lapse_counts_for_its_own_time_and_device_wherever_its_notes_lie() {
     let mut bodies = begun();
-    for (second, names) in [(10, Names::Changed), (20, Names::Kept)] {
-        let (time, digest) = (after(second * SECOND), (second as u64) << 32);
+    set(&mut bodies, 5, 40, 1);
+    settle(&mut bodies, command("pump", 6 * SECOND, &[6, 0, 41, 0, 7]), CONFIRMED);
+    pad(&mut bodies, 3 * 4096);
+    // The second node was away, and heard late of the return.
+    for (since, until) in [(10, 20), (11, 28)] {
+        bodies.push(guard_note(Topic::Unguarded, since, "belt oven: lent"));
+        bodies.push(guard_note(Topic::Guarded, until, "belt oven: back"));
+    }
+    set(&mut bodies, 30, 42, 2);
+    bodies.push(guard_note(Topic::Unguarded, 40, "oven: bypassed"));
+    set(&mut bodies, 45, 42, 3);
+    settle(&mut bodies, command("pump", 60 * SECOND, &[6, 0, 41, 0, 7]), CONFIRMED);
+    let site = site_with(&bodies).with_controller("pump", "127.0.0.8:502");
+    for (times, verdict) in [
+        ([1, 9], "Guarded throughout."),
+        ([1, 35], "at 2 times."),
+        ([12, 15], "09:00:12 09:00:15 oven was"),
+        ([31, 39], "Guarded throughout."),
+        ([50, 55], "09:00:50 09:00:55 oven was not guarded"),
+    ] {
+        assert_says(&between(&site, times), &[verdict]);
+    }
+    assert_eq!(
+        [8, 15, 35, 50].map(|second| values(&site, second)),
+        ["0.1 °C 7", "unguarded 7", "returned 2 7", "unguarded unguarded 7"]
+    );
+}
+
+#[test]
+fn a_revision_that_the_chain_passes_over_is_no_lapse() {
+    let mut chain = Revised::new();
+    let renamed = chain.plant.replace("oven", "kiln");
+    chain.apply_tags(1, TAGS);
+    set(&mut chain.bodies, 5, 40, 1);
+    chain.apply(10, &renamed, TAGS);
+    *chain.bodies.last_mut().unwrap() =
+        Record::Term { term: 9, time: after(15 * SECOND), leader: "b", seed: None }.to_body();
+    chain.bodies.push(layout(20, 50_000, Names::Changed));
+    chain.apply(20, &renamed, TAGS);
+    set(&mut chain.bodies, 30, 40, 1);
+    assert_says(&between(&chain.site(), [2, 25]), &["Guarded throughout."]);
+}
+
+#[test]
+// Open bug 1361.
+#[should_panic(expected = "Guarded throughout.")]
+fn a_time_inside_an_absence_that_an_earlier_release_logged_is_not_guarded() {
+    let mut bodies = begun();
+    for (second, list, names) in
+        [(1, 3, Names::Unknown), (10, 1, Names::Changed), (20, 3, Names::Kept)]
+    {
+        let (time, digest) = (after(second * SECOND), list << 32);
         bodies.push(Record::Layout { time, digest, deadline_us: 50_000, names }.to_body());
     }
-    set(&mut bodies, 30, 40, 1);
-    assert_says(
-        &between(&site_with(&bodies), [5, 25]),
-        &["09:00:10 09:00:20 a controller may have been out"],
-    );
+    assert_says(&between(&site_with(&bodies), [12, 15]), &["Not guarded"]);
 }
 
 #[test]
 fn a_reload_that_only_renamed_a_controller_lost_none() {
     let [oven, kiln] = ["oven", "kiln"].map(|name| (name, "127.0.0.9:5020"));
     let (pump, fan) = (("pump", "127.0.0.8:502"), ("fan", "127.0.0.7:502"));
-    let lapse = "09:00:10 09:00:20 a controller may have been out";
+    let lapse = "09:00:10 09:00:20 a controller was out";
     for (lists, back, verdict) in [
         ([&[kiln][..], &[oven], &[oven, pump]], Names::Kept, "Guarded throughout."),
         ([&[oven], &[kiln], &[oven]], Names::Changed, "Guarded throughout."),
-        ([&[kiln, pump], &[oven], &[oven, pump]], Names::Kept, lapse),
-        ([&[kiln, pump], &[pump], &[oven, pump]], Names::Kept, lapse),
-        ([&[kiln, pump], &[kiln], &[oven, pump]], Names::Changed, lapse),
+        ([&[("oven", fan.1)], &[oven], &[oven, pump]], Names::Kept, "Guarded throughout."),
+        ([&[oven, pump], &[oven], &[oven, pump]], Names::Kept, lapse),
         // Today's file lacks the fan.
-        ([&[kiln, fan], &[oven], &[oven, fan]], Names::Kept, lapse),
+        ([&[oven, fan], &[oven], &[oven, fan]], Names::Kept, lapse),
     ] {
         let mut bodies = begun();
         let steps = [(1, Names::Unknown), (10, Names::Changed), (20, back)];

@@ -36,7 +36,6 @@ mod revised;
 mod room;
 mod samples;
 mod site;
-mod skips;
 mod state;
 mod tag_lists;
 mod tallies;

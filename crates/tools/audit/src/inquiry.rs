@@ -179,15 +179,6 @@ impl Inquiry<'_> {
             .collect()
     }
 
-    /// The indexes in `records` at which the chain passes over some revisions.
-    pub(crate) fn skips_in(&self, records: Range<u64>) -> Vec<u64> {
-        let number = |it: &(u64, InForce)| it.1.revision().map(|it| it.number);
-        let skips = |pair: &&[_]| {
-            number(&pair[0]).zip(number(&pair[1])).is_some_and(|(old, new)| old + 1 < new)
-        };
-        self.in_force(records).windows(2).filter(skips).map(|pair| pair[1].0).collect()
-    }
-
     pub(crate) fn has_revision_before(&self, len: u64) -> bool {
         matches!(self.in_force_before(len), InForce::Revision(_))
     }

@@ -8,6 +8,7 @@ mod births;
 mod changes;
 mod drain;
 mod editions;
+mod lapses;
 mod moves;
 mod owed_notes;
 mod own_ports;
@@ -68,6 +69,7 @@ pub(crate) struct Supervisor {
     pub(crate) releases: Releases,
     noted_rules: NotedRules,
     owed_notes: OwedNotes,
+    lapses: lapses::Lapses,
     bequests: Bequests,
     /// This machine's own files, as of the last start or reload.
     given: Edition,
@@ -120,6 +122,7 @@ impl Supervisor {
         }
         let releases = Releases::load(&options.data)?;
         let owed_notes = OwedNotes::load(&options.data)?;
+        let lapses = lapses::Lapses::load(&options.data)?;
         qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
         // This comes first, since it adds the routes to controllers that share a floating address.
         let addresses = Addresses::start()?;
@@ -157,6 +160,7 @@ impl Supervisor {
             passing: Passing::new(&surroundings, &loops),
             given: changes::given_files(&options, &setup),
             noted_rules: NotedRules::load(&options.data),
+            lapses,
             options,
             surroundings,
             loops,
@@ -202,6 +206,7 @@ impl Supervisor {
             releases::remind(&mut self);
             owed_notes::settle(&mut self);
             bequests::hand_over(&mut self);
+            lapses::follow(&mut self);
             editions::follow_tags(&mut self);
             let setup = self.setup();
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);

@@ -1,16 +1,16 @@
 //! The one account of when a cell's devices were guarded.
 //!
 //! Time is guarded only where the copy shows it: from the chain's first record to its last, or to the
-//! present if a quorum vouches, and outside every release, loss, removal and passed connection.
+//! present if a quorum vouches, and outside every release, loss, removal, bypass and passed connection.
 
+mod notes;
 mod passages;
 mod removals;
-mod renames;
-mod skips;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub(crate) use notes::GuardNote;
 pub(crate) use passages::Passages;
 use qgate_chain::{Names, Record, Releases, Topic, WallTime, may_set_values};
 
@@ -56,6 +56,16 @@ pub(crate) struct Guard {
     releases: Releases,
 }
 
+impl Lapse {
+    /// `next` begins no earlier.
+    fn is_told_again_by(&self, next: &Self) -> bool {
+        let controllers = self.controller.as_ref().zip(next.controller.as_ref());
+        [self, next].iter().all(|it| matches!(it.doubt, Doubt::Removed | Doubt::Unguarded))
+            && next.times.start <= self.times.end
+            && controllers.is_none_or(|(one, other)| one == other)
+    }
+}
+
 impl Guard {
     /// `ledger` is the fold of the records before `period`.
     pub(crate) fn of(
@@ -68,6 +78,7 @@ impl Guard {
             Self { period, lapses: Vec::new(), releases: releases_from(&inquiry.chain, 0) };
         guard.add_ends(inquiry, calendar, ledger)?;
         guard.add_logged(calendar, ledger)?;
+        guard.add_noted(inquiry, calendar, ledger)?;
         guard.add_removals(inquiry, calendar, ledger)?;
         guard.lapses.sort_by_key(|it| it.times.start);
         Ok(guard)
@@ -84,19 +95,40 @@ impl Guard {
                 || it.records.is_none()
         };
         let cut = |time: WallTime| time.clamp(times.start, times.end);
-        self.lapses.iter().filter(meets).map(move |it| {
+        // A revision and a note may tell of one absence.
+        let mut all = Vec::<Lapse>::new();
+        for next in self.lapses.iter().filter(meets) {
+            match all.iter_mut().rfind(|it| it.is_told_again_by(next)) {
+                Some(it) if next.controller.is_none() => {
+                    *it = Lapse {
+                        times: it.times.start..it.times.end.max(next.times.end),
+                        ..next.clone()
+                    };
+                }
+                Some(it) => it.times.end = it.times.end.max(next.times.end),
+                None => all.push(next.clone()),
+            }
+        }
+        all.into_iter().map(move |it| {
             // A clock that stepped back may date its end before its beginning.
             let start =
                 if it.times.start <= it.times.end { cut(it.times.start) } else { times.start };
-            Lapse { times: start..cut(it.times.end), ..it.clone() }
+            Lapse { times: start..cut(it.times.end), ..it }
         })
     }
 
-    /// Why any value that rests on `basis` may have been another at `time`, before the record at `len`.
-    pub(crate) fn doubt(&self, basis: &Cause, (len, time): (u64, WallTime)) -> Option<Doubt> {
+    /// Why any value that rests on `basis` may have been another at `time`, before the record at
+    /// `len`, in the device that `has_name`.
+    pub(crate) fn doubt(
+        &self,
+        basis: &Cause,
+        (len, time): (u64, WallTime),
+        has_name: impl Fn(&str) -> bool,
+    ) -> Option<Doubt> {
         let lies_between = |it: &&Lapse| match &it.records {
             // A ledger holds these.
-            _ if it.controller.is_some() => false,
+            Some(_) if it.controller.is_some() => false,
+            None if !it.controller.as_deref().is_none_or(&has_name) => false,
             Some(records) => records.start < len && basis.index < records.end,
             None => it.times.start <= time && time <= it.times.end,
         };

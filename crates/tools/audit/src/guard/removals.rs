@@ -1,17 +1,15 @@
 //! The times in which a cell, or one of its controllers, was not in the plant file.
 
 use qgate_chain::{Names, Record};
+use qgate_history::segment_of;
 
-use super::renames::without_renames;
-use super::skips::hides_no_list;
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
+use crate::chain::Chain;
 use crate::error::Error;
 use crate::inquiry::Inquiry;
 use crate::state::{Calendar, Doubt, Ledger, Wiring};
 
-const EDITED: &str = "a controller may have been out of the plant file";
-const SKIPPED: &str =
-    "the controllers may have been others under a revision that the log passes over";
+const EDITED: &str = "a controller was out of the plant file";
 
 impl Guard {
     pub(super) fn add_removals(
@@ -27,21 +25,15 @@ impl Guard {
 
         // Only a layout shows a removal where the nodes run their own files, and before format 6
         // only a revision does.
-        let (mut layouts, mut has_new_names) =
-            (vec![(renamed.unwrap_or(0), ledger.is_removed())], false);
-        // Where no revision names the controllers, a list that lost one and then gains one may have it back.
-        let (mut shortened, mut returns) = (None, Vec::new());
+        let mut layouts = vec![(renamed.unwrap_or(0), ledger.is_removed())];
+        let mut additions = Vec::new();
         inquiry.chain.skim_events(records.clone(), |index, record| {
             if let Record::Layout { digest, deadline_us, names, .. } = *record {
-                // Its high half stands for the names and their addresses.
-                let list = digest >> 32;
-                returns.extend(
-                    shortened.take_if(|it: &mut (u64, u64)| it.1 != list).map(|it| (it.0, index)),
-                );
-                shortened = (names == Names::Changed && deadline_us > 0)
-                    .then_some((index, list))
-                    .or(shortened);
-                has_new_names |= names == Names::Changed;
+                if let [_, .., (last, false)] = layouts[..]
+                    && names == Names::Kept
+                {
+                    additions.push((last, index, digest >> 32));
+                }
                 layouts.push((index, deadline_us == 0));
             }
         })?;
@@ -56,15 +48,14 @@ impl Guard {
             return Ok(());
         }
 
-        returns.retain(|it| !inquiry.has_revision_before(it.1));
-        for span in without_renames(inquiry, (ledger, records.start), returns)? {
-            self.add_absence(calendar, span, None, EDITED.into())?;
-        }
-        for index in inquiry.skips_in(records.start.saturating_sub(1)..records.end) {
-            if let Some((last, _)) = calendar.last_sent_before(index)?.filter(|_| has_new_names)
-                && !hides_no_list(inquiry, last..index + 1)?
+        // Before format 6 no node noted an absence, but a list that an addition restores had one.
+        for (first, last, list) in additions {
+            if !inquiry.has_revision_before(last)
+                && !self.lapses.iter().any(|it| it.doubt == Doubt::Unguarded)
+                && list_before(&inquiry.chain, first)? == Some(list)
+                && list_before(&inquiry.chain, last)? != Some(list)
             {
-                self.add_absence(calendar, (last, index), None, SKIPPED.into())?;
+                self.add_absence(calendar, (first, last), None, EDITED.into())?;
             }
         }
 
@@ -109,4 +100,17 @@ fn spans(steps: &[(u64, bool)]) -> Vec<(u64, u64)> {
     turns.dedup_by_key(|it| it.1);
     let ends = turns.iter().skip(1).map(|it| it.0).chain([u64::MAX]);
     turns.iter().zip(ends).filter(|(it, _)| it.1).map(|(it, end)| (it.0, end)).collect()
+}
+
+/// The part of the last digest before the record at `len` that stands for names and addresses.
+fn list_before(chain: &Chain, len: u64) -> Result<Option<u64>, Error> {
+    let start = segment_of(len.saturating_sub(1));
+    let summary = chain.snapshot().summary_at(start).ok();
+    let mut last = summary.and_then(|it| it.layout_at(start)).map(|it| it.digest);
+    chain.skim_events(start.max(chain.range().start)..len, |_, record| {
+        if let Record::Layout { digest, .. } = *record {
+            last = Some(digest);
+        }
+    })?;
+    Ok(last.map(|it| it >> 32))
 }

@@ -12,7 +12,8 @@ use qgate_chain::{
 use super::item::Gap;
 use crate::chain::Chain;
 
-const REMINDER_GAP_MAX: Duration = Duration::from_secs(2 * RELEASE_REMINDER_SECONDS as u64);
+pub(crate) const REMINDER_GAP_MAX: Duration =
+    Duration::from_secs(2 * RELEASE_REMINDER_SECONDS as u64);
 
 /// The gap that a record speaks of, if it is such a note.
 pub(super) fn hole_in(record: &Record<'_>) -> Option<Gap> {

@@ -31,7 +31,7 @@ mod unsigned;
 mod values;
 
 pub(crate) use changes::is_repeat;
-pub(crate) use holes::{is_still_released, releases_from};
+pub(crate) use holes::{REMINDER_GAP_MAX, is_still_released, releases_from};
 pub use item::{Entry, Gap, Item, Late, Position, Resolution};
 pub use local::Local;
 pub(crate) use local::{damage, excerpt_of, reaches_archive};

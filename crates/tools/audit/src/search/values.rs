@@ -9,6 +9,7 @@ use qgate_modbus::{Span, Table, is_usual_answer, is_wildcard_unit};
 use super::holes::hole_in;
 use super::item::Resolution;
 use super::room::{Budget, Room};
+use crate::guard::GuardNote;
 use crate::state::Wiring;
 
 /// What the last write left at an address. It is `None` if the log doesn't say for certain.
@@ -288,7 +289,7 @@ pub(crate) fn ends_old_values(record: &Record<'_>) -> bool {
         Record::Observed(it) => it.may_have_changes(),
         Record::Opened(it) => may_set_values(it),
         Record::Closed(it) => it.may_set_values,
-        _ => hole_in(record).is_some(),
+        _ => hole_in(record).is_some() || GuardNote::of(record).is_some(),
     }
 }
 

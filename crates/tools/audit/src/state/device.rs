@@ -70,6 +70,11 @@ impl Device {
         self.breaks_of(unit).chain(of_cell).max_by_key(|it| it.index).copied()
     }
 
+    /// The time of its newest break of a kind.
+    pub(crate) fn time_of(&self, doubt: Doubt) -> Option<WallTime> {
+        self.breaks.iter().find(|it| it.doubt == doubt).map(|it| it.time)
+    }
+
     /// Its own breaks that concern a unit.
     pub(crate) fn breaks_of(&self, unit: u8) -> impl Iterator<Item = &Break> {
         self.breaks.iter().filter(move |it| it.unit.is_none_or(|own| may_be_one_unit(own, unit)))

@@ -26,6 +26,8 @@ pub enum Doubt {
     Partial,
     Removed,
     Unvouched,
+    Unguarded,
+    Returned,
 }
 
 impl Doubt {
@@ -50,6 +52,8 @@ impl Doubt {
             Self::Changing => "a later poll showed another value",
             Self::Partial => "only some of its registers were written or polled",
             Self::Removed => "the cell was not in the plant file",
+            Self::Unguarded => "the controller could be written to past the gate",
+            Self::Returned => "the controller was not guarded for a time",
             Self::Unvouched => "no quorum confirms that this copy has the newest records",
         }
     }

@@ -16,6 +16,7 @@ use super::doubt::Doubt;
 use super::slot::{Author, Cause, Rival, Slot, Station};
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::guard::GuardNote;
 use crate::outline::{CHAPTER_RECORDS, is_same};
 use crate::search::{Budget, Room};
 
@@ -212,6 +213,13 @@ impl Ledger {
             Record::Opened(opened) if may_set_values(&opened) => {
                 let place = self.place_of(opened.controller);
                 self.devices[place].passages.insert(index, time);
+            }
+            _ if let Some(note) = GuardNote::of(record) => {
+                for name in note.controllers() {
+                    let place = self.place_of(name);
+                    Break { index, time, doubt: note.doubt, unit: None }
+                        .join(&mut self.devices[place].breaks);
+                }
             }
             Record::Closed(closed) => {
                 for device in &mut self.devices {

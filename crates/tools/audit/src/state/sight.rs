@@ -164,8 +164,12 @@ impl<'a> Sight<'a> {
             self.twins.iter().chain([&device]).filter_map(|it| it.reads.last_of(at, is_one));
         let read = reads.max().filter(|it| it.0 > basis.index);
         let is_unlisted = self.twins.iter().any(|it| basis.index < it.reads.known_from);
+        let has_name =
+            |name: &str| name == device.name || self.twins.iter().any(|it| it.name == name);
         let reasons = [
-            view.guard.doubt(basis, (view.ledger.len, view.time)).map(|it| Reason(it, None)),
+            view.guard
+                .doubt(basis, (view.ledger.len, view.time), has_name)
+                .map(|it| Reason(it, None)),
             self.last_break
                 .filter(|it| it.index > basis.index)
                 .map(|it| Reason(it.doubt, Some((it.index, it.time)))),

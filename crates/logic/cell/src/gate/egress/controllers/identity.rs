@@ -4,7 +4,7 @@
 //! [`DeviceId`]. Records bear only a name, which is trusted only under a [`Layout`] that this node
 //! knows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use qgate_chain::{Attempt, Hash, Layout, Names, Record, Summary};
 use qgate_consensus::{Consensus, micros};
@@ -20,10 +20,6 @@ const LISTS_MAX: usize = 8;
 pub(super) struct List {
     digest: u64,
     slots: Vec<(String, usize)>,
-    /// The [`name_tag`] of each entry.
-    tags: Vec<u32>,
-    /// The log's length when a later list last took a device from one of these names.
-    interrupted_at: u64,
 }
 
 /// A name that a controller has lost, and that records still bear.
@@ -42,8 +38,7 @@ impl Controllers {
         configs: Vec<ControllerConfig>,
         log_len: u64,
     ) -> Vec<usize> {
-        self.note_digest(&configs, log_len);
-        let tags = Vec::from_iter(configs.iter().map(name_tag));
+        self.note_digest(&configs);
         let kept = self.match_slots(&configs);
         let was_listed = Vec::from_iter(self.slots.iter().map(|known| known.place.is_some()));
         for (slot, known) in self.slots.iter_mut().enumerate() {
@@ -66,9 +61,8 @@ impl Controllers {
             slots.push((config.name.to_string(), slot));
             known.configure(config, place, log_len);
         }
-        let earlier = self.lists.extract_if(.., |it| it.digest == self.digest).next();
-        let interrupted_at = earlier.map_or(0, |it| it.interrupted_at);
-        self.lists.push(List { digest: self.digest, slots, tags, interrupted_at });
+        self.lists.retain(|it| it.digest != self.digest);
+        self.lists.push(List { digest: self.digest, slots });
         self.lists.drain(..self.lists.len().saturating_sub(LISTS_MAX));
         strangers
     }
@@ -155,9 +149,7 @@ impl Controllers {
     /// An empty list has no deadline, which tells a reader that the cell was removed.
     pub(crate) fn log_due_layout(&self, host: &mut Host, consensus: &mut Consensus) {
         let is_due = |tip: &Summary| {
-            tip.layout_at(tip.len()).map_or(tip.lacks_first_layout(), |it| {
-                it.digest != self.digest || self.was_interrupted(it, tip.len())
-            })
+            tip.layout_at(tip.len()).map_or(tip.lacks_first_layout(), |it| it.digest != self.digest)
         };
         if consensus.tip().is_some_and(is_due)
             && consensus.is_open_in(consensus.term())
@@ -170,26 +162,17 @@ impl Controllers {
     /// Has the leader's log say which list its next write comes under, unless it does already.
     pub(in crate::gate) fn log_layout(&self, host: &mut Host, consensus: &mut Consensus) {
         let logged = consensus.tip().and_then(|tip| tip.layout_at(tip.len()));
-        let was_interrupted =
-            logged.is_some_and(|it| self.was_interrupted(it, consensus.log().len()));
-        if was_interrupted || logged.is_none_or(|layout| layout.digest != self.digest) {
+        if logged.is_none_or(|layout| layout.digest != self.digest) {
             let listed = self.slots.iter().filter(|it| it.place.is_some());
             let deadline_us = micros(listed.map(|it| it.config.deadline).max().unwrap_or_default());
             let names = match logged {
-                _ if was_interrupted || !self.keeps_names_of(logged) => Names::Changed,
+                _ if !self.keeps_names_of(logged) => Names::Changed,
                 Some(_) => Names::Kept,
                 None => Names::Unknown,
             };
             let (time, digest) = (host.now.wall, self.digest);
             consensus.propose_record(host, &Record::Layout { time, digest, deadline_us, names });
         }
-    }
-
-    /// Whether a name has lost its device since a layout, even if the list is now the same again. A
-    /// cell without a quorum logs none of the lists between.
-    fn was_interrupted(&self, Layout { digest, since, .. }: Layout, log_len: u64) -> bool {
-        let list = self.lists.iter().rfind(|it| it.digest == digest);
-        list.is_some_and(|it| (since + 1..=log_len).contains(&it.interrupted_at))
     }
 
     /// Whether each name of an earlier layout is known to mean the same device now.
@@ -200,19 +183,12 @@ impl Controllers {
         self.digests_alike.contains(&digest) || has_names_of(listed.map(|it| &it.config), digest)
     }
 
-    fn note_digest(&mut self, configs: &[ControllerConfig], log_len: u64) {
+    fn note_digest(&mut self, configs: &[ControllerConfig]) {
         let devices = BTreeMap::from_iter(configs.iter().map(|it| (&it.name, it.id.address)));
-        let listed = self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config);
+        let mut listed = self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config);
         let before = std::mem::replace(&mut self.digest, digest_of(configs));
-        let lost = listed.filter(|old| devices.get(&old.name) != Some(&old.id.address));
-        let lost = BTreeSet::from_iter(lost.map(name_tag));
-        if !lost.is_empty() {
+        if listed.any(|old| devices.get(&old.name) != Some(&old.id.address)) {
             self.digests_alike.clear();
-            for list in
-                self.lists.iter_mut().filter(|it| it.tags.iter().any(|it| lost.contains(it)))
-            {
-                list.interrupted_at = log_len;
-            }
         } else if !self.digests_alike.contains(&before) {
             self.digests_alike.push(before);
         }
@@ -344,21 +320,6 @@ mod tests {
             let writes = ["oven", "belt"].map(|it| log_write(&mut chain, &leader, it));
             let found = writes.map(|it| leader.share_device(&chain, [&original, &it]));
             assert_eq!(found, as_oven_and_belt, "{lists:?}");
-        }
-    }
-
-    #[test]
-    fn only_a_list_that_lost_a_device_was_interrupted() {
-        let more = [FIRST[0], FIRST[1], ("pump", "z", 1)];
-        for (between, has_lost) in [(&more[..], false), (&FIRST[1..], true), (&SWAPPED, true)] {
-            let mut follower = started(&FIRST);
-            follower.configure(list(between), 10);
-            follower.configure(list(&FIRST), 20);
-            // The leader may have logged the return before this node heard of it.
-            let layouts =
-                [5, 15].map(|since| Layout { digest: follower.digest, deadline_us: 0, since });
-            let found = layouts.map(|it| follower.was_interrupted(it, 30));
-            assert_eq!(found, [has_lost, false], "{between:?}");
         }
     }
 

@@ -1,0 +1,104 @@
+//! The times in which, by the nodes' own notes, some of a cell's devices were not guarded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qgate_chain::{Record, Topic, WallTime};
+use qgate_history::BLOCK_RECORDS;
+
+use super::{FOR_EVER, Guard, Lapse, Period};
+use crate::error::Error;
+use crate::inquiry::Inquiry;
+use crate::search::REMINDER_GAP_MAX;
+use crate::state::{Calendar, Doubt, Ledger};
+
+/// Such a note, taken apart.
+pub(crate) struct GuardNote<'a> {
+    /// [`Doubt::Unguarded`] at a lapse's beginning, and [`Doubt::Returned`] at its end.
+    pub(crate) doubt: Doubt,
+    names: &'a str,
+    cause: &'a str,
+}
+
+impl<'a> GuardNote<'a> {
+    pub(crate) fn of(record: &Record<'a>) -> Option<Self> {
+        let (doubt, text) = match *record {
+            Record::Note { topic: Topic::Unguarded, text, .. } => (Doubt::Unguarded, text),
+            Record::Note { topic: Topic::Guarded, text, .. } => (Doubt::Returned, text),
+            _ => return None,
+        };
+        text.split_once(": ").map(|(names, cause)| Self { doubt, names, cause })
+    }
+
+    pub(crate) fn controllers(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.names.split(' ')
+    }
+}
+
+impl Guard {
+    pub(super) fn add_noted(
+        &mut self,
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        ledger: &Ledger,
+    ) -> Result<(), Error> {
+        let Period { records, times } = self.period.clone();
+        let (mut starts, mut ends) = (BTreeMap::new(), BTreeSet::new());
+        for (device, name) in ledger.devices.iter().map(|it| (it, &it.name)) {
+            ends.extend(device.time_of(Doubt::Returned).map(|time| (name.clone(), time)));
+            // One that lasts is noted again. A controller that has left for good is no part of the cell.
+            if let Some(time) = device.time_of(Doubt::Unguarded)
+                && times.start.since(time) <= REMINDER_GAP_MAX
+                && inquiry.wiring_before(inquiry.chain.range().end)?.find(name).is_some()
+            {
+                starts.insert((name.clone(), time), format!("{name} was not guarded"));
+            }
+        }
+        // A note may be logged long after its time.
+        let is_wanted = |run: u64, earliest: WallTime| {
+            run + BLOCK_RECORDS > records.start && (run < records.end || earliest <= times.end)
+        };
+        for &(run, _) in calendar.scopes.iter().filter(|it| is_wanted(it.0, it.1.earliest)) {
+            inquiry.chain.skim_events(
+                run.max(records.start)..run + BLOCK_RECORDS,
+                |_, record| {
+                    let Some((note, time)) = GuardNote::of(record).zip(record.time()) else {
+                        return;
+                    };
+                    for name in note.controllers() {
+                        match note.doubt {
+                            Doubt::Returned => _ = ends.insert((name.into(), time)),
+                            _ => {
+                                _ = starts.insert(
+                                    (name.into(), time),
+                                    format!("{name} was {}", note.cause),
+                                )
+                            }
+                        }
+                    }
+                },
+            )?;
+        }
+        let mut last = None;
+        for (start, cause) in starts {
+            let until = ends
+                .range(&start..)
+                .next()
+                .filter(|it| it.0 == start.0)
+                .map_or(FOR_EVER, |it| it.1);
+            let (name, since) = start;
+            // Each of the nodes notes the same lapse.
+            let is_new = last.replace((name.clone(), until)) != last;
+            if is_new && since <= times.end && times.start <= until {
+                let (doubt, controller) = (Doubt::Unguarded, Some(name));
+                self.lapses.push(Lapse {
+                    doubt,
+                    times: since..until,
+                    records: None,
+                    controller,
+                    cause,
+                });
+            }
+        }
+        Ok(())
+    }
+}
