@@ -319,8 +319,6 @@ fn a_write_without_an_answer_may_be_overtaken() {
 }
 
 #[test]
-// Open bug 1370.
-#[should_panic(expected = "the export hides that it is a retry")]
 fn a_retry_is_marked_in_an_export_that_begins_after_its_first_try() {
     let mut bodies = traffic(0);
     let [first, retry] = [1, 2].map(|second| {

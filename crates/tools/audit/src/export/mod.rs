@@ -126,21 +126,26 @@ impl Manifest {
     }
 }
 
-/// From the first record in `window` to the last.
+/// From the first record in `window`, or an earlier write that it retries, to the last.
 fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     window.check()?;
     let extent = search::extent(chain, window.indexes(), window.times())?;
     let is_archived = extent.is_none()
         && search::reaches_archive(chain, window.indexes().start, window.times().as_ref())?;
     let archived = is_archived.then(|| chain.gap_at_start());
-    extent.ok_or_else(|| {
+    let records = extent.ok_or_else(|| {
         // A time in a release or a loss is mostly empty, though writes were made in it.
         let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));
         let found = HOLES.into_iter().filter(|hole| holes.iter().flatten().any(|it| it == hole));
         let notes = found.chain(archived).map(|hole| Note::new(chain.cell(), hole));
         let empty = String::from("the range holds no records");
         Error::Refused(notes.fold(empty, |text, note| format!("{text}; note: {note}")))
-    })
+    })?;
+    let held = chain.range().start;
+    if records.start == held {
+        return Ok(records);
+    }
+    Ok(search::first_try(chain, records.clone())?.max(held)..records.end)
 }
 
 /// Where `records` end, if they go on to the last that tells what became of their writes.

@@ -141,7 +141,8 @@ impl Export {
         let (mut times, own_times) =
             (wide.times.clone().unwrap_or(ALWAYS), self.asked.times().unwrap_or(ALWAYS));
         if (bounds.records.start, times.start) == (0, ALWAYS.start) {
-            times.start = own_times.start;
+            let start = self.asked.indexes().start.min(bounds.records.end);
+            (bounds.records.start, times.start) = (start, own_times.start);
         }
         if (bounds.records.end, times.end) == (u64::MAX, ALWAYS.end) {
             let end = self.asked.indexes().end.max(bounds.records.start);

@@ -46,7 +46,7 @@ const CROWDED: &str = "a controller has had writes to more addresses than a stat
     those that came last are missing. Search for them with `qgate log`";
 const CLOCKS: &str = "the nodes' clocks showed this time more than once, so all that changed in between \
     is uncertain. To choose a place in the chain, use --before";
-const LOST: &str = "the cell went on after a possible loss of records, so writes of this time may be \
+const LOST: &str = "the cell accepted a loss of records, so writes of this time may be \
     missing. Its events say when";
 const RELEASED: &str = "the cell was released for some of this time, so writes may have passed \
     the gate unlogged. Its events say when, once it has a quorum";

@@ -11,6 +11,7 @@ use super::item::{Gap, Item, Position, period};
 use super::pages::{Page, Pages};
 use super::pass::Pass;
 use super::request::{Kinds, Request};
+use super::retries::RUNS_BEFORE_MAX;
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::guard::Passages;
@@ -263,6 +264,17 @@ pub(crate) fn extent(
         scan.find_map(|item| item.map(index).transpose()).transpose()
     };
     Ok(first_of(None)?.zip(first_of(Some(1))?).map(|(first, last)| first..last + 1))
+}
+
+/// The first record that the writes among `records` need, which is the earliest that one retries.
+pub(crate) fn first_try(chain: &Chain, records: Range<u64>) -> Result<u64, Error> {
+    let end = records.end.min(records.start + (RUNS_BEFORE_MAX as u64 + 1) * BLOCK_RECORDS);
+    let pages = Pages::new(chain.clone(), Arc::default(), None, 1);
+    let mut scan = Scan::new(pages, records.start..end, None, None, None)?;
+    scan.try_fold(records.start, |first, item| match item? {
+        Item::Entry(entry) => Ok(first.min(entry.retry_of.unwrap_or(first))),
+        _ => Ok(first),
+    })
 }
 
 /// The holes in `times`, or else in the time of `records`, of which those records may have no note.
