@@ -60,6 +60,8 @@ pub(crate) struct Script {
     pub(crate) is_working: bool,
     pub(crate) handshakes: Vec<Supersedes>,
     pub(crate) late: HashMap<Order, Duration>,
+    /// The writes whose silence may not be the device's own.
+    pub(crate) lost_answers: Vec<Order>,
     pub(crate) sequels: Vec<(u64, Vec<u8>)>,
     /// When the latest write that was answered had left.
     pub(crate) sent_at: Instant,
@@ -295,6 +297,10 @@ impl RequestSource for Script {
 
     fn handle_late(&mut self, permit: &real::Permit, late_by: Duration) {
         self.late.insert(Order::of(permit), late_by);
+    }
+
+    fn handle_lost_answer(&mut self, permit: &real::Permit) {
+        self.lost_answers.push(Order::of(permit));
     }
 
     fn handle_handshake(&mut self, _: Instant, superseded: Supersedes) {

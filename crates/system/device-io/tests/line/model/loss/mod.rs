@@ -294,3 +294,22 @@ fn without_ids_lost_noise_as_long_as_an_answer_shifts_no_answer() {
     assert_eq!([rig.fate(&first), rig.read(1), rig.read(1)], [(); 3].map(|()| Fate::Answered));
     assert_eq!(rig.report().losses.answers, 1);
 }
+
+#[test]
+fn a_stall_that_uses_up_a_write_s_time_does_not_pass_for_the_device_s_silence() {
+    for stall in [0, 100, 800] {
+        let device = Device::on_request(async |peer, request| {
+            if request.unit == 1 {
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::warm(&device, LINUX, |_| {});
+        rig.network.delay = stall * MS;
+        let write = rig.queue_write(2, CUTOFF);
+        rig.run_for(stall * MS / 8);
+        rig.network.delay = Duration::ZERO;
+        rig.network.loses = Box::new(|kind| kind == Kind::Ping);
+        assert_eq!(rig.fate(&write), Fate::Delivered);
+        assert_eq!(rig.queue.lost_answers.contains(&write), stall > 0);
+    }
+}
