@@ -10,7 +10,7 @@ from ..modbus import Device, write
 from ..plant import DEVICE, NODES, Plant, cell, controller
 
 BUG = 388
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 WAIT = 12
 
 

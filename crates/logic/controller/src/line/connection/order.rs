@@ -1,5 +1,6 @@
 //! Whose reply it is, where replies carry no ids. [`Debts`](crate::line::device::Debts) has the rule.
 
+use qgate_modbus::function::sets_addresses;
 use qgate_modbus::{Exception, Frame};
 
 use super::DeviceConnection;
@@ -48,6 +49,13 @@ impl DeviceConnection {
         }
         let (flight, device) = (&mut self.flights[place], &mut *step.device);
         device.debts.meet(reply.unit);
+        if flight.job.is_write()
+            && fit == Fit::Exact
+            && device.owes_only_reads()
+            && sets_addresses(reply.pdu[0])
+        {
+            device.debts.rule_out_unknown(asked);
+        }
         let fits = |unit, pdu: &[u8]| device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
         let debtor = device.debts.debtor(asked, reply.unit, fits);
         if may_be_copy {

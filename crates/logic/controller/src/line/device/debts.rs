@@ -311,6 +311,11 @@ impl Debts {
         self.by_unit.entry(unit).and_modify(|owed| owed.unknown = Unknown::Likely);
     }
 
+    /// Notes a reply that can be no unknown request's. The unit answers in order, so they are over.
+    pub(crate) fn rule_out_unknown(&mut self, unit: u8) {
+        self.by_unit.entry(unit).and_modify(|owed| owed.unknown = Unknown::No);
+    }
+
     /// Says whether an unmistakable answer leaves room for doubt. It does so once.
     pub(crate) fn take_doubt(&mut self, unit: u8) -> bool {
         let doubted = self.by_unit.get_mut(&unit).filter(|it| it.unknown == Unknown::Unlikely);

@@ -165,6 +165,12 @@ impl Device {
         !self.settings.answers_reads && self.codec() == Codec::Rtu
     }
 
+    /// Whether it seems to ignore reads, and earlier leaders can be owed no write's reply. If the chain
+    /// had an unanswered write, this line would have been told to drain the device.
+    pub(crate) fn owes_only_reads(&self) -> bool {
+        self.settings.answers_reads && self.probe.is_untried()
+    }
+
     /// Whether writes wait for a read that the device has been told not to answer.
     pub(crate) fn only_listens(&self) -> bool {
         self.listener.is_some() && self.holds_writes() && self.probe.has_failed()

@@ -32,6 +32,8 @@ pub(crate) struct Probe {
     turn: u64,
     /// Whether they are owed because of a write that may lie unread.
     is_draining: bool,
+    /// They ever have been.
+    has_drained: bool,
     /// Nothing shows that there is such a write, so after a round of failures a close will do.
     is_precaution: bool,
     /// The unit of that write, if it's known.
@@ -63,6 +65,7 @@ impl Probe {
 
     /// Holds them for this many `reads`, since a write to `suspect` may lie unread in the device.
     pub(crate) fn demand_drain(&mut self, suspect: Option<u8>, reads: usize) {
+        self.has_drained = true;
         self.demand();
         (self.owed, self.suspect) = (self.owed.max(reads), suspect.or(self.suspect));
         self.is_draining = true;
@@ -213,6 +216,11 @@ impl Probe {
     pub(crate) fn note_own_answer(&mut self, answer: &[u8]) {
         let is_put_off = Exception::of_reply(answer) == Some(Exception::ACKNOWLEDGE);
         self.passed_over = if is_put_off { self.passed_over.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether no probe has ever been answered, and no write has been in question.
+    pub(super) fn is_untried(&self) -> bool {
+        !self.has_been_answered && !self.has_drained
     }
 
     pub(super) fn is_ignored(&self) -> bool {

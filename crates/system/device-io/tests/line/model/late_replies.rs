@@ -165,6 +165,28 @@ fn a_unit_that_only_takes_writes_loses_none_long_after_a_takeover() {
     assert_eq!(bus.leader(|_| {}).in_step().write(2), Fate::Answered);
 }
 
+/// A device that ignores every read, although its settings don't say so, and misses the value 0.
+fn display() -> Rig {
+    Bus::new(Tcp, true, |it| {
+        (5 * MS, (it.pdu[0] == 6 && it.pdu[4] > 0).then(|| answer_to(&it.pdu)))
+    })
+    .leader(|_| {})
+}
+
+#[test]
+fn a_device_that_ignores_every_read_is_served_after_a_takeover() {
+    assert!(display().outage(false, TIMEOUT, 5 * TIMEOUT) <= 5 * TIMEOUT);
+}
+
+#[test]
+// Open bug 388.
+#[should_panic(expected = "it stays shut")]
+fn so_it_is_after_a_lost_answer() {
+    let mut rig = display().in_step();
+    assert_eq!([rig.write(1), rig.write_pdu(&[6, 0, 1, 0, 0])], [Fate::Answered, Fate::Delivered]);
+    assert!(rig.outage(false, TIMEOUT, 50 * TIMEOUT) <= 50 * TIMEOUT, "it stays shut");
+}
+
 /// Unit 2 stalls on an `old` request, and its leader `stays` for so many quarters of a timeout.
 /// The successor first asks that unit long after its takeover, and just before the stall ends.
 fn poll_after_a_long_stall(
