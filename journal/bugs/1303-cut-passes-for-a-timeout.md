@@ -11,9 +11,10 @@ The line called an answer lost only if a reply to its keepalive showed that. In 
 
 ## Fix
 A timeout counts only if the device's TCP answers a question that is put when the time is up. The write stays open for that answer, for 40 ms at most.
+The first question must have been answered as promptly. A testing model had shown a stall of 0.8 s that left the device too little of its time.
 
 ## Test
-`cut_on_the_way_to_the_controller_is_no_timeout` and `cut_in_the_last_eighth_of_a_timeout_is_none_either`. Both first scripts now show one run.
+`cut_on_the_way_to_the_controller_is_no_timeout` and `cut_in_the_last_eighth_of_a_timeout_is_none_either`, and `nor_is_a_stall_that_leaves_the_controller_too_little_time`. Both first scripts now show one run.
 
 ## Cost
 A UDP controller, or a node without `CAP_NET_RAW`, has no such evidence. There, one unanswered write holds its equal frames back for the window. Elsewhere a write's timeout takes a round trip more.

@@ -4,6 +4,7 @@
 //! node remembers each command that has lately run or been refused, in case it comes to lead.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
@@ -25,7 +26,8 @@ const ROOM_KEPT: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub struct Try {
     command: Command,
-    connection: (u64, u32, u16),
+    /// A digest of its process, session and port.
+    connection: u64,
     at: Instant,
 }
 
@@ -48,7 +50,11 @@ impl Try {
     /// A `write` for the device with this number.
     pub fn new(write: &Write<'_>, device: usize, at: Instant) -> Self {
         let session = write.session.map_or(0, |it| it.number);
-        let connection = (write.origin.incarnation, session, write.station.port());
+        let connection = FixedState::default().hash_one((
+            write.origin.incarnation,
+            session,
+            write.station.port(),
+        ));
         Self { command: Command::at(device, write), connection, at }
     }
 }

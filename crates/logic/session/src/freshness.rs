@@ -22,6 +22,7 @@ pub struct Freshness {
     /// From the start of the last trouble that a probe has shown, until TCP has made up for it.
     setback: Range<Instant>,
     probes: u32,
+    probed_at: Instant,
     pub(crate) distance: Box<Distance>,
     /// Set while it has probes of its own.
     own: Option<Box<(Rounds, PathWatch)>>,
@@ -37,6 +38,7 @@ impl Freshness {
             missing: Missing::default(),
             setback: Range::default(),
             probes: 0,
+            probed_at: Instant::NEVER,
             distance: Box::default(),
             own: None,
         }
@@ -94,7 +96,10 @@ impl Freshness {
         }
         let round = rounds.look(now, counts);
         watch.handle_round(round);
-        if round.sign == Sign::Silence && watch.expects_answers() {
+        if round.sign == Sign::Silence
+            && watch.expects_answers()
+            && now.since(self.probed_at) >= PROBE_INTERVAL / 2
+        {
             self.note_setback(now);
         }
         if let Some(proof) = self.proof.as_mut().filter(|_| round.sign == Sign::LateAnswers) {
@@ -153,8 +158,12 @@ impl Freshness {
         self.probes = self.probes.wrapping_add(1);
         let (position, probe) = socket.locate()?;
         socket.probe(probe, false)?;
+        let last_probed_at = std::mem::replace(&mut self.probed_at, now);
         if position.announced.wrapping_sub(position.expected).cast_signed() > 0 {
-            self.note_setback(now);
+            // After a shorter time, or a move between nodes, they may just be on their way.
+            if now.since(last_probed_at) >= PROBE_INTERVAL / 2 {
+                self.note_setback(now);
+            }
         } else if !(state.is_small_stack || self.watch().is_some_and(PathWatch::is_silent)) {
             self.setback.end = self.setback.end.min(now);
         }

@@ -388,6 +388,16 @@ fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time(
     assert_eq!(verdicts(&mut rig), [Closed]);
 }
 
+/// Bug 1302. The engine may have the answer before it hears of that reset.
+#[test]
+fn a_brief_connection_settles_no_write_that_runs_once() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.send(&command(1, 1));
+    rig.read_with(|_| qgate_session::Taken::RunOnce);
+    reset(&mut rig);
+    assert_eq!(verdicts(&mut rig), [Undelivered]);
+}
+
 /// Bug 477. The station's next request has hidden the time of its acknowledgement.
 #[test]
 fn a_pause_after_a_prompt_answer_costs_a_write_that_runs_once_no_receipt() {

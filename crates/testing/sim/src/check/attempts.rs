@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use qgate_chain::{Outcome, Receipt, Record};
+use qgate_chain::{DropReason, Outcome, Receipt, Record};
 
 use super::Evidence;
 use super::evidence::Logged;
@@ -156,7 +156,9 @@ impl<'a> Attempt<'a> {
         let anew = self.logged.outcomes.contains(&Outcome::InDoubt).then_some(self.logged.id.index);
         let Some(term) = (self.logged.id.index..later.logged.id.index).rfind(is_term).or(anew)
         else {
-            return self.run.is_none().then(|| self.request.arrived + history.deadline);
+            let is_refusable =
+                self.run.is_none() && !self.logged.is_dropped_as(DropReason::Duplicate);
+            return is_refusable.then(|| self.request.arrived + history.deadline);
         };
         let committed_at = |index| history.cells[cell].committed_at(index);
         let has_known_run = matches!(self.logged.outcomes[..], [Outcome::Forwarded { .. }, ..])

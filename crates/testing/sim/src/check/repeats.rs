@@ -139,9 +139,8 @@ pub(super) fn retries_marked(evidence: &Evidence<'_>) -> Finding {
 /// may have got exception 10.
 fn may_be_withdrawn(tries: &[Attempt<'_>], write: Attempt<'_>) -> bool {
     tries.iter().take_while(|it| it.number != write.number).any(|it| {
-        !it.logged.is_dropped_as(DropReason::Duplicate)
-            && (it.request.connection(), it.logged.write.origin.incarnation)
-                != (write.request.connection(), write.logged.write.origin.incarnation)
+        (it.request.connection(), it.logged.write.origin.incarnation)
+            != (write.request.connection(), write.logged.write.origin.incarnation)
             && it.may_be_refused_at(write).is_some_and(|at| {
                 write.opened_at() <= at && write.request.arrived < at + at_most(BARRED_FOR)
             })
@@ -212,7 +211,10 @@ fn why_it_should_run(
             "which had been dropped"
         } else if is_calm && heard_at.is_some_and(|at| at + told_within <= repeat.sent) {
             "whose answer its station had had"
-        } else if is_calm && first.is_pipelined_with(repeat, PROMPT * 4 / 5) {
+        } else if is_calm
+            && first.is_pipelined_with(repeat, PROMPT * 4 / 5)
+            && !again.may_seem_kept()
+        {
             "which it followed sooner than any timeout"
         } else if is_calm
             && had_ended

@@ -89,6 +89,19 @@ fn cut_in_the_last_eighth_of_a_timeout_is_none_either() {
     assert_eq!(runs_with_a_cut_after(0.99), 1);
 }
 
+#[test]
+fn nor_is_a_stall_that_leaves_the_controller_too_little_time() {
+    let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
+    let poll = world.poll(B, 0).unwrap();
+    world.run_for(ms(20));
+    world.inject(Fault::StallSide(0), ms(300));
+    world.inject(Fault::MuteController(0), ms(350));
+    let first = world.follow(poll, &SETPOINT).unwrap();
+    world.run_for(ms(3_000));
+    world.resend(first);
+    assert_eq!(runs(world, first), 1);
+}
+
 /// How often an unanswered write and its resend run, if a cut begins after this share of its timeout.
 fn runs_with_a_cut_after(share: f64) -> usize {
     let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
