@@ -50,6 +50,8 @@ pub struct Backlog {
     pub has_onlooker: bool,
     /// How many writes have ever run out of time behind other requests.
     pub expired_writes: u64,
+    /// The unit of the last that waited in vain.
+    pub expired_unit: Option<u8>,
     /// The unit id of the latest request.
     pub last_unit: Option<u8>,
     /// That of the first poll in its queue.

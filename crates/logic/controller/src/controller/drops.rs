@@ -54,7 +54,7 @@ impl Controller {
             DropReason::NoQuorum
         } else {
             worked = self.worked(clock) - queued.worked;
-            self.queue.count_expired_write(now);
+            self.queue.count_expired_write(now, queued.unit);
             match self.queue.silent_from.is_some_and(|from| from <= now) {
                 true => DropReason::ControllerSilent,
                 false => DropReason::ControllerBusy,

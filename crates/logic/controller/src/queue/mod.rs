@@ -54,6 +54,7 @@ pub struct Queue {
     round: u64,
     write_streak: u32,
     expired_writes: u64,
+    expired_unit: Option<u8>,
     /// Until then the controller counts as too busy for all its writes.
     busy_until: Instant,
     /// From then on, nothing shows that the request in flight is with the controller.
@@ -146,7 +147,7 @@ impl Queue {
 
     /// What waits.
     pub fn backlog(&self) -> Backlog {
-        let Self { expired_writes, last_unit, due_at, .. } = *self;
+        let Self { expired_writes, expired_unit, last_unit, due_at, .. } = *self;
         let (writes, polls) = (self.writes.len(), self.polls.len());
         let polled_unit = self.polls.front().map(WaitingPoll::unit);
         Backlog {
@@ -154,6 +155,7 @@ impl Queue {
             polls,
             has_onlooker: self.has_onlooker && polls > 0,
             expired_writes,
+            expired_unit,
             last_unit,
             polled_unit,
             written_unit: self.first_write().map(|it| it.unit),
@@ -167,15 +169,20 @@ impl Queue {
     }
 
     /// Counts a write that ran out of time for no reason but the requests before it.
-    pub(crate) fn count_expired_write(&mut self, now: Instant) {
+    pub(crate) fn count_expired_write(&mut self, now: Instant, unit: u8) {
         self.expired_writes += 1;
-        self.busy_until = now + RETRY_GAP;
+        (self.busy_until, self.expired_unit) = (now + RETRY_GAP, Some(unit));
+    }
+
+    /// Whether a write has just been lost to a busy controller.
+    pub fn is_losing_writes(&self, now: Instant) -> bool {
+        now < self.busy_until
     }
 
     /// While writes are being lost to a busy controller, removes the newest of a host that has
     /// clearly more waiting than the last write's host. Chain order allows no other way to take turns.
     pub fn pop_excess_write(&mut self, now: Instant) -> Option<QueuedWrite> {
-        let newcomer = self.writes.back().filter(|_| now < self.busy_until)?.station.host();
+        let newcomer = self.writes.back().filter(|_| self.is_losing_writes(now))?.station.host();
         let recent = || self.writes.iter().enumerate().rev().take(LOOKBACK);
         let count = |host| recent().filter(|(_, it)| it.station.host() == host).count();
         let share = 2 * count(newcomer) + 2;

@@ -194,7 +194,7 @@ fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_ho
         Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_excess_write(Instant(1))?.write.index)))
     };
     assert!([1, 1, 1, 1, 1, 1, 2].iter().all(|&host| push(&mut queue, host).is_empty()));
-    queue.count_expired_write(Instant(0));
+    queue.count_expired_write(Instant(0), 1);
     assert_eq!(push(&mut queue, 1), [0; 0]);
     assert_eq!(push(&mut queue, 3), [8, 6, 5]);
 }

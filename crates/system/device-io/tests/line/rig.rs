@@ -66,6 +66,8 @@ pub(crate) struct Script {
     /// When the latest write that was answered had left.
     pub(crate) sent_at: Instant,
     last_unit: Option<u8>,
+    /// The units of the writes whose time ran out.
+    expired: Vec<u8>,
     address: Option<std::net::IpAddr>,
     /// Stands in for a pause of the process just after it has taken a write from the queue.
     pub(crate) pause_on_write: Option<fn()>,
@@ -253,6 +255,8 @@ impl RequestSource for Script {
             polls,
             has_onlooker: matches!(self.waiting.front(), Some(Dispatch::Poll(it)) if it.unit == WATCHED),
             last_unit,
+            expired_writes: self.expired.len() as u64,
+            expired_unit: self.expired.last().copied(),
             polled_unit: self.waiting.iter().find_map(|it| match it {
                 Dispatch::Poll(order) => Some(order.unit),
                 _ => None,
@@ -317,6 +321,7 @@ impl RequestSource for Script {
             WriteResult::NotSent(reason) => Fate::NotSent(reason),
             WriteResult::Unknown => Fate::Unknown,
         };
+        self.expired.extend((fate == Fate::NotSent(DropReason::Late)).then(|| permit.unit()));
         self.settle(Order::of(&permit), fate);
     }
 

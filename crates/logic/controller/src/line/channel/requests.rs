@@ -74,6 +74,14 @@ impl Channel {
         if connection.has_repeat() {
             return probe_for_debts(step).or_else(|| connection.take_repeat());
         }
+        if step.device.units.witness.is_some() && step.backlog().writes == 0 && may_probe(step) {
+            return step
+                .device
+                .units
+                .witness
+                .take()
+                .map(|it| Job::Probe(it, step.device.probe_pdu(it)));
+        }
         loop {
             let (accepts, wants_read) = match self.is_clear(step.device) {
                 true => (offered, false),

@@ -11,7 +11,7 @@ use super::DeviceConnection;
 use super::order::Verdict;
 use crate::line::codec::{self, Codec, Garbled, Parsed};
 use crate::line::device::Adapter;
-use crate::line::flight::Flight;
+use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
@@ -289,6 +289,9 @@ impl DeviceConnection {
             return;
         }
         device.units.note_answer(job.unit(), job.pdu());
+        if job.is_probe() {
+            device.units.last_probed = Some(job.unit());
+        }
         device.listener.take_if(|&mut (unit, since)| {
             (unit == job.unit() || unit == 0) && since <= flight.sent_at
         });
@@ -317,8 +320,20 @@ impl DeviceConnection {
     pub(super) fn note_unit_failure(step: &mut Step<'_>, flight: &Flight) -> bool {
         let (now, job) = (step.now, &flight.job);
         let waited = now.since(flight.sent_at).min(step.settings().timeout);
-        step.settings().back_off_dead_units
-            && step.device.units.note_failure(job.unit(), job.is_write(), now, waited)
+        let (backlog, device) = (step.backlog(), &mut *step.device);
+        if !device.settings.back_off_dead_units {
+            return false;
+        }
+        let backs_off = device.units.note_failure(job.unit(), job.is_write(), now, waited);
+        // A write that expires behind such polls never gets to show that its own unit is alive.
+        let has_cost_a_write =
+            mem::replace(&mut device.units.expired_writes, backlog.expired_writes)
+                < backlog.expired_writes;
+        if has_cost_a_write && !backs_off && matches!(job, Job::Poll(_)) {
+            device.units.witness =
+                backlog.expired_unit.filter(|&it| it != job.unit() && device.may_witness(it));
+        }
+        backs_off
     }
 
     /// Returns the length of `bytes`.

@@ -150,6 +150,14 @@ impl Device {
         self.settings.answers_reads && !self.is_single_use() && !self.probe.is_ignored()
     }
 
+    /// Whether `unit` can be probed at little risk. Without ids, an ignored probe stops the line for long.
+    pub(crate) fn may_witness(&self, unit: u8) -> bool {
+        self.settings.answers_reads
+            && !self.is_broadcast(unit)
+            && !self.units.is_failing(unit)
+            && (self.codec() == Codec::Ids || self.units.last_probed == Some(unit))
+    }
+
     /// Whether writes must wait until the device has answered a read.
     pub(crate) fn holds_writes(&self) -> bool {
         self.settings.answers_reads && self.probe.is_demanded()

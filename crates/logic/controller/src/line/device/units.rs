@@ -23,6 +23,12 @@ pub(crate) struct Units {
     answers: u64,
     /// When each unit was last sent a station's request, and whether any was a write.
     asked: SmallVec<[(u8, Instant, bool); 1]>,
+    /// The last unit that has answered a probe.
+    pub(crate) last_probed: Option<u8>,
+    /// The unit whose answer to a probe is to show that the gateway is well.
+    pub(crate) witness: Option<u8>,
+    /// How many writes had expired by the last failure.
+    pub(crate) expired_writes: u64,
     /// The unit that answered most recently.
     pub(crate) last_heard: Option<u8>,
 }
@@ -52,6 +58,10 @@ impl Units {
             Some(known) => *known = (unit, now, known.2 || is_write),
             None => self.asked.push((unit, now, is_write)),
         }
+    }
+
+    pub(crate) fn is_failing(&self, unit: u8) -> bool {
+        self.failing.contains_key(&unit)
     }
 
     pub(crate) fn was_written(&self, unit: u8) -> bool {
@@ -108,7 +118,7 @@ impl Units {
             it.unit != unit || it.pdu != request
         });
         self.answers += 1;
-        self.last_heard = Some(unit);
+        (self.last_heard, self.witness) = (Some(unit), None);
         self.failing.remove(&unit);
     }
 

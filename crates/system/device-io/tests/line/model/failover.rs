@@ -230,8 +230,6 @@ fn a_new_leader_that_knows_only_of_a_dead_unit_finds_a_live_one() {
 }
 
 #[test]
-// Open bug 437.
-#[should_panic(expected = "the dead unit kept the line")]
 fn polls_of_a_dead_unit_leave_room_for_writes_though_no_live_one_is_polled() {
     let mut rig = Rig::new(gateway_with_one_live_unit().address, |it| it.max_in_flight = 1);
     assert_eq!(rig.write(1), Fate::Answered);
