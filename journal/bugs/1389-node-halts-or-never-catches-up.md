@@ -12,13 +12,12 @@ In 1086, a replaced machine's answer as a full member went on counting after it 
 ## Fix
 A node that begins to recover withdraws that claim from the answers that it has given. Each archive run also checks the node's own copies of the four segments that it reads again.
 
-**Bugs 442 and 453 are open,** and so are the cases of 13, 40 and 420 that take wrong clocks or an absent node.
+Bugs [442](442-old-damage-blocks-catch-up.md) and [453](453-upgrade-spreads-ended-release.md) have their fixes in their own files.
+
+**Still open** are the case of 453 with a new disk, and those of 13, 40 and 420 that take wrong clocks or an absent node.
 
 ## Test
 `replaced_machine_that_joins_afresh_halts_no_recovering_node` runs the seed of 1086, which failed just before the fix. Later changes to the simulator may take that seed elsewhere. `damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended` used to be expected to fail.
 
 ## Cost
 An archive run reads up to four more segments of each cell.
-
-## Attempts
-Nothing was built for 442. A catch-up could skip a segment that both peers can't read, but a history has no holes, so it would skip all older ones too. Three new disks would then lose those in silence, where today one node stays behind and says so.

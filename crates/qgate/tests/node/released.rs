@@ -111,8 +111,6 @@ fn take_up_readers_files(dir: &Path) {
 }
 
 #[test]
-// Open bug 1389.
-#[should_panic(expected = "it has taken up a release that had ended")]
 fn a_node_that_missed_the_end_of_a_release_before_the_upgrade_does_not_pass_it_on() {
     let copy = copy_of("49e09ef");
     let (dir, file) = (copy.path(), copy.path().join("plant.toml"));

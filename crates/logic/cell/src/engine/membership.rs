@@ -99,6 +99,12 @@ impl<J: Journal> Engine<J> {
         self.cells.find(cell).is_some_and(Replica::is_released)
     }
 
+    /// Reports that old records show the end of a release that was [heard of](Self::releases_heard).
+    /// Says whether the cell goes on without it.
+    pub fn dismiss_release(&mut self, now: Now, cell: CellId) -> bool {
+        self.control(now, cell, Replica::dismiss_release) == Some(true)
+    }
+
     /// Starts handing over one cell, whose further requests are ignored. Says whether removing it
     /// now would cost no write, outcome or answer.
     pub fn leave_cell(&mut self, now: Now, cell: CellId) -> bool {

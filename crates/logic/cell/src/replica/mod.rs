@@ -9,7 +9,7 @@ mod placing;
 mod release;
 mod report;
 
-use qgate_chain::{Members, Topic};
+use qgate_chain::{Members, Topic, WallTime};
 use qgate_consensus::wire::{self, PacketError, SHARE_BYTES};
 use qgate_consensus::{
     CONNECT_TIME, CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PEERS,
@@ -29,6 +29,8 @@ pub(crate) struct Replica {
     pub(crate) consensus: Consensus,
     pub(crate) gate: Gate,
     release: Release,
+    /// The start of a release that ended before format 4, of which no summary knows.
+    dismissed_release: Option<WallTime>,
     /// The newest status sent to each peer in this session.
     told: [Option<Status>; 2],
     /// Whether the status may have changed since.
@@ -80,6 +82,7 @@ impl Replica {
             consensus,
             gate,
             release,
+            dismissed_release: None,
             told: [None; 2],
             owes_status: [true; 2],
             has_missed: [true; 2],

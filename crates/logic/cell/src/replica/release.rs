@@ -91,8 +91,24 @@ impl Replica {
         };
     }
 
+    /// Forgets a release that it has heard of and that has ended, unless it knew of that end
+    /// when it heard. Says whether it did.
+    pub(crate) fn dismiss_release(&mut self, host: &mut Host) -> bool {
+        let Release::Heard(since) = self.release else { return false };
+        let is_over = self.summed_up_end() < Some(since);
+        if is_over {
+            host.keep(self.key.id, key(since), None);
+            (self.release, self.dismissed_release) = (Release::None, Some(since));
+        }
+        is_over
+    }
+
     /// When this node's chain last says that a release ended.
     pub(super) fn release_ended_at(&self) -> Option<WallTime> {
+        self.summed_up_end().max(self.dismissed_release)
+    }
+
+    fn summed_up_end(&self) -> Option<WallTime> {
         self.consensus.log().applied().releases().and_then(Releases::ended_at)
     }
 

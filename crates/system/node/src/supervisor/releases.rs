@@ -13,7 +13,10 @@ use qgate_admin::{Author, BackendError, ReleaseOrder};
 use qgate_audit::ReleaseFile;
 use qgate_audit::log::Utc;
 use qgate_cell::{CellId, Now};
-use qgate_chain::{Action, ENDED_BY_REMOVAL, Origin, RELEASE_REMINDER_SECONDS, Topic, WallTime};
+use qgate_chain::{
+    Action, ENDED_BY_REMOVAL, Origin, RELEASE_REMINDER_SECONDS, Record, Topic, WallTime,
+};
+use qgate_history::Snapshot;
 
 use super::Supervisor;
 use super::bequests::has_left;
@@ -33,6 +36,8 @@ const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
 const STEP_MIN_US: i64 = 1_000_000;
 /// How long `qgate release` may take to reach all of a cell's nodes.
 const ORDER_TIME_MAX_US: i64 = 15_000_000;
+/// The first record format whose summaries have releases.
+const SUMMED_UP_FORMAT: u16 = 4;
 const COMMIT_CHECK_GAP: Duration = Duration::from_millis(50);
 
 /// The cells that an operator has released on this node.
@@ -143,11 +148,42 @@ fn adopt_heard(node: &mut Supervisor) {
     let setup = node.setup();
     let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
     for (cell, &since) in cells.filter_map(|cell| Some((cell, heard.get(&CellId::of(cell))?))) {
+        let id = CellId::of(cell);
+        let dismiss =
+            || node.loops().of(cell).with_engine(move |it, now| it.dismiss_release(now, id));
+        if has_ended_in_history(node, cell, since) && dismiss().recv() == Ok(true) {
+            continue;
+        }
         node.releases.file.dormant.extend(setup.is_removed(cell).then(|| cell.clone()));
         if let Err(error) = release(node, cell, Some(since)) {
             tracing::error!(%cell, "can't release the cell, as its peers have: {error}");
         }
     }
+}
+
+/// Whether a record ends the release of `since`. A summary shows no end from before format 4.
+fn has_ended_in_history(node: &Supervisor, cell: &str, since: WallTime) -> bool {
+    let unsealed = node.store().tail(CellId::of(cell));
+    let Ok(history) = Snapshot::open(&qgate_store::history_of(node.store().dir(), cell)) else {
+        return false;
+    };
+    let is_before = |&first: &u64| {
+        history.blocks(first).flatten().next().is_some_and(|it| it.scope().latest < since)
+    };
+    let first = history.segments().rfind(is_before).unwrap_or(history.range().start);
+    let (mut releases, mut format) = (qgate_chain::Releases::default(), 0);
+    let bodies = unsealed.iter().flat_map(|run| run.iter()).map(|(_, body)| body);
+    bodies.flat_map(Record::decode).for_each(|record| releases.apply(&record, 0));
+    for block in history.blocks(first).flatten() {
+        block.skim(|record| {
+            releases.apply(record, 0);
+            format = format.max(record.version());
+        });
+        if format >= SUMMED_UP_FORMAT || releases.ended_at() >= Some(since) {
+            break;
+        }
+    }
+    releases.ended_at() >= Some(since)
 }
 
 /// A removed cell has no gate that a write could pass, so its chain mustn't call it released for ever.
