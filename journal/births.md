@@ -28,7 +28,15 @@ A node marks once it and one peer are full members. An earlier mark would count 
 | Record 0 names the birth | Record 1 already has its time, so two chains never pass for each other. A name stops no second birth. |
 | `init` refuses while it is in doubt | A plant file is often edited and checked many times before any node exists. |
 
-## What no rule can do
-Take three machines that are installed afresh from bundles which were made before the cell ran. They have the same bytes as on their first day, and any program
-that began a chain then begins one now. Only a party that remembers can tell. `init` is one, once it has seen the cell running, which is why commissioning ends
-with it. The witness and the archive are others: they can't prevent the second chain, but the witness raises an alarm, and the archive refuses it.
+## The consent
+Three machines that are installed afresh from bundles of before the first run have the same bytes as on their first day. Any program that began a chain then begins one now, so only a party that remembers can tell the two apart.
+That is the key folder which planned the cell. It has one consent, and gives it away ([bug 1330](bugs/1330-old-bundles-begin-a-second-chain.md)).
+
+| option | why not |
+| --- | --- |
+| Begin once all three nodes are up, as 0.5.0 did | It is the bug. |
+| A consent in the bundle that expires | It misses a reinstall on the first day, and strands a hall that is built months later. |
+| A command of its own | It stops every script that follows the steps for commissioning, whose next command is `status`. |
+| A list of spent consents | Every folder without that list consents: a backup, a revision's files, or one of 0.5.0. |
+| A plain list of unspent ones | A backup still has them. |
+| No exception for nodes that run from the key folder | The demo would need a further step, and so would each container of an image that has one. Their marks lie in that same folder, so only a copy of the whole plant from before its first start begins again. |

@@ -10,21 +10,18 @@ Three machines that were installed afresh from their first bundles began a new c
 Such machines hold what they held on the first day, and a node's own files were enough to begin a chain.
 
 ## Fix
-A node needs an administrator's *consent*, which it keeps only in its data folder. `status` and `apply` give it, and the key folder notes each cell that it has let begin or seen running. It gives none twice. Nodes that can leave their marks in the administrator's own key folder need none, as in the demo.
+A cell needs a *consent*. The key folder that plans the cell gets one, and `status` or `apply` gives it away to the cell's data folders, once two of its nodes can take it. The file that holds it states its own inode and time of birth, so no copy of a folder has any. Nodes that run from an administrator's key folder, as in the demo, leave their marks there instead. [The design](../births.md) has the options.
 
-**Still open:** a cell's former machines can carry on a second chain from old copies of their disks (bugs 93 and 327). Nothing was tried for those. A copy of the key folder that never saw the cell running consents again.
+**Still open:** a cell's former machines can carry on a second chain from their old disks, if they reach none of its new nodes (bugs 93 and 327). They then see just what they would see if the move had never been made.
 
 ## Test
-`machines_that_are_installed_afresh_from_their_first_bundles_wait_for_a_loss_to_be_accepted` and `a_cell_whose_marks_cannot_be_written_begins_once_on_an_administrators_word` were seen to fail on the program of 0.5.0, and to pass with the fix. The case `reinstalled_machines_start_second_chain` now passes.
+The tests in `crates/qgate/tests/node/consents.rs`, `a_cell_whose_marks_cannot_be_written_begins_once_on_an_administrators_word`, and the case `reinstalled_machines_start_second_chain`.
 The tests of bugs 93 and 327 show what is left.
 
 ## Cost
 A cell on bundles takes no write until an administrator has run one of the two commands. `status` can now change something, and says so when it does.
+If the key folder was copied between planning and the first start, or an earlier version planned the cell, it takes `init --forget` and `apply`.
 
 ## Attempts
-None of these was built. A command of its own would be plainer, and would stop every script that follows the steps for commissioning, whose next command is `status`. A consent in the bundle that expires would rest on clocks, and miss a reinstall on the first day.
-
-A second model found two gaps in the first fix. Files from `qgate revisions --to` consented again, since a revision can be older than its cells' births, so they now come with those consents spent. And a consent that one node had taken was lost with its folder, so `status` now waits for all three nodes, and `apply` for two. The other two tests in `consents.rs` cover these.
-The price is that only the key folder which planned a cell can begin it without `accept-loss`.
-
-`move` gives the consent too. An old script moved a cell that awaited it, after which `status` no longer began that cell. Why it did not was never traced.
+The first fix listed the consents that a key folder had spent, so a missing line passed for permission. That needed three patches: for files from `qgate revisions --to`, for a consent that one node alone had taken, and for `move` (bug 1644). A backup from before the first start still consented again.
+Listing the consents that are left ended that, and removed the first and last of those patches.

@@ -1,60 +1,59 @@
-//! Lets new cells begin their chains, as part of an administrator's `status`, `apply` and `move`.
+//! Lets new cells begin their chains, as part of an administrator's `status` and `apply`.
 
 use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use qgate_admin::{Client, Snapshot};
+use qgate_config::Plant;
 use qgate_config::keys::{self, Consents, Roster, TokenSecret};
-use qgate_config::{Plant, PlantId};
 
 use super::apply::abridged;
 
 /// How long the command waits for the first elections.
 const BIRTH_TIME_MAX: Duration = Duration::from_secs(3);
 const BIRTH_CHECK_GAP: Duration = Duration::from_millis(100);
+/// A consent is lost with the disks that have it, so it must outlast any one.
+const NODES_MIN: usize = 2;
 
-/// Does nothing for any other user. A consent is lost with the disks that have it, so it waits until
-/// at least `nodes_min` of its cell can take it.
-pub(super) fn give(plant: &Plant, nodes_min: usize) {
+/// Does nothing for any other user.
+pub(super) fn give(plant: &Plant) {
     let signers = TokenSecret::signers(plant).unwrap_or_default();
     if signers.iter().any(|it| it.signing_key().is_some())
-        && let Err(error) = try_to_give(&keys::with_keyed_nodes(plant), nodes_min)
+        && let Err(error) = try_to_give(&keys::with_keyed_nodes(plant))
     {
-        eprintln!("warning: can't note which cells have begun their chains: {error:#}");
+        eprintln!("warning: can't let new cells begin their chains: {error:#}");
     }
 }
 
-fn try_to_give(plant: &Plant, nodes_min: usize) -> anyhow::Result<()> {
+fn try_to_give(plant: &Plant) -> anyhow::Result<()> {
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
-    let mut given = Consents::load(&plant.keys, PlantId::load(plant)?)?;
-    let is_open = |cell: &&str| {
-        roster.placement(cell).is_some() && !roster.has_run(cell) && !given.has(&roster, cell)
-    };
-    let open = Vec::from_iter(plant.cells.iter().map(|cell| &*cell.name).filter(is_open));
-    if open.is_empty() {
+    let mut consents = Consents::of_key_folder(plant)?;
+    let cells = plant.cells.iter().map(|cell| &*cell.name);
+    let cells = Vec::from_iter(cells.filter(|cell| consents.has(&roster, cell)));
+    if cells.is_empty() {
         return Ok(());
     }
     let client = Client::signer(plant)?;
     let nodes = Vec::from_iter(client.reports().into_values().flatten().map(|it| it.snapshot));
-    let has_chain =
-        |cell: &&str| nodes.iter().filter_map(|it| it.cell(cell)).any(|it| it.status.len > 0);
-    let (running, mut waiting): (Vec<_>, Vec<_>) = open.into_iter().partition(has_chain);
+    let has_chain = |cell: &&str| {
+        roster.has_run(cell)
+            || nodes.iter().filter_map(|it| it.cell(cell)).any(|it| it.status.len > 0)
+    };
+    let (running, mut waiting): (Vec<_>, Vec<_>) = cells.into_iter().partition(has_chain);
     let awaits = |node: &Snapshot, cell: &str| node.awaiting_consent.iter().any(|it| it == cell);
-    waiting.retain(|cell| nodes.iter().filter(|node| awaits(node, cell)).count() >= nodes_min);
-    if running.is_empty() && waiting.is_empty() {
-        return Ok(());
-    }
+    waiting.retain(|cell| nodes.iter().filter(|node| awaits(node, cell)).count() >= NODES_MIN);
+    // In this order, an interruption can lose a consent, but can't double it.
+    consents.remove(&roster, &[running, waiting.clone()].concat())?;
     let mut begun = BTreeSet::new();
-    given.add(&roster, || {
-        for node in &nodes {
-            let cells = Vec::from_iter(waiting.iter().copied().filter(|cell| awaits(node, cell)));
-            if !cells.is_empty() && client.consent(&node.name, &cells).is_ok() {
-                begun.extend(cells);
-            }
+    for node in &nodes {
+        let cells = Vec::from_iter(waiting.iter().copied().filter(|cell| awaits(node, cell)));
+        if !cells.is_empty() && client.consent(&node.name, &cells).is_ok() {
+            begun.extend(cells);
         }
-        running.iter().chain(&begun).map(|&cell| cell.to_owned()).collect()
-    })?;
+    }
+    waiting.retain(|cell| !begun.contains(cell));
+    consents.add(&roster, &waiting)?;
     if !begun.is_empty() {
         eprintln!("These new cells may now begin their chains: {}", abridged(&begun));
     }

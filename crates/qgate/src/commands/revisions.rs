@@ -89,7 +89,6 @@ fn print(revision: &Revision) {
 fn write(revision: &Revision, folder: &Path) -> anyhow::Result<()> {
     ensure!(folder.read_dir().map_or(0, Iterator::count) == 0, "it isn't empty");
     revision.write_out(folder)?;
-    keys::Consents::spend_all(&Plant::load(folder.join("plant.toml"))?.keys, revision)?;
     println!("Wrote the files of revision {} in {}.", revision.id(), folder.display());
     Ok(())
 }

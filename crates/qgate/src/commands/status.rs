@@ -32,7 +32,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     let client = Client::new(&plant)?;
-    super::consent::give(&plant, 3);
+    super::consent::give(&plant);
     let mut overview = client.overview();
     if overview.may_show_a_handover() {
         thread::sleep(HANDOVER_TIME);

@@ -1,18 +1,50 @@
 //! Nodes that run from bundles begin a chain once, on an administrator's word.
 
+use std::ops::Range;
+
 use crate::office::Office;
 use crate::rig::eventually;
 
+fn reinstall(office: &mut Office, nodes: Range<usize>) {
+    office.run_only(0..0);
+    office.rig.cluster.nodes.iter().for_each(|node| _ = node.lose_memo());
+    office.shell("rm -rf data etc/*/keys/*.ran");
+    office.run_only(nodes);
+}
+
+#[test]
+fn no_backup_of_the_key_folder_from_before_the_first_start_begins_a_second_chain() {
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
+    office.copy_to("backup");
+    office.run_only(0..3);
+    office.qgate("status plant.toml");
+    office.rig.cluster.wait_until_ready().unwrap();
+    reinstall(&mut office, 0..3);
+    for restore in ["cp -a backup/keys/. keys", "rm -r keys && cp -a backup/keys keys"] {
+        office.shell(restore);
+        let ran = office.qgate("status plant.toml");
+        assert_eq!((ran.code, ran.err.contains("may now begin")), (1, false), "{ran:?}");
+    }
+}
+
+#[test]
+fn a_copied_key_folder_begins_a_cell_that_never_ran_by_the_advice_of_status() {
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
+    office.copy_to("laptop");
+    office.run_only(0..3);
+    eventually(|| {
+        let out = office.qgate("status laptop/plant.toml").out;
+        out.contains("--forget").then_some(()).ok_or(out)
+    });
+    office.qgate("init laptop/plant.toml --forget h1-c01").succeeds();
+    office.qgate("apply laptop/plant.toml --reason new").succeeds();
+    office.rig.cluster.wait_until_ready().unwrap();
+    assert!(!office.await_events("--forget", 3).contains("loss"));
+}
+
 #[test]
 fn a_look_at_the_first_node_of_a_cell_spends_no_consent() {
-    let mut office = Office::start(|_| {});
-    let reinstall = |office: &mut Office, nodes| {
-        office.run_only(0..0);
-        office.rig.cluster.nodes.iter().for_each(|node| _ = node.lose_memo());
-        office.shell("rm -rf data etc/*/keys/*.ran");
-        office.run_only(nodes);
-    };
-    office.shell("rm keys/consents");
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
     for nodes in [0..1, 0..3] {
         reinstall(&mut office, nodes);
         office.qgate("status plant.toml");
@@ -50,5 +82,14 @@ fn machines_that_are_installed_afresh_from_their_first_bundles_wait_for_a_loss_t
         ran.out.contains("awaits an administrator").then_some(()).ok_or(ran.out)
     });
     office.qgate("accept-loss plant.toml --all").succeeds();
+    office.rig.cluster.wait_until_ready().unwrap();
+}
+
+#[test]
+fn a_move_of_a_cell_that_has_not_begun_ends_and_leaves_its_consent() {
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
+    office.run_only(0..3);
+    office.qgate("move plant.toml --cell h1-c01").ends(1, "no whole chain to move");
+    office.qgate("status plant.toml");
     office.rig.cluster.wait_until_ready().unwrap();
 }

@@ -33,6 +33,15 @@ impl Office {
     }
 
     pub(crate) fn start_for(size: &str, edit: impl FnOnce(&mut Plant)) -> Self {
+        let mut office = Self::plan(size, edit);
+        office.run_only(0..office.rig.cluster.nodes.len());
+        office.qgate("status plant.toml");
+        office.rig.cluster.wait_until_ready().unwrap();
+        office
+    }
+
+    /// Makes the bundles, and starts no node.
+    pub(crate) fn plan(size: &str, edit: impl FnOnce(&mut Plant)) -> Self {
         let mut rig = Rig::prepare_for(size);
         let (file, folder) = (rig.plant_file(), rig.plant_file().with_file_name(""));
         rig.plant.tags = Some(folder.join("tags.csv"));
@@ -45,11 +54,7 @@ impl Office {
         for node in &mut office.rig.cluster.nodes {
             let own = office.folder.join("etc").join(&node.name).join("plant.toml");
             *node.command.iter_mut().find(|word| **word == file).unwrap() = own.into();
-            node.start().unwrap();
         }
-        (0..office.rig.cluster.nodes.len()).for_each(|node| office.await_health(node));
-        office.qgate("status plant.toml");
-        office.rig.cluster.wait_until_ready().unwrap();
         office
     }
 

@@ -2,12 +2,15 @@
 
 #![forbid(unsafe_code)]
 
+mod identity;
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{self, Path};
 use std::time::Duration;
 
+pub use identity::Identity;
 use tempfile::NamedTempFile;
 
 /// A disk rewrites this much at once, however little was changed, and a power cut can destroy all of

@@ -1,66 +1,86 @@
-//! An administrator's *consent* that a cell may begin its chain.
+//! The *consent* without which a cell doesn't begin its chain.
 //!
 //! Machines that were installed afresh from old bundles look just as they did on the first day, so
-//! no file of theirs can allow that. A key folder gives each consent once, and a node keeps it only
-//! in its data folder, where it is lost with the chain.
+//! no file of theirs can allow that. The key folder that plans a cell gets one consent, and gives it
+//! away to the cell's data folders, where it is lost with the chain. No copy of a folder has any.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use qgate_durable::{self as durable, if_present};
+use qgate_durable::{self as durable, Identity, if_present};
 
-use super::{KeyError, PlantId, Roster, roster};
-use crate::revision::Revision;
+use super::{KeyError, PlantId, Roster, own_folder};
+use crate::Plant;
 
 const FILE: &str = "consents";
 
-/// Those that a key folder has given, or that a node has been given.
+/// Those that a key folder or a data folder has.
 #[derive(Clone, Debug)]
 pub struct Consents {
     path: PathBuf,
     plant: PlantId,
-    lines: String,
+    lines: BTreeSet<String>,
 }
 
 impl Consents {
-    /// Reads those in a key folder or a data folder.
+    /// Reads those in the plant's own key folder.
+    pub fn of_key_folder(plant: &Plant) -> Result<Self, KeyError> {
+        Self::load(own_folder(plant), PlantId::load(plant)?)
+    }
+
+    /// Reads those in any `folder`.
     pub fn load(folder: &Path, plant: PlantId) -> Result<Self, KeyError> {
         let path = folder.join(FILE);
         let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;
-        let lines = String::from_utf8_lossy(&file.unwrap_or_default().bytes).into_owned();
-        Ok(Self { path, plant, lines })
+        let text = String::from_utf8_lossy(&file.unwrap_or_default().bytes).into_owned();
+        let mut lines = text.lines();
+        let identities = lines.next().and_then(parse_identity).zip(fs::metadata(&path).ok());
+        let is_original = identities.is_some_and(|(stated, it)| Identity::of(&it).is_still(stated));
+        Ok(Self { path, plant, lines: lines.filter(|_| is_original).map(String::from).collect() })
     }
 
-    /// Whether there has been one for `cell` since `roster` last forgot it.
+    /// Whether there is one for `cell`, from after `roster` last forgot it.
     pub fn has(&self, roster: &Roster, cell: &str) -> bool {
         self.lines.contains(&self.line(roster, cell))
     }
 
-    /// Adds one for each cell that `give` returns. That isn't called if the file can't be opened.
-    pub fn add(
-        &mut self,
-        roster: &Roster,
-        give: impl FnOnce() -> Vec<String>,
-    ) -> Result<(), KeyError> {
-        let at = KeyError::io(&self.path);
-        let mut file = File::options().append(true).create(true).open(&self.path).map_err(&at)?;
-        let lines = String::from_iter(give().iter().map(|cell| self.line(roster, cell)));
-        let written = file.write_all(lines.as_bytes()).and_then(|()| file.sync_all());
-        written.and_then(|()| durable::sync(&self.path.with_file_name("."))).map_err(at)?;
-        self.lines += &lines;
+    /// Stores one for each of these `cells`.
+    pub fn add(&mut self, roster: &Roster, cells: &[impl AsRef<str>]) -> Result<(), KeyError> {
+        self.save(&self.lines | &self.lines_for(roster, cells))
+    }
+
+    /// Takes those of these `cells` out of the folder.
+    pub fn remove(&mut self, roster: &Roster, cells: &[impl AsRef<str>]) -> Result<(), KeyError> {
+        self.save(&self.lines - &self.lines_for(roster, cells))
+    }
+
+    /// Each version is a new file, so that an older one can't be written back over it.
+    fn save(&mut self, lines: BTreeSet<String>) -> Result<(), KeyError> {
+        let fill = |file: &mut File| {
+            let Identity { inode, born_ns } = Identity::of(&file.metadata()?);
+            let text = String::from_iter(lines.iter().flat_map(|line| [line, "\n"]));
+            write!(file, "{inode} {born_ns}\n{text}")
+        };
+        if lines != self.lines {
+            durable::replace(&self.path, durable::ORDINARY, fill)
+                .map_err(KeyError::io(&self.path))?;
+        }
+        self.lines = lines;
         Ok(())
     }
 
-    /// Keeps a key `folder` that is made from `revision` from consenting for its cells. They may have
-    /// begun since it was signed.
-    pub fn spend_all(folder: &Path, revision: &Revision) -> Result<(), KeyError> {
-        let roster = Roster::from_text(&revision.key_file(roster::FILE)).unwrap_or_default();
-        let cells = || roster.cells().map(|(cell, _)| cell.to_owned()).collect();
-        Self::load(folder, revision.plant_id())?.add(&roster, cells)
+    fn lines_for(&self, roster: &Roster, cells: &[impl AsRef<str>]) -> BTreeSet<String> {
+        cells.iter().map(|cell| self.line(roster, cell.as_ref())).collect()
     }
 
     fn line(&self, roster: &Roster, cell: &str) -> String {
-        format!("{} {cell} {}\n", self.plant, roster.forgotten_at(cell).unwrap_or(0))
+        format!("{} {cell} {}", self.plant, roster.forgotten_at(cell).unwrap_or(0))
     }
+}
+
+fn parse_identity(line: &str) -> Option<Identity> {
+    let (inode, born_ns) = line.split_once(' ')?;
+    Some(Identity { inode: inode.parse().ok()?, born_ns: born_ns.parse().ok()? })
 }

@@ -14,7 +14,7 @@
 //! | `public-keys` | in a bundle, the keys of the nodes that have no `.pub` file there | everyone |
 //! | `revision` | the newest [revision](crate::revision) that the folder has applied | every node |
 //! | `revisions/` | all that it has seen, or in a bundle those that lead to the signer | every node |
-//! | `consents` | the cells that it has let begin, or seen running | the administrator |
+//! | `consents` | the cells that it has planned, and may yet let begin | the administrator |
 //! | `edits` | what the next revision must end | the administrator |
 
 mod access;

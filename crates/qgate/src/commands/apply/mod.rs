@@ -100,7 +100,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("Revision {} makes these changes of access:{changes}", revision.id().number);
     }
     delivery.deliver();
-    super::consent::give(&plant, 2);
+    super::consent::give(&plant);
     let code = delivery.finish();
     if let Err(error) = adopted {
         println!("The key folder lacks the revision: {error}\nPut that right, and run this again.");

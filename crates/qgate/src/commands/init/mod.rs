@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::{bail, ensure};
 use qgate_admin::{Client, Snapshot};
 use qgate_audit::log::Labels;
-use qgate_config::keys::{self, Admitted, Roster, RosterError, with_keyed_nodes};
+use qgate_config::keys::{self, Admitted, Consents, Roster, RosterError, with_keyed_nodes};
 use qgate_config::{AccessKeys, Cell, Plant, PublicKeys};
 
 use self::survey::{Connect, Survey};
@@ -44,7 +44,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         (false, false) => keys::init(&plant)?,
     };
     let roster_changed = match change.filter(|_| !args.check) {
-        Some(change) => Roster::update(&plant, |roster| change.make(roster).map(drop))?,
+        Some(change) => change.store()?,
         None => false,
     };
     let keyed = if args.no_node_keys { with_keyed_nodes(&plant) } else { plant.clone() };
@@ -87,8 +87,7 @@ pub(super) fn update_roster(plant: &Plant, file: &Path) -> anyhow::Result<()> {
     warn_about(plant);
     check_rules(plant, file)?;
     PublicKeys::load(plant)?;
-    let change = Change::checked(plant, Client::signer, &[])?;
-    Roster::update(plant, |roster| change.make(roster).map(drop))?;
+    Change::checked(plant, Client::signer, &[])?.store()?;
     Ok(())
 }
 
@@ -171,6 +170,20 @@ impl<'a> Change<'a> {
             survey.require_answers(plant, &stored, device)?;
         }
         Ok(change)
+    }
+
+    /// Says whether the roster has changed. The key folder gets a consent for each cell that this plans.
+    fn store(&self) -> Result<bool, RosterError> {
+        Roster::update(self.plant, |roster| {
+            let mut before = roster.clone();
+            self.survey.teach(&mut before);
+            self.make(roster)?;
+            let is_planned =
+                |cell: &&String| before.members(cell).is_none() || self.forgotten.contains(cell);
+            let cells =
+                Vec::from_iter(self.plant.cells.iter().map(|it| &it.name).filter(is_planned));
+            Ok(Consents::of_key_folder(self.plant)?.add(roster, &cells)?)
+        })
     }
 
     fn make(&self, roster: &mut Roster) -> Result<Admitted, RosterError> {

@@ -15,7 +15,7 @@ const AFTER_FORGETTING: &str = "began this chain after `qgate init --forget`";
 pub(super) fn consent(node: &Supervisor, mut cells: Vec<String>) -> Result<(), BackendError> {
     let mut setup = (*node.setup()).clone();
     cells.retain(|cell| setup.awaits_consent(cell));
-    let kept = setup.consents.add(&setup.roster, || cells.clone());
+    let kept = setup.consents.add(&setup.roster, &cells);
     kept.map_err(|error| BackendError::Failed(error.to_string()))?;
     for cell in cells {
         let (id, past) = (CellId::of(&cell), setup.past_of(&cell));

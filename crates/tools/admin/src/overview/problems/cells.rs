@@ -96,10 +96,10 @@ impl Found {
             let title =
                 "Writes are refused: the disks are empty, and the cell awaits an administrator";
             let advice = "A new cell begins when an administrator runs `qgate status PLANT` with \
-                          the key folder that planned it, which allows that once. If the cell has \
-                          run before, start the nodes on their old data folders. If those are \
-                          destroyed, or that key folder is, run `qgate accept-loss PLANT --cell \
-                          NAME`.";
+                          the key folder that planned it, and not with a copy. If the cell has run \
+                          before, start the nodes on their old data folders, or if those are \
+                          destroyed, run `qgate accept-loss PLANT --cell NAME`. If it has never run, \
+                          use `qgate init PLANT --forget NAME`, and then apply the change.";
             self.add(Critical, title, advice).cell(&views.cell.name);
             return;
         }
