@@ -203,17 +203,17 @@ fn a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt() {
 
 /// Bug 1339.
 #[test]
-fn node_that_starts_on_a_revision_polls_alone_only_once_its_peers_have_had_time_to_speak() {
+fn node_that_starts_on_a_revision_polls_only_once_it_has_heard_a_peer() {
     let mut world = plant(Settings::default(), 0);
     world.inject(Fault::Kill(C, Moment::Now), ms(100));
     world.inject(Fault::Isolate(C), ms(9_000));
     world.run_for(ms(150));
     world.run_revision(C, qgate_sim::Revision::LAST);
-    let are_refused = [1_000, 5_000].map(|wait| {
+    let are_refused = [1_000, 5_000, 6_000].map(|wait| {
         world.run_for(ms(wait));
         let poll = world.poll(C, 0).unwrap();
         world.run_for(ms(200));
         matches!(world.history().requests[poll].replies[..], [(_, Reply::Silence)])
     });
-    assert_eq!(are_refused, [true, false]);
+    assert_eq!(are_refused, [true, true, false]);
 }
