@@ -24,8 +24,8 @@ impl Rules {
         let of_all = LazyCell::new(|| self.successions(other, |_| false));
         let is_narrower = |cell: &&Cell| {
             let Some(before) = other.cell(&cell.name) else { return false };
-            let has_lost = |controller: &Controller| {
-                let old = other.place(&cell.name, other.name_for(&cell.name, controller));
+            let has_lost = |old_name, controller: &Controller| {
+                let old = other.place(&cell.name, old_name);
                 let new = self.place(&cell.name, &controller.name);
                 let is_moved = old.targets != new.targets;
                 let successions = if is_moved { &*of_all } else { &of_changed };
@@ -37,24 +37,25 @@ impl Rules {
                             || other.stations.is_empty()
                             || !successions.iter().all(|it| self.keep(other, it, [&old, &new])))
             };
-            cell.rules == RuleMode::Enforce && cell.controllers.iter().any(has_lost)
+            cell.rules == RuleMode::Enforce
+                && cell.controllers.iter().any(|it| {
+                    other.names_for(&cell.name, it).into_iter().any(|old| has_lost(old, it))
+                })
         };
         self.plant.cells.iter().filter(is_narrower).map(|cell| cell.name.clone()).collect()
     }
 
-    /// What these rules call a `controller` of others, which may have been renamed.
-    pub(super) fn name_for<'a>(&'a self, cell: &str, controller: &'a Controller) -> &'a str {
-        // Stations know it by its floating address, or else by its port.
+    /// What these rules call the controllers that have the floating address or the port of a
+    /// `controller` of others. Stations know it by those, and not by its name.
+    pub(super) fn names_for<'a>(&'a self, cell: &str, controller: &'a Controller) -> Vec<&'a str> {
         let floating = |it: &Controller| it.floating_address.map(|ip| (ip, it.floating_port));
-        let likeness = |it: &&Controller| {
-            [
-                floating(it).is_some() && floating(it) == floating(controller),
-                it.port == controller.port,
-            ]
+        let is_alike = |it: &&Controller| {
+            it.port == controller.port
+                || floating(it).is_some() && floating(it) == floating(controller)
         };
         let own = self.cell(cell).into_iter().flat_map(|it| &it.controllers);
-        let alike = own.filter(|it| likeness(it).contains(&true));
-        &alike.max_by_key(likeness).unwrap_or(controller).name
+        let names = Vec::from_iter(own.filter(is_alike).map(|it| &*it.name));
+        if names.is_empty() { vec![&controller.name] } else { names }
     }
 
     /// Those of the stations of `other` that may have changed.

@@ -43,7 +43,12 @@ impl Trial {
             *self.untried.entry(format!("{cell}/{controller}")).or_default() += 1;
             return;
         };
-        let renamed = self.rules[1].name_for(cell, settings);
+        let names = self.rules[1].names_for(cell, settings);
+        let Some(renamed) =
+            names.into_iter().find(|it| new.judge(caller, it, attempt).enforced().is_some())
+        else {
+            return;
+        };
         let Some(refusal) = new.judge(caller, renamed, attempt).enforced() else { return };
         let before = old.judge(caller, controller, attempt);
         let station = match before.station {
