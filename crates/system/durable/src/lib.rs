@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod identity;
+mod spare;
 
 use std::fs::{self, File};
 use std::io;
@@ -11,6 +12,7 @@ use std::path::{self, Path};
 use std::time::Duration;
 
 pub use identity::Identity;
+pub use spare::{keep_twice, read_either};
 use tempfile::NamedTempFile;
 
 /// A disk rewrites this much at once, however little was changed, and a power cut can destroy all of

@@ -246,7 +246,7 @@ impl Setup {
             );
         }
         self.known_keys.save_in(data)?;
-        Ok(self.roster.save_in(data, self.keys.plant_id())?)
+        Ok(self.roster.keep_in(data, self.keys.plant_id())?)
     }
 
     /// Puts the cells where a changed `roster` and `left` say that they are.

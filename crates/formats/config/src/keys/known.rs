@@ -1,11 +1,9 @@
 //! What a node remembers of its key folder, so that an older folder can't undo a replacement.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::fs;
-use std::io::Write;
 use std::path::Path;
 
-use qgate_durable::{self as durable, Salvaged, if_present};
+use qgate_durable as durable;
 use serde::{Deserialize, Serialize};
 
 use super::{AccessKeys, KeyError, PUBLIC, PublicKey, PublicKeys};
@@ -41,12 +39,9 @@ impl KnownKeys {
 
     /// Replaces the file in a node's data folder.
     pub fn save_in(&self, data: &Path) -> Result<(), KeyError> {
-        if Self::load(data)?.as_ref() == Some(self) {
-            return Ok(());
-        }
         let (path, text) = (data.join(FILE), toml::to_string(self).expect("keys are TOML values"));
-        let fill = |file: &mut fs::File| write!(file, "{HEADING}{text}");
-        durable::replace(&path, PUBLIC, fill).map(drop).map_err(KeyError::io(&path))
+        let text = format!("{HEADING}{text}");
+        durable::keep_twice(&path, PUBLIC, text.as_bytes(), |_| Ok(())).map_err(KeyError::io(&path))
     }
 
     /// In hex.
@@ -56,12 +51,12 @@ impl KnownKeys {
 
     fn load(data: &Path) -> Result<Option<Self>, KeyError> {
         let path = data.join(FILE);
-        let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;
-        let parse = |file: Salvaged| {
-            let known = file.whole().and_then(|bytes| toml::from_slice(&bytes).ok());
-            known.ok_or(KeyError::Forgotten(path))
-        };
-        file.map(parse).transpose()
+        let parse =
+            |bytes: &[u8]| toml::from_slice(bytes).ok().filter(|it: &Self| !it.tokens.is_empty());
+        match durable::read_either(&path, parse).map_err(KeyError::io(&path)) {
+            Err(KeyError::Damaged(path)) => Err(KeyError::Forgotten(path)),
+            read => read,
+        }
     }
 
     fn admit_nodes(&mut self, keys: &PublicKeys) -> Result<(), KeyError> {

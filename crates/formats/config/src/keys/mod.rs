@@ -205,6 +205,9 @@ impl KeyError {
     fn io(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| match cause.kind() {
             io::ErrorKind::NotFound => Self::Missing(path.to_owned()),
+            io::ErrorKind::InvalidData if cause.get_ref().is_none() => {
+                Self::Damaged(path.to_owned())
+            }
             _ => Self::Io { path: path.to_owned(), cause },
         }
     }

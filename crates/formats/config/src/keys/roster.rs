@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::SystemTime;
 use std::{fmt, fs};
 
-use qgate_durable::{self as durable, if_present};
+use qgate_durable as durable;
 use serde::{Deserialize, Serialize};
 
 use super::births::Doubts;
@@ -130,12 +130,8 @@ impl Roster {
     /// Reads the roster in a key folder or a data folder. Older releases wrote none.
     pub fn load(folder: &Path) -> Result<Option<Self>, KeyError> {
         let path = folder.join(FILE);
-        let file = if_present(durable::salvage(&path)).map_err(KeyError::io(&path))?;
-        let parse = |file: durable::Salvaged| {
-            let text = file.whole().map(|bytes| crate::text::decode(&bytes));
-            text.and_then(|text| Self::from_text(&text)).ok_or(KeyError::Damaged(path))
-        };
-        file.map(parse).transpose()
+        let parse = |bytes: &[u8]| Self::from_text(&crate::text::decode(bytes));
+        durable::read_either(&path, parse).map_err(KeyError::io(&path))
     }
 
     /// What `node`'s data folder, its marks and the key folder know together.
@@ -165,7 +161,13 @@ impl Roster {
         format!("{HEADING}{}", toml::to_string(&stamped).expect("a roster is TOML values"))
     }
 
-    /// Replaces the roster in a node's data folder.
+    /// Replaces the roster in a node's data folder, and its spare.
+    pub fn keep_in(&self, data: &Path, plant: PlantId) -> Result<(), KeyError> {
+        let (path, text) = (data.join(FILE), self.to_text(plant));
+        durable::keep_twice(&path, PUBLIC, text.as_bytes(), publish).map_err(KeyError::io(&path))
+    }
+
+    /// Replaces the roster in a key folder.
     pub fn save_in(&self, folder: &Path, plant: PlantId) -> Result<(), KeyError> {
         let (path, text) = (folder.join(FILE), self.to_text(plant));
         if fs::read(&path).is_ok_and(|stored| stored == text.as_bytes()) {
@@ -173,7 +175,7 @@ impl Roster {
         }
         let fill = |file: &mut fs::File| {
             file.write_all(text.as_bytes())?;
-            file.set_permissions(Permissions::from_mode(PUBLIC))
+            publish(file)
         };
         durable::replace(&path, PUBLIC, fill).map(drop).map_err(KeyError::io(&path))
     }
@@ -415,6 +417,10 @@ impl Roster {
         }
         self
     }
+}
+
+fn publish(file: &fs::File) -> std::io::Result<()> {
+    file.set_permissions(Permissions::from_mode(PUBLIC))
 }
 
 fn concerns(node: Option<&str>, members: &[String; 3]) -> bool {
