@@ -184,7 +184,7 @@ fn a_search_of_the_plant_names_a_cell_that_a_later_revision_has_added() {
     ask("cell=paint").unwrap();
 }
 
-fn guard_note(topic: Topic, second: i64, text: &str) -> Vec<u8> {
+pub(crate) fn guard_note(topic: Topic, second: i64, text: &str) -> Vec<u8> {
     Record::Note { origin: ORIGIN, time: after(second * SECOND), topic, node: "a", text }.to_body()
 }
 
@@ -213,10 +213,23 @@ fn a_noted_lapse_counts_for_its_own_time_and_device_wherever_its_notes_lie() {
     ] {
         assert_says(&between(&site, times), &[verdict]);
     }
+    site.qgate(&format!("log a --from {}", at(35))).expect(0, "a controller was not guarded");
     assert_eq!(
         [8, 15, 35, 50].map(|second| values(&site, second)),
         ["0.1 °C 7", "unguarded 7", "returned 2 7", "unguarded unguarded 7"]
     );
+}
+
+#[test]
+fn a_node_that_hears_late_of_a_removal_adds_no_lapse() {
+    let mut bodies = begun();
+    for second in [10, 30] {
+        bodies.push(guard_note(Topic::Unguarded, second, "belt: removed"));
+        set(&mut bodies, second + 5, 40, 1);
+    }
+    let site = site_with(&bodies);
+    assert_says(&between(&site, [5, 34]), &["at 1 time."]);
+    assert_says(&between(&site, [20, 34]), &["Guarded throughout."]);
 }
 
 #[test]

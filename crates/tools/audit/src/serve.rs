@@ -58,7 +58,7 @@ pub fn serve(
 pub fn cells_read_by(route: &str, query: &str) -> Result<Vec<String>, Error> {
     match route {
         "search" | "feed" => Ok(Request::from_url_query(query)?.cells.into_keys().collect()),
-        "export" | "proof" | "state" | "report" | "values" => {
+        "export" | "seal" | "proof" | "state" | "report" | "values" => {
             let fields: Vec<(String, String)> =
                 serde_urlencoded::from_str(query).map_err(|it| Error::Refused(it.to_string()))?;
             Ok(fields

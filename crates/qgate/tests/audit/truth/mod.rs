@@ -37,6 +37,9 @@ fn audit(seed: u64, mix: Mix) -> Result<BTreeMap<&'static str, u32>, String> {
     site.qgate("archive plant a --to archive").expect(0, "");
     let export = site.qgate(&format!("export plant a --cell paint --start {}", cut.index));
     fs::write(site.path("export"), export.expect(0, "").out).unwrap();
+    for copy in &COPIES[1..] {
+        site.qgate(&format!("verify plant {copy}")).expect(0, "all signed by two nodes");
+    }
     let (exported_from, end) = (cut.second + 60, plant.now - 10);
     let mut audit =
         Audit { plant, site, rng: fastrand::Rng::with_seed(seed), counts: BTreeMap::new() };
@@ -52,6 +55,7 @@ fn audit(seed: u64, mix: Mix) -> Result<BTreeMap<&'static str, u32>, String> {
                 &times,
             )?;
             audit.changes(copy, &times)?;
+            audit.log(copy, &times)?;
         }
         for (lot, times) in audit.plant.lots().into_iter().filter(|_| copy != "export") {
             audit.report(copy, &[("lot", lot.to_string())], &times)?;
@@ -153,6 +157,30 @@ impl Audit {
         Ok(())
     }
 
+    /// A plain search from `times` on must list each confirmed write, and not pass for whole if a
+    /// device may have had others.
+    fn log(&mut self, copy: &str, times: &Range<i64>) -> Result<(), String> {
+        let deeds = Vec::from_iter(self.plant.deeds.iter().filter(|it| it.second > times.start));
+        let Some(first) = deeds.first() else { return Ok(()) };
+        let options = [("start", first.index.to_string()), ("format", "jsonl".into())];
+        let [text, notes] = self.ask(copy, "log", &options)?;
+        if let Some(deed) =
+            deeds.iter().find(|it| !text.contains(&format!("\"index\":{},", it.index)))
+        {
+            return Err(format!("the log of {copy} lacks record {}", deed.index));
+        }
+        let warnings = ["was released", "accepted a loss", "were passed", "was not guarded"];
+        let is_whole = !warnings.iter().any(|it| notes.contains(it));
+        if is_whole && !self.was_guarded(&(first.second..self.plant.now)) {
+            return Err(format!(
+                "the log of {copy} from record {} on tells of no lapse",
+                first.index
+            ));
+        }
+        self.count(["whole", "partial"], is_whole);
+        Ok(())
+    }
+
     /// A search takes the records' times at their word, so it is given the indexes of `times`.
     fn changes(&mut self, copy: &str, times: &Range<i64>) -> Result<(), String> {
         let Some(start) = self.plant.deeds.iter().position(|it| it.second > times.start) else {
@@ -194,7 +222,10 @@ fn every_certain_value_is_true_and_every_change_and_lapse_is_told() {
 #[test]
 fn a_plain_history_is_certain_and_guarded_and_raises_no_alarm() {
     let counts = audit(1, Mix::Plain).unwrap();
-    assert!(counts.keys().eq(&["certain", "guarded", "hidden", "shown", "unwarned"]), "{counts:?}");
+    assert!(
+        counts.keys().eq(&["certain", "guarded", "hidden", "shown", "unwarned", "whole"]),
+        "{counts:?}"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use qgate_chain::{Answer, Names, Observed, Opened, Outcome, Record, Topic, Write};
 
-use crate::guard::{at, layout};
+use crate::guard::{at, guard_note, layout};
 use crate::modelled::{closed, opened};
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, settle};
 use crate::report::event;
@@ -60,17 +60,18 @@ pub(super) struct Plant {
 }
 
 /// The first [`UNLOGGED_CHANGES`] change values without a write.
-const EVENTS: [fn(&mut Plant); 8] = [
+const EVENTS: [fn(&mut Plant); 9] = [
     Plant::release,
     Plant::lose_records,
     Plant::pass_connection,
     Plant::remove_cell,
     Plant::turn_at_panel,
+    Plant::unguard_oven,
     Plant::rename,
     Plant::change_tags,
     Plant::step_clocks,
 ];
-pub(super) const UNLOGGED_CHANGES: usize = 5;
+pub(super) const UNLOGGED_CHANGES: usize = 6;
 
 pub(super) fn register(controller: &str, unit: u8, address: u8) -> Register {
     (if controller == "belt" { unit } else { 0 }, address)
@@ -230,6 +231,14 @@ impl Plant {
             true => notes.into_iter().for_each(|it| self.log(it)),
             false => self.owed.extend(notes),
         }
+    }
+
+    /// The oven is lent during an outage, or has a cable around the gate.
+    fn unguard_oven(&mut self) {
+        let (start, end) = (self.tick(), self.lapse(Self::bypass));
+        let text = &format!("{} twin: elsewhere", self.oven);
+        self.log(guard_note(Topic::Unguarded, start, text));
+        self.log(guard_note(Topic::Guarded, end, text));
     }
 
     fn lose_records(&mut self) {

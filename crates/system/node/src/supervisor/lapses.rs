@@ -191,7 +191,11 @@ impl Account {
                 || new.contains_key(name) && !self.listed.contains_key(name)
         };
         let mut back = Vec::from_iter(self.absences.extract_if(.., is_back));
-        back.retain(|it| it.stage != Stage::Overruled);
+        // A device that got a new address was never away if another inherits the old one.
+        let has_moved = |it: &Absence| {
+            self.listed.contains_key(&it.name) && new.get(&it.name) != Some(&it.address)
+        };
+        back.retain(|it| it.stage != Stage::Overruled && !has_moved(it));
         for some in back.chunk_by(|one, other| one.since == other.since) {
             let names = Vec::from_iter(some.iter().map(|it| &*it.name));
             note_lapse(&mut self.owed, &names, ABSENT, some[0].since, Some(now));
@@ -325,4 +329,44 @@ fn last_time_before(node: &Supervisor, cell: &str, limit: WallTime) -> Option<Wa
         run.iter().filter_map(|it| it.record().time()).filter(|&it| it < limit).max()
     })
     .max()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The notes that a node owes after these lists, if it restarts between any two.
+    fn notes_after(lists: &[&str]) -> Vec<(i64, String)> {
+        let data = tempfile::tempdir().unwrap();
+        for (list, time) in lists.iter().zip(0..) {
+            let list = list.split(' ').filter_map(|it| it.split_once('='));
+            let list = list.map(|(name, address)| (name.into(), address.into())).collect();
+            let mut lapses = Lapses::load(data.path()).unwrap();
+            lapses.cells.entry("paint".into()).or_default().take_list(list, WallTime(time));
+            lapses.save(data.path()).unwrap();
+        }
+        let owed = Lapses::load(data.path()).unwrap().cells.remove("paint").unwrap().owed;
+        owed.into_iter().map(|it| (it.time.0, it.text)).collect()
+    }
+
+    #[test]
+    fn a_device_that_returns_was_absent_under_whatever_name_or_address() {
+        for (between, last) in
+            [("", "oven=x"), ("", "kiln=x"), ("", "oven=y"), ("oven=y", "oven=x")]
+        {
+            let wanted = [(1, format!("oven: {ABSENT}")), (2, format!("oven: {BACK}"))];
+            assert_eq!(notes_after(&["oven=x", between, last]), wanted, "{between}, {last}");
+        }
+    }
+
+    #[test]
+    fn a_rename_or_a_new_address_is_no_absence() {
+        for lists in [
+            ["oven=x", "kiln=x", "oven=x"],
+            ["oven=x belt=y", "oven=y belt=x", "oven=x belt=y"],
+            ["oven=x", "oven=y", "oven=y pump=x"],
+        ] {
+            assert_eq!(notes_after(&lists), [], "{lists:?}");
+        }
+    }
 }

@@ -43,13 +43,14 @@ impl Guard {
     ) -> Result<(), Error> {
         let Period { records, times } = self.period.clone();
         let (mut starts, mut ends) = (BTreeMap::new(), BTreeSet::new());
+        let mut gone = BTreeSet::new();
         for (device, name) in ledger.devices.iter().map(|it| (it, &it.name)) {
             ends.extend(device.time_of(Doubt::Returned).map(|time| (name.clone(), time)));
-            // One that lasts is noted again. A controller that has left for good is no part of the cell.
-            if let Some(time) = device.time_of(Doubt::Unguarded)
-                && times.start.since(time) <= REMINDER_GAP_MAX
-                && inquiry.wiring_before(inquiry.chain.range().end)?.find(name).is_some()
-            {
+            let Some(time) = device.time_of(Doubt::Unguarded) else { continue };
+            if inquiry.wiring_before(inquiry.chain.range().end)?.find(name).is_none() {
+                // One that has left for good is no part of the cell, however late a node hears of that.
+                gone.extend((device.time_of(Doubt::Returned) < Some(time)).then_some(name));
+            } else if times.start.since(time) <= REMINDER_GAP_MAX {
                 starts.insert((name.clone(), time), format!("{name} was not guarded"));
             }
         }
@@ -88,7 +89,8 @@ impl Guard {
             let (name, since) = start;
             // Each of the nodes notes the same lapse.
             let is_new = last.replace((name.clone(), until)) != last;
-            if is_new && since <= times.end && times.start <= until {
+            let has_left = until == FOR_EVER && gone.contains(&name);
+            if is_new && !has_left && since <= times.end && times.start <= until {
                 let (doubt, controller) = (Doubt::Unguarded, Some(name));
                 self.lapses.push(Lapse {
                     doubt,

@@ -53,6 +53,8 @@ const RELEASED: &str = "the cell was released for some of this time, so writes m
 const EXPORTED: &str = "an export can't show that the cell was never released in its time, and that no \
     loss or passed connection reached into it, beyond what two nodes knew if they sealed it. Ask the \
     nodes or the archive for that";
+const UNGUARDED: &str = "a controller was not guarded for some of this time, so it may have had other \
+    writes. The events `unguarded` and `guarded` say which, and when";
 const RENAMED: &str = "the controllers changed during this time, so a name may stand for two \
     devices, or a device have two names. The event `layout` says when";
 const UNTAGGED: &str = "came at a time whose list of tags isn't known to have had this one. To search \
@@ -171,6 +173,7 @@ impl fmt::Display for Note {
                 "the first lines have the tags of revision {revision}, on the export's own word, which \
                  nobody has signed"
             ),
+            Gap::Unguarded => f.write_str(UNGUARDED),
             Gap::Renamed => f.write_str(RENAMED),
             Gap::Unsigned { from } if self.cells.len() == 1 => write!(
                 f,

@@ -104,6 +104,8 @@ pub enum Gap {
     FormerController { count: u64 },
     /// A controller's name may mean one device in part of the search, and another in the rest.
     Renamed,
+    /// A controller was out of the plant file, or stations reached it past the gate.
+    Unguarded,
     /// Writes passed the other filters, and went to another unit id or name that may be this device.
     Broadcast { count: u64 },
     /// Writes passed the other filters, and their records name no station, not all, or perhaps
@@ -202,6 +204,7 @@ impl Gap {
                 | Extras
                 | Exported
                 | Passed
+                | Self::Unguarded
                 | TagsMissing
                 | StatedRevision { .. }
         )

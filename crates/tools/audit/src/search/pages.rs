@@ -20,7 +20,7 @@ use super::tally::Tallies;
 use super::timeline::Timeline;
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::guard::Passages;
+use crate::guard::{GuardNote, Passages};
 use crate::revisions::StoredRevisions;
 use crate::signers::Signers;
 use crate::state::Wiring;
@@ -256,7 +256,8 @@ impl Pages {
                     gaps.push(Gap::Counted { count, from: time, until });
                     false
                 }
-                Record::Layout { names, .. } if *kinds == Kinds::Writes => {
+                Record::Layout { names, deadline_us, .. } if *kinds == Kinds::Writes => {
+                    gaps.extend((deadline_us == 0).then_some(Gap::Unguarded));
                     gaps.extend(
                         (names == Names::Changed && self.request.filter.goes_by_names())
                             .then_some(Gap::Renamed),
@@ -264,7 +265,9 @@ impl Pages {
                     false
                 }
                 Record::Note { .. } if *kinds == Kinds::Writes => {
-                    gaps.extend(hole_in(&record));
+                    gaps.extend(
+                        hole_in(&record).or(GuardNote::of(&record).map(|_| Gap::Unguarded)),
+                    );
                     false
                 }
                 Record::Opened(_) | Record::Renewed(_) | Record::Closed(_)
