@@ -38,11 +38,13 @@ pub enum Topic {
     Unguarded = 15,
     /// That had ended by the note's time. The text has the same form.
     Guarded = 16,
+    /// A chain from an earlier release goes on in a newer format.
+    Upgraded = 17,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -60,6 +62,7 @@ impl Topic {
         Self::PollDenied,
         Self::Unguarded,
         Self::Guarded,
+        Self::Upgraded,
     ];
 
     /// The word in logs.
@@ -82,13 +85,14 @@ impl Topic {
             Self::PollDenied => "poll_denied",
             Self::Unguarded => "unguarded",
             Self::Guarded => "guarded",
+            Self::Upgraded => "upgraded",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
-            Self::Unguarded | Self::Guarded => 6,
+            Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,
             Self::RulesChanged | Self::LossAccepted => 2,

@@ -160,6 +160,13 @@ impl Replica {
         let Gate { egress, addresses, .. } = &mut self.gate;
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.announce(host);
+        // Some of what a summary knows begins only with a record of today's format.
+        if matches!(self.gate.route(), Route::Leader { peer: None, term } if self.consensus.is_open_in(term))
+            && self.consensus.tip().is_some_and(|tip| tip.version() < Topic::Upgraded.version())
+        {
+            let text = format!("the chain goes on in record format {}", Topic::Upgraded.version());
+            self.gate.ingress.note(host, Topic::Upgraded, &text);
+        }
         self.gate.controllers().log_due_layout(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
