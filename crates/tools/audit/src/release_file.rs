@@ -3,7 +3,7 @@
 //! A release needs no quorum, so a search may find it here long before the chain has a note of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use qgate_chain::WallTime;
@@ -16,6 +16,7 @@ const DORMANT: &str = "removed ";
 const START: &str = "began ";
 
 /// The cells that an operator has released on one node.
+#[derive(Default)]
 pub struct ReleaseFile {
     path: PathBuf,
     /// The time by which the cell's nodes know each release. It is from the clock that took the order.
@@ -31,15 +32,18 @@ impl ReleaseFile {
     /// Reads that of the data folder `data`.
     pub fn load(data: &Path) -> io::Result<Self> {
         let path = data.join(FILE);
-        let damaged = || {
-            let cure = "delete it, and run `qgate release` again for each released cell";
-            io::Error::other(format!("{} is damaged; {cure}", path.display()))
-        };
-        let file = durable::if_present(durable::salvage(&path))?.unwrap_or_default();
-        let text = file.whole().and_then(|bytes| String::from_utf8(bytes).ok());
-        let text = text.ok_or_else(damaged)?;
+        match durable::read_either(&path, |bytes| Self::parse(&path, str::from_utf8(bytes).ok()?)) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                let cure = "delete it, and run `qgate release` again for each released cell";
+                Err(io::Error::other(format!("{} is damaged; {cure}", path.display())))
+            }
+            read => Ok(read?.unwrap_or(Self { path, ..Self::default() })),
+        }
+    }
+
+    fn parse(path: &Path, text: &str) -> Option<Self> {
         let entry = |line: &str| {
-            let (micros, cell) = line.split_once(' ')?;
+            let (micros, cell) = line.split_once(' ').filter(|it| qgate_config::is_name(it.1))?;
             Some((cell.to_owned(), WallTime(micros.parse().ok()?)))
         };
         let dormant = text.lines().filter_map(|line| line.strip_prefix(DORMANT));
@@ -47,9 +51,9 @@ impl ReleaseFile {
         let entries =
             text.lines().filter(|line| !line.starts_with(DORMANT) && !line.starts_with(START));
         let starts = text.lines().filter_map(|line| line.strip_prefix(START));
-        let starts = starts.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
-        let since = entries.map(entry).collect::<Option<_>>().ok_or_else(damaged)?;
-        Ok(Self { path, since, starts, dormant })
+        let starts = starts.map(entry).collect::<Option<_>>()?;
+        let since = entries.map(entry).collect::<Option<_>>()?;
+        Some(Self { path: path.into(), since, starts, dormant })
     }
 
     /// Replaces the file, durably.
@@ -62,8 +66,7 @@ impl ReleaseFile {
             .filter(|(cell, it)| self.since.get(*cell).is_some_and(|own| own != *it));
         let starts = starts.map(|(cell, start)| format!("{START}{} {cell}\n", start.0));
         let text = String::from_iter(lines.chain(starts).chain(dormant));
-        durable::replace(&self.path, durable::ORDINARY, |file| file.write_all(text.as_bytes()))
-            .map(drop)
+        durable::keep_twice(&self.path, durable::ORDINARY, text.as_bytes(), |_| Ok(()))
     }
 
     /// Since when writes may have been passing the gate of `cell`, if they still may.
