@@ -10,7 +10,8 @@ Of 3.2 million writes in two rounds, two were dated 1.3 and 1.8 ms before they w
 By reading, `Input::restore` dates a carried request by its age and by the earliest moment at which the snapshot can have been made. That caution is right for the deadline, and too early for the record. Nothing shows that the two writes above took this path.
 
 ## Fix
-None. The snapshot could carry the wall time, but a node's records would then mix two clocks, which wasn't tried.
+Partly fixed. The snapshot carries each piece's date. The new node takes it if that lies within the bounds that its own clock gives, so a wrong wall clock can't move it beyond them.
+Bytes that reach the former node after the snapshot still get the cautious time. Both seeds with a logged wait that is 3 ms too long, `--scans 5003218` and `--repeats 5003116`, are handovers between nodes whose wall clocks differ.
 
 ## Test
-`a_request_keeps_its_date_though_its_deadline_goes_by_a_cautious_time` in `session/src/input/passage.rs` is expected to fail.
+`a_request_keeps_its_date_though_its_deadline_goes_by_a_cautious_time` in `session/src/input/passage.rs` was an expected failure, and passes.

@@ -11,7 +11,7 @@ UDP acknowledges nothing, and a send succeeds without a carrier too.
 
 ## Fix
 Partly fixed. At `run_once` addresses it takes a prompt next request, as [bug 1302](1302-run-once-command-runs-twice.md) says.
-Elsewhere the node must have heard a peer after it sent the answer. And a frame that directly repeats the last id of a count is held back, whatever the receipt.
+Elsewhere the node must have heard a peer after it sent the answer. And a frame that directly repeats the last id of a count of 16 is held back, whatever the receipt.
 
 **Still open** if the answer is lost beyond the node's own cable, and the station has a fixed id or takes a new port. Its resend is then the very datagram of a slow heartbeat.
 
@@ -23,3 +23,4 @@ A UDP write's receipt comes up to 300 ms later.
 
 ## Attempts
 Demanding a prompt next request everywhere would stop every slow heartbeat.
+The first version took one step of ids for a count. A testing model's station read under id 1 and had a heartbeat under id 2, and lost 16 of those.

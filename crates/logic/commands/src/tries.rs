@@ -40,10 +40,18 @@ pub struct Tries {
     open_commands: BTreeSet<(Command, bool, u64)>,
     /// When each command was last found to have run, or to be in doubt.
     runs: HashMap<Command, Instant, FixedState>,
-    /// Each command's last try that may have got the exception, and the last on another connection.
-    refusals: HashMap<Command, [Try; 2], FixedState>,
+    /// Each command's last try that may have got the exception.
+    refusals: HashMap<Command, Refusal, FixedState>,
     /// Commands that it knows nothing of may have run until then.
     gap_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Refusal {
+    connection: u64,
+    at: Instant,
+    /// The time of the last such try on any other connection.
+    elsewhere_at: Instant,
 }
 
 impl Try {
@@ -102,12 +110,12 @@ impl Tries {
     pub fn may_be_withdrawn(&self, write: Try, opened_at: Instant) -> bool {
         let others = (write.command, false, 0)..(write.command, true, 0);
         let open = self.open_commands.range(others).map(|it| self.open[&it.2]);
-        let refused = self.refusals.get(&write.command).into_iter().flatten().copied();
-        open.take_while(|&it| self.may_be_refused(it)).chain(refused).any(|it| {
-            it.connection != write.connection
-                && opened_at + LEAD_MIN < it.at
-                && write.at < it.at + KEPT_MAX
-        })
+        let open = open.take_while(|&it| self.may_be_refused(it));
+        let open = open.filter(|it| it.connection != write.connection).map(|it| it.at);
+        let refused = self.refusals.get(&write.command);
+        let refused = refused
+            .map(|it| if it.connection == write.connection { it.elsewhere_at } else { it.at });
+        open.chain(refused).any(|at| opened_at + LEAD_MIN < at && write.at < at + KEPT_MAX)
     }
 
     /// Notes that any command may have run until that time.
@@ -131,7 +139,7 @@ impl Tries {
             self.end(now, index, &Outcome::InDoubt);
         }
         self.runs.retain(|_, at| now < *at + RETRY_WINDOW + deadline_max);
-        self.refusals.retain(|_, [last, _]| now < last.at + KEPT_MAX + deadline_max);
+        self.refusals.retain(|_, last| now < last.at + KEPT_MAX + deadline_max);
         self.runs.shrink_to(ROOM_KEPT.max(2 * self.runs.len()));
         self.refusals.shrink_to(ROOM_KEPT.max(2 * self.refusals.len()));
     }
@@ -144,12 +152,14 @@ impl Tries {
             .is_none_or(|&at| !(at..at + RETRY_WINDOW / 2).contains(&write.at))
     }
 
-    fn note_refusal(&mut self, write: Try) {
-        let known = self.refusals.entry(write.command).or_insert([write; 2]);
-        let mut all = [known[0], known[1], write];
-        all.sort_by_key(|it| it.at);
-        let other = all.iter().rfind(|it| it.connection != all[2].connection);
-        *known = [all[2], *other.unwrap_or(&all[2])];
+    fn note_refusal(&mut self, Try { command, connection, at }: Try) {
+        let last = self.refusals.entry(command).or_default();
+        if last.connection != connection {
+            last.elsewhere_at = last.elsewhere_at.max(last.at.min(at));
+        }
+        if last.at < at {
+            (last.connection, last.at) = (connection, at);
+        }
     }
 
     fn take(&mut self, index: u64) -> Option<(Try, bool)> {

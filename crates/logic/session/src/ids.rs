@@ -37,6 +37,11 @@ impl Ids {
         self.opening.is_some() && id == self.last.wrapping_add(1)
     }
 
+    /// Whether its newest ids have counted on for longer than a short table of messages would.
+    pub(crate) fn has_count(&self) -> bool {
+        self.run >= RECENT
+    }
+
     pub(crate) fn is_new(&self) -> bool {
         self.opening.is_none()
     }

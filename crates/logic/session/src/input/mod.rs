@@ -53,6 +53,8 @@ pub(crate) struct Input {
     /// The size of the last piece that ended in the middle of a frame, and the gap behind it.
     last_cut: (usize, Duration),
     longest_piece: usize,
+    /// A bit for each unit that it has addressed, modulo 64.
+    units: u64,
     padding: Padding,
     /// Set around a move between nodes.
     passage: Option<Box<Passage>>,
@@ -110,6 +112,7 @@ impl Input {
             kept: None,
             last_cut: Default::default(),
             longest_piece: 0,
+            units: 0,
             padding: Padding::default(),
             passage: None,
         }
@@ -289,7 +292,10 @@ impl Input {
             + match self.last_cut {
                 (full, gap) if full == len && has_rival => pause(gap).max(spare),
                 // Unless further bytes clear it, it's only logged.
-                _ if has_rival => settings.deadline.max(*FRAME_PAUSE.end()),
+                _ if has_rival && self.units >> (stream[1] % 64) & 1 == 1 => {
+                    settings.deadline.max(*FRAME_PAUSE.end())
+                }
+                _ if has_rival => spare,
                 // Behind a full piece, a last zero is as likely as ever. Better late than a byte short.
                 (full, gap) if full == len => pause(gap),
                 // Nothing has yet shown whether a piece of this size is a full one.
@@ -383,6 +389,7 @@ impl Input {
             let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
             self.padding.handle_request(came_at);
             self.padding.unit = frame.unit;
+            self.units |= 1 << (frame.unit % 64);
             take(socket, Dated { frame, framing, at, came_at, early_ms });
             self.partial_since = Instant::NEVER;
         }

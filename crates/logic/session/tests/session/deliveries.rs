@@ -325,12 +325,12 @@ fn and_not_if_that_may_be_its_retry() {
 /// Bug 1511.
 #[test]
 fn a_datagram_that_repeats_the_last_id_of_a_count_does_not_run() {
-    for (ids, is_barred) in [([1, 2, 2], true), ([1, 2, 3], false), ([1, 1, 1], false)] {
+    for (last, next, is_barred) in [(20, 20, true), (20, 21, false), (2, 2, false)] {
         let mut rig = Rig::new(SETTINGS);
         rig.wire.is_udp = true;
-        ids[..2].iter().for_each(|&id| _ = rig.exchange(&command(id, 1)));
+        (1..=last).for_each(|id| _ = rig.exchange(&command(id, 1)));
         rig.wait(1_000);
-        assert_eq!(rig.ask(&command(ids[2], 1)).arrived.barred.is_some(), is_barred);
+        assert_eq!(rig.ask(&command(next, 1)).arrived.barred.is_some(), is_barred);
     }
 }
 

@@ -92,7 +92,7 @@ fn a_rare_zero_makes_no_broadcast_that_could_run() {
     for next in [long].into_iter().chain(shorts).filter(makes_one).take(2) {
         for is_finished in [true, false] {
             let mut rig = Rig::rtu();
-            (0..2).for_each(|_| _ = rig.exchange(&rtu(1, &WRITE)));
+            [6, 1].into_iter().for_each(|unit| _ = rig.exchange(&rtu(unit, &WRITE)));
             rig.wait(5);
             assert!(rig.feed(&[0]).is_empty() && rig.feed(&next[..7]).is_empty());
             rig.pause(if is_finished { 100 } else { 500 });

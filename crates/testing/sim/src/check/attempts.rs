@@ -115,12 +115,12 @@ impl<'a> Attempt<'a> {
         let (write, history) = (self.request, self.history());
         // A relayed arrival is dated as early as it can have been.
         let error = 2 * history.link_latency + write.stamp_lag + ms(1);
-        // So the judge goes by when the other was logged, which a fault can put off.
-        let is_disturbed = history.is_disturbed(other.arrived..other.arrived + history.deadline);
-        let error = if is_disturbed { error.max(history.deadline) } else { error };
+        // So the judge goes by when the other was logged, which polls or a fault can put off.
+        let logged_by = other.replies.first().map_or(Time::MAX, |it| it.0);
+        let logged_by = logged_by.min(other.arrived + history.deadline).max(other.arrived + error);
         let looks_so = other.earlier < write.earlier
             && other.earlier + 1 < other.ticket.transaction.into()
-            && write.arrived <= other.arrived + error
+            && write.arrived <= logged_by
             && self.has_id();
         let has_overlapped = write.sent <= other.sent
             || other.replies.first().is_some_and(|it| write.arrived <= it.0);

@@ -389,3 +389,19 @@ fn resend_that_waits_out_a_new_leader_s_hold_is_not_run() {
         assert_eq!(deliveries(world.history(), write), 1, "it ran again after {wait} ms");
     }
 }
+
+/// The gate sees just what two programs on one host would send.
+#[test]
+// Open bug 1601.
+#[should_panic(expected = "the command ran twice")]
+fn frame_under_a_fixed_id_that_its_hasty_resend_has_overtaken_does_not_run() {
+    let mut world = crate::resends::plant_with(&[qgate_sim::Ids::ByOrder]);
+    world.poll(B, 0);
+    world.run_for(ms(20));
+    world.inject(Fault::HoldLink(B, A), ms(15));
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(5));
+    world.resend_through(C, first);
+    world.run_for(ms(200));
+    assert_eq!(deliveries(world.history(), first), 1, "the command ran twice");
+}
