@@ -86,8 +86,6 @@ fn a_node_that_missed_a_revocation_asks_its_peers_before_it_takes_any_token() {
 }
 
 #[test]
-// Open bug 1354.
-#[should_panic(expected = "it stays down")]
 fn a_node_whose_roster_is_damaged_comes_back_by_itself() {
     let mut office = Office::start(|_| {});
     office.run_only(0..2);
