@@ -431,6 +431,19 @@ fn a_screen_s_leaving_stops_no_drive_whose_station_writes_steadily() {
 }
 
 #[test]
+fn nor_does_that_of_a_screen_that_came_first_and_wrote_a_sign_of_life() {
+    for (lost, other) in [(1, 2), (2, 1)] {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.keep_writing(&[2, 1, 1, 1, 1, 1], 150 * MS);
+        rig.leave(lost);
+        if lost == 2 {
+            rig.send_write(other);
+        }
+        assert_eq!(rig.hangs_up_after(GRACE), lost == 1);
+    }
+}
+
+#[test]
 fn a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last() {
     for is_lost_with_the_leader in [false, true] {
         let mut rig = Rig::new(Duration::ZERO);

@@ -47,6 +47,8 @@ struct Writer {
     /// The first and the last of its writes since its latest pause.
     run_from: Instant,
     wrote_at: Instant,
+    /// How many followed that first.
+    run_len: u32,
     turn: Turn,
     /// Its leaving must be shown even if other writers stay.
     may_command: bool,
@@ -76,6 +78,7 @@ impl Writer {
             joined_at: at,
             run_from: at,
             wrote_at: at,
+            run_len: 0,
             turn: Turn::Since(at),
             may_command: false,
             missed_calls: 0,
@@ -86,9 +89,15 @@ impl Writer {
         self.wrote_at >= self.run_from + STEADY
     }
 
-    /// Whether it was there before `other`, and has written steadily beside it.
+    fn mean_pause(&self) -> Duration {
+        self.wrote_at.since(self.run_from) / self.run_len.max(1)
+    }
+
+    /// Whether it was there before `other`, and has written steadily beside it and about as often.
     fn outranks(&self, other: &Self) -> bool {
-        self.is_steady() && (self.joined_at..self.wrote_at).contains(&other.joined_at)
+        self.is_steady()
+            && (self.joined_at..self.wrote_at).contains(&other.joined_at)
+            && (!other.is_steady() || self.mean_pause() < other.mean_pause() * 3 / 2)
     }
 }
 
@@ -97,7 +106,9 @@ impl Writers {
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
         let mut writer = self.remove(station).unwrap_or(Writer::new(station, now));
         if now >= std::mem::replace(&mut writer.wrote_at, now) + STEADY {
-            writer.run_from = now;
+            (writer.run_from, writer.run_len) = (now, 0);
+        } else {
+            writer.run_len = writer.run_len.saturating_add((now > writer.run_from).into());
         }
         if !matches!(writer.turn, Turn::Since(_)) {
             writer.turn = Turn::Since(now);

@@ -36,7 +36,10 @@ impl Channel {
         let was_probing = connection.flights().any(|flight| flight.job.is_probe());
         let ending = match ending {
             Ending::Failed(_) if peer_closed && connection.checks_echo() => {
-                connection.end_echo_check(step, true);
+                let (is_habit, is_proof) = step.device.adapter.note_hang_up(true);
+                if is_habit || !step.settings().reuse_connections {
+                    connection.end_echo_check(step, is_proof);
+                }
                 Ending::Spent
             }
             Ending::Failed(_) if peer_closed && connection.closes_by.is_some() => {
@@ -45,6 +48,9 @@ impl Channel {
             }
             Ending::Failed(trouble) if peer_closed => {
                 step.device.probe.note_hang_up(now, was_probing);
+                if was_probing && step.device.probes_for_echo() {
+                    step.device.adapter.note_hang_up(false);
+                }
                 // A sound device may close on the probe, which matters only if writes wait for that.
                 if waiting_since.is_some() && (!was_probing || step.device.probe.is_draining()) {
                     step.device.health.note_cut_off();

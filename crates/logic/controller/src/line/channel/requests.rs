@@ -39,6 +39,12 @@ impl Channel {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
                 continue;
             }
+            if can_repeat && step.device.deferred.take_leftover(&job) {
+                step.device.debts.enter(job.unit(), job.pdu());
+                step.device.debts.probe_next(job.unit());
+                connection.repeat(job);
+                continue;
+            }
             // It has moved up past writes that had expired, and its answer would go to nobody.
             if job.is_write()
                 && !is_broadcast

@@ -30,7 +30,7 @@ pub(super) enum Claim {
     Either,
     /// The poll in flight is to be asked again. A sequel comes only once, so equal replies are its own.
     Unchecked,
-    /// That poll's replies keep changing, so it gets none.
+    /// That poll's replies keep changing, or a write can't wait for more, so it gets none.
     Uncheckable,
     /// It belongs to the write in flight, unless another reply follows.
     Unproven,
@@ -67,8 +67,12 @@ impl Sequels {
         fit: Fit,
         reply: Frame<'_>,
     ) -> Claim {
+        if step.device.deferred.is_empty() {
+            return Claim::InFlight;
+        }
         let (now, can_repeat) =
             (step.now, matches!(job, Job::Poll(_)) && !step.device.is_single_use());
+        let is_write_waiting = step.backlog().writes > 0;
         let Device { deferred, shapes, settings, debts, .. } = &mut *step.device;
         let as_sequel = |it: &deferred::Request| fit_of(settings, shapes, it, reply);
         let exception = Exception::of_reply(reply.pdu);
@@ -88,6 +92,7 @@ impl Sequels {
         } else if best > fit {
             return Claim::Sequel;
         }
+        let is_first = earlier.is_none();
         let differs = earlier.is_some_and(|it| it.1[0] != reply.pdu);
         let equals = || rivals().filter(|it| as_sequel(it) == fit);
         let due = equals().filter(|it| it.is_due(now)).count();
@@ -95,12 +100,14 @@ impl Sequels {
             |unit, pdu: &[u8]| shapes.fit(settings.dialect(), unit, pdu, reply.pdu) > Fit::Odd;
         let claim = match job.id() {
             _ if debts.debtor(job.unit(), reply.unit, fits).is_some() => Claim::Either,
-            Some(id) if can_repeat => self.compare(id, reply.pdu, due),
+            Some(id) if can_repeat => self.compare(id, reply.pdu, due, is_write_waiting),
             _ if due == 0 && equals().all(|it| it.is_unit_heard) => Claim::Unproven,
             _ => Claim::Either,
         };
         if !matches!(claim, Claim::InFlight | Claim::Unchecked) || differs {
             deferred.note_withheld(as_sequel);
+        } else if is_first || claim == Claim::InFlight {
+            deferred.note_check(as_sequel, is_first);
         }
         // Either that was the sequel, or the unit has taken a like command and is done with the old one.
         if job.is_write() && exception.is_none() {
@@ -110,14 +117,20 @@ impl Sequels {
     }
 
     /// Weighs another `reply` to the poll `id`, while so many like sequels are `due`.
-    fn compare(&mut self, id: RequestId, reply: &[u8], due: usize) -> Claim {
+    fn compare(
+        &mut self,
+        id: RequestId,
+        reply: &[u8],
+        due: usize,
+        is_write_waiting: bool,
+    ) -> Claim {
         self.repeated.take_if(|it| it.0 != id);
         let (_, replies) = self.repeated.get_or_insert((id, Vec::new()));
         replies.push(reply.to_vec());
         let foreign_max = due.clamp(1, 2);
         if replies.iter().filter(|it| *it == reply).count() > foreign_max {
             Claim::InFlight
-        } else if replies.len() <= 2 * foreign_max {
+        } else if replies.len() <= 2 * foreign_max && !is_write_waiting {
             Claim::Unchecked
         } else if due > 0 {
             Claim::Uncheckable

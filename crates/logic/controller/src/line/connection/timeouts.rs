@@ -5,7 +5,7 @@ use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
 use crate::line::step::Step;
-use crate::line::timing::{REACTION_MAX, SILENCES_MAX};
+use crate::line::timing::SILENCES_MAX;
 
 const ABANDONED_MAX: usize = 16;
 
@@ -92,7 +92,7 @@ impl DeviceConnection {
         self.shift.note_silence(step.device, &flight.job);
         if flight.is_broadcast && self.shift == Shift::Likely {
             // The reset would take it along if it were still unread.
-            let read_by = step.now + step.device.speed.answer_patience().max(REACTION_MAX);
+            let read_by = step.now + 2 * step.device.speed.longer_answer_time();
             step.device.quiet_until = step.device.quiet_until.max(read_by);
         }
         if flight.job.is_write() {

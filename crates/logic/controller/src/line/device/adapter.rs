@@ -21,6 +21,8 @@ pub(crate) struct Adapter {
     tests: u8,
     /// A serial line that was alive has been seen not to echo. A dead one doesn't either.
     is_proven: bool,
+    /// How often the device has hung up under such a read, and how often just after a write's copy.
+    hang_ups: (u8, u8),
     /// Another such read is to show whether a confirmation was only an echo.
     pub(crate) is_check_due: bool,
     /// How many zeros follow a reply, once that has been seen.
@@ -47,9 +49,16 @@ impl Adapter {
         (self.is_proven, self.is_check_due) = (true, false);
     }
 
+    /// Notes such a hang-up. One may be chance, so this says whether it's a habit, and whether that is proven.
+    pub(crate) fn note_hang_up(&mut self, follows_copy: bool) -> (bool, bool) {
+        let (all, after_copies) = self.hang_ups;
+        self.hang_ups = (all.saturating_add(1), after_copies.saturating_add(follows_copy.into()));
+        (all > 0, self.hang_ups.1 >= UNECHOED_MIN)
+    }
+
     /// Notes that another adapter may have taken its place.
     pub(crate) fn forget_proof(&mut self) {
-        self.is_proven = false;
+        (self.is_proven, self.hang_ups.1) = (false, 0);
     }
 
     /// Whether a copy of a request may be an echo as well as a confirmation.

@@ -34,6 +34,8 @@ pub(crate) struct Request {
     shadows_until: Instant,
     /// A reply has come that may have been its sequel.
     may_be_answered: bool,
+    /// One has that a like poll's repeat may yet show to be its own.
+    is_unchecked: bool,
     /// Its unit has served another request since, and so isn't deaf for being busy.
     pub(crate) is_unit_heard: bool,
 }
@@ -135,6 +137,26 @@ impl Deferred {
         }
     }
 
+    /// Notes a poll's first reply that `fits` these, or else that its repeats have borne that out.
+    pub(crate) fn note_check(&mut self, fit: impl Fn(&Request) -> Fit, is_first: bool) {
+        for request in self.0.iter_mut().filter(|it| fit(it) > Fit::Odd) {
+            if std::mem::replace(&mut request.is_unchecked, is_first) && is_first {
+                (request.id, request.may_be_answered) = (None, true);
+            }
+        }
+    }
+
+    /// Whether `job` repeats a read whose sequel may have come in place of another's reply, so that
+    /// this is left over. It says so once.
+    pub(crate) fn take_leftover(&mut self, job: &Job) -> bool {
+        let is_suspect = |it: &&mut Request| it.is(job) && (it.may_be_answered || it.is_unchecked);
+        let suspects = self.0.iter_mut().filter(|_| matches!(job, Job::Poll(_))).filter(is_suspect);
+        suspects.fold(false, |_, it| {
+            (it.id, it.may_be_answered, it.is_unchecked) = Default::default();
+            true
+        })
+    }
+
     /// Takes a reply that no request in flight has had, and returns whose it surely is.
     /// Any but another exception 5 `is_last`. One that `may_be_late` fits a debt too.
     pub(crate) fn take(
@@ -155,7 +177,7 @@ impl Deferred {
             request.id.take_if(|_| is_last && !is_sure);
         }
         let request = &mut self.0[first];
-        let id = request.id.filter(|_| is_sure);
+        let id = request.id.filter(|_| is_sure && !request.is_unchecked);
         if is_last && (!may_be_late || std::mem::replace(&mut request.may_be_answered, true)) {
             self.0.remove(first);
         }
@@ -173,6 +195,7 @@ impl Request {
             due_by: now + SEQUEL_WAIT,
             shadows_until: now,
             may_be_answered: false,
+            is_unchecked: false,
             is_unit_heard: false,
         }
     }

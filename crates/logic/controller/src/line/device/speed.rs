@@ -91,6 +91,10 @@ impl Speed {
         self.latest[0].min(self.latest[1])
     }
 
+    pub(crate) fn longer_answer_time(&self) -> Duration {
+        self.latest[0].max(self.latest[1])
+    }
+
     /// How long a request may go unacknowledged before that is a sign of trouble. A device may
     /// save its acknowledgement for its answer.
     pub(crate) fn ack_patience(&self) -> Duration {
@@ -118,6 +122,6 @@ impl Speed {
 
     /// How long to wait for an answer that is unlikely to come.
     pub(crate) fn answer_patience(&self) -> Duration {
-        (2 * self.latest[0].max(self.latest[1])).max(ACK_DELAY_USUAL)
+        (2 * self.longer_answer_time()).max(ACK_DELAY_USUAL)
     }
 }

@@ -247,3 +247,23 @@ fn its_first_confirmation_comes_within_300_ms_and_costs_the_next_write_nothing()
         assert_eq!(rig.fate(&next), Fate::Answered);
     }
 }
+
+#[test]
+fn one_hang_up_of_an_echoing_gateway_confirms_no_write() {
+    let (alive_from, has_hung_up) = (now() + 5 * super::TIMEOUT, Cell::new(false));
+    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if now() >= alive_from {
+            peer.answer_with(&request, &request.pdu);
+            sleep(10 * MS).await;
+            match has_hung_up.replace(true) {
+                false => peer.stream.hang_up(),
+                true if request.pdu[0] == 6 => peer.answer_with(&request, &[0x86, 3]),
+                true => {}
+            }
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
+    rig.run_for(6 * super::TIMEOUT);
+    assert!((0..6).all(|_| rig.write(1) != Fate::Answered));
+}

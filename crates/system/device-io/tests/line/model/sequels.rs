@@ -311,3 +311,49 @@ fn nor_does_it_confirm_a_write_that_its_unit_misses_just_then() {
     let fate = write_long_after(LINES[2], 99, true, true);
     assert_ne!(fate, Fate::Answered, "the unheard write was confirmed");
 }
+
+#[test]
+fn the_reply_that_a_sequel_has_displaced_goes_neither_to_the_slow_read_nor_to_its_next_try() {
+    for (line, gap) in LINES[1..].iter().flat_map(|&it| [(it, 0), (it, 30)]) {
+        let is_done = Rc::new(Cell::new(false));
+        let (cue, slow) = (is_done.clone(), Cell::new(None));
+        let device = Device::speaking(line.0, async move |peer, request| {
+            if cue.take() {
+                peer.answer(&slow.take().unwrap());
+            }
+            sleep(10 * MS).await;
+            if request.pdu[1..3] != [0, 9] {
+                return peer.answer(&request);
+            }
+            peer.answer_with(&request, &[0x83, 5]);
+            slow.set(Some(request));
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            ((it.protocol, it.match_replies), it.gap) = (line, gap * MS)
+        });
+        poll_of_address_9(&mut rig);
+        rig.run_for(2000 * MS);
+        is_done.set(true);
+        assert_eq!(rig.read(1), Fate::Answered);
+        assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
+        assert_eq!(rig.queue.sequels, []);
+    }
+}
+
+#[test]
+fn no_write_waits_for_a_poll_s_repeats() {
+    for seconds in [2, 40] {
+        let device = Device::speaking(LINES[2].0, async |peer, request| {
+            sleep(25 * MS).await;
+            match request.pdu[1..3] {
+                [0, 9] => peer.answer_with(&request, &[0x83, 5]),
+                _ => peer.answer(&request),
+            }
+        });
+        let mut rig = rig_on(&device, LINES[2]);
+        poll_of_address_9(&mut rig);
+        rig.run_for(seconds * 1000 * MS);
+        let (_, write) = (rig.queue_poll(1, 1), rig.queue_write(1, 45 * MS));
+        assert_eq!(rig.fate(&write), Fate::Answered);
+    }
+}
