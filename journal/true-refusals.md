@@ -22,3 +22,6 @@ The set replaced the judge's own index of unsettled commands, `follows_silence`.
 
 - The first version barred a connection that had opened at the very moment of the refused try. A scripted test showed that, and a lead of 10 ms now covers the error of a relayed time.
 - The new checker first counted a retry that a station sends *because* of the exception.
+- A connection that moved with its floating address passed for a new one, so its kept try ran (`--lossy 626`). The snapshot now carries its age.
+- A killed node reads its log again, which was taken for a complete memory. A testing model renamed the controller first, and got a false exception. Such records now count as a gap.
+- They were also dated by their reading, which revived refusals that were 15 s old. They now go by the wall clock, with 5 s to spare. A refusal in sealed history is forgotten by a node that restarts and leads within 10 s.

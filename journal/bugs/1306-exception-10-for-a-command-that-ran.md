@@ -15,8 +15,10 @@ Only a leader gives exception 10, once the write's time is up. A write under the
 That left 907 false exceptions in 20,000 seeds of `--repeats`, with two causes. A receipt ended the memory of a run, though the program had not read the answer. And a first try that a cut had kept ran after its retry had been refused.
 Every node now remembers each command of the last minute, whatever its receipt, and a refusal bars equal frames on older connections. [The design](../true-refusals.md) has the rule.
 
+**Still open:** a station under one id retries just before the exception comes, and a loss keeps that retry. Only probes tell it from a retry that the exception has prompted. `--repeats 8200082` showed it.
+
 ## Test
-`node_without_a_quorum_tells_of_no_drop`, `retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept`, and the simulator's `refusals.rs`. The checker `TrueRefusals` goes by each command's true identity, and knows no receipts.
+`node_without_a_quorum_tells_of_no_drop`, `retry_does_not_run_after_it_has_got_the_refusal_that_a_cut_kept`, and the simulator's `refusals.rs`. The checker `TrueRefusals` goes by each command's true identity, and knows no receipts. `nor_does_it_if_its_station_is_not_probed` is an expected failure.
 The black box's `judged_drops_get_exception_10` demands the exception for a write that runs out of time behind a slow one.
 
 ## Cost

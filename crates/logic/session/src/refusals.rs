@@ -26,11 +26,12 @@ impl Refusals {
     }
 
     /// Takes a frame's id, and says whether a refusal under it may have been on its way meanwhile.
-    pub(crate) fn may_cross(&mut self, socket: &mut impl Socket, id: u16) -> bool {
+    /// A frame that `was_kept` may be older than any.
+    pub(crate) fn may_cross(&mut self, socket: &mut impl Socket, id: u16, was_kept: bool) -> bool {
         let place = self.0.iter().position(|it| it.id == id);
         place.and_then(|it| self.0.remove(it)).is_some_and(|it| {
             let state = socket.state();
-            state.bytes_acknowledged < it.end || it.repeats != Some(state.repeats)
+            was_kept || state.bytes_acknowledged < it.end || it.repeats != Some(state.repeats)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Exception 10 says that no try of a command has run, or will (bug 1306).
 
-use qgate_sim::{Fault, Moment, NODES, World, ms};
+use qgate_sim::{Fault, Ids, Load, Moment, NODES, Settings, World, ms};
 
 use crate::{A, B, C, FOR_GOOD, deliveries, is_held_back, passes, plant, telling, write};
 
@@ -80,4 +80,52 @@ fn refused_command_runs_at_once_on_its_own_connection_or_a_new_one() {
         world.run_for(ms(100));
         assert_eq!((was_told, deliveries(&passes(world), refused)), (true, 1));
     }
+}
+
+#[test]
+fn retry_under_one_id_that_a_loss_has_kept_does_not_run_after_it_has_got_the_exception() {
+    assert_eq!(runs_of_a_kept_retry(true), 0);
+}
+
+/// Without probes, the gate sees just what a station would send that had taken the exception first.
+#[test]
+// Open bug 1306.
+#[should_panic(expected = "it ran")]
+fn nor_does_it_if_its_station_is_not_probed() {
+    assert_eq!(runs_of_a_kept_retry(false), 0, "it ran");
+}
+
+fn runs_of_a_kept_retry(probes_stations: bool) -> usize {
+    let load = Load { ids: &[Ids::Constant], ..telling().load };
+    let slow = Settings { controller_deadline: Some(ms(200)), ..telling() };
+    let mut world = plant(Settings { load, probes_stations, ..slow }, 0);
+    world.inject(Fault::StallController(0), ms(250));
+    world.write(C, 0);
+    world.run_for(ms(5));
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(150));
+    world.lose_next_segment(first, ms(200));
+    world.stop_waiting(first);
+    let retry = world.resend(first).unwrap();
+    world.run_for(ms(500));
+    let history = world.history();
+    let reply = &history.connections[history.requests[retry].connection()].replies[0];
+    assert!(reply.is_refusal() && reply.request == Some(retry));
+    deliveries(history, first)
+}
+
+#[test]
+fn node_that_reads_its_log_again_revives_no_old_refusal() {
+    let mut world = plant(Settings { seal_every: FOR_GOOD, ..telling() }, 0);
+    let (refused, _) = is_refused(&mut world, |it| it.write(B, 0));
+    world.connect_anew(refused);
+    world.poll(B, 0);
+    world.run_for(ms(15_000));
+    world.inject(Fault::Kill(A, Moment::Now), ms(200));
+    world.run_for(ms(5_000));
+    assert_eq!(world.leader(0), Some(A));
+    world.repeat(refused);
+    world.run_for(ms(100));
+    assert_eq!(deliveries(world.history(), refused), 1);
+    assert!(!is_refused(&mut world, |it| it.write(B, 0)).1, "a name may have changed its meaning");
 }

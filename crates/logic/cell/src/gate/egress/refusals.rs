@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use qgate_chain::Origin;
 use qgate_commands::{Tries, Try};
-use qgate_consensus::{Instant, Log};
+use qgate_consensus::{Instant, Log, Now};
 
 use super::{Controllers, Egress};
 use crate::config::DeviceId;
 
+/// It allows for wall clocks that differ by this much.
+const CLOCK_ERROR: Duration = Duration::from_secs(5);
 /// Tidying looks at every command of the last minute.
 const TIDY_GAP: Duration = Duration::from_secs(2);
 
@@ -17,6 +19,8 @@ pub(in crate::gate) struct Refusals {
     pub(super) tries: Tries,
     /// How many records it has looked at.
     len: u64,
+    /// How many the log had as this process began.
+    first_len: Option<u64>,
     written_at: Option<Instant>,
     /// The controllers that give the exception. The others' writes cost nothing here.
     telling: Vec<(String, DeviceId)>,
@@ -36,11 +40,18 @@ impl Refusals {
         self.telling = telling;
     }
 
-    fn follow(&mut self, now: Instant, log: &Log, len: u64, controllers: &Controllers) {
+    fn follow(
+        &mut self,
+        Now { instant: now, wall }: Now,
+        log: &Log,
+        len: u64,
+        controllers: &Controllers,
+    ) {
         if self.len < log.base() {
             self.tries.handle_gap(now);
             self.len = log.base();
         }
+        let first_len = *self.first_len.get_or_insert(log.len());
         for (index, entry) in (self.len..len).zip(log.since(self.len)) {
             if Origin::of_write(entry.body).is_none() {
                 continue;
@@ -51,12 +62,18 @@ impl Refusals {
             }
             let (_, write) = log.write_at(index).expect("it has a write's origin");
             // One that its leader didn't queue has no time of expiry.
-            let at = Some(entry.expires).filter(|&it| Instant::default() < it && it < now);
+            let mut at = Some(entry.expires).filter(|&it| Instant::default() < it && it < now);
+            if index < first_len {
+                // Its name may since have gone to another device, and only the wall clock dates it.
+                self.tries.handle_gap(now);
+                at = Some(now - wall.since(write.time).saturating_sub(CLOCK_ERROR));
+            }
             match controllers.slot_of_logged(index, write.controller) {
                 Some(slot) if controllers[slot].config.repeats.tells_of_drops => {
                     self.tries.push(index, Try::new(&write, slot, at.unwrap_or(now)), false);
                 }
-                _ => {}
+                Some(_) => {}
+                None => self.tries.handle_gap(now),
             }
         }
         self.len = self.len.max(len);
@@ -83,7 +100,7 @@ impl Refusals {
 
 impl Egress {
     /// Takes the writes among the first `len` records that aren't this node's to refuse.
-    pub(in crate::gate) fn follow_tries(&mut self, now: Instant, log: &Log, len: u64) {
+    pub(in crate::gate) fn follow_tries(&mut self, now: Now, log: &Log, len: u64) {
         self.refusals.follow(now, log, len, &self.controllers);
     }
 }

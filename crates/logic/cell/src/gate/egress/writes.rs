@@ -179,7 +179,7 @@ impl Egress {
     ) {
         let Proposal { condition, arrival, wait_us, delay_max, body, .. } = *proposal;
         let now = host.instant();
-        self.follow_tries(now, consensus.log(), consensus.log().len());
+        self.follow_tries(host.now, consensus.log(), consensus.log().len());
         let telling = slot.filter(|&slot| self.controllers[slot].config.repeats.tells_of_drops);
         let its_try = telling.map(|slot| Try::new(&record, slot, arrival.min(now)));
         let opened_at = arrival - Duration::from_micros(proposal.open_us.into());
