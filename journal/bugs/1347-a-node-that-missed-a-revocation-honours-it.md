@@ -27,3 +27,5 @@ Tokens wait up to 1.5 s after a start if a peer is silent. Each node makes one m
 ## Attempts
 Visits first looked only at the revision that the other node ran, so a trial hid the revocation before it. A second model found that.
 Adding `station_ca` to what two nodes compare for a controller would stop those polls, and with them every sound station of that node. That was not built.
+
+A node first took the credentials of any signed revision that it refused. A second model showed that this included one which it refused for reviving a token or a certificate. Those checks now apply here too, which `a_revision_that_is_refused_for_reviving_a_token_does_not_revive_it` covers.

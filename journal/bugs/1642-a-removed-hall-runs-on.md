@@ -20,3 +20,5 @@ Going back past a hall's addition takes two changes. A dropped node that doesn't
 
 ## Attempts
 Delivering the revision to those nodes was weighed. A node can't run a plant file that lacks it.
+
+The first fix knew the dropped nodes only from earlier revisions. A second model showed that it missed a plant's first, so `apply` now also asks a node for its plant file.

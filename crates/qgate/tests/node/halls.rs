@@ -39,11 +39,15 @@ fn a_bundle_for_another_hall_has_the_revision_from_before_the_trial() {
 #[test]
 fn a_running_cell_cannot_be_removed_together_with_its_nodes() {
     let mut office = Office::start_for(TWO_HALLS, |_| {});
-    office.apply("first").succeeds();
+    let whole = office.rig.plant.clone();
+    for _before_and_after_the_first_revision in 0..2 {
+        office.rig.plant.cells.pop();
+        office.rig.plant.nodes.truncate(3);
+        office.apply("both").ends(2, "would never hear of its removal");
+        office.rig.plant = whole.clone();
+        office.apply("whole").succeeds();
+    }
     office.rig.plant.cells.pop();
-    let nodes = office.rig.plant.nodes.split_off(3);
-    office.apply("both").ends(2, "would never hear of its removal");
-    office.rig.plant.nodes.extend(nodes);
     office.apply("cell").succeeds();
     office.rig.plant.nodes.truncate(3);
     office.apply("nodes").succeeds();

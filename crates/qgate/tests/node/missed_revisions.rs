@@ -70,9 +70,23 @@ fn a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends() {
     let occupant = office.block(&[2]);
     office.apply("theft --force").ends(1, "1 of 3");
     assert!(holders.iter().all(|it| it.revisions(&blocked).is_err()));
+    let status: serde_json::Value = office.qgate("status plant.toml --json").out.parse().unwrap();
+    assert_eq!(status["nodes"][2]["honours_revoked"], false);
 
     drop(occupant);
     office.apply("again --force").ends(1, "2 of 3");
+}
+
+#[test]
+fn a_revision_that_is_refused_for_reviving_a_token_does_not_revive_it() {
+    let office = Office::start(|_| {});
+    office.copy_to("older");
+    let (old, node) = (Client::new(&office.rig.plant).unwrap(), office.name(0));
+    office.qgate("key replace-read plant.toml").succeeds();
+    office.hand_out(0);
+    eventually(|| old.revisions(&node).err().map(drop).ok_or("it has yet to reload".into()));
+    office.qgate("apply older/plant.toml --reason first --force").ends(1, "would bring back");
+    assert!(old.revisions(&node).is_err());
 }
 
 #[test]

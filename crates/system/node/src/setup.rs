@@ -104,21 +104,23 @@ impl Setup {
         } else if self.keys.plant_id() != new.keys.plant_id() {
             return Err(Error::OtherPlant);
         }
-        match &self.heeded {
-            Some(later) if new.revision_id().is_none_or(|id| later.follows(&id)) => {
-                new.heeding(later.clone())
-            }
-            _ => Ok(new),
-        }
+        let later =
+            self.heeded.clone().filter(|it| new.revision_id().is_some_and(|id| it.follows(&id)));
+        Ok(later.and_then(|it| new.clone().heeding(it).ok()).unwrap_or(new))
     }
 
-    /// The same, but it admits the nodes, tokens and certificates of a `later` revision.
+    /// The same, but it admits the nodes, tokens and certificates of a `later` revision. This fails
+    /// if that would bring back any that the node knows to have ended.
     pub(crate) fn heeding(mut self, later: Arc<Revision>) -> Result<Self, Error> {
-        let plant = later.plant()?;
+        let (plant, credentials) = (later.plant()?, Credentials::of(&later));
         self.access = AccessKeys::of_revision(&later).ok_or(RevisionError::Damaged)?;
-        self.tls = self.tls.with_keys(&self.name, &plant, &Credentials::of(&later));
-        let trust = StationTrust::of_revision(&later, &plant)?;
-        self.station_tls = self.station_tls.zip(trust).map(|(it, new)| it.trusting(new).into());
+        self.known_keys.clone().and(&credentials, &self.access)?;
+        self.tls = self.tls.with_keys(&self.name, &plant, &credentials);
+        let trusts = self.station_tls.take().zip(StationTrust::of_revision(&later, &plant)?);
+        if let Some((old, new)) = trusts {
+            new.check_follows(&old.trust)?;
+            self.station_tls = Some(old.trusting(new).into());
+        }
         Ok(Self { heeded: Some(later), ..self })
     }
 
@@ -327,7 +329,13 @@ impl Setup {
 
     pub(crate) fn honoured(&self) -> Honoured {
         let trust = self.station_tls.as_ref().map(|it| &*it.trust);
-        Honoured::new(&self.rules, &self.keys, &self.known_keys, self.access.named(), trust)
+        // These are never stored, or the node would refuse to start on the revision that it runs.
+        let heeded = self.heeded.as_deref().map(Credentials::of);
+        let known = heeded.and_then(|it| self.known_keys.clone().and(&it, &self.access).ok());
+        let known = known.as_ref().unwrap_or(&self.known_keys);
+        let mut keys = self.keys.clone();
+        self.heeded.iter().for_each(|later| _ = keys.learn(later));
+        Honoured::new(&self.rules, &keys, known, self.access.named(), trust)
     }
 
     /// This node's cells.

@@ -70,7 +70,7 @@ impl Bundle {
     pub(super) fn gather_for(plant: Plant, path: &Path) -> Result<Self, BundleError> {
         let mut written = Plant::load_as_written(path)?;
         let public = PublicKeys::load(&plant)?;
-        check_roster(&plant)?;
+        Roster::load(&plant.keys)?.ok_or(BundleError::NotInitialised)?;
         StationTrust::load(&plant)?;
 
         // The file is copied with its comments, unless it points outside its own folder.
@@ -114,6 +114,10 @@ impl Bundle {
             bundle.steps = Shelf::of(&bundle.plant.keys).steps_to(&revision)?;
             let is_current = *revision.files() == bundle.files();
             bundle.revision = Some((revision, is_current));
+        }
+        // An earlier version may have signed a roster that this one would add to.
+        if !bundle.is_signed() {
+            check_roster(&bundle.plant)?;
         }
         Ok(bundle)
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use qgate_durable as durable;
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKeys, KeyError, PUBLIC, PublicKey, PublicKeys};
+use super::{AccessKeys, Credentials, KeyError, PUBLIC, PublicKey, PublicKeys};
 
 const FILE: &str = "known-keys";
 const HEADING: &str =
@@ -32,9 +32,16 @@ impl KnownKeys {
         let plant = keys.plant_id().to_string();
         let stored = Self::load(data)?.filter(|known| known.plant == plant);
         let mut known = stored.unwrap_or(Self { plant, ..Self::default() });
-        known.admit_nodes(keys)?;
+        known.admit_nodes(keys.by_node())?;
         known.admit_tokens(access)?;
         Ok(known)
+    }
+
+    /// The same for the keys and tokens of a `later` revision, which isn't in a key folder.
+    pub fn and(mut self, later: &Credentials, access: &AccessKeys) -> Result<Self, KeyError> {
+        self.admit_nodes(later.nodes.iter().map(|(node, keys)| (&**node, &**keys)))?;
+        self.admit_tokens(access)?;
+        Ok(self)
     }
 
     /// Replaces the file in a node's data folder.
@@ -59,10 +66,13 @@ impl KnownKeys {
         }
     }
 
-    fn admit_nodes(&mut self, keys: &PublicKeys) -> Result<(), KeyError> {
+    fn admit_nodes<'a>(
+        &mut self,
+        keys: impl Iterator<Item = (&'a str, &'a [PublicKey])>,
+    ) -> Result<(), KeyError> {
         let retired = self.nodes.values().flatten().filter(|public| public.retired);
         let retired: HashSet<_> = retired.map(|public| public.key).collect();
-        for (node, given) in keys.by_node() {
+        for (node, given) in keys {
             let known = self.nodes.entry(node.to_owned()).or_default();
             let is_in = |list: &[PublicKey], it: &PublicKey| list.iter().any(|k| k.key == it.key);
             let is_revived = |it: &PublicKey| !it.retired && retired.contains(&it.key);

@@ -105,11 +105,22 @@ impl StationTrust {
 
     /// Checks that it gives no certificate back that `earlier` has revoked.
     pub fn check_follows(&self, earlier: &Self) -> Result<(), CertificateFileError> {
+        self.check_additions(&[], earlier)
+    }
+
+    /// The same, but only for the authorities that the `present` files don't all have.
+    pub fn check_additions(
+        &self,
+        present: &[Self],
+        earlier: &Self,
+    ) -> Result<(), CertificateFileError> {
         // Its stations may come by way of any authority that has the name of one above it.
         let has_stations = |by: &Revoker| {
-            !by.is_verified && earlier.authorities.iter().any(|it| self.has(it))
-                || self.trusts(&by.key)
-                || self.authorities.iter().any(|it| by.above.contains(&it.name))
+            self.added_to(present).any(|it| {
+                !by.is_verified && earlier.has(it)
+                    || it.identity[1] == by.key
+                    || by.above.contains(&it.name)
+            })
         };
         let mut lost = earlier.revocations.beyond(&self.revocations).into_iter();
         let Some((by, serials)) = lost.find(|(by, _)| has_stations(by)) else { return Ok(()) };
@@ -150,13 +161,19 @@ impl StationTrust {
     /// Whether `other` admits a certificate that this doesn't.
     pub(crate) fn is_narrower_than(&self, other: &Self) -> bool {
         let is_new = |key: &[u8]| self.trusts(key) && !other.trusts(key);
-        other.adds_an_authority_to(self)
+        other.adds_an_authority_to(std::slice::from_ref(self))
             || self.revocations.beyond(&other.revocations).iter().any(|(by, _)| !is_new(&by.key))
     }
 
-    /// Whether it trusts one that `other` doesn't.
-    pub fn adds_an_authority_to(&self, other: &Self) -> bool {
-        !self.authorities.iter().all(|it| other.has(it))
+    /// Whether it trusts one that the `present` files don't all have.
+    pub fn adds_an_authority_to(&self, present: &[Self]) -> bool {
+        self.added_to(present).next().is_some()
+    }
+
+    fn added_to(&self, present: &[Self]) -> impl Iterator<Item = &Authority> {
+        self.authorities
+            .iter()
+            .filter(|own| present.is_empty() || !present.iter().all(|it| it.has(own)))
     }
 
     fn has(&self, authority: &Authority) -> bool {

@@ -69,7 +69,8 @@ impl Outlook {
     /// Fails if the draft drops a node that still runs a cell, since no revision would reach it again.
     pub(super) fn check_none_is_orphaned(&self) -> anyhow::Result<()> {
         let new = &self.draft.plant;
-        for old in self.lineage.heads.iter().filter_map(|(head, _)| head.plant().ok()) {
+        let signed = self.lineage.heads.iter().filter_map(|(head, _)| head.plant().ok());
+        for old in signed.chain(self.unsigned_plant()) {
             let nodes = old.nodes.into_iter().filter(|it| new.node(&it.name).is_none()).collect();
             let dropped =
                 keys::with_keyed_nodes(&Plant { nodes, cells: Vec::new(), ..new.clone() });
@@ -89,6 +90,14 @@ impl Outlook {
         Ok(())
     }
 
+    /// The plant file of some node that runs no revision yet.
+    fn unsigned_plant(&self) -> Option<Plant> {
+        let (node, _) =
+            self.standings.iter().find(|it| it.1.as_ref().is_ok_and(|it| it.revision.is_none()))?;
+        let client = Client::signer(&keys::with_keyed_nodes(&self.draft.plant)).ok()?;
+        client.honoured(node).ok()?.plant().ok()
+    }
+
     /// Fails if the draft gives back a station's certificate that any revision before it has revoked.
     /// The heads may lack its authority, or have no `station_ca` at all.
     pub(super) fn check_certificates(&self, plant: &Plant) -> anyhow::Result<()> {
@@ -98,9 +107,9 @@ impl Outlook {
         let earlier = Revision::all_in(&plant.keys).filter(is_before);
         let present = Vec::from_iter(self.trusts());
         present.iter().try_for_each(|it| own.check_follows(it))?;
-        if present.is_empty() || present.iter().any(|it| own.adds_an_authority_to(it)) {
+        if own.adds_an_authority_to(&present) {
             let mut trusts = earlier.filter_map(|it| StationTrust::readable_in(&it));
-            trusts.try_for_each(|it| own.check_follows(&it))?;
+            trusts.try_for_each(|it| own.check_additions(&present, &it))?;
         }
         Ok(())
     }
