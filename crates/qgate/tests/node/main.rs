@@ -31,6 +31,7 @@ mod restarts;
 mod revisions;
 mod rig;
 mod rules;
+mod spares;
 mod state;
 mod stations;
 mod stolen;

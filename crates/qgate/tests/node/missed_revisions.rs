@@ -90,6 +90,17 @@ fn a_revision_that_is_refused_for_reviving_a_token_does_not_revive_it() {
 }
 
 #[test]
+fn a_rival_does_not_undo_a_revocation_that_no_node_could_run() {
+    let mut office = start();
+    office.copy_to("colleague");
+    office.shell("echo >> colleague/plant.toml");
+    office.qgate("key replace-read plant.toml").succeeds();
+    let _occupants = office.block(&[0, 1, 2]);
+    office.apply("leaked --force").ends(1, "0 of 3");
+    office.qgate("apply colleague/plant.toml --reason other").ends(2, "would bring back");
+}
+
+#[test]
 // Open bug 1347.
 #[should_panic(expected = "the token still reads")]
 fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {

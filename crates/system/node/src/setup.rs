@@ -104,24 +104,29 @@ impl Setup {
         } else if self.keys.plant_id() != new.keys.plant_id() {
             return Err(Error::OtherPlant);
         }
-        let later =
-            self.heeded.clone().filter(|it| new.revision_id().is_some_and(|id| it.follows(&id)));
-        Ok(later.and_then(|it| new.clone().heeding(it).ok()).unwrap_or(new))
+        match self.heeded.clone().zip(new.revision.clone()) {
+            Some((heeded, own)) if heeded.follows(&own.id()) => new.heeding(heeded),
+            Some((heeded, rival)) if !rival.covers(&heeded.id()) => {
+                self.clone().heeding(rival).map(|_revives_nothing| new)
+            }
+            _ => Ok(new),
+        }
     }
 
     /// The same, but it admits the nodes, tokens and certificates of a `later` revision. This fails
     /// if that would bring back any that the node knows to have ended.
     pub(crate) fn heeding(mut self, later: Arc<Revision>) -> Result<Self, Error> {
         let (plant, credentials) = (later.plant()?, Credentials::of(&later));
-        self.access = AccessKeys::of_revision(&later).ok_or(RevisionError::Damaged)?;
-        self.known_keys.clone().and(&credentials, &self.access)?;
+        let access = AccessKeys::of_revision(&later).ok_or(RevisionError::Damaged)?;
+        self.known_now().and(&credentials, &access)?;
+        self.keys.learn_keys(&later)?;
         self.tls = self.tls.with_keys(&self.name, &plant, &credentials);
         let trusts = self.station_tls.take().zip(StationTrust::of_revision(&later, &plant)?);
         if let Some((old, new)) = trusts {
             new.check_follows(&old.trust)?;
             self.station_tls = Some(old.trusting(new).into());
         }
-        Ok(Self { heeded: Some(later), ..self })
+        Ok(Self { heeded: Some(later), access, ..self })
     }
 
     /// With a `revision`, the `given` plant only says where this machine's secrets are.
@@ -329,13 +334,14 @@ impl Setup {
 
     pub(crate) fn honoured(&self) -> Honoured {
         let trust = self.station_tls.as_ref().map(|it| &*it.trust);
-        // These are never stored, or the node would refuse to start on the revision that it runs.
+        Honoured::new(&self.rules, &self.keys, &self.known_now(), self.access.named(), trust)
+    }
+
+    /// With the heeded keys. Those are never stored, or the node would refuse to start on its own revision.
+    fn known_now(&self) -> KnownKeys {
         let heeded = self.heeded.as_deref().map(Credentials::of);
         let known = heeded.and_then(|it| self.known_keys.clone().and(&it, &self.access).ok());
-        let known = known.as_ref().unwrap_or(&self.known_keys);
-        let mut keys = self.keys.clone();
-        self.heeded.iter().for_each(|later| _ = keys.learn(later));
-        Honoured::new(&self.rules, &keys, known, self.access.named(), trust)
+        known.unwrap_or_else(|| self.known_keys.clone())
     }
 
     /// This node's cells.

@@ -102,14 +102,19 @@ impl PublicKeys {
     /// Takes in the keys and the cells' places that `revision` has, and says whether any was new.
     pub fn learn(&mut self, revision: &Revision) -> Result<bool, KeyError> {
         let (count, before) = (self.iter().count(), self.roster.clone());
+        self.learn_keys(revision)?;
+        let theirs = Roster::from_text(&revision.key_file(roster::FILE)).unwrap_or_default();
+        *self.roster = before.clone().merge(theirs);
+        Ok(self.iter().count() > count || self.roster.cells().ne(before.cells()))
+    }
+
+    /// Takes in only its keys.
+    pub fn learn_keys(&mut self, revision: &Revision) -> Result<(), KeyError> {
         for (name, theirs) in parse_list(&revision.key_file(LIST_FILE)).unwrap_or_default() {
             let own = self.by_node.entry(name).or_default();
             *own = merged(theirs, own);
         }
-        let theirs = Roster::from_text(&revision.key_file(roster::FILE)).unwrap_or_default();
-        *self.roster = before.clone().merge(theirs);
-        self.check_unshared()?;
-        Ok(self.iter().count() > count || self.roster.cells().ne(before.cells()))
+        self.check_unshared()
     }
 
     /// One key under two names would count as two nodes' votes and signatures.
