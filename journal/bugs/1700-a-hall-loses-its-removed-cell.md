@@ -20,3 +20,5 @@ One line in the roster for each cell. The console doesn't name a cell of unknown
 
 ## Attempts
 The old revisions know the hall too, but a plant may have none, and a reader's machine may lack them.
+
+A model that tried the fix found two faults, both on upgraded plants. `bundle` took a roster without halls for outdated, and a cell that the first revision removed had no hall. Halls no longer count in that check, and the nodes note them too, from whom `apply` learns them. The case `old_roster_lacks_halls` failed before that.

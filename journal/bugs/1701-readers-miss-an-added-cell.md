@@ -17,3 +17,6 @@ The case `readers_miss_an_added_cell` showed its fault before the fix.
 
 ## Cost
 The witness fetches the newest revision in each round.
+
+## Attempts
+A model that tried the fix found two more such cells: one that joins the feed's hall, and one that was added and removed again. The searcher now compares halls, and reads the revision's roster too. `hall_feed_misses_a_joining_cell` and the longer first case failed before that.

@@ -1,7 +1,8 @@
 """A revision adds a cell, and the feed and the witness have the files from before it (control: they
 have the new ones).
 
-The right result is that each fails and names the cell, unless it keeps to another hall.
+The right result is that each fails and names the cell, unless it keeps to another hall. That
+hall's feed must too, once the cell has joined the hall and been removed.
 """
 
 from ..case import Expect, require, shell, verdict
@@ -30,5 +31,9 @@ def run(trigger: bool) -> None:
         plant.qgate("witness", f"old/{FILE}", "heads", "--once"),
         plant.qgate(*feed, "one", "--hall", "north"),
     ]
+    for old, new in (('"south"', '"north"'), (in_hall("dry", "north", 1), "")) if trigger else ():
+        plant.edit(old, new)
+        plant.succeed("apply", FILE, "--reason", "rebuilt")
+        runs.insert(0, plant.qgate(*feed, "one", "--hall", "north"))
     objects = [it.returncode != 0 and "dry" in it.stderr and "added" in it.stderr for it in runs]
-    verdict(objects != [trigger, trigger, False], f"the readers object: {objects}")
+    verdict(objects != [trigger] * (len(runs) - 1) + [False], f"the readers object: {objects}")

@@ -222,8 +222,7 @@ impl Bundle {
 /// Checks that the roster belongs with the plant file.
 fn check_roster(plant: &Plant) -> Result<(), BundleError> {
     let stored = Roster::load(&plant.keys)?.ok_or(BundleError::NotInitialised)?;
-    let mut admitted = stored.clone();
-    if admitted.admit(&mut plant.clone(), None).is_err() || admitted != stored {
+    if !stored.has_admitted(plant) {
         return Err(BundleError::NotInitialised);
     }
     Ok(())

@@ -37,7 +37,9 @@ impl Draft {
         fs::copy(&from, folder.path().join(PlantId::FILE)).map_err(KeyError::io(&from))?;
         if let Some(mut own) = Roster::load(&plant.keys)? {
             let sound = lineage.heads.iter().filter(|(_, repute)| *repute == Repute::Sound);
-            sound.filter_map(|(head, _)| roster_of(head)).for_each(|it| own.learn_from(it));
+            sound
+                .filter_map(|(head, _)| Roster::of_revision(head))
+                .for_each(|it| own.learn_from(it));
             own.save_in(folder.path(), id)?;
         }
         let (keys, secrets) = (folder.path().into(), Some(plant.keys.clone()));
@@ -66,13 +68,9 @@ impl Draft {
         later
             .play(Credentials::of(revision), Credentials::load(plant)?)
             .save(plant, &mut folder)?;
-        let roster = roster_of(revision).ok_or(RevisionError::Damaged)?;
+        let roster = Roster::of_revision(revision).ok_or(RevisionError::Damaged)?;
         roster.save_in(&plant.keys, revision.plant_id())?;
         revision.save_in_key_folder(plant)?;
         Ok(Edits::update(plant, &mut folder, |_| later)?)
     }
-}
-
-fn roster_of(revision: &Revision) -> Option<Roster> {
-    Roster::from_text(&revision.key_file(roster::FILE))
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::births::Doubts;
 use super::{Folder, KeyError, Marks, PUBLIC, Placement, PlantId, node};
+use crate::revision::Revision;
 use crate::{Address, Cell, Plant};
 
 /// What is known of a plant beyond its file.
@@ -155,6 +156,11 @@ impl Roster {
         toml::from_str::<Self>(text).ok().filter(|roster| roster.format == FORMAT)
     }
 
+    /// The one that a revision holds.
+    pub fn of_revision(revision: &Revision) -> Option<Self> {
+        Self::from_text(&revision.key_file(FILE))
+    }
+
     /// The roster as its file has it.
     pub fn to_text(&self, plant: PlantId) -> String {
         let stamped = Self { format: FORMAT, plant: plant.to_string(), ..self.clone() };
@@ -287,10 +293,10 @@ impl Roster {
         }
         if node.is_none() {
             self.note_retired(plant);
-            let hall = |it: &Cell| (it.name.clone(), it.hall.clone().unwrap_or_default());
-            self.halls.extend(plant.cells.iter().map(hall));
             self.drop_doubts_of_unlisted_nodes(plant);
         }
+        let hall = |it: &Cell| (it.name.clone(), it.hall.clone().unwrap_or_default());
+        self.halls.extend(plant.cells.iter().map(hall));
         let passed_on = self.assign_devices(plant, node)?;
         for node in &plant.nodes {
             let known = self.nodes.entry(node.name.clone()).or_default();
@@ -299,6 +305,13 @@ impl Roster {
             known.push(address);
         }
         Ok(Admitted { moves, passed_on })
+    }
+
+    /// Whether it has admitted `plant`, apart from the halls, which 0.5.0 didn't note.
+    pub(super) fn has_admitted(&self, plant: &Plant) -> bool {
+        let mut after = self.clone();
+        after.admit(&mut plant.clone(), None).is_ok()
+            && *self == Self { halls: self.halls.clone(), ..after }
     }
 
     /// A time after which a removed cell took no write, if its nodes have been retired.

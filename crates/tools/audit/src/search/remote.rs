@@ -6,8 +6,9 @@ use std::iter;
 use std::sync::{Arc, Mutex};
 
 use qgate_chain::WallTime;
+use qgate_config::Plant;
+use qgate_config::keys::Roster;
 use qgate_config::revision::RevisionId;
-use qgate_config::{Cell, Plant};
 
 use super::item::{Gap, Item, Position};
 use super::parts::{Choices, gather};
@@ -27,6 +28,8 @@ pub struct Remote {
     only: Option<String>,
     /// Its reader may see only the cells of these halls, if there are any.
     halls: Vec<String>,
+    /// The hall of each cell in its plant file.
+    listed: BTreeMap<String, Option<String>>,
     /// The last revision whose cells it has compared with its own, and those that it lacks.
     compared: (Option<RevisionId>, Vec<String>),
 }
@@ -35,7 +38,8 @@ impl Remote {
     /// Asks whichever nodes are best.
     pub fn new(plant: &Plant, nodes: Arc<dyn Nodes>) -> Result<Self, Error> {
         let (only, halls, compared) = Default::default();
-        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, compared })
+        let listed = plant.cells.iter().map(|it| (it.name.clone(), it.hall.clone())).collect();
+        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, listed, compared })
     }
 
     /// Reads only the copies on `node`, which may also hold cells that the roster lacks.
@@ -77,6 +81,10 @@ impl Remote {
         })
     }
 
+    fn wants(&self, hall: Option<&String>) -> bool {
+        self.halls.is_empty() || hall.is_some_and(|it| self.halls.contains(it))
+    }
+
     /// Where to read each of `cells`, and how much there is.
     pub(crate) fn standings(&self, cells: &[&str]) -> BTreeMap<String, Standing> {
         let mut standings = self.homes.standings(&*self.nodes, cells);
@@ -115,16 +123,22 @@ impl Searcher for Remote {
     fn unknown_cells(&mut self) -> Vec<String> {
         let newest = self.homes.newest.get_mut().expect("no holder panics").take();
         if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.compared.0) {
-            let plant = self.nodes.revision(&node, id).and_then(|it| it.plant().ok());
-            let is_in_hall = |it: &Cell| {
-                self.halls.is_empty() || it.hall.as_ref().is_some_and(|it| self.halls.contains(it))
-            };
             // If it can't be had now, the next round tries again.
-            if let Some(cells) =
-                plant.map(|it| it.cells.into_iter().filter(is_in_hall).map(|it| it.name))
+            if let Some(revision) = self.nodes.revision(&node, id)
+                && let Ok(plant) = revision.plant()
             {
-                self.compared =
-                    (Some(id), cells.filter(|it| !self.homes.cells.contains_key(it)).collect());
+                let removed =
+                    Roster::of_revision(&revision).unwrap_or_default().removed_cells(&plant);
+                let cells = plant
+                    .cells
+                    .into_iter()
+                    .chain(removed)
+                    .filter(|it| self.wants(it.hall.as_ref()));
+                let lacks = |cell: &String| {
+                    !self.homes.cells.contains_key(cell)
+                        || self.listed.get(cell).is_some_and(|hall| !self.wants(hall.as_ref()))
+                };
+                self.compared = (Some(id), cells.map(|it| it.name).filter(lacks).collect());
             }
         }
         self.compared.1.clone()
