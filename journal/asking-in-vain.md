@@ -9,8 +9,9 @@ But a station that gets no answer broadcasts ARP about once a second, and the ot
 | Give an address up when all its connections time out. | Not built. A station that loses power looks the same, and would move its addresses each time. |
 | A peer takes the address when it hears repeated questions. | Not built. `arping` or a monitor would move it, and reset sound connections. |
 | The holder gives it up if it has no connection, a peer hears three questions, and it hears none. | Mended a cut in both directions. It missed one that loses only the holder's packets. |
-| The same, but a holder that hears a second question asks back, and counts as in touch only if that host answers. | Mends both. In the control, a host that asked twice a second for 12 s moved nothing. Chosen. |
+| The same, but a holder that hears a second question asks back, and counts as in touch only if that host answers. | Mends both. In the control, a host that asked twice a second for 12 s moved nothing. But a model that tried it showed that a deaf host made two sound nodes give an address up in turn, which reset a passed connection. |
+| Every node probes a host that asks again. A peer draws the address only if that host has answered it, and not the holder. | Mends both, and a deaf host moves nothing (`deaf_host_moves_address`). Chosen. |
 
-A new holder remembers the same unanswered questions, so it would have given the address up in turn. It therefore introduces itself to those hosts. A node that has given an address up draws none this way for ten minutes, so a host that asks and never answers can move an idle address only twice in that time.
+A node that has given an address up draws none this way for ten minutes, so stations on both sides of a split can't keep it moving. A passed connection doesn't hold the address, since a station's writes have stopped.
 
 A holder with any connection keeps the address, since nothing shows that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.

@@ -61,14 +61,14 @@ pub struct Standing {
 }
 
 /// What a node has lately heard of the questions that hosts broadcast for an address.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Demand {
-    /// Nothing.
+    /// Nothing, or only from hosts that don't hear it.
     #[default]
     None,
     /// Some host has asked.
     Asked,
-    /// One keeps asking, and hasn't shown that it hears this node.
+    /// One keeps asking, and has shown that it hears this node.
     Insistent,
 }
 

@@ -1,6 +1,6 @@
 //! What the holder of an address says: announcements, answers and introductions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
@@ -24,8 +24,6 @@ pub(crate) struct Holding {
     silent_until: Instant,
     /// Requests are answered only after all that came with them has been heard.
     requests: Vec<Arp>,
-    /// The hosts that get a question with their answer.
-    doubted: BTreeSet<Ipv4Addr>,
     introductions: BTreeMap<Ipv4Addr, Introduction>,
     /// Repeating the introductions doesn't undo this, or the leader would drop its connections.
     pub(crate) is_introduced: bool,
@@ -52,21 +50,16 @@ impl Holding {
             defend_from: now,
             silent_until: now,
             requests: Vec::new(),
-            doubted: BTreeSet::new(),
             introductions,
             is_introduced: false,
         }
     }
 
-    /// Adds an introduction to each of these neighbours that has had none.
-    pub(crate) fn introduce(&mut self, now: Instant, neighbours: &[Ipv4Addr]) {
-        for &hop in neighbours {
+    /// Adds an introduction to each of these controllers that has had none.
+    pub(crate) fn introduce(&mut self, now: Instant, controllers: &[Ipv4Addr]) {
+        for &hop in controllers {
             self.introductions.entry(hop).or_insert(Introduction::new(now, hop));
         }
-    }
-
-    pub(crate) fn ask_back(&mut self, host: Ipv4Addr) {
-        self.doubted.insert(host);
     }
 
     /// Takes a packet for the address.
@@ -113,11 +106,7 @@ impl Holding {
                 }
                 _ => outbox.reply(request.sender_mac, request.sender),
             }
-            if self.doubted.remove(&request.sender) {
-                outbox.request_again(request.sender_mac, request.sender);
-            }
         }
-        self.doubted.clear();
         self.introductions.values_mut().for_each(|it| it.advance(now, outbox));
         self.is_introduced |= self.introductions.values().all(Introduction::is_settled);
     }

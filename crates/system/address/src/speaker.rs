@@ -60,7 +60,7 @@ pub(crate) struct Speaker {
     /// The former holder's connections, each with its next hop.
     stations: Vec<(Ipv4Addr, SocketAddrV4)>,
     holding: Option<Holding>,
-    askers: Askers,
+    pub(crate) askers: Askers,
     isolation: Option<Isolation>,
     /// The last other node to claim the address, by its epoch.
     rival: Option<User<u64>>,
@@ -213,22 +213,11 @@ impl Speaker {
         {
             self.probation_until.get_or_insert(now + Duration::from_secs(seconds.into()));
         }
-        if arp.operation == (Operation::Reply { target_mac: link.mac }) {
-            self.askers.handle_answer(arp.sender);
-        }
         if arp.sender == self.address {
             self.handle_use(now, arp);
         } else if let Some(holding) = &mut self.holding {
             let (address, frames) = (self.address, &mut self.frames);
             holding.handle_arp(now, arp, &mut Outbox { address, link, frames });
-        }
-    }
-
-    /// Takes a host's broadcast for the address. If it asks again, a holder finds out whether it hears.
-    pub(crate) fn handle_question(&mut self, now: Instant, interface: u32, host: Ipv4Addr) {
-        let Some(link) = self.port().map(|port| port.link) else { return };
-        if interface == link.interface && self.askers.note(now, host) {
-            self.holding.iter_mut().for_each(|holding| holding.ask_back(host));
         }
     }
 
@@ -317,8 +306,7 @@ impl Speaker {
             match (self.holding.take(), epoch) {
                 (_, Some(epoch)) => {
                     let controllers = self.port().map_or(&[][..], |port| &port.neighbours);
-                    let holding = Holding::new(now, epoch, controllers, &self.stations);
-                    self.holding.insert(holding).introduce(now, &self.askers.hosts());
+                    self.holding = Some(Holding::new(now, epoch, controllers, &self.stations));
                     self.is_the_cells = true;
                 }
                 // Its last words may have misled a neighbour, so it has the holder repeat its own.

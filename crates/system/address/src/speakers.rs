@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use qgate_types::Claim;
 
 use crate::agenda::Agenda;
-use crate::arp::{Arp, Frame, Link, Operation};
+use crate::arp::{Arp, Frame, Link, Operation, Packet};
+use crate::askers::QUESTION_GAP_MIN;
 use crate::hearing::Hearing;
 use crate::speaker::{PROBE_GAP, Speaker, State};
 use crate::survey::Sites;
@@ -21,6 +22,8 @@ use crate::survey::Sites;
 /// The least time between two routine checks. Each sends one packet by each interface, and a holder
 /// also answers those of its two peers.
 const CHECK_GAP: Duration = Duration::from_millis(250);
+/// The hosts that are probed in about a second, beside those checks.
+const PROBED_MAX: usize = 2;
 
 pub(crate) struct Speakers {
     speakers: BTreeMap<IpAddr, Speaker>,
@@ -36,6 +39,8 @@ pub(crate) struct Speakers {
     /// The interfaces that addresses are on.
     links: Vec<Link>,
     greetings: Vec<Frame>,
+    /// The hosts that keep asking for an address, and when each was probed in turn.
+    probed: BTreeMap<Ipv4Addr, Instant>,
     check_from: Instant,
     released: BTreeSet<IpAddr>,
     /// Every other check goes to a released controller first, since its stations may be waiting.
@@ -54,6 +59,7 @@ impl Speakers {
             hearing,
             links,
             greetings,
+            probed: BTreeMap::new(),
             check_from: now,
             released,
             favours_released: false,
@@ -114,6 +120,12 @@ impl Speakers {
             && self.links.contains(&Link { interface, mac: target_mac })
         {
             hearing.answered_at = Some(now);
+            if self.probed.contains_key(&arp.sender) {
+                for (&address, speaker) in &mut self.speakers {
+                    self.stirred
+                        .extend(speaker.askers.handle_answer(arp.sender).then_some(address));
+                }
+            }
         }
         let asked = self.speakers.get(&arp.target.into()).filter(|it| !it.is_the_cells());
         if let Some(link) = asked.and_then(Speaker::port).map(|port| port.link)
@@ -134,8 +146,17 @@ impl Speakers {
         if arp.operation == (Operation::Request { epoch: None })
             && ![arp.target, Ipv4Addr::UNSPECIFIED].contains(&arp.sender)
             && let Some(speaker) = self.stir(arp.target.into())
+            && let Some(link) =
+                speaker.port().map(|it| it.link).filter(|it| it.interface == interface)
+            && speaker.askers.note(now, arp.sender)
         {
-            speaker.handle_question(now, interface, arp.sender);
+            // One probe does for all the addresses that it asks for.
+            self.probed.retain(|_, &mut at| now < at + 2 * QUESTION_GAP_MIN);
+            if self.probed.len() < PROBED_MAX && !self.probed.contains_key(&arp.sender) {
+                self.probed.insert(arp.sender, now);
+                let packet = Packet::Arp(Arp::probe(link.mac, arp.sender, None));
+                self.greetings.push(Frame { interface, to: arp.sender_mac, packet });
+            }
         }
     }
 

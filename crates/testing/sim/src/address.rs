@@ -44,7 +44,7 @@ pub(crate) struct Addresses {
     /// When they last heard of each.
     announced_at: BTreeMap<Shared, Time>,
     /// When each node last heard them ask for one, while it remembers that.
-    sought_at: BTreeMap<(Shared, NodeIndex), (Time, Demand)>,
+    sought_at: BTreeMap<(Shared, NodeIndex), Time>,
 }
 
 struct Claimant {
@@ -98,7 +98,8 @@ impl Settings {
 impl Addresses {
     pub(crate) fn standing(&self, node: NodeIndex, address: Shared, tenure: Tenure) -> Standing {
         let repairs_sockets = !self.is_repair_forbidden[node];
-        let demand = self.sought_at.get(&(address, node)).map_or(Demand::None, |it| it.1);
+        let demand =
+            self.sought_at.get(&(address, node)).map_or(Demand::None, |_| Demand::Insistent);
         match (address, self.source_readiness[node]) {
             (Shared::Source { .. }, Some(readiness)) => {
                 Standing { readiness, tenure: Tenure::None, repairs_sockets, demand }
@@ -234,15 +235,9 @@ impl World {
         let Addresses { sought_at, claims, .. } = &mut self.env.addresses;
         let key = (address, node);
         let tenure = claims.get(&(address, process)).map_or(Tenure::None, |it| it.tenure);
-        let is_news = match sought_at.get_mut(&key) {
-            Some((_, demand)) if is_heard && tenure == Tenure::Held && *demand != Demand::Asked => {
-                *demand = Demand::Asked;
-                true
-            }
-            _ if is_heard && is_sought => sought_at
-                .insert(key, (now, Demand::Insistent))
-                .is_none_or(|it| it.1 == Demand::Asked),
-            Some(&mut (at, _)) if now >= at + Demand::MEMORY => sought_at.remove(&key).is_some(),
+        let is_news = match sought_at.get(&key) {
+            _ if is_heard && is_sought => sought_at.insert(key, now).is_none(),
+            Some(&at) if now >= at + Demand::MEMORY => sought_at.remove(&key).is_some(),
             _ => false,
         };
         if is_news {

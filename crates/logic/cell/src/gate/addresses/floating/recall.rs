@@ -100,7 +100,7 @@ impl Floating {
         let is_sought = |it: Candidacy| it.is_sought && it.is_fit();
         let is_deaf = self.is_claimed()
             && !self.recalls.is_abandoned
-            && self.standing.demand != Demand::Asked
+            && self.standing.demand == Demand::None
             && self.standing.readiness == Readiness::Ready
             && self.own.stations.is_empty()
             && consensus
