@@ -6,7 +6,7 @@ use std::path::Path;
 
 use tempfile::TempDir;
 
-use super::{Bundle, BundleError, Credentials, Edits, Folder, KeyError, PlantId, Roster, roster};
+use super::{Bundle, BundleError, Credentials, Edits, Folder, KeyError, PlantId, Roster};
 use crate::Plant;
 use crate::revision::{Files, Lineage, Repute, Revision, RevisionError};
 
