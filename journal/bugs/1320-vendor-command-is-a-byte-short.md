@@ -12,15 +12,15 @@ The pause that ends a frame without a length was cut to half its deadline, and t
 ## Fix
 A connection remembers the size of its last piece that ended amid a frame, and the gap behind it. A frame whose last piece has just that size gets the whole pause.
 
-A piece that is longer than any before gets half the deadline, up to 50 ms, which covers a USB adapter's 16 ms.
-
-**Still open:** the zero comes later than that, or over 5 ms behind a piece of a known size, and nothing has shown that the station cuts its frames there. Both readings are then whole frames, since any frame with a zero behind it passes its checksum. So no wait within the deadline can be enough.
+**Still open:** the zero comes over 5 ms late, and nothing has shown that the station cuts its frames there. Both readings are then whole frames, since any frame with a zero behind it passes its checksum. So no wait within the deadline can be enough.
 
 ## Test
-`a_vendor_command_in_slow_pieces_of_one_size_keeps_its_last_byte` fails on 0.5.0's code, and passes. `the_first_piece_of_its_size_waits_for_half_its_deadline` has the longer wait. `so_it_does_if_nothing_has_shown_that_its_station_sends_pieces` is expected to fail.
+`a_vendor_command_in_slow_pieces_of_one_size_keeps_its_last_byte` fails on 0.5.0's code, and passes. `so_it_does_if_nothing_has_shown_that_its_station_sends_pieces` is expected to fail.
 
 ## Cost
 If pieces come over about 20 ms apart, a vendor's command that just fills its last one misses the default deadline.
 
 ## Attempts
 The whole pause for every frame would bring bug 158 back. Lengths in the plant file would end the rest, and weren't built. Replies are unchanged.
+
+A piece that was longer than any before on its connection was given half the deadline, which covered a USB adapter's 16 ms. But a station that connects for each command then lost 11 to 13 of 100 beside a polled device of 25 ms, and none before. That was undone.

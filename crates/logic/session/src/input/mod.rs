@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
-use qgate_types::{Instant, Now, TIMEOUT_MIN, Timing};
+use qgate_types::{Instant, Now, Timing};
 
 pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
@@ -52,7 +52,6 @@ pub(crate) struct Input {
     kept: Option<Box<Kept>>,
     /// The size of the last piece that ended in the middle of a frame, and the gap behind it.
     last_cut: (usize, Duration),
-    longest_piece: usize,
     /// A bit for each unit that it has addressed, modulo 64.
     units: u64,
     padding: Padding,
@@ -111,7 +110,6 @@ impl Input {
             partial_since: Instant::NEVER,
             kept: None,
             last_cut: Default::default(),
-            longest_piece: 0,
             units: 0,
             padding: Padding::default(),
             passage: None,
@@ -298,11 +296,8 @@ impl Input {
                 _ if has_rival => spare,
                 // Behind a full piece, a last zero is as likely as ever. Better late than a byte short.
                 (full, gap) if full == len => pause(gap),
-                // Nothing has yet shown whether a piece of this size is a full one.
-                _ if self.longest_piece < len => pause(gap).max(TIMEOUT_MIN / 2).min(spare),
                 _ => pause(gap).min(spare),
             };
-        self.longest_piece = self.longest_piece.max(len);
         let may_go_on = self.held_since().unwrap_or(now) < pause_ends;
         let mut rest = match has_rival {
             true => stream,

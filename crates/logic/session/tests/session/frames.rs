@@ -69,20 +69,6 @@ fn a_vendor_command_in_slow_pieces_of_one_size_keeps_its_last_byte() {
     assert_eq!(with_a_late_zero(&mut rig, 6), [[65, 1, 0, 0x50]]);
 }
 
-/// Bug 1320. A USB adapter passes on what it has every 16 ms.
-#[test]
-fn the_first_piece_of_its_size_waits_for_half_its_deadline() {
-    let mut rig = Rig::rtu();
-    rig.feed(&rtu(1, &WRITE));
-    let mut commands = (0..=255).map(|last| [65, 1, 2, 3, 4, 5, 6, 7, 8, last]);
-    let pdu = commands.find(|it| rtu(1, it).ends_with(&[0])).unwrap();
-    rig.feed(&rtu(1, &pdu)[..12]);
-    rig.pause(16);
-    assert!(rig.feed(&[]).is_empty() && rig.feed(&[0]).is_empty());
-    rig.pause(40);
-    assert_eq!(rig.feed(&[]), [pdu]);
-}
-
 /// Bug 1308. Each request's first seven bytes make a broadcast with the zero.
 #[test]
 fn a_rare_zero_makes_no_broadcast_that_could_run() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use qgate_cell::{Reply, TIMEOUT_MIN};
 
 use super::attempts::likeness;
+use super::attempts::{DELAY_MAX, at_most};
 use super::repeats::COUNTED_MIN;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -138,6 +139,18 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
             && history.connections[poll.connection()].ids.are_reused()
             && (is_missing || is_overdue)
     };
+    // So it is once a write has followed a request under its id too soon, and that one got no answer.
+    let sent = || history.requests[..number].iter().filter(|it| it.source == poll.source);
+    let is_hasty = |write: &Request| {
+        write.is_write
+            && sent().any(|it| {
+                it.earlier < write.earlier
+                    && it.ticket.transaction == write.ticket.transaction
+                    && it.pdu != write.pdu
+                    && it.answer().is_none()
+                    && write.arrived.saturating_sub(it.arrived) < at_most(DELAY_MAX)
+            })
+    };
     // A node that gives up an address closes such a connection unread.
     let is_deserted = poll.dated.is_none()
         && history.connections[poll.connection()].closed_at.is_some_and(|it| it <= at)
@@ -147,7 +160,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         || excuses("lost poll: its station had left", is_deserted)
         || excuses(
             "lost poll: its id was in use",
-            poll.dated.is_none() && history.requests[..number].iter().any(breaks_order),
+            poll.dated.is_none() && sent().any(|it| breaks_order(it) || is_hasty(it)),
         )
         || excuses("lost poll: a line without ids changed hands", is_handed_over)
         || excuses("lost poll: its controller was busy", is_crowded_out)
