@@ -92,7 +92,8 @@ impl Reach {
         }
     }
 
-    fn fails_check(&self) -> bool {
+    /// Whether that check finds the path cut, and no connection has refuted it.
+    pub fn fails_check(&self) -> bool {
         self.is_path_cut && !self.is_check_refuted
     }
 

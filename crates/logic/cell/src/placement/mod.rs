@@ -13,7 +13,7 @@ mod tests;
 
 use std::time::Duration;
 
-use qgate_consensus::{Consensus, Health, PeerIndex};
+use qgate_consensus::{Consensus, ControllerSet, Health, PeerIndex};
 
 pub(crate) use self::load::Load;
 pub(crate) use self::probation::{Conduct, Probation};
@@ -60,6 +60,8 @@ pub(crate) struct Situation {
     pub(crate) is_move_costly: bool,
     /// The leader has failed to reach a controller within the last moments.
     pub(crate) has_just_failed: bool,
+    /// The controllers to which its own path is cut.
+    pub(crate) cut_off: ControllerSet,
     /// How long ago this node last handed the lead over.
     pub(crate) since_handover: Duration,
 }

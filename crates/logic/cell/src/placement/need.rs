@@ -37,6 +37,8 @@ impl Situation {
         // A bridge would claim the lead straight back, unless its failure is fresh.
         let would_return =
             third_is_alive && theirs.connectivity < Connectivity::Both && !self.has_just_failed;
+        // It may be turned away again, but this node has no chance at all.
+        let has_only_path = [theirs.unreached, theirs.reached] == [self.cut_off; 2];
         if theirs.fitness < Fitness::Sluggish {
             None
         } else if self.leaving_for.is_some() {
@@ -47,7 +49,7 @@ impl Situation {
             Some(Need::Bridges)
         } else if theirs.unreached.count() > ours.unreached.count() {
             None
-        } else if theirs.unreached.count() < ours.unreached.count()
+        } else if (theirs.unreached.count() < ours.unreached.count() || has_only_path)
             && theirs.reached.intersects(ours.unreached)
             && !would_return
         {

@@ -44,6 +44,7 @@ fn cell([leader, first, second]: [u8; 3], [own, peers @ ..]: [u32; 3]) -> Situat
         has_long_write: false,
         is_move_costly: false,
         has_just_failed: false,
+        cut_off: ControllerSet::default(),
         since_handover: Duration::MAX,
     }
 }
@@ -65,6 +66,17 @@ fn the_lead_follows_the_stations_and_does_not_swing() {
     assert_eq!(preferred_leader(&cell([0, 1, 2], [40, 0, 60])), None);
     assert_eq!(preferred_leader(&cell([2, 0, 1], [60, 40, 0])), None);
     assert_eq!(preferred_leader(&cell([0, 1, 2], [0, 0, LOAD_MIN - 1])), None);
+}
+
+#[test]
+fn a_node_that_has_led_in_vain_leads_again_only_for_one_whose_path_is_cut() {
+    let (mut cell, oven) = (cell([0, 1, 2], [0; 3]), ControllerSet::from_iter([0]));
+    cell.leader.health.unreached = oven;
+    for follower in cell.followers.iter_mut().flatten() {
+        (follower.health.unreached, follower.health.reached) = (oven, oven);
+    }
+    assert_eq!(cell.needed_leader(), None);
+    assert_eq!(Situation { cut_off: oven, ..cell }.needed_leader(), Some(0));
 }
 
 #[test]

@@ -113,6 +113,7 @@ impl Replica {
             can_gather,
             leaving_for: self.leaving_since.map(|since| now.since(since)),
             has_just_failed: gate.controllers().has_just_failed(now),
+            cut_off: gate.controllers().cut_off(),
             has_slow_request: gate.addresses.carries_slow_request(
                 now,
                 self.leaving_since,

@@ -38,10 +38,11 @@ impl DeviceConnection {
 
     /// When the check next needs attention, given that it has had some at `now`.
     pub(super) fn echo_check_due_at(&self, now: Instant) -> Instant {
-        let Some(check) = self.echo_check else { return Instant::NEVER };
         let read = self.flights.front().filter(|it| it.checks_echo);
         let free_at = read.map(|it| it.sent_at + FRAME_GAP).filter(|&at| at > now);
-        free_at.unwrap_or(check.ends_at.max(now + ACK_POLL))
+        free_at
+            .or(self.echo_check.map(|it| it.ends_at.max(now + ACK_POLL)))
+            .unwrap_or(Instant::NEVER)
     }
 
     /// Keeps back the `copy` that has come for `write`.
@@ -63,7 +64,10 @@ impl DeviceConnection {
 
     /// Frees the line for other requests, and ends the check when its time is up.
     pub(super) fn advance_echo_check(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
-        let Some(EchoCheck { ends_at, .. }) = self.echo_check else { return Ok(()) };
+        if !self.checks_echo() && !self.flights.front().is_some_and(|it| it.checks_echo) {
+            return Ok(());
+        }
+        let ends_at = self.echo_check.map_or(Instant::NEVER, |it| it.ends_at);
         // If this process was paused, the echo may have come with no event seen yet.
         self.is_readable = true;
         self.receive(step)?;
@@ -73,6 +77,8 @@ impl DeviceConnection {
             self.end_any_doubt(step, Verdict::Unknown);
         } else if now >= ends_at && !self.oldest_unacknowledged().is_some_and(|it| it.checks_echo) {
             self.end_echo_check(step, true);
+            // A gateway may have discarded the read while it awaited its unit.
+            step.device.adapter.is_check_due = true;
         }
         let is_in_the_way = |it: &Flight| it.checks_echo && now >= it.sent_at + FRAME_GAP;
         if self.flights.front().is_some_and(is_in_the_way)

@@ -225,6 +225,11 @@ impl Device {
         if self.probes_for_echo() && bytes.windows(5).any(|it| it == self.settings.probe_pdu()) {
             self.adapter.note_echo();
         }
+        // If it rejects a write that seemed confirmed, that was an echo.
+        let is_rejection = |it| matches!(rtu::Frame::parse_reply(it), Ok(Some(_)));
+        if self.probes_for_echo() && bytes.windows(rtu::OVERHEAD + 2).any(is_rejection) {
+            self.adapter.forget_proof();
+        }
         self.debts.note_stray(bytes, now, timeout);
         if !self.debts.awaits_any() {
             self.strays = Strays::default();

@@ -200,6 +200,17 @@ fn nor_does_a_longer_body_than_one_that_it_has_read_whole() {
     assert!(ran.borrow().is_empty());
 }
 
+#[test]
+fn nothing_follows_an_unusual_request_that_the_device_has_ignored() {
+    let device = Device::on_request(async |peer, request| match request.pdu[0] {
+        24 => assert!(peer.request().await.is_none(), "a request followed it"),
+        _ => peer.answer(&request),
+    });
+    let mut rig = Rig::new(device.address, |it| it.max_in_flight = 4);
+    let (_, write) = (rig.queue_pdu(1, &[24, 0, 1]), rig.queue_write(1, AMPLE));
+    assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, 2));
+}
+
 /// How many connections a sound device gets for a vendor's function that it doesn't know.
 fn connections_after(unit: u8, body_len: usize) -> u64 {
     let device = Device::on_request(async |peer, request| match request.pdu[0] {

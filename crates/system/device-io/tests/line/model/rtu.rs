@@ -267,3 +267,25 @@ fn one_hang_up_of_an_echoing_gateway_confirms_no_write() {
     rig.run_for(6 * super::TIMEOUT);
     assert!((0..6).all(|_| rig.write(1) != Fate::Answered));
 }
+
+#[test]
+fn a_check_that_a_busy_gateway_discards_lets_no_echo_confirm_later_writes() {
+    let (alive_from, is_awake) = (now() + 5 * super::TIMEOUT, Cell::new(false));
+    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if now() >= alive_from {
+            peer.answer_with(&request, &request.pdu);
+        }
+        if request.pdu[0] == 6 {
+            sleep(200 * MS).await;
+            peer.stream.read();
+            if is_awake.replace(true) {
+                peer.answer_with(&request, &[0x86, 3]);
+            }
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
+    rig.run_for(6 * super::TIMEOUT);
+    rig.write(1);
+    assert!((0..5).all(|_| rig.write(1) != Fate::Answered));
+}

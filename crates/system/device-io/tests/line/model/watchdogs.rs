@@ -183,6 +183,15 @@ fn a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed() {
 }
 
 #[test]
+// Open bug 1624.
+#[should_panic(expected = "it expired while the device settled")]
+fn that_costs_the_next_station_no_write() {
+    let mut rig = Rig::new(Device::on_connection(Peer::behave).address, |it| it.settle = 500 * MS);
+    let fate = write_amid_a_hang_up(&mut rig, 1000 * MS);
+    assert_eq!(fate, Fate::Answered, "it expired while the device settled");
+}
+
+#[test]
 fn a_device_that_takes_one_client_loses_nothing_to_stations_that_connect_for_each_write() {
     for device in devices_for_one_client() {
         let mut rig = Rig::new(device.address, |_| {});

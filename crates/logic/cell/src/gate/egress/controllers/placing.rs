@@ -76,6 +76,12 @@ impl Controllers {
         self.slots.iter().filter(|it| it.reach.has_failed(now)).filter_map(|it| it.place).collect()
     }
 
+    /// Those to which this node's path is cut.
+    pub(crate) fn cut_off(&self) -> ControllerSet {
+        let cut = self.slots.iter().filter(|it| it.reach.fails_check() && it.reach.is_down());
+        cut.filter_map(|it| it.place).collect()
+    }
+
     pub(crate) fn unreached_names(&self, now: Instant) -> Vec<String> {
         let unreached = self.slots.iter().filter(|it| it.reach.has_failed(now));
         unreached.map(|controller| controller.config.name.to_string()).collect()

@@ -313,3 +313,16 @@ fn a_stall_that_uses_up_a_write_s_time_does_not_pass_for_the_device_s_silence() 
         assert_eq!(rig.queue.lost_answers.contains(&write), stall > 0);
     }
 }
+
+#[test]
+// Open bug 1394.
+#[should_panic(expected = "it was marked late")]
+fn a_timely_write_is_not_marked_late_for_a_cut_on_the_way_back() {
+    let device = healthy();
+    let mut rig = Rig::warm(&device, LINUX, |_| {});
+    let (start, write) = (now(), rig.queue_write(1, CUTOFF));
+    rig.network.loses = Box::new(move |kind| kind != Kind::Request && now() < start + 150 * MS);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+    assert!(device.log.receipts(&write)[0].at < start + CUTOFF);
+    assert!(rig.queue.late.is_empty(), "it was marked late");
+}
