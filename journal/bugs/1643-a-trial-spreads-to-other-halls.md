@@ -22,3 +22,4 @@ A trial is fetched only from nodes that share a listed cell. It now names its no
 The tester proposed a warning in `bundle`. That would leave a broken machine without a bundle for as long as the trial lasts.
 
 A second model found that `bundle` failed in the first trial after an upgrade, since it took the roster of 0.5.0's revision for unfinished. A signed roster is no longer checked.
+It also found that a trial kept its first hall's nodes when it went on to a second hall. That now makes a new revision.

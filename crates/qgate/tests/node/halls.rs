@@ -37,6 +37,15 @@ fn a_bundle_for_another_hall_has_the_revision_from_before_the_trial() {
 }
 
 #[test]
+fn a_trial_that_goes_on_to_a_second_hall_gets_into_its_bundles() {
+    let office = Office::start_for(TWO_HALLS, |_| {});
+    try_in_first_hall(&office);
+    office.qgate("bundle plant.toml --to new").ends(2, "a trial in another hall");
+    office.apply("trial --hall h2").succeeds();
+    office.qgate("bundle plant.toml --to new").succeeds();
+}
+
+#[test]
 fn a_running_cell_cannot_be_removed_together_with_its_nodes() {
     let mut office = Office::start_for(TWO_HALLS, |_| {});
     let whole = office.rig.plant.clone();

@@ -333,7 +333,7 @@ impl Revision {
     }
 
     /// Whether it is a trial on other nodes than this one.
-    pub(crate) fn is_trial_without(&self, node: &str) -> bool {
+    pub fn is_trial_without(&self, node: &str) -> bool {
         !self.header.tried_on.is_empty() && !self.header.tried_on.contains(node)
     }
 

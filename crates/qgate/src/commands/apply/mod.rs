@@ -60,7 +60,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     super::init::update_roster(&draft.plant, &args.plant)?;
     let (files, shelf) = (draft.files(&args.plant)?, Shelf::of(&plant.keys));
     let targets = nodes_of(&draft.plant, args.hall.as_deref(), &shelf, &standings)?;
-    let goes_as_far = |it: &Revision| it.is_plant_wide() || args.hall.is_some();
+    let goes_as_far = |it: &Revision| {
+        it.is_plant_wide()
+            || args.hall.is_some() && !targets.iter().any(|node| it.is_trial_without(node))
+    };
     let revision = match &earlier[..] {
         [newest] if *newest.files() == files && lost.is_empty() && goes_as_far(newest) => {
             println!("The files are those of {}", newest.heading());
