@@ -20,3 +20,5 @@ One system call for each idle session.
 
 ## Attempts
 A close in the same sweep alone would still lose a datagram that came between the look and the close. We didn't build that.
+
+The finder's script later lost 1 of 3,600 writes on a busy machine, and none in four more runs. That is untraced. A guess is that the kernel had chosen the session's socket just before it was detached, and queued the datagram just after the last look.
