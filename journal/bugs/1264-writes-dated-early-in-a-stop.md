@@ -10,8 +10,8 @@ Of 3.2 million writes in two rounds, two were dated 1.3 and 1.8 ms before they w
 By reading, `Input::restore` dates a carried request by its age and by the earliest moment at which the snapshot can have been made. That caution is right for the deadline, and too early for the record. Nothing shows that the two writes above took this path.
 
 ## Fix
-Partly fixed. The snapshot carries each piece's date. The new node takes it if that lies within the bounds that its own clock gives, so a wrong wall clock can't move it beyond them.
-Bytes that reach the former node after the snapshot still get the cautious time. Both seeds with a logged wait that is 3 ms too long, `--scans 5003218` and `--repeats 5003116`, are handovers between nodes whose wall clocks differ.
+None. The snapshot was made to carry each piece's date, which the new node took if it lay within the bounds of its own clock. Wall clocks that differ by a few milliseconds then understated the wait by up to 5 ms (`--scans 8500423`), so that was undone.
+The seeds whose logged wait is 3 ms too long, `--scans 5003218` and `--repeats 5003116`, are both such handovers.
 
 ## Test
-`a_request_keeps_its_date_though_its_deadline_goes_by_a_cautious_time` in `session/src/input/passage.rs` was an expected failure, and passes.
+`a_request_keeps_its_date_though_its_deadline_goes_by_a_cautious_time` in `session/src/input/passage.rs` is expected to fail.

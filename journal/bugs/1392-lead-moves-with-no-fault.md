@@ -21,3 +21,5 @@ The lead follows its stations 2 s later. Two tests wait that much longer for it.
 
 ## Attempts
 The first version only counted measurements. A testing model showed that a burst of 0.3 s still moved the lead, since the smoothed load takes seconds to decay.
+
+No move for load while a controller had a backlog mended three seeds. But one of 3,000 others then failed in the same way, so no gain was shown, and it was left out.
