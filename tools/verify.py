@@ -431,6 +431,8 @@ def archived_heads(folder: Path, start: int) -> Iterator[Head]:
     sealed = sealed_length(folder)
     # A file of heads is copied just before its segment.
     files = [path for path in sorted(folder.glob("*.heads")) if start <= int(path.stem) < sealed]
+    end = max((path.stem[17:] for path in folder.glob("*-*.part")), default="")
+    files += folder.glob(f"{end}.late") if end > f"{sealed:016}" else []
     for data in chain((path.read_bytes() for path in files), parts(folder, sealed)):
         for head in frames(data, b"HJ"):
             is_joint = head.take(1) == b"J"

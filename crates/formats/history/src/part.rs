@@ -12,6 +12,7 @@ use crate::block::Block;
 use crate::error::{Damage, Error, Flaw};
 use crate::frame::{self, Fields, Kind};
 use crate::head::SignedHead;
+use crate::heads_file::HeadsFile;
 use crate::segment::Index;
 use crate::storage::{FileName, Storage};
 use crate::{BLOCK_RECORDS, SEGMENT_RECORDS, block_of};
@@ -35,6 +36,7 @@ pub struct Parts {
     first: u64,
     ranges: Vec<Range<u64>>,
     has_gap: bool,
+    has_late_heads: bool,
 }
 
 impl Part {
@@ -79,7 +81,8 @@ impl Parts {
             FileName::Part(start, end) => Some(start..end),
             _ => None,
         });
-        let mut parts = Self { storage, first, ranges: Vec::new(), has_gap: false };
+        let mut parts =
+            Self { storage, first, ranges: Vec::new(), has_gap: false, has_late_heads: false };
         loop {
             let len = parts.end();
             let later = all.clone().filter(|range| range.end > len);
@@ -87,6 +90,7 @@ impl Parts {
             let joining = joining.filter(|range| range.end - first < SEGMENT_RECORDS);
             let Some(next) = joining.max_by_key(|range| range.end) else {
                 parts.has_gap = later.count() > 0;
+                parts.has_late_heads = names.contains(&FileName::LateHeads(len));
                 return parts;
             };
             parts.ranges.push(next);
@@ -143,6 +147,10 @@ impl Parts {
             all.blocks.extend(blocks);
             all.heads.extend(heads);
             all.start = start;
+        }
+        if self.has_late_heads {
+            let file = self.storage.read(FileName::LateHeads(self.end()))?.unwrap_or_default();
+            all.heads.extend(HeadsFile::parse(&file).heads);
         }
         Ok(all)
     }

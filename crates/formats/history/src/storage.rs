@@ -61,6 +61,8 @@ pub enum FileName {
     Values(u64),
     /// In an archive, the records from one index to before another, of a segment that was growing.
     Part(u64, u64),
+    /// In an archive, the heads of this length that came after the part which ends there.
+    LateHeads(u64),
     /// In an archive, the proof that the records before this index were pruned on purpose.
     Start(u64),
     /// The newest records and heads.
@@ -82,6 +84,10 @@ impl FileName {
         {
             let part = Self::Part(block_of(start.parse().ok()?), end.parse().ok()?);
             return (part.to_string() == name).then_some(part);
+        }
+        if let Some(end) = name.strip_suffix(".late") {
+            let heads = Self::LateHeads(end.parse().ok()?);
+            return (heads.to_string() == name).then_some(heads);
         }
         if let Some((number, hash)) = name.strip_suffix(".zst").and_then(|it| it.split_once('-')) {
             let revision = Self::Revision(number.parse().ok()?, hex::decode_to_array(hash).ok()?);
@@ -105,6 +111,7 @@ impl FileName {
             Segment(at) | Heads(at) | Contents(at) | Values(at) | Part(at, _) | Start(at) => {
                 Some(segment_of(at))
             }
+            Self::LateHeads(end) => Some(segment_of(end)),
             Self::Tail | Self::Released | Self::Revision(..) => None,
         }
     }
@@ -118,6 +125,7 @@ impl fmt::Display for FileName {
             Self::Contents(first) => write!(f, "{first:016}.contents"),
             Self::Values(first) => write!(f, "{first:016}.values"),
             Self::Part(start, end) => write!(f, "{start:016}-{end:016}.part"),
+            Self::LateHeads(end) => write!(f, "{end:016}.late"),
             Self::Start(first) => write!(f, "{first:016}.start"),
             Self::Tail => f.write_str("tail"),
             Self::Released => f.write_str("released"),

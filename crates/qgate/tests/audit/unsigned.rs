@@ -112,3 +112,29 @@ fn an_older_exports_old_values_and_tags_are_ignored() {
     let shown = Vec::from_iter(found.iter().map(|line| [&line["old_values"], &line["tags"]]));
     assert_eq!(json!(shown), json!([[[null], null], [[200], null]]));
 }
+
+/// Has `check` judge an archive whose last write got its second signature only after it was copied.
+fn gets_a_late_signature(check: fn(&Site, &str) -> crate::site::Output) {
+    let (mut bodies, site) = (traffic(10), Site::new());
+    let mut heads = site.sign(&NODES, &bodies);
+    settle(&mut bodies, command("oven", SECOND, SET_40), CONFIRMED);
+    fs::create_dir(site.path("shelf")).unwrap();
+    for (node, is_signed) in [("a", false), ("b", true), ("c", true)] {
+        heads.extend(site.sign(&[node], &bodies));
+        site.fill("a", &bodies, &heads);
+        site.qgate("archive plant a --to shelf").expect(0, "");
+        assert_eq!(site.qgate("log shelf --format jsonl").out.contains("0600280003"), is_signed);
+        assert_eq!(!check(&site, "shelf").expect(0, "Intact").out.contains("one node"), is_signed);
+    }
+}
+
+#[test]
+fn an_idle_cells_archive_gets_the_second_signature_of_its_end() {
+    gets_a_late_signature(crate::forgeries::own_check);
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_counts_that_signature() {
+    gets_a_late_signature(crate::forgeries::pythons_check);
+}

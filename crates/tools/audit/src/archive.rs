@@ -29,7 +29,7 @@ use crate::mounts::{self, ARCHIVE_MARK, Share};
 use crate::prune::Start;
 use crate::revisions::StoredRevisions;
 use crate::search::{Remote, Standing};
-use crate::signers::{Signers, are_recent, reach};
+use crate::signers::{SIGNERS_MIN, Signers, are_recent, reach, signed_part};
 use crate::source::{self, Source};
 use crate::witness;
 
@@ -611,7 +611,7 @@ fn check_same_chain(
     if !is_archived || held.is_empty() {
         return Ok(());
     }
-    let copy = Chain::new(chain.cell(), place.clone(), Snapshot::of_archive(Arc::clone(storage))?);
+    let copy = archived(chain.cell(), storage)?;
     if let Some(damage) = copy.damage().filter(|_| copy.range().end < len) {
         return Err(copy.damaged(damage.clone()).into());
     }
@@ -836,11 +836,14 @@ fn copy_part(
     let wanted = match is_growing && (first == 0 || is_slow || is_removed) {
         true => chain.range().end,
         false if first > 0 && from == first => first + 1,
-        false => return Ok(0),
+        false => from,
     };
     let [shorter, longer] = &signers.prove(chain, wanted)?[..] else { return Ok(0) };
     let (start, end) = (block_of(from), longer.len);
-    if end <= from || segment_of(end) != first || !are_recent(chain, shorter.len..end)? {
+    if wanted <= from || end <= from {
+        return copy_late_heads(chain, signers, storage, from).map(|()| 0);
+    }
+    if segment_of(end) != first || !are_recent(chain, shorter.len..end)? {
         return Ok(0);
     }
     let mut blocks = Vec::new();
@@ -856,8 +859,7 @@ fn copy_part(
     heads.retain(|head| (start + 1..=end).contains(&head.len));
     Part { start: chain.snapshot().summary_at(first)?, blocks, heads }.put(&**storage)?;
 
-    let snapshot = Snapshot::of_archive(Arc::clone(storage))?;
-    let copy = Chain::new(chain.cell(), storage.to_string(), snapshot);
+    let copy = archived(chain.cell(), storage)?;
     if let Some(damage) = copy.damage() {
         return Err(copy.damaged(damage.clone()));
     }
@@ -869,12 +871,41 @@ fn copy_part(
     Ok(end - from)
 }
 
+/// Adds two nodes' heads at the archive's `end`, if it has only one's. No new record may ever bring them.
+fn copy_late_heads(
+    chain: &Chain,
+    signers: &Signers,
+    storage: &Arc<dyn Storage>,
+    end: u64,
+) -> Result<(), Error> {
+    let mut heads = signers.prove(chain, end)?;
+    heads.retain(|head| head.len == end);
+    if heads.len() < SIGNERS_MIN || end == segment_of(end) {
+        return Ok(());
+    }
+    let add = || {
+        let archived = archived(chain.cell(), storage)?.heads(segment_of(end))?;
+        if archived.iter().filter(|head| head.len == end).count() < SIGNERS_MIN {
+            let mut file = Vec::new();
+            heads.iter().for_each(|head| head.put(&mut file));
+            storage.add(FileName::LateHeads(end), &file)?;
+        }
+        Ok(())
+    };
+    unless_cold(add())
+}
+
 /// Whether the archive lacks the end of a chain, which is so new that its nodes may still sign it.
 fn awaits_signatures(chain: &Chain, storage: &Arc<dyn Storage>) -> Result<bool, Error> {
     let Some(last) = chain.range().last() else { return Ok(false) };
     let since = (Timestamp::now() - SIGNED_WITHIN).as_microsecond();
     Ok(latest_time(chain, segment_of(last))?.is_some_and(|it| it.0 > since)
-        && Snapshot::of_archive(Arc::clone(storage))?.range().end <= last)
+        && signed_part(archived(chain.cell(), storage)?).range().end <= last)
+}
+
+/// All that an archive holds of a cell.
+fn archived(cell: &str, storage: &Arc<dyn Storage>) -> Result<Chain, Error> {
+    Ok(Chain::new(cell, storage.to_string(), Snapshot::of_archive(Arc::clone(storage))?))
 }
 
 /// Deletes the segments that lie before the start of the history, and counts them. A crash leaves
