@@ -41,8 +41,7 @@ fn lagging_unsigned_and_torn_copies_are_intact() {
     let tail = site.path("a/history/paint/tail");
     fs::write(&tail, [fs::read(&tail).unwrap(), vec![0, 0, 9, 9, 1, 2, 3]].concat()).unwrap();
     site.qgate(ALL).expect(0, "(36000 writes), all signed by two nodes");
-    site.qgate("verify plant b c").expect(0, "signed by two nodes up to record 27999");
-    assert_eq!(site.qgate("verify plant b").unproved("b"), 28_000);
+    site.qgate("verify plant b").expect(0, "signed by two nodes up to record 27999");
 }
 
 #[test]

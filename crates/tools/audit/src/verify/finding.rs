@@ -138,10 +138,6 @@ pub enum Problem {
     #[error("no node has signed the records, so anyone may have added them")]
     Unvouched,
     #[error(
-        "the records lack a second node's signature, so whoever has this node's key may have added them; check another node's folder along with this one"
-    )]
-    Alone,
-    #[error(
         "no signature in the archive reaches its end, so anyone may have added those records; `qgate archive` adds the signatures that follow a true end"
     )]
     OpenEnd,
@@ -341,7 +337,7 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Alone, Departed, NoFirstValues, NoRevision, OpenEnd, Short, SignedAfterLeaving, Stored,
+            Departed, NoFirstValues, NoRevision, OpenEnd, Short, SignedAfterLeaving, Stored,
             UnfoundedOutline, UnknownKey, Unsigned, Unvouched,
         };
         matches!(
@@ -350,7 +346,6 @@ impl Finding {
                 | Short { .. }
                 | Unsigned
                 | Unvouched
-                | Alone
                 | OpenEnd
                 | NoRevision(_)
                 | NoFirstValues(_)

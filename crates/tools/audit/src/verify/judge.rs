@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use qgate_chain::Record;
 use qgate_history::{FileName, Flaw, SignedHead, VOUCHED_FORMAT};
 
 use super::finding::{Finding, Problem, Verdict};
@@ -64,9 +63,6 @@ impl Judge<'_> {
         if finding.is_none() {
             finding =
                 self.unvouched(copy, whole.signed.values().copied().fold(signed_len, u64::max));
-        }
-        if finding.is_none() {
-            finding = self.alone(copy, signed_len.max(records.start))?;
         }
         if finding.is_none() {
             let trusted = copy.chain.clone().trusting(Some(self.cell.signers.clone()));
@@ -208,16 +204,6 @@ impl Judge<'_> {
             _ => Problem::Unvouched,
         };
         (!is_vouched).then(|| problem.at(first.max(chain.range().start)))
-    }
-
-    /// A finding if no other node's folder is there to bear out the records from `first` on.
-    fn alone(&self, copy: &Copy<'_>, first: u64) -> Result<Option<Finding>, Error> {
-        let mut tells_more = false;
-        // A node that stops hands on its lead and its addresses after it has had its last heads.
-        copy.chain.skim(first..copy.alone_len.max(first), |_, record| {
-            tells_more |= !matches!(record, Record::Term { .. } | Record::Address { .. });
-        })?;
-        Ok(tells_more.then(|| Problem::Alone.at(first)))
     }
 
     /// A finding, unless the records from `first` on are few enough to be just the newest.

@@ -29,9 +29,6 @@ use crate::signers::{Signers, are_recent, reach};
 use crate::source::{self, Source};
 use crate::witness::WitnessedHeads;
 
-/// A running node has its peers' signatures over its records well within this.
-const LONE_WAIT: Duration = Duration::from_secs(8);
-
 /// What to check, beyond the places.
 #[derive(Default)]
 pub struct Options {
@@ -86,12 +83,7 @@ fn verify_with(
     progress: &Progress,
 ) -> Result<Report, Error> {
     let opened = locations.par_iter().map(|location| Place::open(plant, keys, location, options));
-    let mut places = opened.collect::<Result<Vec<_>, Error>>()?;
-    let alone = Vec::from_iter(places.iter().map(|place| place.alone_among(&places, options)));
-    places.par_iter_mut().zip(alone).try_for_each(|(place, alone)| {
-        place.alone = alone;
-        place.await_signatures(plant, keys, options, LONE_WAIT, Place::lacks_second_word)
-    })?;
+    let places = opened.collect::<Result<Vec<_>, Error>>()?;
     let mut names: BTreeSet<&String> = places.iter().flat_map(|place| &place.cells).collect();
     if let Some(unknown) = options.cells.iter().find(|cell| !names.contains(cell)) {
         return Err(Error::Refused(format!("none of the places holds a cell named {unknown:?}")));
@@ -150,7 +142,7 @@ pub fn verify_export(source: &Source) -> Result<(Report, Signers), Error> {
 
 pub(crate) fn check_export(source: &Source, signers: Signers) -> Result<Report, Error> {
     let export = export_in(source)?;
-    let copy = Copy { chain: export.chain.clone(), source, reached: &export.heads, alone_len: 0 };
+    let copy = Copy { chain: export.chain.clone(), source, reached: &export.heads };
     check(&[Cell { signers, copies: vec![copy], witnessed: &[] }], &Progress::default())
 }
 
@@ -175,8 +167,6 @@ struct Place {
     cells: BTreeSet<String>,
     /// Heads that were read before the records, which therefore must reach them.
     reached: BTreeMap<String, Vec<SignedHead>>,
-    /// The cells of which it is the only node's folder, each with its length as the check began.
-    alone: BTreeMap<String, u64>,
 }
 
 /// All that is known of one cell.
@@ -190,8 +180,6 @@ struct Copy<'a> {
     chain: Chain,
     source: &'a Source,
     reached: &'a [SignedHead],
-    /// Two nodes must have signed this many records, since no other node's folder is at hand.
-    alone_len: u64,
 }
 
 impl Place {
@@ -203,49 +191,15 @@ impl Place {
     ) -> Result<Self, Error> {
         // A node that has just caught up asks its peers for signatures within a second.
         const SIGNATURES_WAIT: Duration = Duration::from_secs(3);
-        let mut place = Self::read(plant, keys, location, options)?;
-        place.await_signatures(plant, keys, options, SIGNATURES_WAIT, Self::awaits_signatures)?;
-        Ok(place)
-    }
-
-    /// Reads a folder again for as long as it `is_lacking`, if its node may be running.
-    fn await_signatures(
-        &mut self,
-        plant: &Plant,
-        keys: &PublicKeys,
-        options: &Options,
-        patience: Duration,
-        is_lacking: fn(&Self) -> bool,
-    ) -> Result<(), Error> {
-        const PAUSE: Duration = Duration::from_millis(500);
-        let (location, give_up_at) = (self.source.location().clone(), Instant::now() + patience);
-        while location.path().is_some_and(source::may_be_running)
-            && Instant::now() < give_up_at
-            && is_lacking(self)
-        {
-            thread::sleep(PAUSE);
-            let alone = std::mem::take(&mut self.alone);
-            *self = Self { alone, ..Self::read(plant, keys, &location, options)? };
+        let give_up_at = Instant::now() + SIGNATURES_WAIT;
+        loop {
+            let place = Self::read(plant, keys, location, options)?;
+            let may_change = location.path().is_some_and(source::may_be_running);
+            if !may_change || Instant::now() >= give_up_at || !place.awaits_signatures() {
+                return Ok(place);
+            }
+            thread::sleep(SIGNATURES_WAIT / 6);
         }
-        Ok(())
-    }
-
-    fn alone_among(&self, places: &[Self], options: &Options) -> BTreeMap<String, u64> {
-        let Some(Owner { node, .. }) = self.source.owner() else { return BTreeMap::new() };
-        let others =
-            places.iter().filter(|it| it.source.owner().is_some_and(|it| it.node != *node));
-        let is_alone = |cell: &&String| {
-            (options.cells.is_empty() || options.cells.contains(cell))
-                && !others.clone().any(|it| it.cells.contains(*cell))
-        };
-        let len_of = |cell| self.source.chain_or_empty(cell).map_or(u64::MAX, |it| it.range().end);
-        self.cells.iter().filter(is_alone).map(|cell| (cell.clone(), len_of(cell))).collect()
-    }
-
-    fn lacks_second_word(&self) -> bool {
-        let signed_len =
-            |cell| reach(self.reached.get(cell).into_iter().flatten().map(|it| it.len));
-        self.alone.iter().any(|(cell, &len)| signed_len(cell) < len)
     }
 
     /// Whether this is a node's folder whose heads are too far behind its records to pass alone.
@@ -277,7 +231,7 @@ impl Place {
             };
             cells.extend(options.witness.cells().filter(has_held).cloned());
         }
-        Ok(Self { source, cells, reached, alone: BTreeMap::new() })
+        Ok(Self { source, cells, reached })
     }
 
     fn copy(&self, cell: &str, options: &Options) -> Result<Copy<'_>, Error> {
@@ -289,8 +243,7 @@ impl Place {
         }
         let heads = self.source.export().map(|export| &export.heads).or(self.reached.get(cell));
         let reached = heads.map_or(&[][..], Vec::as_slice);
-        let alone_len = self.alone.get(cell).copied().unwrap_or(0);
-        Ok(Copy { chain, source: &self.source, reached, alone_len })
+        Ok(Copy { chain, source: &self.source, reached })
     }
 }
 
