@@ -7,10 +7,19 @@ A model that read the journal, the manual and the tests of 0.5.0.
 Another cell of the same loop loses a write while a new leader takes over tens of thousands of open ones. A node's memory was also still growing after ten minutes of flood.
 
 ## Cause
-A takeover takes time for each open write (bug 860). The growth isn't traced.
+A takeover takes time for each open write (bug 860). In a profile of the case, the largest share outside the kernel was the walks over a controller's holds, at about 11% of all samples: `Holds::advance` and `awaits_peer` visit every hold, and each hold's expiry calls them again.
+Decoding the open writes for peers' lists came next, at about 4%.
+
+The growth didn't show in a flood without readers. In 30 minutes of 4,800 writes and 2,000 polls a second on 12 cells, the largest node's own memory was:
+
+| minute | 1 | 2 | 5 | 9 | 15 | 21 | 28 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| MiB | 25 | 60 | 63 | 76 | 77 | 77 | 78 |
+
+The other two still gained 4 and 7 MiB after minute 15. That run ended before any segment was full. The one that grew had searches and a feed, so those remain the suspects.
 
 ## Fix
-None yet.
+None yet. Keeping the holds in the order of their expiries would end those walks, and was not built.
 
 ## Test
 The case `backlog_stalls_its_loop` is expected to show the stall. The growth has no test.

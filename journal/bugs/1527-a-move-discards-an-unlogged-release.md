@@ -10,7 +10,7 @@ One node took a release without a quorum, and failed. The cell was moved off it.
 `forget_departed` dropped a release whether or not the chain had it.
 
 ## Fix
-The node keeps the release, and the order that names its person, until it has [handed them to the cell's present nodes](../records-without-a-quorum.md#after-a-move). One of those logs the release and its end, unless the chain shows both already or that node is released too.
+The node keeps the release, and the order that names its person, until it has [handed them to the cell's present nodes](../records-without-a-quorum.md#after-a-move). One of those logs the release, unless the chain shows it as ended already. It logs an end too if none of the three is released.
 
 ## Test
 The case `move_loses_an_unlogged_release` was an expected failure.

@@ -15,10 +15,7 @@ BUG = 1527
 EXPECT = Expect.SOUND
 
 
-def run(trigger: bool) -> None:
-    Device(DEVICE)
-    plant = Plant(nodes="abcd").start_all()
-    began = datetime.now(UTC).isoformat()
+def release_on_a_node_that_fails(plant: Plant, moves: bool) -> None:
     require(plant.takes(write(1)), "no first write")
     plant.kill("b")
     plant.kill("c")
@@ -28,11 +25,18 @@ def run(trigger: bool) -> None:
     plant.start("b")
     plant.start("c")
     require(plant.takes(write(2), "b"), "no second write")
-    if trigger:
+    if moves:
         require(plant.edit('["a", "b", "c"]', '["d", "b", "c"]'), "the move was refused")
         plant.qgate("apply", FILE, "--reason", "a is broken")
         plant.succeed("move", FILE, "--cell", CELL)
         plant.qgate("apply", FILE, "--reason", "moved")
+
+
+def run(trigger: bool) -> None:
+    Device(DEVICE)
+    plant = Plant(nodes="abcd").start_all()
+    began = datetime.now(UTC).isoformat()
+    release_on_a_node_that_fails(plant, moves=trigger)
     plant.start("a")
 
     def is_told() -> bool:

@@ -94,9 +94,9 @@ impl<J: Journal> Engine<J> {
         self.traffic_by_id(now, cell, |it, host| it.gate.ingress.note_of(host, node, topic, text))?
     }
 
-    /// Whether this node has released a cell, or has heard that it should.
-    pub fn is_released(&self, cell: CellId) -> bool {
-        self.cells.find(cell).is_some_and(Replica::is_released)
+    /// Whether all of a cell's nodes are known not to have released it.
+    pub fn is_released_nowhere(&self, cell: CellId) -> bool {
+        self.cells.find(cell).is_some_and(|replica| replica.is_released_nowhere(&self.host))
     }
 
     /// Reports that old records show the end of a release that was [heard of](Self::releases_heard).

@@ -57,8 +57,11 @@ impl Replica {
         self.release != Release::Closing
     }
 
-    pub(crate) fn is_released(&self) -> bool {
-        self.release.since().is_some()
+    /// Whether all three nodes are known not to be released.
+    pub(crate) fn is_released_nowhere(&self, host: &Host) -> bool {
+        let serving =
+            self.consensus.present(host).filter(|it| it.1.health.released_since.is_none());
+        self.release == Release::None && serving.count() == PEERS.len()
     }
 
     pub(crate) fn is_closed(&self) -> bool {

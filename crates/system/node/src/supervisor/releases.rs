@@ -236,7 +236,8 @@ pub(super) fn take_over(
         return Some(Vec::new());
     }
     let end = format!("the cell's move ended the release that began at {}", Utc(start));
-    let end = (!engine.is_released(cell)).then_some(Note::Text(Topic::Resumed, end));
+    // This note would end any other release too.
+    let end = engine.is_released_nowhere(cell).then_some(Note::Text(Topic::Resumed, end));
     let notes = [Note::Text(Topic::Released, reminder(Utc(start)))].into_iter().chain(end);
     notes.map(|note| offer(engine, now, cell, node, &note)).collect()
 }
