@@ -1,13 +1,15 @@
 //! What a node copies from a peer, and what it refuses to.
 
 use std::sync::Weak;
+use std::thread;
+use std::time::Duration;
 
 use qgate_cell::{CellId, Journal};
 use qgate_chain::{Hash, Record, Summary};
-use qgate_history::{BLOCK_RECORDS, Folder, SEGMENT_RECORDS, SignedHead, Snapshot};
+use qgate_history::{BLOCK_RECORDS, FileName, Folder, SEGMENT_RECORDS, SignedHead, Snapshot};
 use qgate_store::Notice;
 
-use crate::rig::{Chain, audit, chain, eventually, files_in, hashes};
+use crate::rig::{Chain, audit, chain, eventually, files_in, flip, hashes};
 use crate::trio::{CELL, Member, Switch, sign, spoil};
 
 /// These records hold a minute of writes, which is too much to pass as not signed yet.
@@ -98,6 +100,19 @@ fn catch_up_gets_past_an_old_block_that_both_peers_have_lost() {
     c.node.wait_for_note("so this node's copy begins at record 1048576");
     assert_eq!(c.fetch("a").head(), truth[truth.len() - 1].0);
     assert_eq!(c.snapshot().range().start, SEGMENT_RECORDS);
+}
+
+#[test]
+// Open bug 1389.
+#[should_panic(expected = "it is stuck at the damage")]
+fn catch_up_gets_past_such_a_block_in_the_segment_that_is_still_growing() {
+    let (switch, truth) = (Switch::default(), chain(CELL, 20_000, 1));
+    let peers = ["a", "b"].map(|name| Member::with(&switch, name, &truth));
+    peers.iter().for_each(|it| flip(&it.path().join(FileName::Segment(0).to_string()), 100_000));
+    let c = Member::with(&switch, "c", &[]);
+    c.services.fetch(CellId::of(CELL), "a");
+    let mut looks = (0..50).inspect(|_| thread::sleep(Duration::from_millis(100)));
+    assert!(looks.any(|_| c.snapshot().range().end == 20_000), "it is stuck at the damage");
 }
 
 #[test]
