@@ -21,3 +21,6 @@ An upgraded node still has the `read.token` of its old bundle. The file `tokens`
 
 ## Cost
 A token that is entered in one node's console is seen by the nodes that it searches. A node that has yet to fetch a new token refuses its share.
+
+## Attempts
+That list was first a setting of `tokens`. A second model showed that 0.5.0 then calls the file damaged, which blocked every `apply` in the middle of an upgrade. It is now a comment. If 0.5.0 drops that, the token is only replaced once more.

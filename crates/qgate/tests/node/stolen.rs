@@ -127,7 +127,7 @@ fn status_names_a_node_on_which_an_old_bundle_has_left_the_shared_token() {
 fn upgraded() -> (Office, Client) {
     let office = Office::start_for("--cells 2 --halls 2 --controllers 1", |plant| {
         let tokens = std::fs::read_to_string(plant.keys.join("tokens")).unwrap();
-        let old = tokens.lines().filter(|line| !line.starts_with("unbundled"));
+        let old = tokens.lines().filter(|line| !line.starts_with("# No bundle"));
         std::fs::write(plant.keys.join("tokens"), Vec::from_iter(old).join("\n")).unwrap();
     });
     office

@@ -99,7 +99,7 @@ impl AccessKeys {
 
     /// Equal for two folders that accept the same tokens.
     pub(crate) fn canonical(&self) -> Vec<u8> {
-        [self.hashes().map(|(_, hash)| hash).concat(), self.named.to_text().into()].concat()
+        [self.hashes().map(|(_, hash)| hash).concat(), self.named.canonical().into()].concat()
     }
 
     /// The token that was `presented`, even if it has ended. Hashes are compared, so timing tells

@@ -20,6 +20,8 @@ pub(super) const SIGNER_FILE: &str = "admin.signer";
 pub(super) const SHARED_ADMIN: &str = "admin";
 /// The same for `read.token`.
 pub(super) const SHARED_READER: &str = "read";
+/// Begins a comment, since 0.5.0 must read this file during an upgrade, and refuses unknown settings.
+const UNBUNDLED: &str = "# No bundle has held ";
 const HEADING: &str = "# The plant's named tokens. qgate keeps this file; don't edit it.\n";
 const PREFIX: &str = "qgate_";
 const ADMIN_PREFIX: &str = "qgate_admin_";
@@ -69,7 +71,7 @@ pub struct Tokens {
     /// The hashes of the shared tokens that have been replaced, in hex.
     pub(super) replaced: BTreeSet<String>,
     /// The same for each `read.token` that no bundle has held. Before version 0.6.0, all did.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(skip)]
     pub(super) unbundled: BTreeSet<String>,
     #[serde(rename = "token")]
     list: Vec<Token>,
@@ -187,7 +189,11 @@ impl Tokens {
     }
 
     pub(crate) fn from_text(text: &str) -> Option<Self> {
-        toml::from_str(text).ok()
+        let unbundled = text.lines().filter_map(|line| line.strip_prefix(UNBUNDLED));
+        Some(Self {
+            unbundled: unbundled.map(String::from).collect(),
+            ..toml::from_str(text).ok()?
+        })
     }
 
     /// By name.
@@ -224,6 +230,12 @@ impl Tokens {
     }
 
     pub(super) fn to_text(&self) -> String {
+        let unbundled = self.unbundled.iter().map(|hash| format!("{UNBUNDLED}{hash}\n"));
+        self.canonical() + &String::from_iter(unbundled)
+    }
+
+    /// The part of that text which says who has access.
+    pub(super) fn canonical(&self) -> String {
         format!("{HEADING}{}", toml::to_string(self).expect("tokens are TOML values"))
     }
 
