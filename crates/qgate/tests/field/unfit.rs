@@ -78,3 +78,30 @@ fn a_move_to_nodes_that_reach_no_controller_stops_while_the_cell_works() {
     rig.succeed(APPLY);
     rig.succeed(&["move", PLANT_FILE, "--cell", CELL]);
 }
+
+#[test]
+#[ignore = "needs root"]
+// Open bug 1359.
+#[should_panic(expected = "3 of 3 nodes run")]
+fn a_floating_address_that_another_host_has_is_refused() {
+    let (mut rig, _device) = start();
+    rig.lan().floor.sh("ip addr add 10.0.0.62/24 dev switch");
+    rig.plant.cells[0].controllers[0].floating_address = Some([10, 0, 0, 62].into());
+    rig.init();
+    assert_ends(&rig, APPLY, 2, "is in use by the host");
+}
+
+#[test]
+#[ignore = "needs root"]
+// Open bug 1359.
+#[should_panic(expected = "3 of 3 nodes run")]
+fn a_source_address_on_a_network_without_the_controllers_is_refused() {
+    let (mut rig, _device) = start();
+    let _office = rig.lan().isolated_switch();
+    for (node, number) in rig.lan().nodes.iter().zip(1..) {
+        node.sh(&format!("ip addr add 10.0.11.{number}/24 dev isolated"));
+    }
+    rig.plant.cells[0].source_address = Some([10, 0, 11, 61].into());
+    rig.init();
+    assert_ends(&rig, APPLY, 2, "10.0.11.61");
+}
