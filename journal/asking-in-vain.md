@@ -12,6 +12,8 @@ But a station that gets no answer broadcasts ARP about once a second, and the ot
 | The same, but a holder that hears a second question asks back, and counts as in touch only if that host answers. | Mends both. In the control, a host that asked twice a second for 12 s moved nothing. But a model that tried it showed that a deaf host made two sound nodes give an address up in turn, which reset a passed connection. |
 | Every node probes a host that asks again. A peer draws the address only if that host has answered it, and not the holder. | Mends both, and a deaf host moves nothing (`deaf_host_moves_address`). Chosen. |
 
+The same model found that a holder was unseated by its own machine's questions, which only its peers hear. So no node counts as an asker (`own_machine_moves_address`).
+
 A node that has given an address up draws none this way for ten minutes, so stations on both sides of a split can't keep it moving. A passed connection doesn't hold the address, since a station's writes have stopped.
 
 A holder with any connection keeps the address, since nothing shows that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.

@@ -275,6 +275,10 @@ impl Speaker {
         self.is_deaf = self.listens_since.is_some_and(|at| now >= at + MISSED_PROBES * PROBE_GAP);
     }
 
+    pub(crate) fn was_claimed_by(&self, mac: Mac) -> bool {
+        self.nodes.contains(&Some(mac))
+    }
+
     pub(crate) fn is_the_cells(&self) -> bool {
         self.is_the_cells
     }

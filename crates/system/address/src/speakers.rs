@@ -148,6 +148,8 @@ impl Speakers {
             && let Some(speaker) = self.stir(arp.target.into())
             && let Some(link) =
                 speaker.port().map(|it| it.link).filter(|it| it.interface == interface)
+            // A holder doesn't hear its own machine.
+            && !speaker.was_claimed_by(arp.sender_mac)
             && speaker.askers.note(now, arp.sender)
         {
             // One probe does for all the addresses that it asks for.
