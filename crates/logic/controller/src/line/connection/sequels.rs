@@ -98,8 +98,11 @@ impl Sequels {
         let due = equals().filter(|it| it.is_due(now)).count();
         let fits =
             |unit, pdu: &[u8]| shapes.fit(settings.dialect(), unit, pdu, reply.pdu) > Fit::Odd;
+        // Several sequels can leave the line several replies behind, and only a silence ends that.
+        let may_lag_far = due > 1 && differs || due > deferred::COPIES_MAX;
         let claim = match job.id() {
             _ if debts.debtor(job.unit(), reply.unit, fits).is_some() => Claim::Either,
+            _ if can_repeat && may_lag_far => Claim::Either,
             Some(id) if can_repeat => self.compare(id, reply.pdu, due, is_write_waiting),
             _ if due == 0 && equals().all(|it| it.is_unit_heard) => Claim::Unproven,
             _ => Claim::Either,
@@ -108,6 +111,9 @@ impl Sequels {
             deferred.note_withheld(as_sequel);
         } else if is_first || claim == Claim::InFlight {
             deferred.note_check(as_sequel, is_first);
+        }
+        if can_repeat && may_lag_far {
+            deferred.shadow(as_sequel);
         }
         // Either that was the sequel, or the unit has taken a like command and is done with the old one.
         if job.is_write() && exception.is_none() {
@@ -127,7 +133,7 @@ impl Sequels {
         self.repeated.take_if(|it| it.0 != id);
         let (_, replies) = self.repeated.get_or_insert((id, Vec::new()));
         replies.push(reply.to_vec());
-        let foreign_max = due.clamp(1, 2);
+        let foreign_max = due.max(1);
         if replies.iter().filter(|it| *it == reply).count() > foreign_max {
             Claim::InFlight
         } else if replies.len() <= 2 * foreign_max && !is_write_waiting {

@@ -16,7 +16,7 @@ use crate::line::codec::may_bear_id;
 use crate::line::flight::{Flight, Job};
 
 /// A read that always gets exception 5 must not crowd the other requests out.
-const COPIES_MAX: usize = 8;
+pub(crate) const COPIES_MAX: usize = 8;
 
 /// Oldest first.
 #[derive(Default)]
@@ -128,6 +128,14 @@ impl Deferred {
                     && it.is_akin(job, are_signed)
                     && reply_length(&it.pdu) == reply_length(job.pdu())
             })
+    }
+
+    /// Keeps like polls from being sent for as long as the sequels that `fit` are due.
+    pub(crate) fn shadow(&mut self, fit: impl Fn(&Request) -> Fit) {
+        self.0
+            .iter_mut()
+            .filter(|it| fit(it) > Fit::Odd)
+            .for_each(|it| it.shadows_until = it.due_by);
     }
 
     /// Notes a reply that goes to nobody, since it `fits` both these and the request in flight.

@@ -357,3 +357,29 @@ fn no_write_waits_for_a_poll_s_repeats() {
         assert_eq!(rig.fate(&write), Fate::Answered);
     }
 }
+
+#[test]
+fn several_sequels_in_a_row_shift_no_poll_s_answer() {
+    for (line, count) in LINES[1..].iter().flat_map(|&it| [(it, 2), (it, 3), (it, 5)]) {
+        let device = Device::speaking(line.0, {
+            let slow = std::cell::RefCell::new(Vec::new());
+            async move |peer, request| {
+                if request.pdu[1..3] == [0, 9] {
+                    peer.answer_with(&request, &[0x83, 5]);
+                    return slow.borrow_mut().push(request);
+                }
+                for request in slow.take().into_iter().chain([request]) {
+                    sleep(10 * MS).await;
+                    peer.answer(&request);
+                }
+            }
+        });
+        let mut rig = rig_on(&device, line);
+        (0..count).for_each(|_| _ = poll_of_address_9(&mut rig));
+        rig.run_for(2000 * MS);
+        let fates = [(); 20].map(|()| rig.queue_poll(1, 1)).map(|it| rig.fate(&it));
+        assert!(fates.iter().all(|it| matches!(it, Fate::Answered | Fate::Silence)), "{fates:?}");
+        rig.run_for(30_000 * MS);
+        assert_eq!(rig.read(1), Fate::Answered);
+    }
+}
