@@ -25,3 +25,14 @@ The request becomes a debt, and a probe of another size goes before the poll is 
 | **And those probes don't use up the count of hurried ones** | within the limit | within the limit |
 
 We first guessed that a lost probe was being held against its unit. Changing that changed no figure.
+
+## Beyond 30 s
+That limit was a guess at both ends. A later sequel still went astray, and a unit that never sends one lost 30 s of polls that 0.5.0 had served.
+
+| option | result |
+| --- | --- |
+| Keep each like reply until a probe has been answered | A unit that misses the request as it finishes defeats it, and one that ignores probes would stop its line for good. Used only for the first like write after 30 s, which can't be asked twice. |
+| Ask in another size, and trim the answer | It reads registers that no station asked for. Not built. |
+| **Ask a like poll until more replies are equal than sequels are due** | Chosen. It needs no probe and no guess about time. In the line's model, all polls got their own values with a sequel after 5 s and after 100 s. |
+
+Values that change with every read never agree. They get no answer for 30 s, and the third reply after that, since silence for good would be the worse fault.

@@ -69,3 +69,15 @@ Probes that a device keeps evading stop after a round, until a station's request
 
 ## The opposite fault
 A coupler that obeys only its first writer's address trips when the lead moves in a cell without a source address. Nothing but that address cures it, so `status` names it once three writes in a row have had exception 4, starting within 30 s of a takeover.
+
+## Who may be in command
+The rule above let a screen take over by writing once and polling, so the real commander's loss went unseen (bug 1311).
+
+| rule | why not, or why |
+| --- | --- |
+| A setting names the commander | The default would stay wrong. Not built. |
+| Any writer's leaving ends the connection | Each script that writes once would stop the drive. Not built. |
+| A writer is relieved once its addresses are overwritten | A screen may write the very register that the commander does. Not built. |
+| **Any that has stayed ends it, unless another's steady writes show who commands** | Chosen. If two stations each wrote once and poll, either's leaving stops the drive. We prefer that to a drive that runs on. |
+
+Between two steady writers, the first counts unless the later one writes half as often again. A recipe's download is later, and a screen's sign of life is slower.

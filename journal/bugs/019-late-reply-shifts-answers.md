@@ -45,7 +45,7 @@ The pause adds 50 ms to that, or twice the time of an answer, up to a quarter of
 - Striking off stray replies just after a takeover let the predecessor's backlog pass for the successor's own probes.
 - Striking off nothing until a takeover was proved kept a unit that refuses probes waiting for eight timeouts, if one probe was lost. Two more silences now end that caution.
 - Probing with another function until that was answered starved the writes of a device that ignores it.
-- The line's model failed 3 of 20,000 seeds whose stalls come in a row. With the pause, only seed 18579 fails. We have not traced it.
+- The line's model failed 3 of 20,000 seeds whose stalls come in a row. With the pause, only seed 18579 fails. [Bug 1321](1321-stalls-shift-answers.md) has its trace.
 - One long stall across a takeover can still confirm a write that is like the stalled one, if it is its unit's first request. `nor_does_it_confirm_a_write_like_the_stalled_one` shows that, and is expected to fail.
   A unit that is deaf while it stalls then sends the very bytes of a sound one, so only a read before the write can tell. We tried that, and the test passed. But a unit that only takes writes then had its
   confirmation withheld after every change of leader, so that a retry would run twice. A write with the default deadline also expired behind the probes. We took it out as the worse fault.

@@ -20,15 +20,27 @@ A writer holds a lease. Each node names its writers every second, and the leader
 Every close is still reported at once, and again when its last request has ended, so the usual delay stays 250 ms.
 Probes spare a unit that no station has asked for a second. A probe counts as ignored only if that happens twice in a row while the device answers something else. The wait for a later answer ends 30 s after the writer left.
 
-**Still open:** the cases that the manual lists, chiefly a second station that has written. Nothing in the traffic says which of two writers a drive follows. A setting that names the commanding station would tell, and wasn't built.
+A second round took three more ways. [The design](../watchdogs.md#who-may-be-in-command) has the options.
+
+| way | cause | now |
+| --- | --- | --- |
+| A screen had written later, and polled on | Its polls counted as taking over. | Only steady writes do. The loss of any other writer that has stayed ends the connection. |
+| `settle_ms` | The line declined any hang-up that could cost a write. | It declines only for a brief visitor, or with `keep_alive_ms`. |
+| A change of leader | The new one knew no writers. | It learns them from its first three roll calls, and then moves all other polls aside. |
+
+**Still open:** a station that hangs while a screen that wrote later polls, and one that is lost while an earlier station keeps writing. A drive that follows that other station gets the same bytes, and must not stop.
 
 ## Test
-`lost_station_keeps_drive_running` and `successors_probes_feed_a_drive` show their faults on 0.5.0, and pass. So do `polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent` and `a_device_that_was_slow_to_start_gets_its_second_connection`. `a_station_s_loss_is_shown_while_a_screen_that_wrote_later_stays` is expected to fail.
+`lost_station_keeps_drive_running` and `successors_probes_feed_a_drive` show their faults on 0.5.0, and pass. So do `polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent` and `a_device_that_was_slow_to_start_gets_its_second_connection`.
+The second round's are `a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay`, `a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last` and `a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed`. Each fails without its fix.
+`a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later` is expected to fail.
 
 ## Cost
 A follower sends one small message a second for each connection that has written. A pause of 5 s of the station's node ended its drive's connection, and one of 2 s didn't.
+A screen that wrote first and then closes now stops a drive whose station only polls. A device with `settle_ms` serves nobody for that long after a hang-up ([bug 1624](1624-hang-up-costs-a-settling-device-writes.md)).
 
 ## Attempts
 - Sparing only the units that this line had written missed a drive whose last write went by an earlier leader. A second model found that.
 - Sparing every unit also from the probe that brings another into step failed `it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes`. That probe therefore spares only the units that this line has written.
 - A line whose `probe_unit` was spared sent no probe at all, and the next write expired behind one. It now asks the unit that it last heard (`spared_probe_drops_next_write`).
+- Seniority alone first decided between two steady writers. Another model showed that the closing of a screen which wrote a sign of life each second then stopped a drive that was commanded ten times a second. The senior must now write about as often.

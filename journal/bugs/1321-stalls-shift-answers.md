@@ -12,7 +12,8 @@ A new leader knew only of each controller's newest unanswered write, and forgot 
 ## Fix
 Every node keeps from the chain the writes that had no answer, until their own unit answers a later one. A new leader's line enters them as owed.
 
-**Still open:** an earlier leader's reads, a write from before the records that a restarted node has in memory, and a unit that stalls four times in a row and whose replies all look alike. Bug 19 argues that no rule can tell the last from a sound unit. The wrong answers in the line's model are still untraced.
+**Still open:** an earlier leader's reads, a write from before the records that a restarted node has in memory, and a unit that stalls four times in a row and whose replies all look alike. Bug 19 argues that no rule can tell the last from a sound unit.
+The one wrong answer in 20,000 seeds of the line's model is the first of these. In seed 18579, a unit that refuses probes stalls twice in a row across a takeover. Its refusal of the old leader's probe passes for that of the new one's, which then goes to a poll. The aimed seeds of bug 454 are still untraced.
 
 ## Test
 `stalled_unit_confirms_successors_write` shows the fault on 0.5.0, and passes. The simulator's test of bug 31 without ids no longer finds its wrong answer, and now demands that. `many_stalls_confirm_wrong_write` is still expected to show its fault. So is `nor_does_it_confirm_a_write_like_the_stalled_one`, whose line has no chain to learn from.

@@ -12,13 +12,19 @@ A probe's timeout on a new connection counted as being turned away, and no resta
 ## Fix
 Only a close by the device keeps the restart back.
 
-**Still open:** bug 388, whose file says why no rule is safe. And a paused leader's kernel keeps its connection alive, which no other node can end without a source address.
+**Still open:** bug 388 after an unanswered write, for which its file says why no rule is safe. And a paused leader's kernel keeps its connection alive, which no other node can end without a source address.
 
 ## Test
-`a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection` fails on 0.5.0's code, and passes. `paused_leader_keeps_only_connection` and `write_only_device_stays_shut` are expected to show their faults.
+`a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection` fails on 0.5.0's code, and passes. `paused_leader_keeps_only_connection` is expected to show its fault.
 
 ## Cost
 None.
 
 ## Attempts
-Neither open part had a new attempt.
+We weighed three cures for the paused leader, and built none.
+
+- A second process that closes the sockets of a stopped one is stopped too when a machine or a container is paused.
+- A filter that makes the kernel's keepalives fail once a lease has run out has the same limit.
+- A reset from the successor in the old leader's name needs that node's address and sequence number. A source address is that cure without the forgery.
+
+None of the first two helps after a cut or a loss of power either, where the device keeps the connection just the same.

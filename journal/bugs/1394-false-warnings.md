@@ -10,10 +10,12 @@ Timely writes are marked `late` or `overtaken`. A drop is blamed on the controll
 Each is worded for its commonest cause.
 
 ## Fix
-None yet.
+Notes and reports no longer say who accepted a loss.
+
+**Still open:** a cut on the way back looks to the node just like one on the way there, so a timely write is marked `late`. An unanswered write is marked `overtaken` since nothing shows that it wasn't. And `controller_busy` is still the reason that is left when no other applies. None of these had a new attempt.
 
 ## Test
-The case `unattended_restart_blames_an_operator` is expected to show the last.
+The case `unattended_restart_blames_an_operator` showed the wording, and passes. `a_timely_write_is_not_marked_late_for_a_cut_on_the_way_back` is expected to fail.
 
 ## Cost
 None.

@@ -10,13 +10,13 @@ With wrong checksums from one gateway, the lead moved 30 times in 30 s, and a so
 A follower's trial only connects, and so passes where every leader fails. Any accepted connection also ended a node's back-off.
 
 ## Fix
-A node that took the lead on the strength of a trial, and then wasn't served, trusts no trial for 20 s, unless its own path is cut. Its failure then counts for the whole minute. A back-off ends only at an answer, or after 5 s of connection.
+In one outage, each node leads once on the strength of a trial, and those that have yet to fail go first. A node that then wasn't served has its failure count for the whole minute, unless the leader's path is cut. A back-off ends only at an answer, or after 5 s of connection. [The design](../search-for-a-lead.md) has the options.
 
 ## Test
-`one_bad_controller_keeps_moving_the_lead` and `refused_source_keeps_moving_the_lead` show the fault on 0.5.0. Each now has at most three moves.
+`one_bad_controller_keeps_moving_the_lead` and `refused_source_keeps_moving_the_lead` show the fault on 0.5.0. Each now has at most three moves. `lead_never_tries_third_node` now allows 25 s, and takes 6.
 
 ## Cost
-If only the third node would be served, and the second's pings pass, it gets the lead about 45 s later. While no node is served, the lead still moves a few times a minute.
+A node that has just failed waits a second longer for the lead if the third has yet to try. One that the controller admits again in mid-outage can wait for a minute. While no node is served, the lead still moves a few times a minute.
 
 ## Attempts
 A back-off that grew fourfold still left ten moves in 30 s, since each of three nodes had to learn it alone.

@@ -14,10 +14,12 @@ That write then counts as unanswered, and only a read ends the hold after such a
 With ids, the device's close would also do after the upgrade, but the second device never closes. That cause comes from reading the code.
 
 ## Fix
-None. The changelog's checklist names both kinds of device.
+A new leader is told to drain the device if the chain has an unanswered write. If it wasn't, its predecessors can be owed only reads, and a write's exact confirmation is that write's own. The line goes by this until some probe has been answered.
+
+**Still open:** such a device stays shut once a write has gone unanswered, and after an upgrade from 0.3.0. `status` names the setting that cures it.
 
 ## Test
-The case `write_only_device_stays_shut` shows the first kind, and is marked as expected to fail. The second has only the finder's script.
+The case `write_only_device_stays_shut` and `a_device_that_ignores_every_read_is_served_after_a_takeover` fail without the fix, and pass. `so_it_is_after_a_lost_answer` is expected to fail.
 
 ## Cost
 None.

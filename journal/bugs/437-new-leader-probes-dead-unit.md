@@ -13,13 +13,15 @@ The probe goes round the units that have been heard or asked for, and tries unit
 The back-off needs another unit's answer, and a write with a short deadline seldom gets its turn to bring one.
 
 ## Fix
-It is open. Setting `probe_unit` to a live unit avoids the first part.
+When a write has expired behind another unit's failed poll, its own unit gets a probe, whose answer lets the back-off begin. Without ids, that goes only to the unit that last answered one.
+
+The first part is open. Setting `probe_unit` to a live unit avoids it.
 
 ## Test
-`a_new_leader_that_knows_only_of_a_dead_unit_finds_a_live_one` and `polls_of_a_dead_unit_leave_room_for_writes_though_no_live_one_is_polled`, in `device-io/tests/line/model/failover.rs`, show the two parts and are marked as expected to fail.
+`polls_of_a_dead_unit_leave_room_for_writes_though_no_live_one_is_polled`, in `device-io/tests/line/model/failover.rs`, fails without the fix and passes with it. `a_new_leader_that_knows_only_of_a_dead_unit_finds_a_live_one` is marked as expected to fail.
 
 ## Cost
-None.
+One read for each such failure.
 
 ## Attempts
 We let unit 1 join the round until some unit had been heard, and the finder's script passed. Another model then showed a gateway with two ports, on which unit 1's answers let a newer write pass one that lay stalled for unit 5.
