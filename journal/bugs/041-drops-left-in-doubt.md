@@ -13,7 +13,7 @@ The leaving node threw its queue away after 3 s. The crashed leader had logged i
 After 3 s the leaving node drops its queue, and stays to say so. A node that starts takes the outcomes in its uncommitted records for known, and tells them to the leader.
 
 ## Test
-`writes_that_the_old_leader_has_no_time_to_send_are_marked_as_dropped` and `outcome_that_only_a_dead_leaders_own_log_holds_is_told_when_it_returns`. The case `crash_forgets_drops` has 88,000 such drops on real nodes.
+`writes_that_the_old_leader_has_no_time_to_send_are_marked_as_dropped` and `outcome_that_only_a_dead_leaders_own_log_holds_is_told_when_it_returns`. The case `crash_forgets_drops` has 88,000 such drops on real nodes, and leaves 1,350 in doubt without the fix.
 
 ## Cost
 A move can take up to 2 s longer.

@@ -69,5 +69,5 @@ simulator found that. The new node now asks only afterwards, and 40,000 such see
 No scripted test fails without that change: `new_node_follows_a_leader_that_missed_its_joining` passes either way, at each of 60 lengths of its cut.
 
 The last single fault was a cut between the two that stay, which stopped the cell in 20 of the 2,000 runs of `cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step`. We had put them all down to the moment of the record, which was wrong.
-In 18 the old node was all that joined the other two, and each new try of the move took it away again. The command, and the simulator's operator, now check that link first.
+In 18 the old node was all that joined the other two, and each new try of the move took it away again. The command, and the simulator's operator, now check that link first. The case `move_takes_the_bridge_away` shows that on real nodes.
 In two the leader had an uncommitted record that the other node couldn't get. It now hands the lead to the old node, which reaches both and commits its own replacement. Writes wait the 2 s until that node takes its place again.

@@ -16,10 +16,11 @@ A node also notes in `NODE.ran` each run in which it takes part, and a folder th
 A backup from the last second shows by the blocks that its log file lacks beyond its end. One from before stamps shows by a folder that is younger than its records.
 
 ## Test
-`tests/node/disks.rs` boots real nodes on all 35 mixes of disks that are current, behind, copied, empty or damaged. It also has the older disk. The store has `a_backup_from_after_the_last_checkpoint_shows_too_even_without_its_stamp`.
+`tests/node/disks.rs` boots real nodes on all 35 mixes of disks that are current, behind, copied, empty or damaged. Each mix runs in one order of the nodes, and all 125 orders passed when they were run once. It also has the older disk. The store has `a_backup_from_after_the_last_checkpoint_shows_too_even_without_its_stamp`.
 The test that moved two folders at once demanded this bug, and now moves three in turn.
 `a_backup_from_the_last_second_shows_though_a_new_owner_does_not` and `a_folder_from_before_stamps_is_a_copy_if_it_is_younger_than_its_records` were seen to fail without their fixes.
 The tests of released folders demanded the latter bug, since they start on three copies. They now stamp those, and one more shows that unstamped copies wait.
+Plants that the programs of 0.2.0, 0.4.0 and 0.5.0 had run went on without their boot memos after a stop, a kill and a `mv` of their folders, and waited after `cp -r`.
 
 ## Cost
 `NODE.ran` grows by 60 bytes at each start. Two folders that move at once need `accept-loss`, and the chain then notes a loss that may not have happened. A busy node's sealer makes two more flushes a second, and no write waits for those.

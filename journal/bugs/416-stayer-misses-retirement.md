@@ -15,6 +15,7 @@ The race below is closed by two facts. A machine that the witness accepts after 
 
 ## Test
 The simulator's `node_that_missed_the_record_makes_a_quorum_with_the_new_one` was an expected failure. `machine_that_was_replaced_before_a_move_makes_no_quorum_with_the_new_node` fails if the new node takes no id from its witness. The model check covers neither.
+None failed of 25,000 seeds with twice the moves, in which a new node waits only 2 ms for its second peer.
 
 ## Cost
 One bit of the ballot. A node that restarts again before it has the record, or whose machine has rebooted, still needs both peers.

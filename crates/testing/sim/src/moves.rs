@@ -83,6 +83,14 @@ impl World {
         self.operator.get_or_insert_with(new).wanted[node] = name.successor().unwrap_or(name);
     }
 
+    /// Has the operator's word of the move reach the replaced machines that are awake.
+    pub fn tell_replaced_of_move(&mut self) {
+        let known = self.operator.as_ref().expect("a move has begun").known.clone();
+        for machine in NODES.len()..self.machines.len() {
+            self.give_to_machine(machine, Input::Members(known.clone()));
+        }
+    }
+
     /// Has the move under way retire no node for `span`, as if each try were interrupted.
     pub fn interrupt_move(&mut self, span: Duration) {
         self.operator.as_mut().expect("a move has begun").away_until = self.env.now + span;

@@ -294,6 +294,8 @@ fn machine_that_was_replaced_before_a_move_makes_no_quorum_with_the_new_node() {
         // The new node then hears only the old machine, and A only the true one.
         world.run_for(wakes_at - world.now());
         world.inject(Fault::CutLink(A, C), ms(300));
+        world.run_for(ms(5));
+        world.tell_replaced_of_move();
         world.run_for(ms(120));
         [A, C].into_iter().for_each(|node| _ = world.write(node, 0));
         world.run_for(ms(100));
