@@ -39,7 +39,7 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | part | entries |
 | --- | --- |
 | Stations | [Receipts](receipts-need-evidence.md), [a lone node](a-lone-node-draws-no-station.md) |
-| Controllers | [Replies that are owed](owed-until-the-last-reply.md), [one address for a name](one-address-for-a-name.md) |
+| Controllers | [Replies that are owed](owed-until-the-last-reply.md), [one address for a name](one-address-for-a-name.md), [echoes and unread bodies](echoes-and-unread-bodies.md), [the search for a lead](search-for-a-lead.md) |
 | Changes | [Files that guard something](files-that-guard.md), [revision format 2](revision-format-2.md) |
 | Records | [Record format 6](record-format-6.md), [guarded time](guarded-time.md) |
 | Testing | [Strict tests](strict-tests.md), [what the fixes cost](figures-of-0.6.0.md), [what they broke](what-the-fixes-broke.md) |

@@ -12,9 +12,9 @@ In 1086, a replaced machine's answer as a full member went on counting after it 
 ## Fix
 A node that begins to recover withdraws that claim from the answers that it has given. Each archive run also checks the node's own copies of the four segments that it reads again.
 
-Bugs [442](442-old-damage-blocks-catch-up.md) and [453](453-upgrade-spreads-ended-release.md) have their fixes in their own files.
+[Bug 453](453-upgrade-spreads-ended-release.md) has its fix in its own file.
 
-**Still open** are the case of 453 with a new disk, and those of 13, 40 and 420 that take wrong clocks or an absent node.
+**Still open** are [bug 442](442-old-damage-blocks-catch-up.md), whose fix was undone, the case of 453 with a new disk, and those of 13, 40 and 420 that take wrong clocks or an absent node.
 
 ## Test
 `replaced_machine_that_joins_afresh_halts_no_recovering_node` runs the seed of 1086, which failed just before the fix. Later changes to the simulator may take that seed elsewhere. `damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended` used to be expected to fail.

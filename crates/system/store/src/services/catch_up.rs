@@ -160,7 +160,7 @@ fn take_turn(
         Err(error) => error,
     };
     match error {
-        PeerError::BadCopy(_) | PeerError::Unreadable(_) => {
+        PeerError::BadCopy(_) => {
             tracing::warn!(cell = stored.name, peer, "can't catch up from the peer: {error}");
         }
         PeerError::Unproven(_) | PeerError::OtherChain(_) => {

@@ -56,13 +56,7 @@ impl<'a> Fetcher<'a> {
         stored.seal(&self.context.shared)?;
         let fresh = || Staging::new(self.peer, stored.history.lock().summary());
         let mut staging = self.staged.remove(&stored.cell).unwrap_or_else(fresh);
-        let mut fetched = self.fetch_segment(stored, &mut staging);
-        if let Err(PeerError::Unreadable(index)) = fetched
-            && staging.lost != Some(index)
-            && self.is_lost_to_both(stored, index)
-        {
-            (staging.lost, fetched) = (Some(index), Ok(false));
-        }
+        let fetched = self.fetch_segment(stored, &mut staging);
         // Whatever was installed before a failure is not fetched again, so it needs its heads now.
         let summary = match fetched {
             Err(error @ PeerError::Local(_)) => return Err(error),
@@ -86,8 +80,7 @@ impl<'a> Fetcher<'a> {
         stored: &StoredCell,
         staging: &mut Staging,
     ) -> Result<bool, PeerError> {
-        let behind_loss = staging.lost.map_or(0, |index| segment_of(index) + SEGMENT_RECORDS);
-        let from = staging.len().max(behind_loss);
+        let from = staging.len();
         let mut connection =
             self.idle.remove(self.peer).map_or_else(|| self.context.connect(self.peer), Ok)?;
         let receiving = self.receiving.lock();
@@ -95,7 +88,7 @@ impl<'a> Fetcher<'a> {
         let first = segment.start.len();
         if first != segment_of(first) {
             return Err(PeerError::Malformed);
-        } else if first > staging.len() {
+        } else if first > from {
             staging.skip_to(segment.start);
         }
         self.take_blocks(stored, &mut connection, segment.heads, staging)?;
@@ -106,7 +99,7 @@ impl<'a> Fetcher<'a> {
         if !is_last
             && (staging.len() < first.saturating_add(SEGMENT_RECORDS) || staging.len() == from)
         {
-            return Err(PeerError::Unreadable(staging.len()));
+            return Err(PeerError::BadCopy(format!("it can't read record {}", staging.len())));
         }
         if staging.len() - staging.vouched_len() > if is_last { 0 } else { WAITING_RECORDS_MAX } {
             self.consult_third_node(stored, staging)?;
@@ -116,21 +109,6 @@ impl<'a> Fetcher<'a> {
         }
         staging.install(&self.context.shared, stored)?;
         Ok(is_last)
-    }
-
-    /// Whether both peers say that they hold the full segment of the record at `index`, and give no
-    /// sound block with it. Neither can then repair it from the other.
-    fn is_lost_to_both(&self, stored: &StoredCell, index: u64) -> bool {
-        let lacks_it = |peer: &String| -> Result<bool, PeerError> {
-            let mut connection = self.context.connect(peer)?;
-            let (segment, first) = (connection.segment(stored.cell, index)?, segment_of(index));
-            Ok(segment.start.len() == first
-                && segment.history_len > first + SEGMENT_RECORDS
-                && connection
-                    .next_block()?
-                    .is_none_or(|it| it.range().start > index || it.check().is_err()))
-        };
-        self.context.network.peers(&stored.name).iter().all(|peer| lacks_it(peer).unwrap_or(false))
     }
 
     fn take_blocks(
@@ -160,8 +138,7 @@ impl<'a> Fetcher<'a> {
             (cores / 2).clamp(1, CHECKERS_MAX),
             check,
             |(checked, heads)| {
-                let checked = checked.or(Err(PeerError::Unreadable(staging.len())))?;
-                staging.push(checked, heads)?;
+                staging.push(checked.map_err(qgate_history::Error::from)?, heads)?;
                 staging.install(&self.context.shared, stored)
             },
         )

@@ -21,8 +21,6 @@ pub(super) struct Staging {
     source: String,
     /// Where the history must jump to first, because the peer has archived what comes before.
     skip: Option<Summary>,
-    /// A record that neither peer can read, so that the history must begin behind its segment.
-    pub(super) lost: Option<u64>,
     /// The end of what this node had, or of what a node other than the source has signed.
     vouched: ChainEnd,
     /// How far any node of the cell has signed what has come.
@@ -59,19 +57,9 @@ const UNSYNCED_BYTES_MAX: usize = 1 << 20;
 impl Staging {
     /// Expects from `source` the records that follow this node's `own`.
     pub(super) fn new(source: &str, own: &Summary) -> Self {
-        let (skip, lost, held, heads, unsynced_bytes) = Default::default();
+        let (skip, held, heads, unsynced_bytes) = Default::default();
         let (source, end) = (source.to_owned(), ChainEnd::of(own));
-        Self {
-            source,
-            skip,
-            lost,
-            vouched: end,
-            signed_len: end.len,
-            end,
-            held,
-            heads,
-            unsynced_bytes,
-        }
+        Self { source, skip, vouched: end, signed_len: end.len, end, held, heads, unsynced_bytes }
     }
 
     /// The index of the next record to ask for.
@@ -99,7 +87,7 @@ impl Staging {
     ) -> Result<(), PeerError> {
         let records = checked.records();
         if records.range().start > self.end.len {
-            return Err(PeerError::Unreadable(self.end.len));
+            return Err(PeerError::BadCopy(format!("it can't read record {}", self.end.len)));
         }
         if records.head_at(self.end.len) != Some(self.end.hash) {
             let (error, is_own) =
@@ -178,13 +166,7 @@ impl Staging {
     ) -> Result<(), PeerError> {
         let vouched_len = self.vouched.len;
         if let Some(start) = self.skip.take_if(|start| start.len() <= vouched_len) {
-            let first = start.len();
             stored.skip_to(shared, start)?;
-            if let Some(lost) = self.lost.take() {
-                stored.report(format!(
-                    "neither peer can read record {lost}, so this node's copy begins at record {first}"
-                ));
-            }
         }
         while let Some(held) = self.held.pop_front_if(|h| h.block.range().end <= vouched_len) {
             let checked = held.open()?;

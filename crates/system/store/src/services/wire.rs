@@ -57,8 +57,6 @@ pub(super) enum PeerError {
     Malformed,
     #[error("its copy is of no use: {0}")]
     BadCopy(String),
-    #[error("it can't read record {0}")]
-    Unreadable(u64),
     /// Its copy is sound in itself, but may have been rewritten.
     #[error("{0}")]
     Unproven(String),
