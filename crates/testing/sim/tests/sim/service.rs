@@ -266,3 +266,29 @@ fn write_behind_a_broadcast_to_a_device_that_delays_its_acknowledgements_runs() 
     let next = write(&mut world, B);
     assert!(passes(world).requests[next].heard, "the write was dropped");
 }
+
+#[test]
+// Open bug 1393.
+#[should_panic(expected = "they stay open")]
+fn a_new_leader_does_not_wait_for_writes_that_a_line_without_ids_keeps_from_the_old_one() {
+    let settings = Settings {
+        lacks_ids: true,
+        source_addresses: true,
+        service_time: ms(8),
+        controller_deadline: Some(ms(1_000)),
+        ..Settings::default()
+    };
+    let mut world = plant(settings, 0);
+    world.run_for(ms(3_000));
+    for _ in 0..20 {
+        write(&mut world, B);
+    }
+    let queued = [(); 8].map(|()| world.write(B, 0).unwrap());
+    world.run_for(ms(5));
+    world.inject(Fault::Shutdown(A), ms(2_000));
+    assert!(world.run_until(ms(50), |it| it.leader(0).is_some_and(|node| node != A)));
+    let have_ended =
+        |world: &World| queued.iter().all(|&it| !world.history().requests[it].replies.is_empty());
+    assert!(world.run_until(ms(100), have_ended), "they stay open");
+    passes(world);
+}
