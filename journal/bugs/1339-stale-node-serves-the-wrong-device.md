@@ -19,6 +19,7 @@ A node that can't run its peers' revision gives up each floating address whose m
 
 ## Test
 The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now. `a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied` covers the start, `a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up` covers the addresses, and `a_running_node_that_a_revision_never_reached_polls_no_wrong_device` is expected to fail.
+`each_write_reaches_the_device_that_the_chains_revision_names_or_none` exchanges ports, addresses and names under 16 stations, and judges by the chain.
 
 ## Cost
 A controller whose ports or addresses change loses requests until the nodes and the chain agree. A poll's budget between nodes rose from 40 to 46 bytes.

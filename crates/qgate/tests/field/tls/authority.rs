@@ -51,8 +51,11 @@ impl Authority {
 
     /// The key and the certificate of a node.
     pub(super) fn node_pem(&self, host: &str) -> String {
-        let (params, key) =
-            (CertificateParams::new([host.into()]).unwrap(), KeyPair::generate().unwrap());
+        self.pem_for_hosts(&[host.into()])
+    }
+
+    pub(super) fn pem_for_hosts(&self, hosts: &[String]) -> String {
+        let (params, key) = (CertificateParams::new(hosts).unwrap(), KeyPair::generate().unwrap());
         key.serialize_pem() + &params.signed_by(&key, &self.0).unwrap().pem()
     }
 

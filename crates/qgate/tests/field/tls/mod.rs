@@ -3,6 +3,7 @@
 mod authority;
 mod handshakes;
 mod revocations;
+mod swaps;
 
 use std::fs;
 use std::io::{Read, Write};

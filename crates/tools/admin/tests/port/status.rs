@@ -13,6 +13,13 @@ fn overview(rig: &Rig) -> Overview {
     Client::new(&rig.plant).unwrap().overview()
 }
 
+/// An admin port has a low priority, so on a busy machine it can miss the 1.5 s that `status` allows.
+fn overview_of_all(rig: &Rig) -> Overview {
+    let is_late =
+        |it: &Overview| it.problems.iter().any(|it| it.title.contains("no answer in time"));
+    (0..20).map(|_| overview(rig)).find(|it| !is_late(it)).expect("the nodes answer within 30 s")
+}
+
 fn fields(list: &Value, names: &[&str]) -> Value {
     let pick = |item: &Value| names.iter().map(|&name| item[name].clone()).collect::<Value>();
     list.as_array().unwrap().iter().map(pick).collect()
@@ -118,7 +125,7 @@ fn each_kind_of_trouble_is_named() {
     for (severity, words, fault) in faults {
         let rig = Rig::start();
         rig.edit(0, fault);
-        let problems = overview(&rig).problems;
+        let problems = overview_of_all(&rig).problems;
         assert_eq!(problems.len(), 1, "{problems:?}");
         assert!(problems[0].title.contains(words), "{problems:?}");
         assert_eq!(problems[0].severity, severity, "{problems:?}");
