@@ -23,6 +23,21 @@ These were weighed by reasoning, unless a number is given.
 Searches for changes keep their own table of values, since they read backwards. They share `Wiring`, `Passages` and the releases with the other readers, and the model below holds all of them to one truth.
 Finding a lot still follows its tag's words itself, so that it can skim.
 
+## The nodes' notes
+Layouts and revisions proved too little for one controller's absence. A layout has only a digest, and a cell without a quorum logs neither. Three patches guessed at the rest, and each gave false lapses.
+
+| option | verdict |
+| --- | --- |
+| Put the list in the layout | No. A record has 4 kB, a plant file up to 20,000 controllers, and an outage would still be blank. |
+| Read the skipped revisions | No. A trial in another hall skips one too, and nodes that run their own files have none. |
+| The leader logs each device that comes or goes | No. There is no leader in an outage. |
+| **Each node notes it, and keeps the note on disk** | Chosen. The same two notes also tell of a bypass. |
+
+A node notes an absence once the chain has its list, or else when the device returns. It drops one during which the cell took writes under another list, so a lone follower's wrong file is no lapse.
+An end is logged with its beginning again, so a reader finds both by the blocks' times, and the summary needs no new field. A bypass is noted again each hour.
+
+All three nodes log the same lapse. A node that returns late makes that device's values uncertain once more. A bypass is dated 15 s before it was seen, or from the last record if the node has just started.
+
 ## The model
 `tests/audit/truth` runs a plant with lost answers, logged reads, releases, losses, connections, panels, renames, removals, second names and stepping clocks. It asks a node's routes, a folder, an archive and an export.
 Its first full run came after nearly all the testers' scripts passed, and failed in 22 of 40 histories. It found a release with a late note in `--changes`, a former second name on an export, and clocks that were wrong by less than the gap between two records.

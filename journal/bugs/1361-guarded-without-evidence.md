@@ -24,5 +24,13 @@ Counting a lapse only when an earlier digest returns would have called a device 
 The lapse stays where that fails: for a former name that no write bears, for swapped names, and for a list with a device that today's file lacks.
 The test is `a_reload_that_only_renamed_a_controller_lost_none`. The test of a removed cell again tries a return that is marked as a change of names.
 
+## The rule that replaced those
+The guesses still gave false lapses after a new address, and a model that tested them found three more missed absences: one in an outage, one across another controller's rename, and one under a name that was used again.
+Now [each node notes](../guarded-time.md#the-nodes-notes) when a device leaves its list or answers on the stations' network, and when that ends. The search through digests is gone.
+The cases are `removed_controller_counts_as_guarded`, which was expected to fail, and `bypass_leaves_no_record`.
+
+My first draft took a device's old address in another's hands for its return, and a node that heard late of a removal for a new lapse. Reading found both.
+
 ## What remains
-A cable around the gate leaves no record, even where `status` sees it. If the nodes run their own files, one controller's absence shows only in a report that has both of its ends (`removed_controller_counts_as_guarded`, which is expected to fail). In a chain of 0.5.0, `--changes` doesn't know of a removal.
+No node notes a removal that began and ended while all three were off. Where an earlier release ran its own files, a cell's removal doesn't show, and a controller's only in a report that has both ends, if the same list came back. Each has a test that is expected to fail. In a chain of 0.5.0, `--changes` doesn't know of a removal.
+A search has its note on unguarded time only if it covers one of the nodes' notes. A bypass that no node can see leaves no record.

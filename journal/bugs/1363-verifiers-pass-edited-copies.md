@@ -14,15 +14,18 @@ An export must end at its longer head, and both verifiers refuse a false `kind`,
 An archive must end at a true head. A full segment seldom does, so `archive` now adds the few records that lead to the next heads.
 Every check of an export says that it can't show the absence of a release, a loss or a passed connection.
 
-**One case is open.** Whoever has one node's key can still add up to 30 busy seconds to a lone copy, which passes. The verdict now says that those records rest on one node's word.
+Two nodes now seal an export's first line, and an archive's readers stop where two signatures do. [Sealed exports and signed ends](../sealed-exports.md) has the options.
+An archive in which two nodes have signed nothing is no longer `Intact`. The test that edits every part found that, and that `tools/verify.py` checked no block's scope.
+
+**Two cases are open.** Whoever has one node's key can add up to 30 busy seconds to that node's folder, and the verdict says that they rest on one node's word. An export whose seal was removed passes with `NO SEAL`.
 
 ## Test
-`no_edit_without_a_key_adds_or_hides_a_record` and `python_rejects_edits_without_a_key` in `tests/audit/forgeries.rs`. `an_end_that_was_invented_with_one_nodes_key_is_not_proved` is expected to fail.
+`no_edit_without_a_key_adds_or_hides_a_record` and `python_rejects_edits_without_a_key` in `tests/audit/forgeries.rs`. `tests/audit/edits.rs` edits every part of an export, a proof and an archive for both verifiers.
+`an_end_that_was_invented_with_one_nodes_key_is_not_proved` and `an_export_that_has_lost_its_seal_is_not_proved` are expected to fail.
 
 ## Cost
 One small part for each archive run of a busy cell. An older archive that ends at a full segment is `NOT PROVED` until `archive` has run again, and so is one whose run was cut off before that part.
 
-## Attempts
-Having two nodes sign an export's first line was the plan. But an export from a folder or an archive can have no such signatures, and older ones must still verify. An editor would strip the signatures along with `released`, so the reader needs the same caution either way.
-
-`NOT PROVED` for every end with one signature was weighed, and not built. A busy cell's nodes sign different lengths, so a sound archive, export or crashed folder nearly always has such an end. The fix that is left is to have two nodes sign the same length at each block, and to end archives there.
+## What the second fix broke
+A model that tested it found that an idle cell's archive never got the second signature of its last records, which stayed hidden. `archive` now adds those heads in a file of their own (`an_idle_cells_archive_gets_the_second_signature_of_its_end`).
+It also found a sound folder `NOT PROVED` for good after a move, so the rule on lone folders was undone.

@@ -20,4 +20,7 @@ The first version joined words from two unit ids, and `watch_against_a_model` ca
 The shortcut for those repeats also hid a repeated broadcast to five units or more, which tester f10 found. It now leaves out broadcasts and declared gateways (`a_report_lists_a_repeated_broadcast_however_many_units_it_undoes`).
 
 ## What remains
-A device with a thread for each connection may run an unanswered write after a later, confirmed one. Readers end the doubt at that confirmed write. No record says when the old write can no longer run, and I made no attempt at a rule for it.
+A device with a thread for each connection may run an unanswered write after a later, confirmed one. Readers end the doubt at that confirmed write. No record says when the old write can no longer run.
+
+I tried the bound that `watch` uses: a confirmed write ends the doubt only if it comes a minute after the unanswered one. In `after_every_kind_of_fault_a_value_is_right_or_uncertain`, the certain values fell from 2,956 to 2,342 of 11,335, below the quarter that the test demands.
+A setpoint that was corrected just after a timeout stayed uncertain until its next write, however late that came. So I took the rule out. What is left to try is to log whether the two writes shared a connection, or a probe lay between them.

@@ -10,13 +10,15 @@ A dropped try, a forwarded one and a duplicate all led to the first, so the log 
 A series named its first attempt, and no reader used the leader's `Repeat` statement.
 
 ## Fix
-It names the first try that wasn't dropped, and for a duplicate the write that the leader named. A retry that runs still lacks the mark if its first try was logged later, lies before an export or has a receipt (620).
+It names the first try that wasn't dropped, and for a duplicate the write that the leader named. A retry that runs still lacks the mark if its first try was logged later or has a receipt (620).
+
+An export begins at the earliest write that one of its own retries.
 
 ## Test
-`dropped_try_hides_none_that_may_have_run`. The first script passes. `a_retry_is_marked_in_an_export_that_begins_after_its_first_try` is expected to fail.
+`dropped_try_hides_none_that_may_have_run`. The first script passes. So does `a_retry_is_marked_in_an_export_that_begins_after_its_first_try`, which was expected to fail. `retry_through_a_node_whose_clock_is_a_minute_ahead_is_marked` still is, since no record relates two nodes' clocks.
 
 ## Cost
-A search keeps each run's drops while it labels.
+A search keeps each run's drops while it labels. An export reads its first 33 blocks once more, and may show up to a minute before its range.
 
 ## Attempts
 None failed.

@@ -23,5 +23,6 @@ A follower that alone had another list for a while still logs a change of names 
 The same model found that a trial in one hall made another "Not guarded", since the trial uses up a number. A leader logs each list that it gets, even without a quorum. So a skipped revision is now no lapse if no term began since the last write, and each layout since then has a logged revision's list. The test is in `tests/audit/skips.rs`.
 With a change of leader in that time, the chain can't tell a trial from an outage, and the lapse stays.
 
-## What remains
-That memory is lost if the next leader restarts before the quorum returns. The case `restart_forgets_a_lent_device` is expected to fail.
+## The rule that replaced those
+That memory was lost in a restart, and a lone follower's list still cost `watch` an alarm. Both it and the rule on skipped revisions are gone, with their tests. [Each node notes an absence](../guarded-time.md#the-nodes-notes), and keeps the note on disk until the chain has it.
+The case `restart_forgets_a_lent_device` was expected to fail, and passes.
