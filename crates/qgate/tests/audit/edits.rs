@@ -219,6 +219,19 @@ fn python_passes_no_such_edit_of_an_archive() {
 }
 
 #[test]
+// Open bug 1363.
+#[should_panic(expected = "NO SEAL")]
+fn an_export_that_has_lost_its_seal_is_not_proved() {
+    let site = released();
+    let text = sealed_export(&site);
+    let (first, rest) = text.split_once('\n').unwrap();
+    let mut first: Value = first.parse().unwrap();
+    first.as_object_mut().unwrap().retain(|name, _| name != "seal" && name != "released");
+    fs::write(site.path("export"), format!("{first}\n{rest}")).unwrap();
+    site.qgate("verify plant export").expect(2, "NOT PROVED");
+}
+
+#[test]
 fn one_node_alone_seals_no_export() {
     let site = released();
     ["b", "c"].iter().for_each(|node| fs::remove_dir_all(site.path(node)).unwrap());

@@ -50,26 +50,27 @@ fn writes(lines: &[Value]) -> Vec<(&Value, &Value)> {
     writes.map(|line| (&line["hash"], &line["outcome"])).collect()
 }
 
+/// Nodes whose answers first go through a function.
+struct Meddling<F>(Arc<FolderNodes>, F);
+
+impl<F: Fn(&mut String) + Send + Sync> Nodes for Meddling<F> {
+    fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
+        self.0.accounts(nodes)
+    }
+
+    fn ask(&self, node: &str, route: &str, query: &str) -> Result<Box<dyn Read + Send>, String> {
+        let mut answer = io::read_to_string(self.0.ask(node, route, query)?).unwrap();
+        self.1(&mut answer);
+        Ok(Box::new(io::Cursor::new(answer)))
+    }
+}
+
 #[test]
 fn a_node_that_hangs_up_on_a_slow_reader_is_asked_again() {
-    struct Impatient(Arc<FolderNodes>);
-    impl Nodes for Impatient {
-        fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
-            self.0.accounts(nodes)
-        }
-
-        fn ask(
-            &self,
-            node: &str,
-            route: &str,
-            query: &str,
-        ) -> Result<Box<dyn Read + Send>, String> {
-            Ok(Box::new(self.0.ask(node, route, query)?.take(20_000)))
-        }
-    }
     let folders = folders(&traffic(500));
     let plant = Plant::load(folders.site.path("plant")).unwrap();
-    let mut remote = Remote::new(&plant, Arc::new(Impatient(folders.nodes.clone()))).unwrap();
+    let nodes = Meddling(folders.nodes.clone(), |answer: &mut String| answer.truncate(20_000));
+    let mut remote = Remote::new(&plant, Arc::new(nodes)).unwrap();
     let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
     let round = feed.round(&mut remote, &Labels::default()).unwrap();
     assert_eq!((round.lines, round.failures.len()), (502, 0));
@@ -337,27 +338,13 @@ fn damage_in_the_archive_is_a_gap_and_the_feed_goes_on_behind_it() {
 
 #[test]
 fn no_round_waits_for_an_archive_that_hangs_and_nothing_of_it_is_skipped() {
-    struct Hung(Arc<FolderNodes>, Arc<std::sync::Mutex<()>>);
-    impl Nodes for Hung {
-        fn accounts(&self, nodes: &[&str]) -> BTreeMap<String, Account> {
-            self.0.accounts(nodes)
-        }
-
-        fn ask(
-            &self,
-            node: &str,
-            route: &str,
-            query: &str,
-        ) -> Result<Box<dyn Read + Send>, String> {
-            let answer = io::read_to_string(self.0.ask(node, route, query)?).unwrap();
-            if !answer.contains("archived_before") {
-                drop(self.1.lock());
-            }
-            Ok(Box::new(io::Cursor::new(answer)))
-        }
-    }
     let (folders, archive) = (offloaded(), Arc::new(std::sync::Mutex::new(())));
-    let nodes = Arc::new(Hung(folders.nodes.clone(), archive.clone()));
+    let shared = archive.clone();
+    let nodes = Arc::new(Meddling(folders.nodes.clone(), move |answer: &mut String| {
+        if !answer.contains("archived_before") {
+            drop(shared.lock());
+        }
+    }));
     let mut remote = Remote::new(folders.site.plant(), nodes).unwrap();
     let mut feed = open(&folders, Destination::File(folders.site.path("out")), Format::Jsonl);
     feed.keep_to(vec![Kind::Dropped]);

@@ -262,6 +262,27 @@ fn a_time_inside_an_absence_that_an_earlier_release_logged_is_not_guarded() {
 }
 
 #[test]
+// Open bug 1361.
+#[should_panic(expected = "Guarded throughout.")]
+fn a_removal_that_no_node_has_run_is_not_guarded() {
+    let mut chain = Revised::new();
+    chain.apply_tags(1, TAGS);
+    chain.apply(10, &chain.plant.replace("paint", "wash"), TAGS);
+    chain.bodies.pop();
+    chain.apply_tags(20, TAGS);
+    assert_says(&between(&chain.site(), [5, 15]), &["Not guarded"]);
+}
+
+#[test]
+// Open bug 1361.
+#[should_panic(expected = "Guarded throughout.")]
+fn a_cell_that_an_earlier_release_removed_by_a_reload_is_not_guarded() {
+    let mut bodies = begun();
+    bodies.extend([10, 20].map(|second| guard_note(Topic::PlantChanged, second, "")));
+    assert_says(&between(&site_with(&bodies), [5, 15]), &["Not guarded"]);
+}
+
+#[test]
 fn a_reload_that_only_renamed_a_controller_lost_none() {
     let [oven, kiln] = ["oven", "kiln"].map(|name| (name, "127.0.0.9:5020"));
     let (pump, fan) = (("pump", "127.0.0.8:502"), ("fan", "127.0.0.7:502"));

@@ -219,6 +219,35 @@ fn a_store_that_fails_after_each_step_of_either_command_loses_nothing() {
     assert!(has_first_segments_files(&site, "b/history/paint"));
 }
 
+#[test]
+fn a_prune_deletes_what_its_dry_run_lists_whenever_its_share_has_left() {
+    let (site, _) = cut_short();
+    let [share, away, cell] = ["archive", "away", "archive/paint"].map(|it| site.path(it));
+    let files = || Vec::from_iter(fs::read_dir(&cell).unwrap().map(|it| it.unwrap().path()));
+    let is_old = |it: &std::path::PathBuf| it.to_str().unwrap().contains("0000000000000000");
+    let (old, kept): (Vec<_>, Vec<_>) = files().into_iter().partition(is_old);
+    let old = Vec::from_iter(old.into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    // The share may have left after any of the deletions, in whichever order they reached it.
+    for left in 0..1 << old.len() {
+        for (_, (bytes, path)) in old.iter().enumerate().filter(|it| left >> it.0 & 1 == 1) {
+            fs::write(path, bytes).unwrap();
+        }
+        let count = files().len();
+        fs::rename(&share, &away).and_then(|()| fs::create_dir(&share)).unwrap();
+        site.qgate(PRUNE).expect(2, "error");
+        fs::remove_dir(&share).and_then(|()| fs::rename(&away, &share)).unwrap();
+
+        let dry_run = site.qgate("prune plant archive --keep-days 0").expect(0, "");
+        assert_eq!(files().len(), count);
+        site.qgate(PRUNE).expect(0, "");
+        let is_listed =
+            ["would delete", "records before 1048576"].iter().all(|it| dry_run.out.contains(it));
+        assert!(is_listed || files().len() == count, "{left:b}: {dry_run:?}");
+        assert!(kept.iter().all(|it| it.exists()) && !site.path(OLDEST).exists());
+    }
+    site.qgate("verify plant archive").expect(0, "PRUNED");
+}
+
 /// Has `verify` judge each way to pass a loss off as pruning.
 fn excuses_only_what_was_noted(verify: impl Fn(&Site) -> Output) -> Site {
     let (site, note) = pruned();

@@ -48,6 +48,15 @@ fn set_coils(bodies: &mut Bodies, controller: &str, start: u16, count: u16) {
     settle(bodies, command(controller, 10 * SECOND, &pdu), CONFIRMED);
 }
 
+fn apply_long_list(chain: &mut Revised, second: i64) {
+    let rows = (0..20_000 + second).map(|n| format!("zone {n},oven,holding,{n}\n"));
+    chain.apply_tags(
+        second,
+        &format!("name,controller,table,wire address\n{}", String::from_iter(rows)),
+    );
+    set(&mut chain.bodies, second, 40, 1);
+}
+
 #[test]
 fn many_addresses_get_an_answer_within_the_budget_or_one_nodes_refusal() {
     if !is_alone() {
@@ -91,12 +100,7 @@ fn a_lots_report_and_a_search_hold_only_a_few_lists_of_tags_at_once() {
     }
     let mut chain = Revised::new();
     for second in 1..40 {
-        let rows = (0..20_000 + second).map(|n| format!("zone {n},oven,holding,{n}\n"));
-        chain.apply_tags(
-            second,
-            &format!("name,controller,table,wire address\n{}", String::from_iter(rows)),
-        );
-        set(&mut chain.bodies, second, 40, 1);
+        apply_long_list(&mut chain, second);
     }
     chain.bodies.extend([remark(50, "A", Begin, ""), remark(60, "A", End, "")]);
     let site = chain.site();
@@ -108,6 +112,47 @@ fn a_lots_report_and_a_search_hold_only_a_few_lists_of_tags_at_once() {
         );
     });
     assert!(grown < 150, "{grown} MiB");
+}
+
+#[test]
+fn sixteen_large_questions_of_each_kind_at_once_are_answered_or_clearly_refused() {
+    if !is_alone() {
+        return;
+    }
+    let mut chain = Revised::new();
+    for second in 1..10 {
+        apply_long_list(&mut chain, second);
+    }
+    chain.bodies.push(remark(10, "A", Begin, ""));
+    for (controller, block) in (0..8).flat_map(|it| (0..33).map(move |block| (it, block))) {
+        set_coils(&mut chain.bodies, &format!("c{controller}"), block * 1968, 1968);
+    }
+    (0..50_000).for_each(|n| _ = set(&mut chain.bodies, 20 + n / 100, 40, n as u16));
+    let (site, since) = (chain.site(), format!("cell=paint&from={}", at(2)));
+    let ask = |route, query: &str| match route {
+        "log" => site.serve(route, query).map(drop),
+        _ => serve(site.source("a"), site.plant(), route, query, &mut std::io::sink())
+            .map_err(|error| error.to_string()),
+    };
+    let grown = growth(|| {
+        for (route, query) in [
+            ("state", "cell=paint"),
+            ("report", &since),
+            ("report", "cell=paint&lot=A"),
+            ("log", "cell=paint&changes=true&last=1000"),
+            ("export", "cell=paint"),
+        ] {
+            let answers = thread::scope(|scope| {
+                [(); 16].map(|()| scope.spawn(|| ask(route, query))).map(|it| it.join().unwrap())
+            });
+            for refusal in answers.into_iter().filter_map(Result::err) {
+                assert!(refusal.contains("no room"), "{route}: {refusal}");
+            }
+            // They have given all their room back.
+            ask("state", "cell=paint&controller=c1").unwrap();
+        }
+    });
+    assert!(grown < 1024, "{grown} MiB");
 }
 
 #[test]
