@@ -20,3 +20,5 @@ None.
 
 ## Attempts
 The first guess was that each port needs an epoch of its own. It needs only its own memory of the one epoch. Another wrong guess was that swapping two names left both ports shut. The old program served both.
+
+A model that tried the fix showed that a holder which gets the removal 30 ms after its peers still gives the address up, since they have outvoted its first controller. `late_holder_closes_shared_neighbour` is expected to show that. The next thing to try is to give it up only if all its controllers are outvoted.
