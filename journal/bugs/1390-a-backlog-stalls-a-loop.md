@@ -16,7 +16,9 @@ The growth didn't show in a flood without readers. In 30 minutes of 4,800 writes
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | MiB | 25 | 60 | 63 | 76 | 77 | 77 | 78 |
 
-The other two still gained 4 and 7 MiB after minute 15. That run ended before any segment was full. The one that grew had searches and a feed, so those remain the suspects.
+The other two still gained 4 and 7 MiB after minute 15. That run ended before any segment was full.
+A second one put the same load on 3 cells for 18 minutes, which filled segments, and searched the whole plant for events every 30 s. All three nodes stayed between 36 and 48 MiB from minute 6 on.
+Both ran on a busy machine, and lost 2% of their writes. The run that grew had 42 cells, far more load, heavier searches and a feed, and its growth isn't traced.
 
 ## Fix
 None yet. Keeping the holds in the order of their expiries would end those walks, and was not built.
