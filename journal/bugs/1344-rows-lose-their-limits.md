@@ -24,3 +24,5 @@ While looking for the same mistake, we found that a second header with other tit
 
 A second model found that the checks of `station_ca` blocked an upgraded plant. A stored list of a retired root could neither stay, since nothing verifies it, nor go, since nothing tells it from an issuing authority's.
 Such a list may now stay if a revision in the key folder has all its entries. It revokes by its issuer's name, as in 0.5.0, and may go once none of the authorities beside it is left. `a_stored_list_of_a_retired_authority_blocks_no_change` covers that.
+
+A list of tags was then written in 69 ways, as spreadsheets and people save one, and a `station_ca` in 11. No limit and no revocation was lost in silence. A scale of `n/a` counts as none, as an empty one does. A `station_ca` whose lines end in a bare carriage return is refused.

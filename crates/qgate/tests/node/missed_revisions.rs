@@ -101,6 +101,18 @@ fn a_rival_does_not_undo_a_revocation_that_no_node_could_run() {
 }
 
 #[test]
+fn a_reload_does_not_undo_the_revocation_in_a_first_revision_that_no_node_could_run() {
+    let mut office = Office::start(|_| {});
+    let old = Client::new(&office.rig.plant).unwrap();
+    office.qgate("key replace-read plant.toml").succeeds();
+    let _occupants = office.block(&[0, 1, 2]);
+    office.apply("leaked --force").ends(1, "0 of 3");
+    office.rig.signal_reload();
+    office.rig.await_snapshot(0, |it| it.reload_error.is_none());
+    assert!(old.revisions(&office.name(0)).is_err());
+}
+
+#[test]
 // Open bug 1347.
 #[should_panic(expected = "the token still reads")]
 fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {

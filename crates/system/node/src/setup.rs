@@ -104,9 +104,11 @@ impl Setup {
         } else if self.keys.plant_id() != new.keys.plant_id() {
             return Err(Error::OtherPlant);
         }
-        match self.heeded.clone().zip(new.revision.clone()) {
-            Some((heeded, own)) if heeded.follows(&own.id()) => new.heeding(heeded),
-            Some((heeded, rival)) if !rival.covers(&heeded.id()) => {
+        match (self.heeded.clone(), new.revision.clone()) {
+            (Some(heeded), own) if own.as_ref().is_none_or(|it| heeded.follows(&it.id())) => {
+                new.heeding(heeded)
+            }
+            (Some(heeded), Some(rival)) if !rival.covers(&heeded.id()) => {
                 self.clone().heeding(rival).map(|_revives_nothing| new)
             }
             _ => Ok(new),

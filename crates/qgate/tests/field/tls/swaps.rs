@@ -127,7 +127,7 @@ fn gates(plant: &Plant) -> BTreeMap<SocketAddr, (bool, u16)> {
 fn meant_devices(rig: &Rig, ways: &[Arc<Way>]) -> BTreeMap<String, u16> {
     let events = rig.succeed(&["log", NODES[0], "--cell", CELL, "--events", "--format", "jsonl"]);
     let switches =
-        BTreeMap::from_iter(Revision::all_in(&rig.folder().join("keys")).map(|revision| {
+        BTreeMap::from_iter(Revision::all_in(&rig.folder().join(NODES[0])).map(|revision| {
             let event =
                 events.lines().find(|line| line.contains(&hex::encode(&revision.id().hash[..8])));
             let event: Value = event.expect("the chain has each revision").parse().unwrap();

@@ -168,7 +168,7 @@ impl Found {
         for damage in &view.damage {
             let advice = "The node keeps the evidence and repairs itself if a peer has a sound \
                           copy. Check its disk, and run `qgate verify PLANT DIR...` on the cell's \
-                          folders. While no node has one, a new node copies only later segments.";
+                          folders. While no node has one, a new node can't catch up.";
             self.add(Critical, &format!("History at fault: {damage}"), advice)
                 .node(node)
                 .cell(cell);
