@@ -640,7 +640,8 @@ def check_seal(manifest: Any, signers: Signers, listed: Signers) -> None:
         *map(manifest.get("asked", {}).get, ("from", "to", "start", "before")),
         manifest.get("left_out", 0),
         *(manifest.get(hole, False) for hole in ("released", "lost", "passed")),
-        *map(manifest.get("revision", {}).get, ("number", "hash")),
+        manifest.get("revision", {}).get("number"),
+        manifest["revision"]["hash"].removeprefix("0x") if "revision" in manifest else None,
     ]
     end = min(map(read_head, manifest["heads"]), key=lambda head: head.length)
     digest = link(end.hash, json.dumps(context, separators=(",", ":")).encode())

@@ -26,3 +26,4 @@ With a change of leader in that time, the chain can't tell a trial from an outag
 ## The rule that replaced those
 That memory was lost in a restart, and a lone follower's list still cost `watch` an alarm. Both it and the rule on skipped revisions are gone, with their tests. [Each node notes an absence](../guarded-time.md#the-nodes-notes), and keeps the note on disk until the chain has it.
 The case `restart_forgets_a_lent_device` was expected to fail, and passes.
+`lone_followers_list_puts_values_in_doubt` fails under the old rule.

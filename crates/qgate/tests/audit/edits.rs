@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qgate_audit::export;
 use qgate_audit::log::Window;
-use qgate_chain::{Record, Topic};
+use qgate_chain::{Hash, Record, Revision, Topic};
 use qgate_history::{Folder, Parts, SEGMENT_RECORDS, Storage};
 use serde_json::{Value, json};
 
@@ -21,10 +21,14 @@ fn set(bodies: &mut Bodies, second: u8) {
     settle(bodies, command("oven", i64::from(second) * SECOND, &[6, 0, 40, 0, second]), CONFIRMED);
 }
 
-/// Three writes, and far behind them the note of a release in their time.
+/// Three writes and a revision, and behind them the note of a release in their time.
 fn released() -> Site {
     let (mut bodies, site) = (traffic(0), Site::new());
-    (1..=3).for_each(|second| set(&mut bodies, second));
+    set(&mut bodies, 1);
+    let (time, hash, parent) = (after(SECOND), Hash([7; 32]), Hash::ZERO);
+    let revision = Revision { time, number: 2, hash, parent, person: "ann", reason: "" };
+    bodies.push(Record::Revision(revision).to_body());
+    (2..=3).for_each(|second| set(&mut bodies, second));
     let mut heads = site.sign(&NODES, &bodies);
     let (time, text) = (after(9 * SECOND), "since 2027-01-01T00:00:02Z");
     bodies.push(
