@@ -10,8 +10,8 @@ A station sends on a timer under one id. Its first write is dropped in silence, 
 To the gate, that station looks like one that has timed out and goes on.
 
 ## Fix
-Partly fixed. A different write that comes within 300 ms of a request without a reply is sooner than any timeout that the manual allows, so it closes the connection. That took the timer's excuses from 35 to 19 in 10,000 seeds, and held back no more commands.
-A slower timer is still open. The two old seeds with wrong replies are still untraced.
+Partly fixed. A different write that comes within 300 ms of a request without a reply is sooner than any timeout that the manual allows, so it closes the connection. The simulator's random stations gain little by it: 20,000 seeds needed the timer's excuse 69 times, against 77.
+A slower timer is still open. So is a new command with the id and bytes of an open one, which passes for its retry and gets its answer. The two old seeds with wrong replies are still untraced.
 
 ## Test
 `station_on_a_timer_under_one_id_takes_no_confirmation_for_a_dropped_write` passes. `nor_does_it_if_its_period_could_be_a_timeout` is an expected failure, and so is the case `controller_cut_shifts_answers`.

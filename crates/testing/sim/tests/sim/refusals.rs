@@ -129,3 +129,20 @@ fn node_that_reads_its_log_again_revives_no_old_refusal() {
     assert_eq!(deliveries(world.history(), refused), 1);
     assert!(!is_refused(&mut world, |it| it.write(B, 0)).1, "a name may have changed its meaning");
 }
+
+#[test]
+fn kept_retry_does_not_run_after_the_exception_however_many_requests_lie_between() {
+    let slow = Settings { controller_deadline: Some(ms(200)), ..telling() };
+    let mut world = plant(Settings { probes_stations: true, ..slow }, 0);
+    world.inject(Fault::StallController(0), ms(250));
+    world.write(C, 0);
+    world.run_for(ms(5));
+    let first = world.write(B, 0).unwrap();
+    world.run_for(ms(150));
+    world.lose_next_segment(first, ms(200));
+    (0..20).for_each(|_| _ = world.poll(B, 0));
+    world.stop_waiting(first);
+    world.resend(first);
+    world.run_for(ms(500));
+    assert_eq!(deliveries(&passes(world), first), 0);
+}

@@ -783,3 +783,19 @@ fn is_dropped_write_confirmed_after(period_ms: u64) -> bool {
     write(&mut world, B);
     world.history().requests[dropped].heard
 }
+
+/// Such a frame is just what a retry would be.
+#[test]
+// Open bug 1313.
+#[should_panic(expected = "it was confirmed, and never ran")]
+fn new_command_with_the_id_and_bytes_of_an_open_one_does_not_get_its_answer() {
+    let mut world = plant_with(&[Ids::Constant]);
+    world.inject(Fault::StallController(0), ms(200));
+    let given_up = world.write(B, 0).unwrap();
+    world.run_for(ms(180));
+    world.stop_waiting(given_up);
+    let new = world.repeat(given_up).unwrap();
+    world.run_for(ms(200));
+    let is_false = world.history().requests[new].heard && deliveries(world.history(), new) == 1;
+    assert!(!is_false, "it was confirmed, and never ran");
+}
