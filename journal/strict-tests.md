@@ -20,3 +20,16 @@ No test stops a node under a stalled disk yet, and the rare failures of [bug 97]
 
 ## One list
 The old list was checked only against the fault cases, and only for numbers in brackets, so a line could lack a test and a Rust test could lack a line. `tools/check_known_issues.py` now compares all of both.
+
+## What the simulator's checkers now allow
+
+A second model listed where the later fixes loosened them. The counts are of 20,000 seeds of `--repeats`.
+
+| checker | what it allows | count |
+| --- | --- | --- |
+| `TrueConfirmations` | A new command gets the answer of an open one with its id and bytes. That is part of bug 1313. | 0, and `--lossy 5894` |
+| `OnlyRepeatsHeldBack` | A write is held back for 10 s after an equal one may have been refused. It dates an inherited refusal by the election, so only a script checks that a restart revives none. | 5,606 |
+| `OnlyRepeatsHeldBack` | It is held back within 900 ms of an equal one if a loss may have kept it, or if it came before the answer to what looks like its resend. | Not counted |
+| `RunsOnce` | A station left before its timeout, and its close crossed the answer. This replaced an excuse for every brief connection. | 9, against 8,104 |
+| `TrueRefusals` | An equal frame of another command gets the exception. It now allows none for a try of the same command. | Not counted |
+| `RightReplies` | A poll is lost with a connection that a hasty write under an old id has closed. | With other ids in use, 3,819 against 3,874 |

@@ -25,3 +25,23 @@ The set replaced the judge's own index of unsettled commands, `follows_silence`.
 - A connection that moved with its floating address passed for a new one, so its kept try ran (`--lossy 626`). The snapshot now carries its age.
 - A killed node reads its log again, which was taken for a complete memory. A testing model renamed the controller first, and got a false exception. Such records now count as a gap.
 - They were also dated by their reading, which revived refusals that were 15 s old. They now go by the wall clock, with 5 s to spare. A refusal in sealed history is forgotten by a node that restarts and leads within 10 s.
+
+## What it costs
+
+With the other fixes of repeats, 20,000 seeds of `--repeats` held back 95,377 new commands against 84,067, beside 1.2 million that ran. No exception 10 was false. The cost in CPU was not measured.
+
+## The seeds that still fail
+
+271,200 fresh seeds of all kinds found most of the wrong guesses above. Of 308,400 more, 13 failed.
+
+| seeds | cause |
+| --- | --- |
+| `--lossy 9502216` | A kept retry came over 16 requests behind its refused try. It is fixed. |
+| 9704731 | A handover overstated a wait (bug 1372). |
+| `--no-ids 9701074` | A station with four ids gave up a pipelined poll, and took its answer for the next request's (bug 1313). |
+| 9606783 | A station's timeout of 101 ms passed for a connection of under 100. |
+| `--healthy 9100094`, 9807489 | Not traced. They have the message of bug 1392. |
+| `--lossy 9802650`, `--repeats 9903512`, `--repeats 10300469` | Not traced. They have an unearned receipt, as in bug 1312. |
+| 9806154 | Not traced. It has the message of bug 1372. |
+| `--lossy 9801175`, 10004510 | Not traced. A station took another request's answer. |
+| `--lossy 10200126` | Not traced. A write was held back without need. |

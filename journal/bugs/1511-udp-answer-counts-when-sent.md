@@ -19,7 +19,7 @@ Elsewhere the node must have heard a peer after it sent the answer. And a frame 
 The case `lost_udp_answer_frees_resend`, and `a_datagram_that_repeats_the_last_id_of_a_count_does_not_run`. `a_datagram_that_a_cut_has_lost_settles_nothing` is expected to fail.
 
 ## Cost
-A UDP write's receipt comes up to 300 ms later.
+A UDP write's receipt comes up to 300 ms later. A station that counts 16 ids and then repeats its last write as a heartbeat loses the next 16, which `a_heartbeat_that_ends_a_long_table_loses_no_datagram` shows as an expected failure.
 
 ## Attempts
 Demanding a prompt next request everywhere would stop every slow heartbeat.

@@ -20,3 +20,4 @@ A UDP station must poll between two equal `run_once` commands, and such a broadc
 
 ## Attempts
 None failed. A new leader doesn't know its predecessor's settled writes, and a cell with over 2,048 recent ones forgets them early. A kept datagram can then still run, as [bug 1511](1511-udp-answer-counts-when-sent.md) allows.
+A testing model showed the second beside 750 writes a second, and `a_busy_cell_holds_back_a_kept_datagram_too` is its expected failure.

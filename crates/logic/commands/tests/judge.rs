@@ -416,3 +416,18 @@ fn a_repeat_holds_up_the_write_behind_it_under_its_id_unless_it_is_a_broadcast()
         assert_eq!(leader.log(Write { unit: 2, ..again(520, 700) }, USUAL), verdict);
     }
 }
+
+#[test]
+// Open bug 1511.
+#[should_panic(expected = "its retry was forgotten")]
+fn a_busy_cell_holds_back_a_kept_datagram_too() {
+    let mut leader = Leader::after(Opening, Some(ANSWERED));
+    for index in 2..3_000_u64 {
+        leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);
+    }
+    (1..3_000).for_each(|index| leader.settle(index, Receipt::Delivered));
+    leader.commands.tidy(at(1_500), DEADLINE);
+    leader.log(again(1_500, 700), ONCE);
+    leader.commands.handle_kept(3_000, qgate_commands::Kept::Unseen);
+    assert_ne!(leader.judge_again(ONCE), New, "its retry was forgotten");
+}

@@ -428,3 +428,15 @@ fn answer(rig: &mut Rig, write: &Seen, runs_once: bool) {
     rig.session.handle_reply(due, write.arrived.ticket, echo);
     rig.flush();
 }
+
+#[test]
+// Open bug 1511.
+#[should_panic(expected = "it passed for a resend")]
+fn a_heartbeat_that_ends_a_long_table_loses_no_datagram() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.wire.is_udp = true;
+    (1..=20).for_each(|id| _ = rig.exchange(&poll(id, 1)));
+    rig.exchange(&command(21, 1));
+    rig.wait(500);
+    assert!(rig.ask(&command(21, 1)).arrived.barred.is_none(), "it passed for a resend");
+}
