@@ -13,6 +13,7 @@ Such machines hold what they held on the first day, and a node's own files were 
 A cell needs a *consent*. The key folder that plans the cell gets one, and `status` or `apply` gives it away to the cell's data folders, once two of its nodes can take it. The file that holds it states its own inode and time of birth, so no copy of a folder has any. Nodes that run from an administrator's key folder, as in the demo, leave their marks there instead. [The design](../births.md) has the options.
 
 **Still open:** a cell's former machines can carry on a second chain from their old disks, if they reach none of its new nodes (bugs 93 and 327). They then see just what they would see if the move had never been made.
+A backup of the key folder that is older than a cell plans it anew if `init` runs there while no node answers. It then has a consent, which begins a second chain after the loss of all three machines. Withholding it from nodes that run a later revision would narrow that, and is untried.
 
 ## Test
 The tests in `crates/qgate/tests/node/consents.rs`, `a_cell_whose_marks_cannot_be_written_begins_once_on_an_administrators_word`, and the case `reinstalled_machines_start_second_chain`.

@@ -24,7 +24,7 @@ A change of `fence` isn't rehearsed. A change of all of a cell's admin ports at 
 The old peer port stays open until the restart. Each change of the three files takes a second flush.
 
 ## Attempts
-Starting without one of the three files would drop a guard against a second chain or a revived key, and a lone node has no peer to ask.
+Starting without one of the three files would drop a guard against a second chain or a revived key, and a lone node has no peer to ask. A second model found that an emptied `released` passed for one without releases, so an empty file now yields to its spare. Damage that leaves other valid text goes unnoticed.
 
 The first rehearsal passed any address of the machine. A second model showed that one which isn't the node's `host` strands it too, and that is now refused.
 That check first refused a right `bind` on Debian, which maps a machine's own name to 127.0.1.1.

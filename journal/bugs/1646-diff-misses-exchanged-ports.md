@@ -13,7 +13,7 @@ It matched each controller with one successor, and preferred the floating addres
 It judges by every controller that has either.
 
 ## Test
-Only the tester's script covers it.
+`an_exchange_of_ports_narrows_rights_even_if_the_floating_addresses_stay`.
 
 ## Cost
 `diff` can name a loss for a station that uses only the unchanged one of the two.

@@ -93,3 +93,24 @@ fn a_move_of_a_cell_that_has_not_begun_ends_and_leaves_its_consent() {
     office.qgate("status plant.toml");
     office.rig.cluster.wait_until_ready().unwrap();
 }
+
+#[test]
+// Open bug 1330.
+#[should_panic(expected = "it consents again")]
+fn a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again() {
+    let mut later = None;
+    let mut office = Office::start_for("--cells 2 --controllers 1", |plant| {
+        std::fs::remove_file(plant.keys.join("roster")).unwrap();
+        later = plant.cells.pop();
+    });
+    office.copy_to("backup");
+    office.rig.plant.cells.extend(later);
+    office.apply("added").ends(0, "may now begin");
+    office.qgate("bundle plant.toml --to etc").succeeds();
+    office.run_only(0..0);
+    office.shell("cp plant.toml backup");
+    office.qgate("init backup/plant.toml").succeeds();
+    reinstall(&mut office, 0..3);
+    let ran = office.qgate("status backup/plant.toml");
+    assert!(!ran.err.contains("may now begin"), "it consents again");
+}

@@ -10,7 +10,11 @@ fn a_node_with_damaged_small_files_starts_and_has_forgotten_nothing() {
     office.qgate("release plant.toml --cell h1-c01 --reason fire").succeeds();
     office.qgate("key replace-read plant.toml").succeeds();
     office.qgate("bundle plant.toml --to etc").succeeds();
-    for damage in ["true", "for file in roster known-keys released; do echo damage > $file; done"] {
+    for damage in [
+        "true",
+        "for file in roster known-keys released; do echo damage > $file; done",
+        ": > released",
+    ] {
         office.run_only(0..0);
         office.shell(&format!("cd data/{node} && {damage}"));
         office.run_only(2..3);

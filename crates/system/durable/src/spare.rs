@@ -27,7 +27,11 @@ pub fn keep_twice(
 pub fn read_either<T>(path: &Path, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
     let Some(file) = if_present(salvage(path))? else { return Ok(None) };
     let spare = || parse(&fs::read(spare_of(path)).ok()?);
-    let read = file.whole().and_then(|bytes| parse(&bytes)).or_else(spare);
+    let read = match file.whole().as_deref() {
+        // It may be rightly empty, and only the spare can tell.
+        Some([]) => spare().or_else(|| parse(&[])),
+        whole => whole.and_then(&parse).or_else(spare),
+    };
     read.map(Some).ok_or(ErrorKind::InvalidData.into())
 }
 

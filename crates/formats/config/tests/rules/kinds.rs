@@ -151,3 +151,17 @@ fn the_chain_is_told_of_reads_ends_and_halls() {
     ];
     assert_eq!(after.rule_changes(before.plant(), "c1"), expected);
 }
+
+#[test]
+fn an_exchange_of_ports_narrows_rights_even_if_the_floating_addresses_stay() {
+    let [before, after] = [[6008, 6009], [6009, 6008]].map(|ports| {
+        let controllers = [(8, ports[0]), (9, ports[1])].map(|(n, port)| {
+            format!(
+                "[[cell.controller]]\nname = 'fan{n}'\naddress = '10.0.2.{n}:502'\nport = {port}\n\
+                 floating_address = '10.0.1.{n}'\n"
+            )
+        });
+        rules(&(controllers.concat() + &station("hmi", &["c3/fan8"])), "")
+    });
+    assert_eq!(Vec::from_iter(after.cells_narrower_than(&before)), ["c3"]);
+}
