@@ -18,7 +18,7 @@ No time ends that any more. A like poll is asked until its replies agree, and a 
 
 ## Test
 `a_slow_command_s_confirmation_never_confirms_the_next_write`, `a_slow_read_s_values_go_to_no_other_read` and `without_ids_lost_noise_as_long_as_an_answer_shifts_no_answer` fail on 0.5.0's code, and pass. So do the cases `successor_misplaces_slow_answer` and `second_slow_read_goes_to_next_request`.
-`a_confirmation_that_takes_over_30_s_confirms_no_other_write` and `like_reads_are_served_while_a_slow_one_is_owed_and_never_get_its_values` fail with the first fix alone, and pass. `nor_does_it_confirm_a_write_that_its_unit_misses_just_then` is expected to fail.
+`a_confirmation_that_takes_over_30_s_confirms_no_other_write` and `like_reads_are_served_while_a_slow_one_is_owed_and_never_get_its_values` fail with the first fix alone, and pass. `nor_does_it_confirm_a_write_that_its_unit_misses_just_then` and three tests of a live value are expected to fail.
 
 ## Cost
 A read that gets exception 5 and no more shuts out its unit's reads of that size for one timeout, or for 30 s if their values keep changing. They are then asked two or three times for as long as it is owed, and up to nine times in the first 30 s of a read that always gets that exception. A reply that could be either request's goes to nobody, and costs the line a timeout. A lost answer costs one probe.

@@ -33,7 +33,7 @@ A second round took three more ways. [The design](../watchdogs.md#who-may-be-in-
 ## Test
 `lost_station_keeps_drive_running` and `successors_probes_feed_a_drive` show their faults on 0.5.0, and pass. So do `polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent` and `a_device_that_was_slow_to_start_gets_its_second_connection`.
 The second round's are `a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay`, `a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last` and `a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed`. Each fails without its fix.
-`a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later` is expected to fail.
+`a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later` and `so_it_is_while_an_earlier_one_does` are expected to fail.
 
 ## Cost
 A follower sends one small message a second for each connection that has written. A pause of 5 s of the station's node ended its drive's connection, and one of 2 s didn't.
@@ -44,3 +44,4 @@ A screen that wrote first and then closes now stops a drive whose station only p
 - Sparing every unit also from the probe that brings another into step failed `it_costs_the_sensor_nothing_if_another_unit_is_known_to_answer_the_probes`. That probe therefore spares only the units that this line has written.
 - A line whose `probe_unit` was spared sent no probe at all, and the next write expired behind one. It now asks the unit that it last heard (`spared_probe_drops_next_write`).
 - Seniority alone first decided between two steady writers. Another model showed that the closing of a screen which wrote a sign of life each second then stopped a drive that was commanded ten times a second. The senior must now write about as often.
+- That pace was first the mean of a whole run. A further model showed that one recipe of 500 writes then hid the commander's loss for over a minute. It is now the longest recent pause.

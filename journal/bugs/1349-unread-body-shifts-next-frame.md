@@ -30,3 +30,4 @@ The second took one answered probe as proof for every function. A third model sh
 The third took a short function 8 as proof for a long one, whose tail a fourth model turned into a write. The proof now holds for one length. Even then the probe itself completed a write, since we had assumed that a server reads all of a body or none.
 
 The reset after an untestable broadcast first waited 250 ms, and one such broadcast a second cost 30 of 100 writes. With twice an answer's time it cost none.
+A gateway that was still pausing after an earlier broadcast then lost the second unread, so the 250 ms stay for that case.

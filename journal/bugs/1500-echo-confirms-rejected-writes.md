@@ -29,3 +29,5 @@ On such a line, each leader's first confirmation waits for up to 270 ms, and so 
 - With `timeout_ms = 3000`, that wait outlasted the station's timeout, and 13 writes behind it were dropped, as a third model showed (`echo_check_drops_writes`). It then lasted at most 500 ms, and 20 ms if a write was queued.
 - One hang-up under the read counted as proof. A fourth model dropped an echoing gateway's connection once, and five of five rejected writes were confirmed. It now takes an earlier hang-up to confirm a write, and three for proof.
 - That model also had a busy gateway discard the read, with the same result. A second read now follows, and a rejection that comes unasked ends the proof.
+- A fifth model had the gateway discard both reads while it awaited a dead unit, and 10 of 10 writes were confirmed. A last read now follows a quiet timeout. A line that is never quiet for that long stays exposed.
+- The same model showed that a sound gateway which discards requests lost the write behind the second read, so we took that read out again. And a gateway's exception 11 to the read itself passed for a rejection, so that the check never ended and 3 of 12 writes were confirmed. Only a write's exception counts now.

@@ -16,7 +16,7 @@ With ids, the device's close would also do after the upgrade, but the second dev
 ## Fix
 A new leader is told to drain the device if the chain has an unanswered write. If it wasn't, its predecessors can be owed only reads, and a write's exact confirmation is that write's own. The line goes by this until some probe has been answered.
 
-**Still open:** such a device stays shut once a write has gone unanswered, and after an upgrade from 0.3.0. `status` names the setting that cures it.
+**Still open:** such a device stays shut once a write has gone unanswered, and after an upgrade from 0.3.0. By RTU, or with `max_connections` under 3, every new leader wants a read first, so it stays shut then too. `status` names the setting that cures it.
 
 ## Test
 The case `write_only_device_stays_shut` and `a_device_that_ignores_every_read_is_served_after_a_takeover` fail without the fix, and pass. `so_it_is_after_a_lost_answer` is expected to fail.

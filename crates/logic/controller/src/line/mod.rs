@@ -33,7 +33,7 @@ pub(crate) mod sockets;
 pub(crate) mod source;
 mod step;
 pub(crate) mod stream;
-mod timing;
+pub(crate) mod timing;
 mod workload;
 
 use qgate_config::Controller;

@@ -404,15 +404,38 @@ fn a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay()
     }
 }
 
+fn hangs_up_beside_a_steady_writer(lost: u8, other: u8) -> bool {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.keep_writing(&[1, 2], 50 * MS);
+    rig.leave(lost);
+    rig.send_write(other);
+    rig.hangs_up_after(GRACE)
+}
+
 #[test]
 fn so_it_is_while_a_later_station_writes_on() {
-    for (lost, other) in [(1, 2), (2, 1)] {
-        let mut rig = Rig::new(Duration::ZERO);
-        rig.keep_writing(&[1, 2], 50 * MS);
-        rig.leave(lost);
-        rig.send_write(other);
-        assert_eq!(rig.hangs_up_after(GRACE), lost == 1);
+    assert!(hangs_up_beside_a_steady_writer(1, 2));
+}
+
+#[test]
+// Open bug 1311.
+#[should_panic(expected = "the drive runs on")]
+fn so_it_is_while_an_earlier_one_does() {
+    assert!(hangs_up_beside_a_steady_writer(2, 1), "the drive runs on");
+}
+
+#[test]
+fn a_recipe_s_download_does_not_hide_a_later_loss_of_the_commander() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.send_write(1);
+    for _ in 0..500 {
+        rig.now = rig.now + MS;
+        rig.send_write(2);
     }
+    rig.keep_writing(&[2, 1, 1, 1, 1, 1], 150 * MS);
+    rig.leave(1);
+    rig.send_write(2);
+    assert!(rig.hangs_up_after(GRACE));
 }
 
 #[test]

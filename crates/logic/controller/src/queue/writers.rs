@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::Queue;
 use crate::acknowledged::{Acknowledged, SEQUEL_WAIT};
 use crate::dispatch::{Demand, RequestId};
+use crate::line::timing::faded;
 use crate::station_key::StationKey;
 
 /// How much later than on a direct connection a device may learn of that. Stations that write more
@@ -47,8 +48,8 @@ struct Writer {
     /// The first and the last of its writes since its latest pause.
     run_from: Instant,
     wrote_at: Instant,
-    /// How many followed that first.
-    run_len: u32,
+    /// The longest pause between those, which fades with each write.
+    pause: Duration,
     turn: Turn,
     /// Its leaving must be shown even if other writers stay.
     may_command: bool,
@@ -78,7 +79,7 @@ impl Writer {
             joined_at: at,
             run_from: at,
             wrote_at: at,
-            run_len: 0,
+            pause: Duration::ZERO,
             turn: Turn::Since(at),
             may_command: false,
             missed_calls: 0,
@@ -89,15 +90,11 @@ impl Writer {
         self.wrote_at >= self.run_from + STEADY
     }
 
-    fn mean_pause(&self) -> Duration {
-        self.wrote_at.since(self.run_from) / self.run_len.max(1)
-    }
-
     /// Whether it was there before `other`, and has written steadily beside it and about as often.
     fn outranks(&self, other: &Self) -> bool {
         self.is_steady()
             && (self.joined_at..self.wrote_at).contains(&other.joined_at)
-            && (!other.is_steady() || self.mean_pause() < other.mean_pause() * 3 / 2)
+            && (!other.is_steady() || self.pause < other.pause * 3 / 2)
     }
 }
 
@@ -105,10 +102,9 @@ impl Writers {
     /// Notes that a write of `station` goes to the controller.
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
         let mut writer = self.remove(station).unwrap_or(Writer::new(station, now));
-        if now >= std::mem::replace(&mut writer.wrote_at, now) + STEADY {
-            (writer.run_from, writer.run_len) = (now, 0);
-        } else {
-            writer.run_len = writer.run_len.saturating_add((now > writer.run_from).into());
+        match now.since(std::mem::replace(&mut writer.wrote_at, now)) {
+            pause if pause >= STEADY => (writer.run_from, writer.pause) = (now, Duration::ZERO),
+            pause => writer.pause = pause.max(faded(writer.pause, 8)),
         }
         if !matches!(writer.turn, Turn::Since(_)) {
             writer.turn = Turn::Since(now);

@@ -39,6 +39,8 @@ impl Channel {
                 let (is_habit, is_proof) = step.device.adapter.note_hang_up(true);
                 if is_habit || !step.settings().reuse_connections {
                     connection.end_echo_check(step, is_proof);
+                    // It would only hang up again.
+                    step.device.adapter.needs_retest = false;
                 }
                 Ending::Spent
             }

@@ -11,7 +11,7 @@ use qgate_types::Instant;
 
 use super::DeviceConnection;
 use super::order::Verdict;
-use crate::line::device::Fit;
+use crate::line::device::{Device, Fit};
 use crate::line::flight::Flight;
 use crate::line::health::Trouble;
 use crate::line::step::Step;
@@ -37,12 +37,19 @@ impl DeviceConnection {
     }
 
     /// When the check next needs attention, given that it has had some at `now`.
-    pub(super) fn echo_check_due_at(&self, now: Instant) -> Instant {
+    pub(super) fn echo_check_due_at(&self, now: Instant, device: &Device) -> Instant {
         let read = self.flights.front().filter(|it| it.checks_echo);
         let free_at = read.map(|it| it.sent_at + FRAME_GAP).filter(|&at| at > now);
         free_at
             .or(self.echo_check.map(|it| it.ends_at.max(now + ACK_POLL)))
+            .or(self.retest_at(device).filter(|&at| at > now))
             .unwrap_or(Instant::NEVER)
+    }
+
+    /// A gateway may discard reads while it awaits a unit, so one more follows when it can't be doing that.
+    fn retest_at(&self, device: &Device) -> Option<Instant> {
+        (device.adapter.needs_retest && self.is_idle())
+            .then(|| self.active_at + device.settings.timeout)
     }
 
     /// Keeps back the `copy` that has come for `write`.
@@ -64,6 +71,9 @@ impl DeviceConnection {
 
     /// Frees the line for other requests, and ends the check when its time is up.
     pub(super) fn advance_echo_check(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
+        if self.retest_at(step.device).is_some_and(|at| step.now >= at) && !self.checks_echo() {
+            (step.device.adapter.needs_retest, step.device.adapter.is_check_due) = (false, true);
+        }
         if !self.checks_echo() && !self.flights.front().is_some_and(|it| it.checks_echo) {
             return Ok(());
         }
@@ -77,8 +87,6 @@ impl DeviceConnection {
             self.end_any_doubt(step, Verdict::Unknown);
         } else if now >= ends_at && !self.oldest_unacknowledged().is_some_and(|it| it.checks_echo) {
             self.end_echo_check(step, true);
-            // A gateway may have discarded the read while it awaited its unit.
-            step.device.adapter.is_check_due = true;
         }
         let is_in_the_way = |it: &Flight| it.checks_echo && now >= it.sent_at + FRAME_GAP;
         if self.flights.front().is_some_and(is_in_the_way)
@@ -113,6 +121,7 @@ impl DeviceConnection {
         let is_silent = self.stray_bytes + self.input.len() < NOISE_MIN;
         if is_silent && is_proof {
             step.device.adapter.note_proof();
+            step.device.adapter.needs_retest = true;
         }
         self.end_any_doubt(step, if is_silent { Verdict::Own } else { Verdict::Unknown });
     }

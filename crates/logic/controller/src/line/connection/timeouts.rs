@@ -1,11 +1,13 @@
 //! What a connection does when an acknowledged request gets no answer.
 
+use std::time::Duration;
+
 use super::{DeviceConnection, Shift};
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
 use crate::line::step::Step;
-use crate::line::timing::SILENCES_MAX;
+use crate::line::timing::{REACTION_MAX, SILENCES_MAX};
 
 const ABANDONED_MAX: usize = 16;
 
@@ -91,8 +93,9 @@ impl DeviceConnection {
         }
         self.shift.note_silence(step.device, &flight.job);
         if flight.is_broadcast && self.shift == Shift::Likely {
-            // The reset would take it along if it were still unread.
-            let read_by = step.now + 2 * step.device.speed.longer_answer_time();
+            // The reset would take it along if it were still unread, as behind an earlier broadcast.
+            let earlier = if self.has_unanswered_write() { REACTION_MAX } else { Duration::ZERO };
+            let read_by = step.now + earlier + 2 * step.device.speed.longer_answer_time();
             step.device.quiet_until = step.device.quiet_until.max(read_by);
         }
         if flight.job.is_write() {

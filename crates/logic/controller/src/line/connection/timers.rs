@@ -21,7 +21,7 @@ impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
-        let ready_at = ready_at.min(self.echo_check_due_at(now));
+        let ready_at = ready_at.min(self.echo_check_due_at(now, device));
         match self.is_idle() {
             true => ready_at,
             false => (ready_at.min(self.due_at(device)))

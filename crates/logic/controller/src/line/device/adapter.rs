@@ -25,6 +25,8 @@ pub(crate) struct Adapter {
     hang_ups: (u8, u8),
     /// Another such read is to show whether a confirmation was only an echo.
     pub(crate) is_check_due: bool,
+    /// One more is to follow once the line has been quiet.
+    pub(crate) needs_retest: bool,
     /// How many zeros follow a reply, once that has been seen.
     padding: Option<usize>,
     /// When the last reply of a known length ended, and how many zeros have followed it.

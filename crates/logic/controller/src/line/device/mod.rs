@@ -226,7 +226,10 @@ impl Device {
             self.adapter.note_echo();
         }
         // If it rejects a write that seemed confirmed, that was an echo.
-        let is_rejection = |it| matches!(rtu::Frame::parse_reply(it), Ok(Some(_)));
+        let is_rejection = |it| {
+            let reply = rtu::Frame::parse_reply(it).ok().flatten();
+            reply.is_some_and(|it| matches!(it.pdu[0] ^ EXCEPTION_BIT, WRITE_COIL | WRITE_REGISTER))
+        };
         if self.probes_for_echo() && bytes.windows(rtu::OVERHEAD + 2).any(is_rejection) {
             self.adapter.forget_proof();
         }

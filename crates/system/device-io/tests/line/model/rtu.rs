@@ -269,7 +269,7 @@ fn one_hang_up_of_an_echoing_gateway_confirms_no_write() {
 }
 
 #[test]
-fn a_check_that_a_busy_gateway_discards_lets_no_echo_confirm_later_writes() {
+fn a_check_that_a_busy_gateway_discards_is_made_again_once_the_line_is_quiet() {
     let (alive_from, is_awake) = (now() + 5 * super::TIMEOUT, Cell::new(false));
     let device = Device::speaking(RtuOverTcp, async move |peer, request| {
         if now() >= alive_from {
@@ -287,5 +287,26 @@ fn a_check_that_a_busy_gateway_discards_lets_no_echo_confirm_later_writes() {
         Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
     rig.run_for(6 * super::TIMEOUT);
     rig.write(1);
+    rig.run_for(super::TIMEOUT * 3 / 2);
     assert!((0..5).all(|_| rig.write(1) != Fate::Answered));
+}
+
+#[test]
+fn so_it_is_if_the_unit_is_dead() {
+    let alive_from = now() + 5 * super::TIMEOUT;
+    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if now() >= alive_from {
+            peer.answer_with(&request, &request.pdu);
+        }
+        if request.pdu[0] == 6 {
+            sleep(350 * MS).await;
+            peer.stream.read();
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
+    rig.run_for(6 * super::TIMEOUT);
+    rig.write(1);
+    rig.run_for(super::TIMEOUT * 3 / 2);
+    assert_eq!(rig.write(1), Fate::Delivered);
 }

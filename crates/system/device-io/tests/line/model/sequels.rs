@@ -1,18 +1,20 @@
 //! Devices that acknowledge a slow command with exception 5.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use qgate_config::{Controller, MatchReplies, Protocol};
 
-use super::clock::{now, sleep};
+use super::clock::{now, sleep, spawn, until};
 use super::device::Device;
+use super::network::Stream;
 use super::{Rig, TIMEOUT};
 use crate::requests::answer_to;
 use crate::rig::{AMPLE, Dispatch, Fate, MS, Order};
 
 const ACKNOWLEDGE: [u8; 2] = [0x86, 5];
+const SLOW_VALUE: [u8; 4] = [3, 2, 0, 9];
 const LINES: [(Protocol, MatchReplies); 3] = [
     (Protocol::Tcp, MatchReplies::Id),
     (Protocol::Tcp, MatchReplies::Order),
@@ -362,7 +364,7 @@ fn no_write_waits_for_a_poll_s_repeats() {
 fn several_sequels_in_a_row_shift_no_poll_s_answer() {
     for (line, count) in LINES[1..].iter().flat_map(|&it| [(it, 2), (it, 3), (it, 5)]) {
         let device = Device::speaking(line.0, {
-            let slow = std::cell::RefCell::new(Vec::new());
+            let slow = RefCell::new(Vec::new());
             async move |peer, request| {
                 if request.pdu[1..3] == [0, 9] {
                     peer.answer_with(&request, &[0x83, 5]);
@@ -382,4 +384,132 @@ fn several_sequels_in_a_row_shift_no_poll_s_answer() {
         rig.run_for(30_000 * MS);
         assert_eq!(rig.read(1), Fate::Answered);
     }
+}
+
+/// A poll's fate so many `seconds` after a like read was put off, if its value changes with each read.
+/// That read's sequel comes before the reply to the poll's try of this number.
+fn poll_of_a_live_value(seconds: u32, sequel_at: u8, has_new_leader: bool) -> Fate {
+    let tries = Cell::new(0);
+    let device = Device::speaking(LINES[2].0, async move |peer, request| match request.pdu[1..3] {
+        [0, 0] => peer.answer(&request),
+        [0, 9] => peer.answer_with(&request, &[0x83, 5]),
+        _ => {
+            tries.update(|it| it + 1);
+            if tries.get() == sequel_at {
+                peer.answer_with(&request, &SLOW_VALUE);
+                sleep(10 * MS).await;
+            }
+            peer.answer_with(&request, &[3, 2, 1, tries.get()]);
+        }
+    });
+    let mut rig = rig_on(&device, LINES[2]);
+    poll_of_address_9(&mut rig);
+    if has_new_leader {
+        rig = Rig::new(device.address, |it| it.protocol = LINES[2].0);
+        rig.queue.has_predecessor = true;
+    }
+    rig.run_for(seconds * 1000 * MS);
+    rig.read(1)
+}
+
+#[test]
+// Open bug 1309.
+#[should_panic(expected = "it got no answer")]
+fn a_like_poll_of_a_live_value_is_served_while_a_sequel_is_due() {
+    assert_ne!(poll_of_a_live_value(5, 0, false), Fate::Silence, "it got no answer");
+}
+
+#[test]
+// Open bug 1309.
+#[should_panic(expected = "it got the sequel")]
+fn it_does_not_get_a_sequel_that_takes_over_30_s() {
+    let fate = poll_of_a_live_value(40, 3, false);
+    assert_ne!(fate, Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
+}
+
+#[test]
+// Open bug 1309.
+#[should_panic(expected = "it got the sequel")]
+fn nor_one_that_an_earlier_leader_was_owed() {
+    let fate = poll_of_a_live_value(5, 1, true);
+    assert_ne!(fate, Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
+}
+
+/// Set `CHAOS_SEEDS` for a longer run.
+#[test]
+fn sequels_at_random_times_give_nobody_another_s_values() {
+    let seeds = std::env::var("CHAOS_SEEDS").map_or(256, |seeds| seeds.parse().unwrap());
+    for seeds in Vec::from_iter(0..seeds).chunks(16) {
+        std::thread::scope(|it| {
+            seeds.iter().for_each(|&seed| _ = it.spawn(move || poll_amid_sequels(seed)))
+        });
+    }
+}
+
+#[test]
+// Open bug 1625.
+#[should_panic(expected = "AnsweredWith([3, 2, 0, 9])")]
+fn nor_do_they_if_one_crosses_a_repeat_of_its_own_read() {
+    let tries = Cell::new(0);
+    let device = Device::speaking(LINES[2].0, async move |peer, request| {
+        tries.update(|it| it + u8::from(request.pdu[1..3] != [0, 0]));
+        if request.pdu[1..3] != [0, 0] && matches!(tries.get(), 2 | 3) {
+            peer.answer_with(&request, &SLOW_VALUE);
+            sleep(10 * MS).await;
+        }
+        match request.pdu[1..3] {
+            [0, 9] => peer.answer_with(&request, &[0x83, 5]),
+            _ => peer.answer(&request),
+        }
+    });
+    let mut rig = rig_on(&device, LINES[2]);
+    (0..2).for_each(|_| _ = poll_of_address_9(&mut rig));
+    rig.run_for(3000 * MS);
+    assert_eq!(rig.read(1), Fate::Answered);
+}
+
+/// The device works on one read of address 9 at a time, and serves other requests meanwhile.
+fn poll_amid_sequels(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let (line, gap, takes) = (LINES[rng.usize(1..3)], rng.u32(..2) * 15 * MS, rng.u32(..12) * MS);
+    let owed = Rc::new(RefCell::new(None::<(Stream, Vec<u8>)>));
+    let (job, job_in_hand, mut dice) = (owed.clone(), owed.clone(), rng.fork());
+    spawn(async move {
+        loop {
+            until(|| job.borrow().is_some()).await;
+            sleep(dice.u32(1..1500) * MS).await;
+            job.take().inspect(|(stream, sequel)| stream.write(sequel));
+        }
+    });
+    let device = Device::speaking(line.0, async move |peer, request| {
+        sleep(takes).await;
+        if request.pdu[1..3] != [0, 9] {
+            return peer.answer(&request);
+        }
+        peer.answer_with(&request, &[0x83, 5]);
+        owed.replace(Some((peer.stream.clone(), peer.frame(&request, &SLOW_VALUE))));
+    });
+    let mut rig =
+        Rig::new(device.address, |it| ((it.protocol, it.match_replies), it.gap) = (line, gap));
+    let mut answered = 0;
+    for _ in 0..300 {
+        let fate = match rng.u8(..20) {
+            0 if job_in_hand.borrow().is_none() => poll_of_address_9(&mut rig),
+            0 | 1 => {
+                rig.run_for(rng.u32(..500) * MS);
+                continue;
+            }
+            kind => {
+                let poll = rig.queue_poll(1, if kind == 2 { 3 } else { 1 });
+                let write = (kind == 3).then(|| rig.queue_write(1, AMPLE));
+                write.inspect(|it| _ = rig.fate(it));
+                rig.fate(&poll)
+            }
+        };
+        answered += usize::from(fate == Fate::Answered);
+        let is_wrong = matches!(&fate, Fate::AnsweredWith(pdu) if pdu[0] != 0x83);
+        assert!(!is_wrong, "seed {seed}: {fate:?}");
+    }
+    assert!(rig.queue.sequels.iter().all(|it| it.1 == SLOW_VALUE), "seed {seed}: a wrong sequel");
+    assert!(answered > 0, "seed {seed}: nothing was answered");
 }
