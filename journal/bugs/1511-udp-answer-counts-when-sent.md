@@ -13,7 +13,7 @@ UDP acknowledges nothing, and a send succeeds without a carrier too.
 Partly fixed. At `run_once` addresses it takes a prompt next request, as [bug 1302](1302-run-once-command-runs-twice.md) says.
 Elsewhere the node must have heard a peer after it sent the answer. And a frame that directly repeats the last id of a count of 16 is held back, whatever the receipt.
 
-**Still open** if the answer is lost beyond the node's own cable, and the station has a fixed id or takes a new port. Its resend is then the very datagram of a slow heartbeat.
+**Still open** if the answer is lost beyond the node's own cable, and the station takes a new port, or has not just counted 16 ids in steps of one. Its resend is then the very datagram of a slow heartbeat.
 
 ## Test
 The case `lost_udp_answer_frees_resend`, and `a_datagram_that_repeats_the_last_id_of_a_count_does_not_run`. `a_datagram_that_a_cut_has_lost_settles_nothing` is expected to fail.

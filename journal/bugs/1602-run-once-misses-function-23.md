@@ -10,13 +10,13 @@ A register was in `logged_reads` and `run_once`. A station read it by function 2
 The rule looked at one span for each request, and function 23 has two.
 
 ## Fix
-It looks at both.
+It looks at both, if `logged_reads` lists some of the read.
 
 ## Test
 `run_once_covers_what_function_23_reads`, and the finder's script.
 
 ## Cost
-An exchange that only reads back a `run_once` address is now held to that address's rules.
+None.
 
 ## Attempts
-None failed.
+The first version counted any read. A testing model's cyclic exchange only read such an address back, and one missed answer stopped it for a minute.

@@ -338,6 +338,7 @@ impl Settings {
                 broadcast_unit_0: self.broadcasts,
                 repeats: RepeatRules {
                     window_max: self.repeat_window,
+                    logged_reads: Vec::new(),
                     run_once: self.run_once_spans(),
                     station_timeout: Some(self.load.patience),
                     tells_of_drops: self.tells_of_drops,
