@@ -14,7 +14,7 @@ Both requests [stay owed](../owed-until-the-last-reply.md).
 
 No time ends that any more. A like poll is asked until its replies agree, and a like write after 30 s is confirmed once a probe has shown that no other reply follows.
 
-**Still open:** a read's later answer that spans a change of leader can go to a like poll. After 30 s, so can one that meets a poll whose values keep changing or that a write waits behind. And a unit that serves requests while it is busy, but misses a like write just as it finishes, has that write confirmed.
+**Still open:** a read's later answer that spans a change of leader can go to a like poll. After 30 s, so can one that meets a poll whose values keep changing or that a write waits behind. A read that was once waited for in vain gets no such 30 s again. And a unit that serves requests while it is busy, but misses a like write just as it finishes, has that write confirmed.
 
 ## Test
 `a_slow_command_s_confirmation_never_confirms_the_next_write`, `a_slow_read_s_values_go_to_no_other_read` and `without_ids_lost_noise_as_long_as_an_answer_shifts_no_answer` fail on 0.5.0's code, and pass. So do the cases `successor_misplaces_slow_answer` and `second_slow_read_goes_to_next_request`.

@@ -12,7 +12,7 @@ A silent test, or three that never ran, passed for proof that the adapter doesn'
 ## Fix
 Silence counts only on a line that has just shown life. So the first reply that equals its write is kept back, and a read follows. The write is confirmed only if that read isn't echoed before the next answer, a habitual hang-up or 270 ms. [The design](../echoes-and-unread-bodies.md) has the options.
 
-**Still open:** a gateway that keeps or discards the read for longer than that has one write confirmed by its echo.
+**Still open:** a gateway that keeps or discards the read for longer than that has writes confirmed by their echoes, until the line falls quiet or a rejection comes unasked. And a slow unit's first confirmation can come too late to settle a `run_once` write.
 
 ## Test
 `busy_gateway_makes_echo_confirm`, `dark_line_makes_echo_confirm` and `the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write` fail on 0.5.0, and pass.

@@ -187,6 +187,15 @@ fn so_it_is_after_a_lost_answer() {
     assert!(rig.outage(false, TIMEOUT, 50 * TIMEOUT) <= 50 * TIMEOUT, "it stays shut");
 }
 
+#[test]
+// Open bug 388.
+#[should_panic(expected = "it stays shut")]
+fn so_it_is_on_a_serial_line() {
+    let serve = |it: &Received| (5 * MS, (it.pdu[0] == 6).then(|| answer_to(&it.pdu)));
+    let mut rig = Bus::new(RtuOverTcp, true, serve).leader(|_| {});
+    assert!(rig.outage(false, TIMEOUT, 50 * TIMEOUT) <= 50 * TIMEOUT, "it stays shut");
+}
+
 /// Unit 2 stalls on an `old` request, and its leader `stays` for so many quarters of a timeout.
 /// The successor first asks that unit long after its takeover, and just before the stall ends.
 fn poll_after_a_long_stall(

@@ -310,3 +310,21 @@ fn so_it_is_if_the_unit_is_dead() {
     rig.run_for(super::TIMEOUT * 3 / 2);
     assert_eq!(rig.write(1), Fate::Delivered);
 }
+
+#[test]
+// Open bug 1500.
+#[should_panic(expected = "that is too late for run_once")]
+fn the_check_does_not_delay_a_slow_unit_s_first_confirmation_past_300_ms() {
+    let device = Device::speaking(RtuOverTcp, async |peer, request| {
+        if request.pdu[0] == 6 {
+            sleep(210 * MS).await;
+            peer.answer(&request);
+        }
+    });
+    let mut rig =
+        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false))
+            .in_step();
+    let start = now();
+    assert_eq!(rig.write(1), Fate::Answered);
+    assert!(now() < start + 300 * MS, "that is too late for run_once");
+}

@@ -435,6 +435,24 @@ fn nor_one_that_an_earlier_leader_was_owed() {
     assert_ne!(fate, Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
 }
 
+#[test]
+// Open bug 1309.
+#[should_panic(expected = "it got the sequel")]
+fn nor_one_of_a_read_that_was_once_waited_for_in_vain() {
+    let device = Device::speaking(LINES[2].0, async |peer, request| match request.pdu[..3] {
+        [3, 0, 9] => peer.answer_with(&request, &[0x83, 5]),
+        [3, 0, 0] | [6, ..] => peer.answer(&request),
+        _ => peer.answer_with(&request, &SLOW_VALUE),
+    });
+    let mut rig = rig_on(&device, LINES[2]);
+    for seconds in [31, 2] {
+        poll_of_address_9(&mut rig);
+        rig.run_for(seconds * 1000 * MS);
+    }
+    let (poll, _) = (rig.queue_poll(1, 1), rig.queue_write(1, AMPLE));
+    assert_ne!(rig.fate(&poll), Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
+}
+
 /// Set `CHAOS_SEEDS` for a longer run.
 #[test]
 fn sequels_at_random_times_give_nobody_another_s_values() {
