@@ -10,7 +10,7 @@ from ..plant import FILE, NETWORK_DEVICE, Plant, cell, controller
 from ..stale import apply_past, ask, holder
 
 BUG = 1339
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 GATE, SPARE = ("10.9.0.50", 502), ("10.9.0.10", 503)
 
 
