@@ -43,5 +43,6 @@ With the other fixes of repeats, 20,000 seeds of `--repeats` held back 95,377 ne
 | `--healthy 9100094`, 9807489 | Not traced. They have the message of bug 1392. |
 | `--lossy 9802650`, `--repeats 9903512`, `--repeats 10300469` | Not traced. They have an unearned receipt, as in bug 1312. |
 | 9806154 | Not traced. It has the message of bug 1372. |
-| `--lossy 9801175`, 10004510 | Not traced. A station took another request's answer. |
+| 10004510 | A cut kept an answer until its station's next poll under that id, across a handover (bug 1313). |
+| `--lossy 9801175` | Not traced. A station took another request's answer. |
 | `--lossy 10200126` | Not traced. A write was held back without need. |
