@@ -14,6 +14,7 @@ A cell needs a *consent*. The key folder that plans the cell gets one, and `stat
 
 **Still open:** a cell's former machines can carry on a second chain from their old disks, if they reach none of its new nodes (bugs 93 and 327). They then see just what they would see if the move had never been made.
 A backup of the key folder that is older than a cell plans it anew if `init` runs there while no node answers. It then has a consent, which begins a second chain after the loss of all three machines. Withholding it from nodes that run a later revision would narrow that, and is untried.
+A copy that is made of hard links has the original file, and so its consent.
 
 ## Test
 The tests in `crates/qgate/tests/node/consents.rs`, `a_cell_whose_marks_cannot_be_written_begins_once_on_an_administrators_word`, and the case `reinstalled_machines_start_second_chain`.

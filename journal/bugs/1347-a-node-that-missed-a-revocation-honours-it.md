@@ -29,5 +29,5 @@ Visits first looked only at the revision that the other node ran, so a trial hid
 Adding `station_ca` to what two nodes compare for a controller would stop those polls, and with them every sound station of that node. That was not built.
 
 A node first took the credentials of any signed revision that it refused. A second model showed that this included one which it refused for reviving a token or a certificate. Those checks now apply here too, which `a_revision_that_is_refused_for_reviving_a_token_does_not_revive_it` covers.
-It then showed a colleague's revision undoing a revocation that no node could run, and such a node refusing the signatures of its peers' new keys. Both are mended. A restart of all three nodes still forgets a revision that none of them runs, and `apply` has then said "0 of 3".
+It then showed a colleague's revision undoing a revocation that no node could run, and such a node refusing the signatures of its peers' new keys. Both are mended. A node that restarts still forgets a revision that no node runs, of which `apply` has said "0 of 3". `a_restart_does_not_undo_a_revocation_that_no_node_could_run` is expected to fail.
 That repair let a reload forget a plant's first revision, which a third model found. `a_reload_does_not_undo_the_revocation_in_a_first_revision_that_no_node_could_run` covers it.

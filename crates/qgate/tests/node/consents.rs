@@ -114,3 +114,17 @@ fn a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again() {
     let ran = office.qgate("status backup/plant.toml");
     assert!(!ran.err.contains("may now begin"), "it consents again");
 }
+
+#[test]
+// Open bug 1330.
+#[should_panic(expected = "it consents again")]
+fn a_key_folder_of_hard_links_has_no_consent() {
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
+    office.shell("mkdir links && cp -al plant.toml tags.csv keys links");
+    office.run_only(0..3);
+    office.qgate("status plant.toml");
+    office.rig.cluster.wait_until_ready().unwrap();
+    reinstall(&mut office, 0..3);
+    let ran = office.qgate("status links/plant.toml");
+    assert!(!ran.err.contains("may now begin"), "it consents again");
+}

@@ -127,3 +127,20 @@ fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {
         error => Err(error.to_string()),
     });
 }
+
+#[test]
+// Open bug 1347.
+#[should_panic(expected = "the token reads again")]
+fn a_restart_does_not_undo_a_revocation_that_no_node_could_run() {
+    let mut office = start();
+    let old = Client::new(&office.rig.plant).unwrap();
+    office.qgate("key replace-read plant.toml").succeeds();
+    let _occupants = office.block(&[0, 1, 2]);
+    office.apply("leaked --force").ends(1, "0 of 3");
+    office.run_only(0..2);
+    office.run_only(0..3);
+    eventually(|| match old.revisions(&office.name(2)).expect_err("the token reads again") {
+        error if error.is_token_refused() => Ok(()),
+        error => Err(error.to_string()),
+    });
+}
