@@ -10,10 +10,13 @@ Two nodes were released when a former one handed its old release to the third. T
 Such a note ends every release, and the node that logged it had asked only whether it was released itself.
 
 ## Fix
-It logs the end only if it hears both peers, and none of the three is released.
+It takes an old release only while it hears both peers, and logs the end only if none of the three is released.
 
 ## Test
 The case `old_release_ends_a_later_one` was seen to fail without the fix.
 
 ## Cost
-Without that note, the old release counts for one more hour.
+An old release stays on its node's disk for as long as one of the three is away.
+
+## Attempts
+The first repair logged the release without its end while a peer was away. Another model showed that reports then called later times unguarded, which no command cured. That has no test in the project.

@@ -94,9 +94,9 @@ impl<J: Journal> Engine<J> {
         self.traffic_by_id(now, cell, |it, host| it.gate.ingress.note_of(host, node, topic, text))?
     }
 
-    /// Whether all of a cell's nodes are known not to have released it.
-    pub fn is_released_nowhere(&self, cell: CellId) -> bool {
-        self.cells.find(cell).is_some_and(|replica| replica.is_released_nowhere(&self.host))
+    /// Whether any of a cell's nodes has released it, if all are there to say.
+    pub fn is_released_anywhere(&self, cell: CellId) -> Option<bool> {
+        self.cells.find(cell)?.is_released_anywhere(&self.host)
     }
 
     /// Reports that old records show the end of a release that was [heard of](Self::releases_heard).

@@ -57,11 +57,11 @@ impl Replica {
         self.release != Release::Closing
     }
 
-    /// Whether all three nodes are known not to be released.
-    pub(crate) fn is_released_nowhere(&self, host: &Host) -> bool {
-        let serving =
-            self.consensus.present(host).filter(|it| it.1.health.released_since.is_none());
-        self.release == Release::None && serving.count() == PEERS.len()
+    /// Whether any of the three nodes is released, if both peers are there to say.
+    pub(crate) fn is_released_anywhere(&self, host: &Host) -> Option<bool> {
+        let mut peers = self.consensus.present(host).map(|(_, it)| it.health.released_since);
+        (peers.clone().count() == PEERS.len())
+            .then(|| self.release != Release::None || peers.any(|since| since.is_some()))
     }
 
     pub(crate) fn is_closed(&self) -> bool {

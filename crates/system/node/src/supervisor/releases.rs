@@ -237,7 +237,7 @@ pub(super) fn take_over(
     }
     let end = format!("the cell's move ended the release that began at {}", Utc(start));
     // This note would end any other release too.
-    let end = engine.is_released_nowhere(cell).then_some(Note::Text(Topic::Resumed, end));
+    let end = (!engine.is_released_anywhere(cell)?).then_some(Note::Text(Topic::Resumed, end));
     let notes = [Note::Text(Topic::Released, reminder(Utc(start)))].into_iter().chain(end);
     notes.map(|note| offer(engine, now, cell, node, &note)).collect()
 }
