@@ -34,3 +34,6 @@ My first draft took a device's old address in another's hands for its return, an
 ## What remains
 No node notes a removal that began and ended while all three were off. Where an earlier release ran its own files, a cell's removal doesn't show, and a controller's only in a report that has both ends, if the same list came back. Each has a test that is expected to fail. In a chain of 0.5.0, `--changes` doesn't know of a removal.
 A search has its note on unguarded time only if it covers one of the nodes' notes. A bypass that no node can see leaves no record.
+
+A model that tested the notes found six faults. A bypass that was mended while the nodes were off never ended, and a second one within 15 s ended with the first. Open bypasses are now saved, and noted at the moment they are seen too.
+Four are open. Any one node's `guarded` ends a lapse, even if that node is only cut off, or alone lists the controller again. A search inside a lapse has no note. Those have tests that are expected to fail. A lone node without a quorum sees no bypass, and that has no test yet.

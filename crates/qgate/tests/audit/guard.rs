@@ -310,3 +310,28 @@ fn a_reload_that_only_renamed_a_controller_lost_none() {
         assert_says(&between(&site, [5, 25]), &[verdict]);
     }
 }
+
+/// Node `a` has seen a bypass since second 10, and `others` are noted after that.
+fn bypassed(others: &[Vec<u8>]) -> Site {
+    let mut bodies = begun();
+    bodies.push(guard_note(Topic::Unguarded, 10, "oven: bypassed"));
+    bodies.extend_from_slice(others);
+    settle(&mut bodies, command("pump", 60 * SECOND, &[6, 0, 41, 0, 7]), CONFIRMED);
+    site_with(&bodies)
+}
+
+#[test]
+// Open bug 1361.
+#[should_panic(expected = "Guarded throughout.")]
+fn one_node_does_not_end_a_lapse_that_another_still_sees() {
+    let (time, topic, text) = (after(20 * SECOND), Topic::Guarded, "oven: back");
+    let end = Record::Note { origin: ORIGIN, time, topic, node: "b", text }.to_body();
+    assert_says(&between(&bypassed(&[end]), [30, 40]), &["Not guarded"]);
+}
+
+#[test]
+// Open bug 1361.
+#[should_panic(expected = "wanted 0 and \"was not guarded\"")]
+fn a_search_inside_a_lapse_has_a_note_of_it() {
+    bypassed(&[]).qgate(&format!("log a --from {}", at(30))).expect(0, "was not guarded");
+}

@@ -138,3 +138,17 @@ fn an_idle_cells_archive_gets_the_second_signature_of_its_end() {
 fn python_counts_that_signature() {
     gets_a_late_signature(crate::forgeries::pythons_check);
 }
+
+#[test]
+// Open bug 1363.
+#[should_panic(expected = "wanted 1")]
+fn damage_to_that_signature_is_reported() {
+    gets_a_late_signature(|site, place| {
+        let late = format!("{place}/paint/{:016}.late", traffic(10).len() + 2);
+        if site.path(&late).exists() {
+            fs::write(site.path(&late), [9; 200]).unwrap();
+            crate::forgeries::own_check(site, place).expect(1, "NOT INTACT");
+        }
+        crate::forgeries::own_check(site, place)
+    });
+}

@@ -1,7 +1,7 @@
 //! Tells each chain when one of its devices was not guarded: it was out of the plant file, or
 //! stations reached it past the gate.
 //!
-//! Neither needs a quorum, and the node may stop before it has one. So its lists, the open absences
+//! Neither needs a quorum, and the node may stop before it has one. So its lists, the open lapses
 //! and the unlogged notes are kept in the data folder.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -121,7 +121,10 @@ impl Lapses {
 
     fn save(&self, data: &Path) -> io::Result<()> {
         let mut lines = String::new();
-        for (cell, Account { listed, absences, owed, .. }) in &self.cells {
+        for (cell, Account { listed, absences, bypasses, owed, .. }) in &self.cells {
+            for (name, (since, _)) in bypasses {
+                _ = writeln!(lines, "{cell}\t{name} {}", since.0);
+            }
             for (name, address) in listed {
                 _ = writeln!(lines, "{cell}\t{name}\t{address}");
             }
@@ -159,6 +162,10 @@ impl Lapses {
 impl Account {
     fn read(&mut self, fields: &[&str]) -> Option<()> {
         match *fields {
+            [bypass] => {
+                let (name, since) = bypass.split_once(' ')?;
+                self.bypasses.insert(name.into(), [WallTime(since.parse().ok()?); 2].into());
+            }
             [name, address] => _ = self.listed.insert(name.into(), address.into()),
             [topic, time, text] => {
                 let topic =
@@ -248,18 +255,23 @@ impl Account {
             note_lapse(&mut self.owed, &[&name], BYPASSED, since, Some(now));
         }
         for name in names {
-            let (since, time) = match self.bypasses.get(name) {
-                None => [since(); 2].into(),
+            let since = match self.bypasses.get(name) {
+                None => {
+                    let since = since();
+                    note_lapse(&mut self.owed, &[name], BYPASSED, since, None);
+                    since
+                }
                 Some(&(since, noted_at))
                     if (now.0 - noted_at.0).abs()
                         >= i64::from(RELEASE_REMINDER_SECONDS) * SECOND =>
                 {
-                    (since, now)
+                    since
                 }
                 Some(_) => continue,
             };
-            note_lapse(&mut self.owed, &[name], BYPASSED, time, None);
-            self.bypasses.insert(name.clone(), (since, time));
+            // An earlier lapse may have ended after `since`, and readers would end this one there too.
+            note_lapse(&mut self.owed, &[name], BYPASSED, now, None);
+            self.bypasses.insert(name.clone(), (since, now));
         }
         self.has_changed |= self.owed.len() > owed;
     }
@@ -357,6 +369,20 @@ mod tests {
             let wanted = [(1, format!("oven: {ABSENT}")), (2, format!("oven: {BACK}"))];
             assert_eq!(notes_after(&["oven=x", between, last]), wanted, "{between}, {last}");
         }
+    }
+
+    #[test]
+    fn a_bypass_is_noted_as_it_is_seen_too_and_ends_after_a_restart() {
+        let (data, mut lapses) = (tempfile::tempdir().unwrap(), Lapses::default());
+        for (names, now) in [(&["oven".into()][..], 20), (&[], 30)] {
+            let account = lapses.cells.entry("paint".into()).or_default();
+            account.follow_bypasses(names, || WallTime(5), WallTime(now));
+            lapses.save(data.path()).unwrap();
+            lapses = Lapses::load(data.path()).unwrap();
+        }
+        let notes = lapses.cells["paint"].owed.iter().map(|it| (it.topic.name(), it.time.0));
+        let wanted = [("unguarded", 5), ("unguarded", 20), ("unguarded", 5), ("guarded", 30)];
+        assert_eq!(Vec::from_iter(notes), wanted);
     }
 
     #[test]
