@@ -37,3 +37,7 @@ A search has its note on unguarded time only if it covers one of the nodes' note
 
 A model that tested the notes found six faults. A bypass that was mended while the nodes were off never ended, and a second one within 15 s ended with the first. Open bypasses are now saved, and noted at the moment they are seen too.
 Four are open. Any one node's `guarded` ends a lapse, even if that node is only cut off, or alone lists the controller again. A search inside a lapse has no note. Those have tests that are expected to fail. A lone node without a quorum sees no bypass, and that has no test yet.
+
+It later found more, which are open and have no tests. A bypassed controller that is switched off counts as guarded again, even once it is back on the stations' network. Ending a bypass only on an answer from the isolated side should cure that and the cut-off node.
+An absence that 0.5.0 passed over in an outage counts as guarded, which the rule on skipped revisions had caught if a name changed too.
+False lapses follow if all three nodes are replaced during an absence, if a cut-off node runs an old bundle, or if a controller changes both name and address and another gets the old address.

@@ -14,7 +14,7 @@ use qgate_audit::log::{self, FetchRevision, Labels, Note, Query};
 use qgate_audit::search::{Gap, Local, Remote, Searcher};
 use qgate_audit::{Error, Location, Source, TagCache};
 use qgate_config::keys::Roster;
-use qgate_config::revision::{Revision, Shelf};
+use qgate_config::revision::Revision;
 use qgate_config::{Cell, Plant};
 use qgate_tags::Tags;
 
@@ -94,9 +94,6 @@ pub(super) fn revisions(source: Option<&Source>, plant: Option<Plant>) -> FetchR
             return stored;
         };
         let own = Revision::of_key_folder(plant).ok().flatten().filter(|it| it.id() == id);
-        // Nodes that were restored from the archive have only the newest.
-        let own =
-            own.or_else(|| Shelf::of(&plant.keys).get(id).ok()?.filter(|it| it.plant().is_ok()));
         let ask = || Some(Remote::new(plant, Arc::new(Client::new(plant).ok()?)).ok()?.revisions());
         let found = own.or_else(|| nodes.get_or_init(ask).as_ref()?(cell, id).ok()?);
         found.map_or(stored, |it| Ok(Some(it)))
