@@ -29,7 +29,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | Changes | [Signed revisions](revisions.md), [one set of rules for each write](switching-revisions.md), [moving a cell](moving-a-cell.md), [keys](keys.md), [releasing a cell](release.md) |
 | Audit | [When an answer is whole](whole-answers.md), [states and lots](outlines-states-and-lots.md), [a proof of one record](proof-of-one-record.md), [changes behind the gate's back](watch.md), [the feed](feed.md), [pruning](pruning.md), [the archive as the backup](backup.md) |
 | Speed | [Several loops](several-loops.md), [what a small node carries](capacity.md), [how the program is built](building-the-program.md), [a fair comparison with etcd](benchmark.md), [many machines](many-machines.md), [a flood on a slice of the plant](flood-on-a-slice.md) |
-| The manual | [Pages by task, a generated reference, and internals](the-manual.md) |
+| The manual | [Pages by task, a generated reference, and internals](the-manual.md), [its contradictions](contradictions.md) |
 | Testing | [The model check](model-check.md), [one turn for node and simulator](one-turn.md), [faults on real processes](fault-campaign.md), [the independent check](independent-check.md), [the scripts of old bugs](old-bugs-scripts.md) |
 
 ## Rules that demand evidence
@@ -38,10 +38,10 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 
 | part | entries |
 | --- | --- |
-| Stations | [Receipts](receipts-need-evidence.md), [a lone node](a-lone-node-draws-no-station.md) |
+| Stations | [Receipts](receipts-need-evidence.md), [a lone node](a-lone-node-draws-no-station.md), [exception 10](true-refusals.md), [a holder that they can't reach](asking-in-vain.md) |
 | Controllers | [Replies that are owed](owed-until-the-last-reply.md), [one address for a name](one-address-for-a-name.md), [echoes and unread bodies](echoes-and-unread-bodies.md), [the search for a lead](search-for-a-lead.md) |
 | Changes | [Files that guard something](files-that-guard.md), [revision format 2](revision-format-2.md) |
-| Records | [Record format 6](record-format-6.md), [guarded time](guarded-time.md) |
+| Records | [Record format 6](record-format-6.md), [guarded time](guarded-time.md), [sealed exports](sealed-exports.md) |
 | Testing | [Strict tests](strict-tests.md), [what the fixes cost](figures-of-0.6.0.md), [what they broke](what-the-fixes-broke.md) |
 
 ## The failures that teach most

@@ -17,3 +17,5 @@ The same model found that a holder was unseated by its own machine's questions, 
 A node that has given an address up draws none this way for ten minutes, so stations on both sides of a split can't keep it moving. A passed connection doesn't hold the address, since a station's writes have stopped.
 
 A holder with any connection keeps the address, since nothing shows that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.
+
+A second model showed two cuts that the last rule misses and the one before it mended. A host's answer never expires while it keeps asking, which `old_answer_keeps_address` is expected to show. And a host that ignores probes from 0.0.0.0 draws no address, which has no test. The simulator models no probe.

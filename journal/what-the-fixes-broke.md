@@ -26,3 +26,24 @@ The last three rows' repairs have had no such trial. No tester lost a confirmed 
 - **A rule had a twin.** The node's reserve of open files grew, and the doctor's own formula didn't.
 
 So try each new refusal on a plant that 0.5.0 has run, and on the healthy case that looks most like the fault.
+
+## The second set of fixes
+
+Three more models had about an hour each with commit 69899834, and made 29 finds. The fixes that followed were tried in the same way as before.
+
+| the fixes | finds | made by those fixes, as their tester saw it |
+| --- | --- | --- |
+| Repeats and lines | 16 | most |
+| Revocations, seals and halls | 15 | 9 |
+| Moves, folders and addresses | 6 | 5 |
+| Repairs of repeats and lines | 12 | 4, and the repairs brought back 4 older ones |
+| Lapses and consent, and repairs of revocations | 17 | 7 |
+| Repairs of addresses and releases | 4 | 3 |
+
+The repairs after commit 30ec1f40 have had no trial.
+
+- **A test's stand-in did more than the product.** Only the tests' fake node could seal an export, so no real export was sealed.
+- **A node took its own kind for a witness.** A holder's own ARP counted as a station's, and one cut-off node's word ended a bypass for all three.
+- **A new field made old data look changed.** A roster without halls passed for an outdated one.
+
+Several fixes were undone instead of repaired: those of bugs 442, 1320 and 1372, and parts of 1312 and 1363.

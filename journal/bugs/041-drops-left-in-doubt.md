@@ -20,3 +20,5 @@ A move can take up to 2 s longer.
 
 ## Attempts
 We first had the engine tell its peers as the cell was removed. The node closes its links in the same step, so the word never left.
+
+On a machine with a load of about 50, that case once left 335 of 77,800 writes in doubt with the fix. That is untraced. The node may not have dropped them yet when it was killed, since the case waits a fixed 2 s.

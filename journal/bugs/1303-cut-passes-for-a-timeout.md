@@ -21,3 +21,5 @@ A UDP controller, or a node without `CAP_NET_RAW`, has no such evidence. There, 
 
 ## Attempts
 The first fix asked in the last eighth of the timeout, so as not to lengthen it. A cut that began after that question still passed.
+
+Another model then showed a double run after a stall of 70 ms before an answer that took 970, in four of four runs. With 90 and 950 ms it ran once, so the threshold for a lag is the likely cause. `nor_is_a_brief_stall` is expected to fail.

@@ -19,12 +19,14 @@ def run(trigger: bool) -> None:
     lose_at_holder(f'iifname "{{}}-eth0" oifname "{FLOOR}-eth0"' if trigger else None)
 
 
-def lose_at_holder(match: str | None) -> None:
+def lose_at_holder(match: str | None, questions: int = 0) -> None:
     plant = retrofit(oven="")
     Device(OVEN, "oven")
     plant.start_all()
     time.sleep(7)  # The address goes home.
     first = require(within(PATIENCE, holder), "no node holds the address")
+    for _ in range(questions):
+        holder()
     if match:
         lose(match.format(first))
     shell("ip neigh flush dev eth0", FLOOR)

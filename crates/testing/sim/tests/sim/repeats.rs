@@ -102,6 +102,21 @@ fn nor_is_a_stall_that_leaves_the_controller_too_little_time() {
     assert_eq!(runs(world, first), 1);
 }
 
+#[test]
+// Open bug 1303.
+#[should_panic(expected = "the resend ran")]
+fn nor_is_a_brief_stall() {
+    let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
+    let (poll, timeout) = (world.poll(B, 0).unwrap(), world.history().timeout);
+    world.run_for(ms(20));
+    world.inject(Fault::StallSide(0), timeout.mul_f64(0.05));
+    world.inject(Fault::MuteController(0), timeout.mul_f64(0.1));
+    let first = world.follow(poll, &SETPOINT).unwrap();
+    world.run_for(ms(3_000));
+    world.resend(first);
+    assert_eq!(runs(world, first), 1, "the resend ran");
+}
+
 /// How often an unanswered write and its resend run, if a cut begins after this share of its timeout.
 fn runs_with_a_cut_after(share: f64) -> usize {
     let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
