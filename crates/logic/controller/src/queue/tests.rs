@@ -404,6 +404,16 @@ fn a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay()
     }
 }
 
+#[test]
+// Open bug 1780.
+#[should_panic(expected = "the drive stops")]
+fn closing_a_screen_that_wrote_first_stops_no_drive_whose_station_only_polls() {
+    let (mut rig, screen, station) = (Rig::new(Duration::ZERO), 2, 1);
+    [screen, station].into_iter().for_each(|it| rig.write_and_stay(it));
+    rig.leave(screen);
+    assert!(!rig.hangs_up_after(GRACE), "the drive stops");
+}
+
 fn hangs_up_beside_a_steady_writer(lost: u8, other: u8) -> bool {
     let mut rig = Rig::new(Duration::ZERO);
     rig.keep_writing(&[1, 2], 50 * MS);
