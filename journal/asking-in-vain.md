@@ -18,4 +18,6 @@ A node that has given an address up draws none this way for ten minutes, so stat
 
 A holder with any connection keeps the address, since nothing shows that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.
 
-A second model showed two cuts that the last rule misses and the one before it mended. A host's answer never expires while it keeps asking, which `old_answer_keeps_address` is expected to show. And a host that ignores probes from 0.0.0.0 draws no address, which has no test. The simulator models no probe.
+A second model showed two cuts that the last rule misses and the one before it mended. A host's answer never expired while it kept asking (`old_answer_keeps_address`). Nodes now go on probing such a host, and three questions without an answer end its effect. That costs each node a probe about once a second, for as long as the host asks.
+
+The other cut stays open. A host that ignores probes from 0.0.0.0 draws no address, which has no test. The simulator models no probe.

@@ -13,10 +13,10 @@ No node has evidence that stations are trying and failing, since silence is also
 A holder gives its address up on [the evidence of ARP](../asking-in-vain.md). One behind a filter that passes ARP still keeps it, and so does one that some other station reaches.
 
 ## Test
-`an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address` and `unheard_holder_keeps_address`, all failed before the fix. `firewalled_holder_keeps_address` is expected to show its fault.
+`an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address`, `unheard_holder_keeps_address` and `old_answer_keeps_address`, all failed before the fix. `firewalled_holder_keeps_address` is expected to show its fault.
 
 ## Cost
-One more ARP packet from each node to a host that asks twice in 5 s. A node that has given an address up takes none by plan for ten minutes.
+About one ARP packet a second from each node to a host that keeps asking. A node that has given an address up takes none by plan for ten minutes.
 
 ## Attempts
 The design file has them. The fixes that were tried for bug 416 weakened the quorum.

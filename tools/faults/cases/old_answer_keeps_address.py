@@ -8,7 +8,7 @@ from ..case import Expect
 from ..plant import FLOOR
 from .unheard_holder_keeps_address import lose_at_holder
 
-BUG, EXPECT = 1388, Expect.FAULT
+BUG, EXPECT = 1388, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

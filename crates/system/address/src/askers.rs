@@ -18,20 +18,22 @@ pub(crate) struct Askers(BTreeMap<Ipv4Addr, Asker>);
 struct Asker {
     asked_at: Instant,
     questions: u32,
-    has_answered: bool,
+    /// Its questions since it last answered this node.
+    unanswered: u32,
 }
 
 impl Askers {
-    /// Says whether the host asks again, and has yet to show that it hears this node.
+    /// Says whether the host asks again, and so should show that it still hears this node.
     pub(crate) fn note(&mut self, now: Instant, host: Ipv4Addr) -> bool {
         let has_room = self.0.len() < ASKERS_MAX;
         match self.0.get_mut(&host) {
             Some(it) if now >= it.asked_at + QUESTION_GAP_MIN => {
                 (it.asked_at, it.questions) = (now, it.questions.saturating_add(1));
-                return !it.has_answered;
+                it.unanswered = it.unanswered.saturating_add(1);
+                return true;
             }
             None if has_room => {
-                self.0.insert(host, Asker { asked_at: now, questions: 1, has_answered: false });
+                self.0.insert(host, Asker { asked_at: now, questions: 1, unanswered: 1 });
             }
             _ => {}
         }
@@ -40,7 +42,7 @@ impl Askers {
 
     /// Notes that a host has answered this node, and says whether it is one of these.
     pub(crate) fn handle_answer(&mut self, host: Ipv4Addr) -> bool {
-        self.0.get_mut(&host).map(|it| it.has_answered = true).is_some()
+        self.0.get_mut(&host).map(|it| it.unanswered = 0).is_some()
     }
 
     pub(crate) fn advance(&mut self, now: Instant) {
@@ -52,10 +54,10 @@ impl Askers {
     }
 
     pub(crate) fn demand(&self) -> Demand {
-        let demand = |it: &Asker| match (it.questions, it.has_answered) {
+        let demand = |it: &Asker| match (it.questions, it.unanswered) {
             (..QUESTIONS_IN_VAIN, _) => Demand::Asked,
-            (_, true) => Demand::Insistent,
-            (_, false) => Demand::None,
+            (_, ..QUESTIONS_IN_VAIN) => Demand::Insistent,
+            _ => Demand::None,
         };
         self.0.values().map(demand).max().unwrap_or_default()
     }
