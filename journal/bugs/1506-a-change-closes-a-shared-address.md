@@ -10,10 +10,10 @@ Adding a gateway's second port closed a station's connection to the first.
 `CellAddresses::set_cells` renews the whole address for one new port, and the engine knows an address by its first controller.
 
 ## Fix
-The node renews only the controller whose port is new. The engine keeps an address while any of its controllers stays, and remembers for each which epoch its port was told.
+The node renews only the controller whose port is new. The engine keeps an address while any of its controllers stays, and remembers for each which epoch its port was told. A holder that gets the change after its peers gives the address up only if they have dropped all its controllers.
 
 ## Test
-The cases `change_at_shared_address_closes_neighbour` and `removal_at_shared_address_closes_neighbour`. Both showed their fault before the fix.
+The cases `change_at_shared_address_closes_neighbour`, `removal_at_shared_address_closes_neighbour` and `late_holder_closes_shared_neighbour`. Each showed its fault before the fix.
 
 ## Cost
 None.
@@ -21,4 +21,4 @@ None.
 ## Attempts
 The first guess was that each port needs an epoch of its own. It needs only its own memory of the one epoch. Another wrong guess was that swapping two names left both ports shut. The old program served both.
 
-A model that tried the fix showed that a holder which gets the removal 30 ms after its peers still gives the address up, since they have outvoted its first controller. `late_holder_closes_shared_neighbour` is expected to show that. The next thing to try is to give it up only if all its controllers are outvoted.
+A model that tried the fix showed that a holder which gets the removal 30 ms after its peers still gave the address up, since they had outvoted its first controller. The first fix had missed that one more place knew an address by its first controller.

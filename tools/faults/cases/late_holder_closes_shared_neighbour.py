@@ -12,7 +12,7 @@ from ..stale import holder
 from .change_at_shared_address_closes_neighbour import GATEWAY, gateway_plant, listed
 from .removal_at_shared_address_closes_neighbour import VALUES, served
 
-BUG, EXPECT = 1506, Expect.FAULT
+BUG, EXPECT = 1506, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

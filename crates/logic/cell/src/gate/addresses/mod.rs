@@ -232,7 +232,7 @@ impl Addresses {
                     || failed_at(floating)
                         .max(lost_lead_at)
                         .is_some_and(|at| floating.has_been_held_since(at));
-                let is_outvoted = controllers.is_outvoted(floating.slot)
+                let is_outvoted = floating.slots().all(|slot| controllers.is_outvoted(slot))
                     || controllers.is_address_outvoted(floating.address);
                 let departure = match floating.is_recalled(now) {
                     _ if is_leaving => Departure::Leaving,
