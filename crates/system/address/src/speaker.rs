@@ -365,7 +365,8 @@ impl Speaker {
             _ if self.is_waiting() || !is_isolated || self.is_on_probation(self.asked_at) => {
                 Some(self.asked_at + PROBE_GAP)
             }
-            _ => self.holding.as_ref().map(|_| self.asked_at + REMINDER_GAP),
+            _ if self.holding.is_none() && self.isolation.is_none() => None,
+            _ => Some(self.asked_at + REMINDER_GAP),
         }
     }
 
@@ -384,10 +385,13 @@ impl Speaker {
             self.probe(0);
         } else if self.is_on_probation(now) && !may_remind {
             self.probe(0);
-        } else if let Some(holding) = self.holding.as_mut().filter(|_| !may_be_cut_off) {
-            holding.remind(now);
-            self.reminded_at = now;
-            // A controller whose cable has been moved back may ignore announcements.
+        } else {
+            if let Some(holding) = self.holding.as_mut().filter(|_| !may_be_cut_off) {
+                holding.remind(now);
+                self.reminded_at = now;
+            }
+            // A controller whose cable has been moved back may ignore announcements. Each node
+            // looks for it, since the address may have no holder.
             if self.isolation.is_some() {
                 self.probe(0);
             }
