@@ -12,14 +12,14 @@ A node asked only its peers, and only once it was serving.
 ## Fix
 A node asks its peers before it takes any token. It also visits the plant's other nodes in turn, and takes their newest revision that is no trial.
 
-A node that can't run a rightly signed revision still takes its keys, tokens and `station_ca`. That needs no disk and no new port, and the node does it again after each start.
+A node that can't run a rightly signed revision still takes its keys, tokens and `station_ca`. That needs no disk and no new port. The node then stores the revision twice, as `revisions/heeded`, and takes its revocations up at each start, before it opens a port.
 
 **Still open:** a node that reaches no other goes by the tokens that it has. It holds the same bytes and hears the same silence whether its peers are dead or have revoked a token, and in the first case that token must be able to release the cell. A certificate gets no write through such a node, and no poll after a start (bug 1339).
-A node that runs a rival revision keeps its own credentials until `apply --after` joins the two.
+A node that runs a rival revision keeps its own credentials until `apply --after` joins the two. One whose disk can't store a revision that no node runs still forgets it in a restart. Neither way has a test of its own.
 
 ## Test
 `a_node_that_missed_a_revocation_asks_its_peers_before_it_takes_any_token` was seen to fail on the program of 0.5.0, and to pass with the fix. `nodes_that_slept_through_a_change_of_administrator_catch_up` and `a_dark_hall_fetches_a_revocation_from_behind_another_halls_trial` cover the visits.
-`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile` is expected to fail.
+`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_restart_does_not_undo_a_revocation_that_no_node_could_run` used to be expected to fail. `a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile` is expected to fail.
 
 ## Cost
 Tokens wait up to 1.5 s after a start if a peer is silent. Each node makes one more connection every 10 s.
@@ -29,5 +29,5 @@ Visits first looked only at the revision that the other node ran, so a trial hid
 Adding `station_ca` to what two nodes compare for a controller would stop those polls, and with them every sound station of that node. That was not built.
 
 A node first took the credentials of any signed revision that it refused. A second model showed that this included one which it refused for reviving a token or a certificate. Those checks now apply here too, which `a_revision_that_is_refused_for_reviving_a_token_does_not_revive_it` covers.
-It then showed a colleague's revision undoing a revocation that no node could run, and such a node refusing the signatures of its peers' new keys. Both are mended. A node that restarts still forgets a revision that no node runs, of which `apply` has said "0 of 3". `a_restart_does_not_undo_a_revocation_that_no_node_could_run` is expected to fail.
+It then showed a colleague's revision undoing a revocation that no node could run, and such a node refusing the signatures of its peers' new keys. Both are mended. Nothing was stored at first, on the wrong guess that a starting node could always ask its peers. They offer only what they run. The stored revision stays off the shelf and out of `known-keys`, since either would keep the node from starting on its own revision.
 That repair let a reload forget a plant's first revision, which a third model found. `a_reload_does_not_undo_the_revocation_in_a_first_revision_that_no_node_could_run` covers it.

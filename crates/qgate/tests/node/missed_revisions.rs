@@ -129,8 +129,6 @@ fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {
 }
 
 #[test]
-// Open bug 1347.
-#[should_panic(expected = "the token reads again")]
 fn a_restart_does_not_undo_a_revocation_that_no_node_could_run() {
     let mut office = start();
     let old = Client::new(&office.rig.plant).unwrap();

@@ -82,12 +82,29 @@ impl Setup {
             (revision, _) => revision?,
         };
         let id = revision.as_ref().map(Revision::id);
-        Self::new(options, given, revision.map(Arc::new), None).map_err(|error| match (error, id) {
+        let setup = Self::new(options, given, revision.map(Arc::new), None);
+        let setup = setup.map_err(|error| match (error, id) {
             (Error::Keys(cause), Some(id)) if cause.is_of_old_files() => {
                 Error::Behind { id, cause }
             }
             (error, _) => error,
-        })
+        })?;
+        Ok(setup.clone().heeding_as_before(&options.data).unwrap_or_else(|error| {
+            tracing::error!("can't take up the revocations of a refused revision: {error}");
+            setup
+        }))
+    }
+
+    /// The same, with the revision that the node heeded when it stopped, if that is still a later one.
+    fn heeding_as_before(self, data: &Path) -> Result<Self, Error> {
+        let is_later = |it: &Revision| {
+            it.plant_id() == self.keys.plant_id()
+                && self.revision_id().is_none_or(|own| it.follows(&own))
+        };
+        match Shelf::of(data).heeded()?.filter(is_later) {
+            Some(later) => self.heeding(Arc::new(later)),
+            None => Ok(self),
+        }
     }
 
     /// What this running node would change over to, given that plant file or that revision.
@@ -339,7 +356,7 @@ impl Setup {
         Honoured::new(&self.rules, &self.keys, &self.known_now(), self.access.named(), trust)
     }
 
-    /// With the heeded keys. Those are never stored, or the node would refuse to start on its own revision.
+    /// With the heeded keys. Those stay out of `known-keys`, or the node would refuse to start on its own revision.
     fn known_now(&self) -> KnownKeys {
         let heeded = self.heeded.as_deref().map(Credentials::of);
         let known = heeded.and_then(|it| self.known_keys.clone().and(&it, &self.access).ok());

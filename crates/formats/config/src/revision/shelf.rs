@@ -12,6 +12,8 @@ use super::{Header, Heading, Revision, RevisionError, RevisionId, at};
 use crate::Plant;
 
 const EXTENSION: &str = "zst";
+/// The last revision that the node couldn't run.
+const HEEDED: &str = "heeded";
 
 /// The revision that one node runs, and those before it.
 #[derive(Clone, Debug)]
@@ -76,6 +78,20 @@ impl Shelf {
         }
         durable::create_folder(&self.0).map_err(at(&self.0))?;
         revision.save(&path)
+    }
+
+    /// Stores a `revision` that the node can't run, apart from those that it may start on.
+    pub fn keep_heeded(&self, revision: &Revision) -> Result<(), RevisionError> {
+        let path = self.0.join(HEEDED);
+        durable::create_folder(&self.0).map_err(at(&self.0))?;
+        durable::keep_twice(&path, durable::ORDINARY, &revision.packed, |_| Ok(()))
+            .map_err(at(&path))
+    }
+
+    /// What [`Self::keep_heeded`] last stored.
+    pub fn heeded(&self) -> Result<Option<Revision>, RevisionError> {
+        let path = self.0.join(HEEDED);
+        durable::read_either(&path, |bytes| Revision::unpack(bytes.into()).ok()).map_err(at(&path))
     }
 
     /// Writes out the files of `revision`, and gives its plant with the secrets of the `given` one.

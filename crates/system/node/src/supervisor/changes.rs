@@ -103,7 +103,7 @@ fn take(
     if !is_rehearsal {
         return setup.and_then(|it| change_over(node, it)).inspect_err(|_| {
             if let Err(error) = heed(node, new) {
-                tracing::error!("can't even take up the revision's revocations: {error}");
+                tracing::error!("can't even take up and store the revision's revocations: {error}");
             }
         });
     }
@@ -123,19 +123,19 @@ fn take(
     Ok(node.rehearsed.insert(Rehearsed { from: old, to: Arc::new(new) }).to.clone())
 }
 
-/// A revocation must not wait for a busy port or a full disk. This stores nothing, since a starting
-/// node asks its peers again.
+/// A revocation must not wait for a busy port or a full disk, so it is stored only once it holds.
+/// A starting node can't count on its peers for it, since none may run the revision.
 fn heed(node: &mut Supervisor, later: Arc<Revision>) -> Result<(), Error> {
-    let old = node.setup();
-    if old.heeded.as_ref().is_some_and(|it| it.covers(&later.id())) {
-        return Ok(());
+    let (old, shelf) = (node.setup(), Shelf::of(&node.options.data));
+    if let Some(heeded) = old.heeded.as_ref().filter(|it| it.covers(&later.id())) {
+        return Ok(shelf.keep_heeded(heeded)?);
     }
-    let new = Arc::new(Setup::clone(&old).heeding(later)?);
+    let new = Arc::new(Setup::clone(&old).heeding(later.clone())?);
     let admin = node.admin.prepare(new.served().clone(), new.node_keys())?;
     let (plan, listeners) = node.plan(&new)?;
     node.run_plan(plan, listeners);
     node.admin.reload(admin);
-    Ok(())
+    Ok(shelf.keep_heeded(&later)?)
 }
 
 fn change_over(node: &mut Supervisor, new: Setup) -> Result<Arc<Setup>, Error> {
