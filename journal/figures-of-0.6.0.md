@@ -13,3 +13,16 @@ Both were release builds without LTO and with 16 code units, so neither matches 
 
 Every verdict was clean. The new code's tail was longer in each pair, by 0.8 to 2.9 ms, which is within the old code's own spread. In its third run the host kept the machine waiting for 3.3 s, against at most 0.6 s in the others.
 Outages under faults weren't timed.
+
+## After the second set of fixes
+
+Commit 10c439b8 was timed against 53f97479 in the same way. The medians were not kept.
+
+| three runs | 53f97479 | 10c439b8 |
+| --- | --- | --- |
+| The worst cell's 99.9th percentile, in ms | 11.4, 13.8, 13.3 | 20.7, 14.9, 14.7 |
+| Cores | 5.98, 5.98, 6.03 | 6.12, 6.12, 6.19 |
+| Memory, in MiB | 201, 207, 199 | 214, 216, 209 |
+| Lost writes and polls | 0 | 0 |
+
+This time every run of the new code had a longer tail than every run of the old. Nobody has traced that to a fix.
