@@ -36,11 +36,3 @@ That limit was a guess at both ends. A later sequel still went astray, and a uni
 | **Ask a like poll until more replies are equal than sequels are due** | Chosen. It needs no probe and no guess about time. In the line's model, all polls got their own values with a sequel after 5 s and after 100 s. |
 
 Values that change with every read never agree. They get no answer for 30 s, and the third reply after that, since silence for good would be the worse fault.
-
-## Another size in place of asking twice
-
-Asking a like poll until its replies agreed had gathered special cases for changing values, waiting writes, several owed answers and the time after 30 s. Most of those guessed.
-A model also showed that one changing poll then stopped constant ones for 16 to 19 s in 20.
-
-The line now reads a few addresses further, so that the reply's size shows whose it is. That is one round trip in place of two to nine.
-It reads addresses that no station asked for, and a unit that refuses them leaves the poll unanswered. Refusing every like poll would be simpler, but many devices never send the later answer, so their polls would stop for good.

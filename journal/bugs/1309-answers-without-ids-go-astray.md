@@ -12,16 +12,16 @@ The line took a request for finished at exception 5, and when it gave up missing
 ## Fix
 Both requests [stay owed](../owed-until-the-last-reply.md).
 
-No time ends that any more. A like poll is sent in another size, and a reply that could be the later answer confirms no write.
+No time ends that any more. A like poll is asked until its replies agree, and a like write after 30 s is confirmed once a probe has shown that no other reply follows.
 
-**Still open:** a read's later answer that spans a change of leader can go to a like poll.
+**Still open:** a read's later answer that spans a change of leader can go to a like poll. After 30 s, so can one that meets a poll whose values keep changing or that a write waits behind. A read that was once waited for in vain gets no such 30 s again. And a unit that serves requests while it is busy, but misses a like write just as it finishes, has that write confirmed.
 
 ## Test
 `a_slow_command_s_confirmation_never_confirms_the_next_write`, `a_slow_read_s_values_go_to_no_other_read` and `without_ids_lost_noise_as_long_as_an_answer_shifts_no_answer` fail on 0.5.0's code, and pass. So do the cases `successor_misplaces_slow_answer` and `second_slow_read_goes_to_next_request`.
-`a_confirmation_that_takes_over_30_s_confirms_no_other_write` and `like_reads_are_served_while_a_slow_one_is_owed_and_never_get_its_values` fail with the first fix alone, and pass. The tests of a missed write and of a live value were expected failures until polls were widened. `nor_one_that_an_earlier_leader_was_owed` still is one.
+`a_confirmation_that_takes_over_30_s_confirms_no_other_write` and `like_reads_are_served_while_a_slow_one_is_owed_and_never_get_its_values` fail with the first fix alone, and pass. `nor_does_it_confirm_a_write_that_its_unit_misses_just_then` and three tests of a live value are expected to fail.
 
 ## Cost
-A read that gets exception 5 and no more makes its unit's polls of that size read addresses that no station asked for. If the unit refuses those, such polls get no answer for as long as the read is owed. A reply that could be either request's goes to nobody, and costs the line a timeout. A lost answer costs one probe.
+A read that gets exception 5 and no more shuts out its unit's reads of that size for one timeout, or for 30 s if their values keep changing. They are then asked two or three times for as long as it is owed, and up to nine times in the first 30 s of a read that always gets that exception. A reply that could be either request's goes to nobody, and costs the line a timeout. A lost answer costs one probe.
 
 ## Attempts
 The design lists them. A second model found three faults in the first version.
@@ -33,4 +33,14 @@ Another found four in the asking twice. Each has a test in `sequels.rs`.
 - Repeats went ahead of writes, and 19 of 100 expired. A waiting write now ends them, and none did.
 - We had capped the equal replies at three, guessing that no more sequels come together. Three did, and 77 polls got each other's values. Every due sequel now counts.
 
-Asking twice still guessed whenever a value changed or a write waited, so it was replaced by the wider read.
+Commit 4d6d1123 replaced the asking twice. It sent a like poll for a few more addresses, so that the reply's size showed whose it was. Every Rust test passed, with that of bug 1625.
+A model then found eight regressions on real processes in half an hour, so it was undone:
+
+- A widened poll's own later answer wasn't narrowed, so a read of two registers got three.
+- A slow command that ended in exception 4 or 11 rejected another write, which had run.
+- Exception 4 to a slow read's repeat ended its debt, and its later answer went to a like poll.
+- One second of exception 5 ended cyclic polls for good if the device refused wider reads.
+- So did one exception 5 with no later answer, if the polls couldn't be widened.
+- After a change of leader, a slow command never got its later answer again.
+- After one exception 5, 19% of writes were dropped if two reads gave exception 2.
+- Each write that had once got exception 5 later silenced the line for a timeout.

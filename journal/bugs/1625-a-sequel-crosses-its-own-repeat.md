@@ -10,13 +10,13 @@ On a line without ids, a poll got the values of a slow read.
 The first try's later answer passes for the answer to the repeat, which ends the wait. The repeat's own exception 5 then comes during a probe, and is put down to that. So nothing expects the second later answer.
 
 ## Fix
-The line counts each read's exceptions 5, and sends like polls [in another size](../owed-until-the-last-reply.md) while any later answer is owed.
+None yet.
 
 ## Test
-`nor_do_they_if_one_crosses_a_repeat_of_its_own_read` was an expected failure, and passes.
+`nor_do_they_if_one_crosses_a_repeat_of_its_own_read` is expected to fail. Without such repeats, `sequels_at_random_times_give_nobody_another_s_values` passes 2,000 seeds.
 
 ## Cost
-That of [bug 1309](1309-answers-without-ids-go-astray.md).
+None.
 
 ## Attempts
-The first idea was that an exception 5 which goes to nobody should make every owed request of its function wait for a later answer.
+None. An exception 5 that goes to nobody should make every owed request of its function wait for a later answer.

@@ -152,8 +152,8 @@ pub(crate) enum Trouble {
     )]
     OddReply(u8),
     #[error(
-        "unit {0} has put a read off with exception 5, and another read of that size gets no \
-         answer since it can't be widened; give the slow read a size of its own"
+        "unit {0} has put a read off with exception 5, and another read of that size has lost its \
+         answer for that; give the slow read a size of its own"
     )]
     Deferred(u8),
 }

@@ -34,7 +34,6 @@ pub(crate) mod source;
 mod step;
 pub(crate) mod stream;
 pub(crate) mod timing;
-mod wider;
 mod workload;
 
 use qgate_config::Controller;

@@ -83,7 +83,7 @@ impl Connections {
             && let Some((age, Legacy { unit, pdu, is_acknowledged })) = step.queue.take_legacy()
         {
             match is_acknowledged {
-                true => _ = step.device.deferred.enter((step.now, age), (unit, &pdu), None),
+                true => step.device.deferred.inherit(step.now, age, unit, pdu),
                 false => step.device.debts.enter(unit, &pdu),
             }
         }

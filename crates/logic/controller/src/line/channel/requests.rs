@@ -24,18 +24,25 @@ impl Channel {
         let room = connection.room(step.now, step.device);
         let room = room.saturating_sub(step.device.in_flight_elsewhere);
         while self.batch.len() < room {
-            let Some(mut job) = self.next_job(step, connection, offered) else { break };
+            let Some(job) = self.next_job(step, connection, offered) else { break };
             let is_broadcast = step.device.is_broadcast(job.unit());
             let (units, now) = (&step.device.units, step.now);
             let backs_off = units.backs_off(job.unit(), job.is_write(), now)
                 || units.ignores(job.unit(), job.pdu(), now);
-            let Device { deferred, settings, .. } = &mut *step.device;
-            let is_shadowed = !backs_off && !deferred.set_apart(now, settings, &mut job);
+            let (are_signed, can_repeat) =
+                (step.device.codec() == Codec::Rtu, !step.device.is_single_use());
+            let is_shadowed = step.device.deferred.shadows(now, &job, are_signed, can_repeat);
             if is_shadowed {
                 step.note(Trouble::Deferred(job.unit()));
             }
             if is_shadowed || backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
+                continue;
+            }
+            if can_repeat && step.device.deferred.take_leftover(&job) {
+                step.device.debts.enter(job.unit(), job.pdu());
+                step.device.debts.probe_next(job.unit());
+                connection.repeat(job);
                 continue;
             }
             // It has moved up past writes that had expired, and its answer would go to nobody.
@@ -126,7 +133,7 @@ pub(super) fn accept(
             let send_by = permit.send_by() - connection.stream.head_start(step.sockets, &timing);
             Some(Job::Write(permit, send_by))
         }
-        Dispatch::Poll(poll) => Some(Job::Poll(poll, None)),
+        Dispatch::Poll(poll) => Some(Job::Poll(poll)),
         Dispatch::Demand(demand) => {
             obey(step, connection, demand);
             None

@@ -74,6 +74,11 @@ impl DeviceConnection {
         !self.repeats.is_empty()
     }
 
+    /// Keeps a read until the probes that are due have gone.
+    pub(crate) fn repeat(&mut self, read: Job) {
+        self.repeats.push(read);
+    }
+
     /// A read whose answer was given up. It goes before any other station's request.
     pub(crate) fn take_repeat(&mut self) -> Option<Job> {
         self.repeats.fresh = 0;

@@ -339,7 +339,7 @@ impl DeviceConnection {
         }
         if self.codec != Codec::Ids {
             device.adapter.note_request(sent_at);
-            device.deferred.note_request(sent_at, &flight.job);
+            device.deferred.note_request(sent_at, &flight.job, self.codec == Codec::Rtu);
             if !flight.is_broadcast && !awaits_only_echo {
                 device.debts.meet(flight.job.unit());
             }

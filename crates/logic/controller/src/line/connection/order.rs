@@ -5,6 +5,7 @@ use qgate_modbus::{Exception, Frame};
 
 use super::DeviceConnection;
 use super::sequels::Claim;
+use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::Codec;
 use crate::line::device::{Fit, Lead, PROMPT_PART, Withheld};
 use crate::line::flight::{Flight, Job};
@@ -105,7 +106,6 @@ impl DeviceConnection {
             Some(other) if other != asked => device.note_lost(&flight.job),
             _ => device.debts.enter(asked, flight.job.pdu()),
         }
-        device.note_stray_acknowledgement(now, asked, reply.pdu);
         // An exception, or a station's reply, is too much like what an earlier leader may be owed.
         // So is any reply that comes after a stall.
         let is_prompt_probe = has_size && !device.debts.has_ignored_probe(asked);
@@ -140,8 +140,21 @@ impl DeviceConnection {
         }
         let flight = self.flights.take(place);
         let unit = flight.job.unit();
-        step.device.debts.enter(unit, flight.job.pdu());
-        self.withhold(step, flight, unit, reply);
+        match claim {
+            Claim::Unchecked => {
+                self.note_life(step, &flight);
+                self.repeats.push(flight.job);
+            }
+            Claim::Uncheckable => {
+                self.note_life(step, &flight);
+                step.note(Trouble::Deferred(unit));
+                flight.finish_arrived(step, None);
+            }
+            _ => {
+                step.device.debts.enter(unit, flight.job.pdu());
+                self.withhold(step, flight, unit, reply);
+            }
+        }
     }
 
     /// Ends `flight` without `reply`, which `debtor` may have owed.
@@ -162,7 +175,10 @@ impl DeviceConnection {
             rtu_unit: (self.codec == Codec::Rtu).then_some(reply.unit),
         };
         device.debts.await_silence(withheld, now, timeout);
-        if matches!(job, Job::Poll(..)) {
+        if is_acknowledgement(reply.pdu) {
+            device.deferred.enter(now, &flight, None, timeout);
+        }
+        if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
         }
         self.shift.note_silence(device, job);
@@ -222,7 +238,7 @@ impl DeviceConnection {
             Verdict::Better(reply) => Some(reply),
             Verdict::Unknown => None,
         };
-        if answer.is_none() && flight.job.is_write() {
+        if answer.is_none() {
             self.unanswered_write = Some((unit, flight.bytes.end));
         }
         flight.finish_arrived(step, answer);

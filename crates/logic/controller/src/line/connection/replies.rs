@@ -329,7 +329,7 @@ impl DeviceConnection {
         let has_cost_a_write =
             mem::replace(&mut device.units.expired_writes, backlog.expired_writes)
                 < backlog.expired_writes;
-        if has_cost_a_write && !backs_off && matches!(job, Job::Poll(..)) {
+        if has_cost_a_write && !backs_off && matches!(job, Job::Poll(_)) {
             device.units.witness =
                 backlog.expired_unit.filter(|&it| it != job.unit() && device.may_witness(it));
         }

@@ -35,7 +35,7 @@ impl DeviceConnection {
         }
         let (now, unit, timeout) = (step.now, flight.job.unit(), step.settings().timeout);
         let backs_off = Self::note_unit_failure(step, flight);
-        let is_ignored = matches!(flight.job, Job::Poll(..))
+        let is_ignored = matches!(flight.job, Job::Poll(_))
             && step.settings().back_off_dead_units
             && step.device.units.note_ignored(unit, flight.job.pdu(), now, timeout);
         let is_new = step.device.health.answered_at.is_none();

@@ -1,142 +1,168 @@
 //! The requests that a device without ids has acknowledged with exception 5.
 //!
 //! A busy unit answers out of turn, so unlike a [debt](super::Debts), such a request stays owed
-//! whatever else the unit answers, and however long it takes. Many devices never say more, so a
-//! poll whose reply would look like a sequel is [widened](crate::line::wider) until it doesn't.
+//! whatever else the unit answers. No length of time ends that, although many devices never say
+//! more. [`SEQUEL_WAIT`] only limits how long other requests may lose their answers for its sake.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qgate_config::Controller;
-use qgate_modbus::{reply_length, reply_length_fits, rtu};
+use qgate_modbus::reply_length;
 use qgate_types::{Instant, Pdu};
 
 use super::Fit;
 use crate::RequestId;
-use crate::acknowledged::SEQUEL_WAIT;
-use crate::line::codec::{Codec, may_bear_id};
-use crate::line::flight::Job;
-use crate::line::wider::wider_reads;
+use crate::acknowledged::{REQUESTS_MAX, SEQUEL_WAIT};
+use crate::line::codec::may_bear_id;
+use crate::line::flight::{Flight, Job};
 
-/// How many different requests are remembered, and how many wider reads that have failed.
-const REQUESTS_MAX: usize = 1024;
+/// A read that always gets exception 5 must not crowd the other requests out.
+pub(crate) const COPIES_MAX: usize = 8;
 
+/// Oldest first.
 #[derive(Default)]
-pub(crate) struct Deferred {
-    /// In the order of their latest exceptions.
-    requests: Vec<Request>,
-    /// When each wider read was sent to its unit, unless it has been served.
-    unserved: BTreeMap<(u8, [u8; 5]), Instant>,
-}
+pub(crate) struct Deferred(Vec<Request>);
 
 pub(crate) struct Request {
     pub(crate) unit: u8,
     pub(crate) pdu: Pdu,
-    /// How many sequels it may yet get.
-    owed: usize,
-    pub(crate) transaction: u16,
+    transaction: u16,
     /// Who gets its sequel. Nobody does once another request's reply could pass for that.
     id: Option<RequestId>,
     /// Until when its sequel is likely.
     due_by: Instant,
-    /// The same read has been answered since, so the rest are owed only while they are due.
-    is_fetched: bool,
+    /// Until when like polls aren't sent, since its sequel would be lost among their replies.
+    shadows_until: Instant,
+    /// A reply has come that may have been its sequel.
+    may_be_answered: bool,
+    /// One has that a like poll's repeat may yet show to be its own.
+    is_unchecked: bool,
+    /// Its unit has served another request since, and so isn't deaf for being busy.
+    pub(crate) is_unit_heard: bool,
 }
 
 impl Deferred {
-    /// Notes exception 5 so long `ago` as the answer to a request, whose sequel is for `id`.
+    /// Notes exception 5 as the answer to `flight`, whose sequel is for `id`.
     pub(crate) fn enter(
         &mut self,
-        (now, ago): (Instant, Duration),
-        (unit, pdu): (u8, &[u8]),
+        now: Instant,
+        flight: &Flight,
         id: Option<RequestId>,
-    ) -> &mut Request {
-        let earlier = self.requests.extract_if(.., |it| it.is(unit, pdu)).next();
-        self.requests.drain(..(self.requests.len() + 1).saturating_sub(REQUESTS_MAX));
-        self.requests.push(Request {
-            unit,
-            pdu: pdu.into(),
-            owed: earlier.as_ref().map_or(1, |it| it.owed + 1),
-            transaction: 0,
-            id: id.filter(|_| earlier.is_none_or(|it| !it.is_due(now))),
-            due_by: now + SEQUEL_WAIT.saturating_sub(ago),
-            is_fetched: false,
-        });
-        self.requests.last_mut().expect("it has just been added")
-    }
-
-    /// Notes a final answer to `job`, and says whether it may have been the same read's sequel.
-    pub(crate) fn note_answer(&mut self, job: &Job) -> bool {
-        let is_same = |it: &&mut Request| !job.is_write() && it.is(job.unit(), job.pdu());
-        let Some(read) = self.requests.iter_mut().find(is_same) else { return false };
-        (read.owed, read.id, read.is_fetched) = (read.owed - 1, None, true);
-        self.forget(|it| it.owed == 0);
-        true
-    }
-
-    pub(crate) fn forget(&mut self, is_over: impl Fn(&Request) -> bool) {
-        self.requests.retain(|it| !is_over(it));
-    }
-
-    /// Notes that `job` is sent.
-    pub(crate) fn note_request(&mut self, now: Instant, job: &Job) {
-        // A probe takes a sequel that isn't due for its own reply, which is then left over.
-        if job.is_probe() {
-            self.disown(|it| !it.is_due(now) && it.pdu[0] == job.pdu()[0]);
+        shadow: Duration,
+    ) {
+        let &Flight { ref job, transaction, .. } = flight;
+        let mut request =
+            Request { transaction, id, ..Request::new(now, job.unit(), job.pdu().into()) };
+        let copies = || self.0.iter().enumerate().filter(|(_, it)| it.is(job));
+        // A read that has once been waited for in vain must not cost others their answers for good.
+        if !job.is_write() && copies().any(|(_, it)| !it.is_due(now)) {
+            request.due_by = now;
         }
+        match copies().count() {
+            0 => request.shadows_until = now + shadow,
+            // The first stays, since it has waited longest.
+            COPIES_MAX => _ = copies().nth(1).map(|it| it.0).map(|place| self.0.remove(place)),
+            _ => {}
+        }
+        self.push(request);
     }
 
-    /// Gives the sequels of some requests to nobody.
-    pub(crate) fn disown(&mut self, is_chosen: impl Fn(&Request) -> bool) {
-        self.requests.iter_mut().filter(|it| is_chosen(it)).for_each(|it| it.id = None);
+    /// Notes a write that another leader had acknowledged so long `ago`.
+    pub(crate) fn inherit(&mut self, now: Instant, ago: Duration, unit: u8, pdu: Pdu) {
+        let due_by = now + SEQUEL_WAIT.saturating_sub(ago);
+        self.push(Request { due_by, ..Request::new(now, unit, pdu) });
+    }
+
+    fn push(&mut self, request: Request) {
+        self.0.drain(..(self.0.len() + 1).saturating_sub(REQUESTS_MAX));
+        self.0.push(request);
+    }
+
+    /// Notes any other answer to `job`. If that read was owed, the unit is now done with it, and
+    /// this says that the reply may have been its sequel.
+    pub(crate) fn note_answer(&mut self, job: &Job) -> bool {
+        self.0.iter_mut().for_each(|it| it.is_unit_heard |= it.unit == job.unit());
+        !job.is_write() && self.forget(|it| it.is(job))
+    }
+
+    /// Says whether there were any such requests.
+    pub(crate) fn forget(&mut self, is_over: impl Fn(&Request) -> bool) -> bool {
+        self.0.extract_if(.., |it| is_over(it)).count() > 0
+    }
+
+    /// Notes that `job` is sent. Only if replies `are_signed` does its unit set it apart.
+    pub(crate) fn note_request(&mut self, now: Instant, job: &Job, are_signed: bool) {
+        let lapsed = self.0.iter_mut().filter(|it| !it.is_due(now));
+        lapsed.filter(|it| it.is_akin(job, are_signed)).for_each(|it| it.id = None);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.0.is_empty()
     }
 
     /// Whether a sequel in Modbus TCP may begin with these bytes.
     pub(crate) fn may_begin(&self, bytes: &[u8]) -> bool {
-        self.requests.iter().any(|it| may_bear_id(bytes, it.transaction))
-    }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Request> {
-        self.requests.iter()
+        self.0.iter().any(|it| may_bear_id(bytes, it.transaction))
     }
 
     pub(crate) fn is_any_due(&self, now: Instant) -> bool {
-        self.iter().any(|it| it.is_due(now))
+        self.0.iter().any(|it| it.is_due(now))
     }
 
-    /// Gives a poll a size that no other read's sequel has, and says whether there is one.
-    pub(crate) fn set_apart(&mut self, now: Instant, settings: &Controller, job: &mut Job) -> bool {
-        self.forget(|it| it.is_fetched && !it.is_due(now));
-        let (Job::Poll(poll, wider), false) = (job, self.is_empty()) else { return true };
-        let unit = poll.unit;
-        let is_owed = |read: &[u8]| self.iter().any(|it| it.is(unit, read));
-        let is_apart = |read: &[u8]| !self.iter().any(|it| it.is_like(settings, unit, read));
-        // A unit may keep a slow read's values until the very same read comes again.
-        *wider = wider_reads(settings, &poll.pdu).find(|it| is_owed(it) && !is_owed(&poll.pdu));
-        if wider.is_some_and(|it| self.unserved.contains_key(&(unit, it))) {
-            return true;
-        }
-        *wider = None;
-        if is_owed(&poll.pdu) || is_apart(&poll.pdu) {
-            return true;
-        }
-        let tried_at = |read: &[u8; 5]| self.unserved.get(&(unit, *read)).copied();
-        *wider = wider_reads(settings, &poll.pdu)
-            .filter(|it| is_apart(it) && tried_at(it).is_none_or(|at| now >= at + SEQUEL_WAIT))
-            .min_by_key(tried_at);
-        if self.unserved.len() == REQUESTS_MAX {
-            self.unserved.pop_first();
-        }
-        wider.inspect(|&read| _ = self.unserved.insert((unit, read), now)).is_some()
+    /// The requests whose sequels would be wrong answers to `job`.
+    pub(crate) fn rivals(&self, job: &Job) -> impl Iterator<Item = &Request> {
+        self.0.iter().filter(move |it| job.is_write() || !it.is(job))
     }
 
-    /// Notes that a unit serves a wider `read`.
-    pub(crate) fn note_served(&mut self, unit: u8, read: [u8; 5]) {
-        self.unserved.remove(&(unit, read));
+    /// Whether `job` is a poll that isn't to be sent. Unless it `can_repeat`, its answer would go to
+    /// nobody for as long as a like sequel is due, and cost the line a silence.
+    pub(crate) fn shadows(
+        &self,
+        now: Instant,
+        job: &Job,
+        are_signed: bool,
+        can_repeat: bool,
+    ) -> bool {
+        matches!(job, Job::Poll(_))
+            && self.rivals(job).any(|it| {
+                now < if can_repeat { it.shadows_until } else { it.due_by }
+                    && it.is_akin(job, are_signed)
+                    && reply_length(&it.pdu) == reply_length(job.pdu())
+            })
+    }
+
+    /// Keeps like polls from being sent for as long as the sequels that `fit` are due.
+    pub(crate) fn shadow(&mut self, fit: impl Fn(&Request) -> Fit) {
+        self.0
+            .iter_mut()
+            .filter(|it| fit(it) > Fit::Odd)
+            .for_each(|it| it.shadows_until = it.due_by);
+    }
+
+    /// Notes a reply that goes to nobody, since it `fits` both these and the request in flight.
+    pub(crate) fn note_withheld(&mut self, fit: impl Fn(&Request) -> Fit) {
+        for request in self.0.iter_mut().filter(|it| fit(it) > Fit::Odd) {
+            (request.id, request.may_be_answered) = (None, true);
+        }
+    }
+
+    /// Notes a poll's first reply that `fits` these, or else that its repeats have borne that out.
+    pub(crate) fn note_check(&mut self, fit: impl Fn(&Request) -> Fit, is_first: bool) {
+        for request in self.0.iter_mut().filter(|it| fit(it) > Fit::Odd) {
+            if std::mem::replace(&mut request.is_unchecked, is_first) && is_first {
+                (request.id, request.may_be_answered) = (None, true);
+            }
+        }
+    }
+
+    /// Whether `job` repeats a read whose sequel may have come in place of another's reply, so that
+    /// this is left over. It says so once.
+    pub(crate) fn take_leftover(&mut self, job: &Job) -> bool {
+        let is_suspect = |it: &&mut Request| it.is(job) && (it.may_be_answered || it.is_unchecked);
+        let suspects = self.0.iter_mut().filter(|_| matches!(job, Job::Poll(_))).filter(is_suspect);
+        suspects.fold(false, |_, it| {
+            (it.id, it.may_be_answered, it.is_unchecked) = Default::default();
+            true
+        })
     }
 
     /// Takes a reply that no request in flight has had, and returns whose it surely is.
@@ -148,43 +174,49 @@ impl Deferred {
         is_last: bool,
         may_be_late: bool,
     ) -> Option<RequestId> {
-        let best = self.iter().map(&fit).max().filter(|&it| it > Fit::Odd)?;
-        let is_sure = !may_be_late && self.iter().filter(|it| fit(it) == best).count() == 1;
-        let mut owner = None;
-        for request in self.requests.iter_mut().filter(|it| fit(it) == best) {
-            if is_last {
-                (owner, request.owed) = (request.id.take(), request.owed - usize::from(is_sure));
-            } else {
-                (owner, request.due_by) = (request.id, now + SEQUEL_WAIT);
+        let rank = |it: &Request| (fit(it), it.is_due(now));
+        let best = self.0.iter().map(rank).max().filter(|it| it.0 > Fit::Odd)?;
+        let first = self.0.iter().position(|it| rank(it) == best)?;
+        let is_sure = !may_be_late && !self.0[first + 1..].iter().any(|it| rank(it) == best);
+        for request in self.0.iter_mut().filter(|it| rank(it) == best) {
+            if !is_last {
+                request.due_by = now + SEQUEL_WAIT;
             }
+            request.id.take_if(|_| is_last && !is_sure);
         }
-        self.forget(|it| it.owed == 0);
-        owner.filter(|_| is_sure)
+        let request = &mut self.0[first];
+        let id = request.id.filter(|_| is_sure && !request.is_unchecked);
+        if is_last && (!may_be_late || std::mem::replace(&mut request.may_be_answered, true)) {
+            self.0.remove(first);
+        }
+        id
     }
 }
 
 impl Request {
+    fn new(now: Instant, unit: u8, pdu: Pdu) -> Self {
+        Self {
+            unit,
+            pdu,
+            transaction: 0,
+            id: None,
+            due_by: now + SEQUEL_WAIT,
+            shadows_until: now,
+            may_be_answered: false,
+            is_unchecked: false,
+            is_unit_heard: false,
+        }
+    }
+
     pub(crate) fn is_due(&self, now: Instant) -> bool {
         now < self.due_by
     }
 
-    pub(crate) fn is(&self, unit: u8, pdu: &[u8]) -> bool {
-        self.unit == unit && self.pdu[..] == *pdu
+    fn is(&self, job: &Job) -> bool {
+        self.unit == job.unit() && self.pdu[..] == *job.pdu()
     }
 
-    /// Whether its sequel may bear the id of `unit`.
-    pub(crate) fn may_sign(&self, settings: &Controller, unit: u8) -> bool {
-        self.unit == unit || Codec::of(settings) != Codec::Rtu || self.unit > *rtu::UNITS.end()
-    }
-
-    /// Whether its sequel could pass for the answer of `unit` to `read`.
-    fn is_like(&self, settings: &Controller, unit: u8, read: &[u8]) -> bool {
-        let passes_for = |one: &[u8], other: &[u8]| {
-            settings.dialect().may_read_records(one)
-                || reply_length(one).and_then(|it| reply_length_fits(other, it)) != Some(false)
-        };
-        self.pdu[0] == read[0]
-            && self.may_sign(settings, unit)
-            && (passes_for(&self.pdu, read) || passes_for(read, &self.pdu))
+    fn is_akin(&self, job: &Job, are_signed: bool) -> bool {
+        self.pdu[0] == job.pdu()[0] && (self.unit == job.unit() || !are_signed)
     }
 }

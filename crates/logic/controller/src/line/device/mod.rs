@@ -32,7 +32,6 @@ pub(crate) use self::shapes::{Fit, Shapes};
 pub(crate) use self::speed::Speed;
 pub(crate) use self::strays::Strays;
 pub(crate) use self::units::Units;
-use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Diagnostics;
@@ -218,15 +217,6 @@ impl Device {
         self.debts.strike_off(senders, |unit, pdu| shapes.fit(dialect, unit, pdu, reply) > Fit::Odd)
     }
 
-    /// If a `reply` of `unit` that goes to nobody is exception 5, any request that it may have
-    /// answered can get a sequel.
-    pub(crate) fn note_stray_acknowledgement(&mut self, now: Instant, unit: u8, reply: &[u8]) {
-        let is_asked = |pdu: &[u8]| is_acknowledgement(reply) && pdu[0] | EXCEPTION_BIT == reply[0];
-        for request in BTreeSet::from_iter(self.debts.requests(unit).filter(|it| is_asked(it.1))) {
-            self.deferred.enter((now, Duration::ZERO), request, None);
-        }
-    }
-
     /// Notes bytes that went to no request. Returns the first owed reply in them, with its unit.
     pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Option<(u8, Vec<u8>)> {
         let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
@@ -251,7 +241,6 @@ impl Device {
         self.strays.push(bytes);
         let mut first = None;
         while let Some((signed, reply)) = self.strays.pop(is_rtu, |it| self.debts.awaits(it)) {
-            self.note_stray_acknowledgement(now, signed, &reply);
             let is_unsure = self.debts.is_unsure(signed);
             let debtor = if is_unsure { None } else { self.strike_off([signed; 2], &reply) };
             match debtor {
@@ -282,18 +271,9 @@ impl Device {
 
     /// The line's own read for `unit`, which is unlike all that it owes unless such reads have failed.
     pub(crate) fn probe_pdu(&self, unit: u8) -> [u8; 5] {
-        let usual = self.settings.probe_pdu();
-        let mut lost =
-            Vec::from_iter(self.debts.requests(unit).map(|(its, pdu)| (its == unit, pdu)));
-        if !lost.is_empty() {
-            let slow = self.deferred.iter().filter(|it| it.may_sign(&self.settings, unit));
-            // The line's own reads must come again to be over.
-            lost.extend(
-                slow.filter(|it| !it.pdu.starts_with(&usual[..3])).map(|it| (false, &it.pdu[..])),
-            );
-        }
+        let lost = Vec::from_iter(self.debts.requests(unit).map(|(its, pdu)| (its == unit, pdu)));
         match lost.is_empty() || self.debts.has_ignored_probe(unit) {
-            true => usual,
+            true => self.settings.probe_pdu(),
             false => probe_unlike(&self.settings, &lost, self.debts.lead(unit)),
         }
     }
