@@ -25,4 +25,4 @@ An old node that never runs again, or is taken out of the plant file first, take
 After the change, one simulated outage in 24 had 248 polls refused. The node was busy proposing its backlog before any commit had ended the outage, and polls were spared only from then. They now are from when it has a leader.
 
 The first version kept each write once, while it was still in time, and dated its doubt from its logging. A testing model showed the harm on a chain from 0.5.0: all 30 refused writes turned `in_doubt`, and one old refusal stopped a heartbeat for 10 s.
-A write that expires with no leader is now kept again as a refusal, and a doubt is dated by the write's own time.
+A write that expires with no leader is now kept again as a refusal, and a doubt was dated by the write's own time. That dating caused [bug 1900](1900-a-clock-step-frees-a-resend.md), and is gone.

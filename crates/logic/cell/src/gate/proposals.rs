@@ -19,16 +19,7 @@ impl Gate {
         proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
         let Proposal {
-            term,
-            condition,
-            mut deadline,
-            arrival,
-            slot,
-            device,
-            meaning,
-            pedigree,
-            body,
-            ..
+            term, condition, mut deadline, slot, device, meaning, pedigree, body, ..
         } = proposal;
         let record = Record::decode(body)?;
         let corrected = match &record {
@@ -54,11 +45,6 @@ impl Gate {
                 return Ok(());
             }
         }
-        let came = if let Condition::Unreported = condition {
-            arrival.min(host.instant())
-        } else {
-            host.instant()
-        };
         let may_be_lost =
             || consensus.must_note_loss() || !consensus.tip().is_some_and(Summary::is_whole);
         let condition = match condition {
@@ -70,7 +56,8 @@ impl Gate {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
             Record::Write(_) if let Condition::InDoubt = condition => {
                 let write = consensus.propose(host, &record, body, Instant::default());
-                self.egress.repeats.push(host.instant(), consensus, write.index, came);
+                // Nothing but a wall clock could show that it's older.
+                self.egress.repeats.push(host.instant(), consensus, write.index, host.instant());
                 self.egress.learn(consensus.log(), write, Outcome::InDoubt, true);
             }
             Record::Write(write) => {
