@@ -93,7 +93,8 @@ impl StoredRevisions {
         Ok(damaged)
     }
 
-    pub(crate) fn ids(&self) -> Result<BTreeSet<RevisionId>, Error> {
+    /// The names of them all.
+    pub fn ids(&self) -> Result<BTreeSet<RevisionId>, Error> {
         let mut ids = BTreeSet::new();
         for storage in &self.0 {
             ids.extend(storage.list()?.into_iter().filter_map(|name| match name {
