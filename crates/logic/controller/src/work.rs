@@ -46,6 +46,10 @@ impl WorkClock {
         self.before + self.running_since.map_or(Duration::ZERO, |it| clock.awake.since(it))
     }
 
+    pub(crate) fn is_running(&self) -> bool {
+        self.running_since.is_some()
+    }
+
     pub(crate) fn set_running(&mut self, clock: Clock, is_running: bool) {
         (self.before, self.running_since) = (self.read(clock), is_running.then_some(clock.awake));
     }

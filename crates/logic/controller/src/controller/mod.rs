@@ -131,6 +131,11 @@ impl Controller {
         self.lag.is_busy()
     }
 
+    /// Whether its line is in working order.
+    pub fn is_working(&self) -> bool {
+        self.work.is_running()
+    }
+
     /// For how long its line has been in working order, while this process was awake.
     pub fn worked(&self, clock: Clock) -> Duration {
         self.work.read(clock)
