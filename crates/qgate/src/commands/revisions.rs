@@ -65,6 +65,14 @@ fn gather(client: &Client) -> anyhow::Result<BTreeMap<RevisionId, (Heading, Stri
     if !failures.is_empty() {
         eprintln!("warning: these nodes may have other revisions{}", by_cause(failures));
     }
+    let numbers = BTreeSet::from_iter(known.keys().map(|id| id.number));
+    if let Some(&last) = numbers.last().filter(|&&last| last > numbers.len() as u64) {
+        eprintln!(
+            "note: the nodes lack {} of the {last} revisions; those with the setting `archive` copy \
+             them from there",
+            last - numbers.len() as u64
+        );
+    }
     Ok(known)
 }
 

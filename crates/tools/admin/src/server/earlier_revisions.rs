@@ -1,12 +1,13 @@
-//! Copies from its peers the revisions that came before the one that a node runs.
+//! Copies the revisions that came before the one that a node runs, from its peers and the archive.
 //!
 //! Its chains name them, and each record is read with the tags of its own revision.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_config::revision::{Revision, RevisionId};
+use qgate_audit::{Location, StoredRevisions};
+use qgate_config::revision::{Revision, RevisionId, Shelf};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -19,12 +20,59 @@ use crate::{BackendError, ClientError, Snapshot};
 const GAP_MIN: Duration = Duration::from_millis(100);
 /// No peer may ever have one that was tried only in another hall.
 const GAP_MAX: Duration = Duration::from_secs(600);
+/// All of a plant's nodes may share the archive.
+const ARCHIVE_GAP_MIN: Duration = Duration::from_secs(2);
+
+type Rounds = watch::Receiver<Option<Arc<Snapshot>>>;
 
 /// Looks for them after each of the `rounds`, for as long as it is polled.
-pub(super) async fn keep_copying(
-    shared: &Shared,
-    mut rounds: watch::Receiver<Option<Arc<Snapshot>>>,
-) {
+pub(super) async fn keep_copying(shared: &Shared, rounds: Rounds) {
+    // An archive that hangs must not hold up the copies from peers.
+    tokio::join!(ask_peers(shared, rounds.clone()), ask_archive(shared, rounds));
+}
+
+/// Nodes that were all restored from the archive have no peer with the earlier ones.
+async fn ask_archive(shared: &Shared, mut rounds: Rounds) {
+    let (mut asked_for, mut due, mut gap) = (None, Instant::now(), ARCHIVE_GAP_MIN);
+    while rounds.changed().await.is_ok() {
+        let runs = rounds.borrow_and_update().as_ref().and_then(|own| own.revision);
+        let Some((runs, place)) = runs.zip(shared.identity().plant.archive.clone()) else {
+            continue;
+        };
+        if asked_for.replace(runs) != Some(runs) {
+            gap = ARCHIVE_GAP_MIN;
+        } else if Instant::now() < due {
+            continue;
+        }
+        let copied = call(&shared.backend, move |it| copy_archived(&it.shelf()?, &place, runs));
+        if let Err(error) = copied.await {
+            tracing::debug!("can't copy earlier revisions from the archive: {error}");
+        }
+        (due, gap) = (Instant::now() + gap, GAP_MAX.min(2 * gap));
+    }
+}
+
+/// A revision that took the place of a lost one names none of those before that, so this takes
+/// what any copied one follows. The oldest is kept first, so that an interruption leaves a lack.
+fn copy_archived(shelf: &Shelf, place: &str, runs: RevisionId) -> Result<(), BackendError> {
+    let kept = shelf.ids().map_err(failed)?;
+    let runs = shelf.get(runs).map_err(failed)?.filter(|runs| !runs.follows_only(&kept));
+    let Some(runs) = runs else { return Ok(()) };
+    let archive = StoredRevisions::of([&place.parse::<Location>()?]);
+    let (mut wanted, mut rest): (BTreeSet<_>, BTreeSet<_>) =
+        archive.ids()?.into_iter().filter(|id| !kept.contains(id)).partition(|id| runs.follows(id));
+    let mut sound = Vec::new();
+    while let Some(id) = wanted.pop_last() {
+        if let Some(earlier) = archive.get(id).filter(|it| it.plant_id() == runs.plant_id()) {
+            wanted.extend(rest.extract_if(.., |id| earlier.follows(id)));
+            sound.push(id);
+        }
+    }
+    let mut earlier = sound.into_iter().rev().filter_map(|id| archive.get(id));
+    earlier.try_for_each(|revision| shelf.keep(&revision).map_err(failed))
+}
+
+async fn ask_peers(shared: &Shared, mut rounds: Rounds) {
     // By peer and running revision: when to ask next, and the pause after that.
     let mut turns = HashMap::new();
     while rounds.changed().await.is_ok() {
