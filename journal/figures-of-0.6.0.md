@@ -12,7 +12,6 @@ Both were release builds without LTO and with 16 code units, so neither matches 
 | Lost writes and polls | 0 | 0 |
 
 Every verdict was clean. The new code's tail was longer in each pair, by 0.8 to 2.9 ms, which is within the old code's own spread. In its third run the host kept the machine waiting for 3.3 s, against at most 0.6 s in the others.
-Outages under faults weren't timed.
 
 ## After the second set of fixes
 
@@ -26,3 +25,21 @@ Commit 10c439b8 was timed against 53f97479 in the same way. The medians were not
 | Lost writes and polls | 0 | 0 |
 
 This time every run of the new code had a longer tail than every run of the old. Nobody has traced that to a fix.
+
+## Outages
+
+Commit d5f63079 and 53f97479 took turns at four pauses and four kills of a leading node, in a hall's flood with source addresses. The builds were as above, and the command is the one in [the manual](../docs/reference/performance.md#faults).
+
+| three runs | 53f97479 | d5f63079 |
+| --- | --- | --- |
+| Pause: ms of the other nodes' stations' writes lost, median | 2.9, 3.9, 1.6 | 3.5, 2.4, 3.7 |
+| The same, worst fault | 4.0, 7.9, 4.2 | 3.9, 5.1, 9.3 |
+| Kill: median | 3.1, 2.1, 2.9 | 2.7, 2.9, 2.3 |
+| The same, worst fault | 3.5, 3.7, 3.1 | 4.1, 3.2, 3.1 |
+| Longest gap at a controller, in ms | 106, 72, 66 | 68, 77, 123 |
+| The killed node's own stations' longest outage, in ms | 1,020, 916, 981 | 1,062, 1,011, 1,057 |
+| Polls unanswered, in % | 7.4, 6.9, 7.4 | 7.6, 7.3, 7.6 |
+| Cores | 5.78, 5.75, 5.64 | 5.79, 5.78, 5.80 |
+| Memory at the peaks, in MiB | 305, 305, 316 | 330, 337, 341 |
+
+Every verdict was clean. A failover costs what it did. A killed node serves its own stations 40 to 100 ms later than before, and the nodes take 8 to 10% more memory.
