@@ -18,6 +18,7 @@ use crate::askers::Askers;
 use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::isolation::Isolation;
+use crate::speakers::CHECK_GAP;
 use crate::survey::{Port, Site};
 
 pub(crate) const PROBE_GAP: Duration = Duration::from_secs(1);
@@ -44,9 +45,17 @@ pub struct State {
     pub trouble: Option<Trouble>,
     /// In a retrofit, the isolated interface, once the controller has answered there.
     pub isolated_by: Option<u32>,
+    /// A host that isn't a node answers for it on the stations' network.
+    pub has_stranger: bool,
 }
 
 impl State {
+    /// How long a retrofitted address can go without a probe, on a node with so many `addresses`.
+    pub fn age_max(addresses: u32) -> Duration {
+        // Every other turn may go to a released controller.
+        REMINDER_GAP.max(2 * addresses * CHECK_GAP) + 5 * PROBE_GAP
+    }
+
     /// Whether this node serves the address.
     pub fn is_held(&self) -> bool {
         matches!(self.standing.tenure, Tenure::Announced | Tenure::Held)
@@ -453,7 +462,7 @@ impl Speaker {
         let (readiness, repairs_sockets) = (self.readiness(), crate::repair::is_allowed());
         let standing =
             Standing { readiness, tenure, repairs_sockets, demand: self.askers.demand() };
-        State { standing, trouble, isolated_by }
+        State { standing, trouble, isolated_by, has_stranger: self.stranger.is_some() }
     }
 
     fn readiness(&self) -> Readiness {

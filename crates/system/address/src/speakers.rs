@@ -21,7 +21,7 @@ use crate::survey::Sites;
 
 /// The least time between two routine checks. Each sends one packet by each interface, and a holder
 /// also answers those of its two peers.
-const CHECK_GAP: Duration = Duration::from_millis(250);
+pub(crate) const CHECK_GAP: Duration = Duration::from_millis(250);
 /// The hosts that are probed in about a second, beside those checks.
 const PROBED_MAX: usize = 2;
 
