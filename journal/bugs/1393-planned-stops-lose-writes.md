@@ -10,14 +10,14 @@ Bugs 410, 1180, 1240 and 1281 have four ways. In a fifth, a busy serial line kep
 A line without ids sends nothing once its node has ceased to lead. The old leader's queued writes stayed open all the same, and the new one waited for them before it took the address.
 
 ## Fix
-**Open.** [A patch](1393-planned-stops-lose-writes.patch) for the fifth way has a node that follows a successor drop the writes that such a line keeps back. It came too late for anyone to try to break it.
+In the fifth way, a node that follows a successor now drops the writes that such a line keeps back. **The other four are open.**
 
 ## Test
-The simulator's `a_new_leader_does_not_wait_for_writes_that_a_line_without_ids_keeps_from_the_old_one` and the test of bug 410 are expected to fail.
-With the patch the former passes, and so do 3,000 seeds without ids. The finder's script then loses no write of the prompt controller in five stops.
+The simulator's `a_new_leader_does_not_wait_for_writes_that_a_line_without_ids_keeps_from_the_old_one` failed before the fix. The test of bug 410 is still expected to fail.
+With the fix the former passes, and so do 3,000 seeds without ids. The finder's script then loses no write of the prompt controller in five stops.
 
 ## Cost
-None is known. The line's queued writes are dropped without the patch too, only later.
+None is known. The line's queued writes are dropped without the fix too, only later.
 
 ## Attempts
 Dropping the queue of every serial device at the handover was weighed. One that has ids and only needs pauses can still finish its writes, so the rule goes by the line's own word.

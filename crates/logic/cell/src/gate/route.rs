@@ -1,7 +1,9 @@
 //! The way from this node to a cell's controllers.
 
+use qgate_chain::DropReason;
 use qgate_consensus::{Consensus, Instant, PEERS, PeerIndex};
 
+use super::Gate;
 use crate::host::Host;
 
 /// Where requests go.
@@ -48,4 +50,18 @@ impl Route {
 pub(super) fn has_lost_both_peers(host: &Host, consensus: &Consensus) -> bool {
     let mut links = PEERS.into_iter().map(|peer| host.link(consensus.peer_id(peer)));
     links.all(|link| link.incarnation().is_some() && !link.liveness.is_alive())
+}
+
+impl Gate {
+    /// Drops the writes that a serial line keeps back since the route leads to a successor. That one
+    /// would wait for them to expire, and with a source address so would all its controllers.
+    pub(crate) fn drop_writes_left_behind(&mut self, host: &mut Host, consensus: &Consensus) {
+        let Route::Leader { peer: Some(_), .. } = self.route() else { return };
+        for slot in self.controllers().slots() {
+            let controller = &self.controllers()[slot];
+            if controller.config.is_serial && !controller.is_working() {
+                self.egress.drop_queued_writes(host, consensus, slot, DropReason::LeaderLost);
+            }
+        }
+    }
 }

@@ -159,6 +159,7 @@ impl Replica {
         self.gate.choose_route(host, &self.consensus, is_stuck, self.may_relay());
         let Gate { egress, addresses, .. } = &mut self.gate;
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
+        self.gate.drop_writes_left_behind(host, &self.consensus);
         self.announce(host);
         // Some of what a summary knows begins only with a record of today's format.
         if matches!(self.gate.route(), Route::Leader { peer: None, term } if self.consensus.is_open_in(term))

@@ -268,8 +268,6 @@ fn write_behind_a_broadcast_to_a_device_that_delays_its_acknowledgements_runs() 
 }
 
 #[test]
-// Open bug 1393.
-#[should_panic(expected = "they stay open")]
 fn a_new_leader_does_not_wait_for_writes_that_a_line_without_ids_keeps_from_the_old_one() {
     let settings = Settings {
         lacks_ids: true,
