@@ -1,30 +1,22 @@
-"""In a retrofit, other software has turned forwarding on, and a node's machine has just booted
-(control: forwarding is off). A station still sends its datagrams there.
+"""In a retrofit, a node's machine loses power and boots, and other software turns forwarding on
+before the node starts (control: it doesn't). A station and the oven still send datagrams there.
 
-The right result is that none reaches the oven.
+The right result is that none passes.
 """
 
-from ..case import Expect, require, shell, verdict, within
-from ..datagrams import bound, passes
-from ..plant import FLOOR
-from ..retrofit import PLACES, retrofit
+from ..boots import OVEN, cut_power, open_ways, run_boot_unit
+from ..case import Expect, verdict
+from ..modbus import Device
+from ..retrofit import retrofit
 
-BUG, EXPECT = 1326, Expect.FAULT
-OVEN = PLACES["oven"]
-
-
-def boot(forwards: bool, starts: bool) -> None:
-    plant = retrofit(oven="")
-    oven, floor = bound("oven", OVEN), bound(FLOOR, ("", 0))
-    mac = shell("ip -br link show eth0", "a").split()[2]
-    shell(f"ip neigh replace {OVEN[0]} lladdr {mac} dev eth0", FLOOR)
-    shell(f"ip route add {OVEN[0]} dev eth1; sysctl net.ipv4.ip_forward={int(forwards)}", "a")
-    if starts:
-        plant.start("a")
-        require(not forwards or plant.processes["a"].wait(), "the node didn't refuse to start")
-    arrives = within(3, lambda: passes(floor, oven))
-    verdict(arrives, f"a datagram passes unlogged: {arrives}")
+BUG, EXPECT = 1326, Expect.SOUND
 
 
 def run(trigger: bool) -> None:
-    boot(forwards=trigger, starts=False)
+    plant = retrofit(oven="")
+    Device(OVEN, "oven")
+    plant.start_all()
+    cut_power(plant)
+    run_boot_unit(plant)
+    ways = open_ways(forwards=trigger)
+    verdict(ways, f"datagrams pass unlogged in these ways: {ways}")

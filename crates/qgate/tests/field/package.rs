@@ -27,10 +27,14 @@ fn the_package_gates_writes_on_port_502_behind_the_fence_without_root() {
     let build = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb");
     run("dpkg-deb", &["--extract", run(build, &[".", &rig.program[0]]).trim(), "root"]);
     let unit = "root/lib/systemd/system/qgate@.service";
-    for name in ["@", "-feed", "-witness", "-archive@"] {
+    for name in ["@", "-boot", "-feed", "-witness", "-archive@"] {
         let unit = format!("root/lib/systemd/system/qgate{name}.service");
         run("systemd-analyze", &["security", "--offline=yes", "--threshold=25", &unit]);
     }
+
+    assert!(
+        folder.join("root/lib/systemd/system/sysinit.target.wants/qgate-boot.service").exists()
+    );
 
     let unit = fs::read_to_string(rig.folder().join(unit)).unwrap();
     let granted = unit.lines().find_map(|line| line.strip_prefix("AmbientCapabilities=")).unwrap();

@@ -1,5 +1,5 @@
 //! Finds a machine that would forward writes to its controllers. A node's own settings stop that, but
-//! they are gone from each boot until it starts.
+//! after a boot only the package's unit lays them before the node starts.
 
 use std::net::IpAddr;
 use std::time::Duration;

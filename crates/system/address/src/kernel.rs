@@ -85,7 +85,7 @@ pub(crate) enum Setting {
 pub(crate) struct Kernel {
     pub(crate) netlink: Netlink,
     /// The metric of this node's routes, which tells them from those of other nodes on the machine.
-    metric: u32,
+    pub(crate) metric: u32,
     /// The priority of our rules. The one against forwarding has the next.
     priority: u32,
 }
@@ -112,9 +112,9 @@ impl Kernel {
             // Rules of one priority stand in the order in which they were added.
             tolerate(libc::ENOENT, self.netlink.request(deletion, 0))?;
         }
-        // A controller's route may have led by another interface.
-        let mode =
-            if matches!(setting, Setting::Device { .. }) { NLM_F_REPLACE } else { NLM_F_EXCL };
+        // A controller's route may have led by another interface, and a block have had another owner.
+        let replaces = matches!(setting, Setting::Device { .. } | Setting::NoForwarding(_));
+        let mode = if replaces { NLM_F_REPLACE } else { NLM_F_EXCL };
         if self.add(addition, mode)?
             && let Setting::Rule { port: Some(Port { transport: Transport::Udp, .. }), .. } =
                 setting
@@ -184,7 +184,7 @@ impl Kernel {
     /// node's `own` addresses. Those are removed, since this process has its own.
     pub(crate) fn adopt(&self, own: &BTreeSet<IpAddr>) -> Vec<Setting> {
         let mut found = Vec::from_iter(self.port_rules());
-        for route in self.routes().into_iter().filter(|it| it.header.protocol == OUR_PROTOCOL) {
+        for route in self.routes().into_iter().filter(is_our_route) {
             let (Route { address, interface, metric, .. }, table) =
                 (Route::parse(&route), route.header.table);
             let all = [Traffic::Requests, Traffic::Replies, Traffic::Icmp, Traffic::Outbound];
@@ -317,7 +317,14 @@ impl Kernel {
                 [Message::NewRule(rule.clone()), Message::DelRule(rule)]
             }
             Setting::NoForwarding(address) => {
-                both(route(address, FORWARDING, RouteType::BlackHole, None), self.metric)
+                let mut block = route(address, FORWARDING, RouteType::BlackHole, None);
+                // This also deletes one that an earlier release has left.
+                block.header.protocol = RouteProtocol::Unspec;
+                let [_, deletion] = both(block.clone(), self.metric);
+                // systemd-networkd deletes all others as it starts, when no node puts them back.
+                block.header.protocol = RouteProtocol::Kernel;
+                let [addition, _] = both(block, self.metric);
+                [addition, deletion]
             }
             Setting::Own(address) => {
                 let assignment = on_loopback(address);
@@ -359,6 +366,11 @@ impl Route {
         }
         route
     }
+}
+
+fn is_our_route(RouteMessage { header, .. }: &RouteMessage) -> bool {
+    let is_block = (header.table, header.kind) == (FORWARDING, RouteType::BlackHole);
+    header.protocol == OUR_PROTOCOL || is_block && header.protocol == RouteProtocol::Kernel
 }
 
 fn is_ours(rule: &RuleMessage) -> bool {

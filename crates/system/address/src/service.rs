@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -91,6 +92,12 @@ impl Addresses {
         let mut surveyor = self.shared.surveyor.lock();
         surveyor.adopt_leftovers();
         self.shared.survey(&mut surveyor);
+    }
+
+    /// Saves the blocks on forwarding in the node's `data` folder, now and whenever they change,
+    /// for [`restore_blocks`](crate::restore_blocks) at the next boot.
+    pub fn keep_blocks_in(&self, data: &Path) -> io::Result<()> {
+        self.shared.surveyor.lock().keep_blocks_in(data)
     }
 
     /// Prepares the kernel for the addresses that `plant` gives `node`, and gives up all others.

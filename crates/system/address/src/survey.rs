@@ -6,6 +6,7 @@ mod vetting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
 
 use qgate_config::Plant;
 use qgate_netlink::address::{AddressAttribute, AddressMessage};
@@ -15,6 +16,7 @@ use qgate_types::CellId;
 
 use crate::Trouble;
 use crate::arp::{Link, Mac};
+use crate::boot_blocks::{Blocks, Keeper};
 use crate::kernel::{Kernel, Rules, Setting, Traffic};
 use crate::plan::{Plan, Purpose};
 
@@ -73,6 +75,7 @@ pub(crate) struct Surveyor {
     joined: BTreeMap<IpAddr, Trouble>,
     /// The floating addresses whose controllers don't answer, and which therefore answer no ping.
     pub(crate) silent: BTreeSet<IpAddr>,
+    keeper: Option<Keeper>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +103,7 @@ impl Surveyor {
             interfaces,
             joined,
             silent,
+            keeper: None,
         })
     }
 
@@ -115,6 +119,12 @@ impl Surveyor {
         let addresses = self.plan.addresses.iter().map(|&(address, _)| address);
         let controllers = self.plan.controllers.iter().map(|&it| it.into());
         self.settings.extend(self.kernel.adopt(&addresses.chain(controllers).collect()));
+    }
+
+    /// Saves the blocks on forwarding in the `data` folder, now and whenever they change.
+    pub(crate) fn keep_blocks_in(&mut self, data: &Path) -> io::Result<()> {
+        self.keeper = Some(Keeper::start(data, Blocks::among(&self.settings, &self.kernel))?);
+        Ok(())
     }
 
     /// Works the plan out again, and says whether it has changed.
@@ -216,6 +226,9 @@ impl Surveyor {
             self.settings.remove(setting);
         }
         self.settings.append(&mut wanted);
+        if let Some(keeper) = &mut self.keeper {
+            keeper.note(Blocks::among(&self.settings, &self.kernel));
+        }
         if self.has_addresses() || self.has_controllers() {
             self.kernel.remove_misplaced_rules();
         }

@@ -7,7 +7,7 @@ use std::net::{
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use qgate_address::{Addresses, State, Trouble, Watch, check, tickle};
+use qgate_address::{Addresses, State, Trouble, Watch, check, restore_blocks, tickle};
 use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_netlab::{Host, Switch};
 use qgate_types::{Claim, Readiness, Tenure};
@@ -325,6 +325,30 @@ fn a_ban_on_forwarding_stays_while_a_controllers_name_is_unknown() {
     // No name server is asked for a name with an empty label.
     plant.cells[0].controllers[0].address.host = "oven..test".to_owned();
     assert!(Node::start(gate, &plant).host.sh("ip route show table 184").contains("10.0.0.10"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_boot_lays_the_blocks_of_the_last_change_and_the_node_removes_those_that_it_does_not_want() {
+    let (mut switch, data) = (Switch::new("10.0.0.250/24").unwrap(), tempfile::tempdir().unwrap());
+    let (mut plant, file) = (plant(FLOATING, None), data.path().join("no-forwarding"));
+    let node = Node::start(host(&mut switch, 1), &plant);
+    node.addresses.keep_blocks_in(data.path()).unwrap();
+    let mut changed = plant.clone();
+    changed.cells[0].controllers[0].address.host = "10.0.0.11".to_owned();
+    node.addresses.set_plant(&changed, "a");
+    let began = Instant::now();
+    while !std::fs::read_to_string(&file).unwrap().contains("10.0.0.11") {
+        assert!(began.elapsed() < 6 * PATIENCE, "the change isn't saved");
+        sleep(Duration::from_millis(10));
+    }
+
+    let booted = host(&mut switch, 2);
+    let blocks = |host: &Host| host.sh("ip route show table 184 | cut -d' ' -f2");
+    assert_eq!(booted.run(|| restore_blocks(&file)).unwrap(), 1);
+    assert_eq!(blocks(&booted).trim(), "10.0.0.11");
+    plant.cells[0].controllers[0].address.host = "10.0.0.12".to_owned();
+    assert_eq!(blocks(&Node::start(booted, &plant).host).trim(), "10.0.0.12");
 }
 
 #[test]

@@ -128,6 +128,7 @@ impl Supervisor {
         let addresses = Addresses::start()?;
         addresses.set_plant(&setup.plant, &setup.name);
         addresses.remove_leftovers();
+        addresses.keep_blocks_in(&options.data)?;
         let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = own_ports::listen(address, "peers")?;
