@@ -12,17 +12,19 @@ A node asked only its peers, and only once it was serving.
 ## Fix
 A node asks its peers before it takes any token. It also visits the plant's other nodes in turn, and takes their newest revision that is no trial.
 
-A node that can't run a rightly signed revision still takes its keys, tokens and `station_ca`. That needs no disk and no new port. The node then stores the revision twice, as `revisions/heeded`, and takes its revocations up at each start, before it opens a port.
+A node that can't run a rightly signed revision still takes its keys, tokens and `station_ca`. That needs no disk and no new port. The node then stores the revision twice, as `revisions/heeded`, and takes its revocations up at each start, before it opens a port. It doesn't start if both copies are damaged, and removes them once it runs a revision that has overtaken that one.
+A revision that comes by bundle and reload is heeded in the same way. A node also names the one that it heeds to the others, which take only its keys and tokens.
 
 **Still open:** a node that reaches no other goes by the tokens that it has. It holds the same bytes and hears the same silence whether its peers are dead or have revoked a token, and in the first case that token must be able to release the cell. A certificate gets no write through such a node, and no poll after a start (bug 1339).
-A node that runs a rival revision keeps its own credentials until `apply --after` joins the two. One whose disk can't store a revision that no node runs still forgets it in a restart. Neither way has a test of its own.
+A node that runs a rival revision keeps its own credentials until `apply --after` joins the two. Taking the other side's revocations would let a thief's rival lock the true administrators out. One whose disk can't store a revision forgets it in a restart, until it reaches a node that runs or heeds that.
 
 ## Test
 `a_node_that_missed_a_revocation_asks_its_peers_before_it_takes_any_token` was seen to fail on the program of 0.5.0, and to pass with the fix. `nodes_that_slept_through_a_change_of_administrator_catch_up` and `a_dark_hall_fetches_a_revocation_from_behind_another_halls_trial` cover the visits.
-`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_restart_does_not_undo_a_revocation_that_no_node_could_run` used to be expected to fail. `a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile` is expected to fail.
+`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_restart_does_not_undo_a_revocation_that_no_node_could_run` used to be expected to fail. `a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile` is expected to fail, and so are `a_node_that_runs_a_rival_refuses_a_token_that_its_peers_have_revoked` and `a_lone_node_that_could_not_store_a_revocation_has_it_after_a_restart`.
+`a_node_that_was_down_takes_the_revocation_that_its_peers_could_not_run`, `so_does_one_that_was_paused`, `a_bundle_that_a_node_cannot_run_still_ends_its_tokens` and `a_node_that_has_lost_both_copies_of_a_revocation_does_not_start_without_it` were each seen to fail on commit 1d70ba0d. A fourth model had found the first and the third of those ways.
 
 ## Cost
-Tokens wait up to 1.5 s after a start if a peer is silent. Each node makes one more connection every 10 s.
+Tokens wait up to 1.5 s after a start if a peer is silent. Each node makes one more connection every 10 s, and asks each peer how it stands as often.
 
 ## Attempts
 Visits first looked only at the revision that the other node ran, so a trial hid the revocation before it. A second model found that.
@@ -31,3 +33,4 @@ Adding `station_ca` to what two nodes compare for a controller would stop those 
 A node first took the credentials of any signed revision that it refused. A second model showed that this included one which it refused for reviving a token or a certificate. Those checks now apply here too, which `a_revision_that_is_refused_for_reviving_a_token_does_not_revive_it` covers.
 It then showed a colleague's revision undoing a revocation that no node could run, and such a node refusing the signatures of its peers' new keys. Both are mended. Nothing was stored at first, on the wrong guess that a starting node could always ask its peers. They offer only what they run. The stored revision stays off the shelf and out of `known-keys`, since either would keep the node from starting on its own revision.
 That repair let a reload forget a plant's first revision, which a third model found. `a_reload_does_not_undo_the_revocation_in_a_first_revision_that_no_node_could_run` covers it.
+A node could have tried to run the revision that its peers only heed. That would put in force one of which `apply` may have said that nothing changed, so it only heeds it too.

@@ -1,6 +1,7 @@
 //! What a node does when it may have missed a revision, or can't run one.
 
 use std::io::Read;
+use std::net::TcpListener;
 use std::time::Duration;
 
 use qgate_admin::Client;
@@ -8,7 +9,7 @@ use qgate_config::Plant;
 use qgate_plant::Signal;
 
 use crate::office::Office;
-use crate::rig::{eventually, read};
+use crate::rig::{QGATE, eventually, read};
 
 /// A plant with one revision, whose devices each give their own number from register 7.
 fn start() -> Office {
@@ -128,17 +129,119 @@ fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {
     });
 }
 
-#[test]
-fn a_restart_does_not_undo_a_revocation_that_no_node_could_run() {
-    let mut office = start();
+/// Applies the end of `read.token` in a revision that no node can run, while the ports live.
+fn revoke_in_vain(office: &mut Office) -> (Client, Vec<TcpListener>) {
     let old = Client::new(&office.rig.plant).unwrap();
     office.qgate("key replace-read plant.toml").succeeds();
-    let _occupants = office.block(&[0, 1, 2]);
+    let occupants = office.block(&[0, 1, 2]);
     office.apply("leaked --force").ends(1, "0 of 3");
-    office.run_only(0..2);
-    office.run_only(0..3);
+    (old, occupants)
+}
+
+/// Fails if the first answer of the last node takes the `old` token.
+fn assert_refused(office: &Office, old: &Client) {
     eventually(|| match old.revisions(&office.name(2)).expect_err("the token reads again") {
         error if error.is_token_refused() => Ok(()),
         error => Err(error.to_string()),
     });
+}
+
+fn await_refusal(office: &Office, old: &Client) {
+    eventually(|| match old.revisions(&office.name(2)) {
+        Err(error) if error.is_token_refused() => Ok(()),
+        other => Err(format!("the token gives {other:?}")),
+    });
+}
+
+#[test]
+fn a_restart_does_not_undo_a_revocation_that_no_node_could_run() {
+    let mut office = start();
+    let (old, _occupants) = revoke_in_vain(&mut office);
+    office.run_only(0..0);
+    office.run_only(2..3);
+    assert_refused(&office, &old);
+}
+
+#[test]
+fn a_node_that_was_down_takes_the_revocation_that_its_peers_could_not_run() {
+    let mut office = start();
+    office.run_only(0..2);
+    let (old, mut occupants) = revoke_in_vain(&mut office);
+    occupants.pop();
+    office.run_only(0..3);
+    await_refusal(&office, &old);
+    office.await_revisions(&[1, 1, 1]);
+}
+
+#[test]
+fn so_does_one_that_was_paused() {
+    let mut office = start();
+    office.rig.cluster.nodes[2].signal(Signal::STOP);
+    let (old, _occupants) = revoke_in_vain(&mut office);
+    office.rig.cluster.nodes[2].signal(Signal::CONT);
+    await_refusal(&office, &old);
+}
+
+#[test]
+fn a_bundle_that_a_node_cannot_run_still_ends_its_tokens() {
+    let mut office = start();
+    office.run_only(0..0);
+    let (old, _occupants) = revoke_in_vain(&mut office);
+    office.run_only(2..3);
+    office.hand_out(2);
+    await_refusal(&office, &old);
+}
+
+#[test]
+fn a_node_that_has_lost_both_copies_of_a_revocation_does_not_start_without_it() {
+    let mut office = start();
+    let (_, occupants) = revoke_in_vain(&mut office);
+    let [node, other] = [2, 1].map(|it| office.name(it));
+    office.run_only(0..2);
+    office.shell(&format!("truncate -s 100 data/{node}/revisions/heeded*"));
+    let run =
+        format!("timeout 20 {QGATE} run etc/{node}/plant.toml --node {node} --data data/{node}");
+    office.shell(&format!("{run} 2>&1 | grep 'held the revocations'"));
+
+    office.shell(&format!("rm data/{node}/revisions/heeded"));
+    drop(occupants);
+    office.run_only(0..3);
+    office.apply("again").succeeds();
+    office.shell(&format!("! ls data/{other}/revisions/heeded*"));
+}
+
+#[test]
+#[ignore = "needs root"]
+// Open bug 1347.
+#[should_panic(expected = "the token reads again")]
+fn a_lone_node_that_could_not_store_a_revocation_has_it_after_a_restart() {
+    let mut office = start();
+    office.run_only(0..2);
+    // No file can take the place of a mount point.
+    let node = &mut office.rig.cluster.nodes[2];
+    let spare = node.data.join("revisions/heeded.spare").display().to_string();
+    let mount = r#"touch "$0"; mount --bind "$0" "$0"; exec "$@""#;
+    node.command.splice(..0, ["unshare", "--mount", "sh", "-ec", mount, &spare].map(Into::into));
+    office.run_only(0..3);
+    let (old, _occupants) = revoke_in_vain(&mut office);
+    office.run_only(0..0);
+    office.run_only(2..3);
+    assert_refused(&office, &old);
+}
+
+#[test]
+// Open bug 1347.
+#[should_panic(expected = "the token reads again")]
+fn a_node_that_runs_a_rival_refuses_a_token_that_its_peers_have_revoked() {
+    let mut office = start();
+    let old = Client::new(&office.rig.plant).unwrap();
+    office.copy_to("colleague");
+    office.shell("echo >> colleague/plant.toml");
+    office.run_only(2..3);
+    office.qgate("apply colleague/plant.toml --reason other").ends(1, "1 of 3");
+    office.run_only(0..2);
+    office.qgate("key replace-read plant.toml").succeeds();
+    office.apply("leaked").ends(1, "2 of 3");
+    office.run_only(0..3);
+    assert_refused(&office, &old);
 }

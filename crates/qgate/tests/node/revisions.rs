@@ -121,7 +121,11 @@ fn a_bad_revision_is_refused_with_its_cause() {
     ];
     let client = Client::signer(&plant).unwrap();
     for (revision, cause) in cases {
-        let offer = Offer { revision: Arc::new(revision), steps: Vec::new(), is_rehearsal: false };
+        let offer = Offer {
+            revision: Arc::new(revision),
+            steps: Vec::new(),
+            intent: qgate_admin::Intent::Run,
+        };
         let mut answers = String::new();
         client.offer(&[&office.name(0)], &offer, |_, it| answers += &it.unwrap_err().to_string());
         assert!(answers.contains(cause), "{answers}, and not {cause}");

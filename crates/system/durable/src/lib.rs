@@ -12,7 +12,7 @@ use std::path::{self, Path};
 use std::time::Duration;
 
 pub use identity::Identity;
-pub use spare::{keep_twice, read_either};
+pub use spare::{keep_twice, read_either, remove_both};
 use tempfile::NamedTempFile;
 
 /// A disk rewrites this much at once, however little was changed, and a power cut can destroy all of

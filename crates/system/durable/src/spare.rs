@@ -35,6 +35,11 @@ pub fn read_either<T>(path: &Path, parse: impl Fn(&[u8]) -> Option<T>) -> io::Re
     read.map(Some).ok_or(ErrorKind::InvalidData.into())
 }
 
+/// Removes the file at `path` and its spare, as far as they are there.
+pub fn remove_both(path: &Path) -> io::Result<()> {
+    [path, &spare_of(path)].into_iter().try_for_each(|it| if_present(fs::remove_file(it)).map(drop))
+}
+
 fn spare_of(path: &Path) -> PathBuf {
     path.with_added_extension("spare")
 }

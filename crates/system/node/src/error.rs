@@ -65,6 +65,11 @@ pub enum Error {
          new bundle; in that revision, {cause}"
     )]
     Behind { id: qgate_config::revision::RevisionId, cause: qgate_config::KeyError },
+    #[error(
+        "{0}; it held the revocations of a revision that this node couldn't run, so delete it, \
+         start the node, and run `qgate apply` again"
+    )]
+    RevocationsLost(qgate_config::revision::RevisionError),
     #[error("the key folder now belongs to another plant")]
     OtherPlant,
     #[error("the node needs {needed} open files but may have {limit}; raise its hard limit")]

@@ -89,22 +89,15 @@ impl Setup {
             }
             (error, _) => error,
         })?;
-        Ok(setup.clone().heeding_as_before(&options.data).unwrap_or_else(|error| {
+        let is_later = |it: &Revision| {
+            it.plant_id() == setup.keys.plant_id() && id.is_none_or(|own| it.follows(&own))
+        };
+        let heeded = Shelf::of(&options.data).heeded().map_err(Error::RevocationsLost)?;
+        let Some(later) = heeded.filter(is_later) else { return Ok(setup) };
+        Ok(setup.clone().heeding(Arc::new(later)).unwrap_or_else(|error| {
             tracing::error!("can't take up the revocations of a refused revision: {error}");
             setup
         }))
-    }
-
-    /// The same, with the revision that the node heeded when it stopped, if that is still a later one.
-    fn heeding_as_before(self, data: &Path) -> Result<Self, Error> {
-        let is_later = |it: &Revision| {
-            it.plant_id() == self.keys.plant_id()
-                && self.revision_id().is_none_or(|own| it.follows(&own))
-        };
-        match Shelf::of(data).heeded()?.filter(is_later) {
-            Some(later) => self.heeding(Arc::new(later)),
-            None => Ok(self),
-        }
     }
 
     /// What this running node would change over to, given that plant file or that revision.
@@ -262,6 +255,9 @@ impl Setup {
     pub(crate) fn save_in(&self, data: &Path) -> Result<(), Error> {
         // This comes first, since the node would refuse any older one beside the rest.
         self.revision.iter().try_for_each(|revision| Shelf::of(data).keep(revision))?;
+        if let Some(Err(error)) = self.revision_id().map(|it| Shelf::of(data).drop_overtaken(it)) {
+            tracing::warn!("can't tidy the revisions: {error}");
+        }
         let marks = Marks::of(&self.file, self.keys.plant_id(), &self.name);
         // A key folder that can't be written to is no reason to stop the plant.
         if let Err(error) = marks.add(&self.roster) {

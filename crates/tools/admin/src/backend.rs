@@ -119,8 +119,19 @@ pub struct Offer {
     pub revision: Arc<Revision>,
     /// Earlier ones that lead to its signer, oldest first, if the node may not know that.
     pub steps: Vec<Revision>,
-    /// Only say whether it would be taken.
-    pub is_rehearsal: bool,
+    /// What the node is to do with it.
+    pub intent: Intent,
+}
+
+/// What an [`Offer`] asks of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// Only say whether it would be run.
+    Rehearse,
+    /// Run it, or else heed it.
+    Run,
+    /// Take only its keys, tokens and certificates.
+    Heed,
 }
 
 /// A node's answer to an [`Offer`] that it takes.
@@ -135,6 +146,8 @@ pub struct Taken {
 pub struct Standing {
     /// The one that it runs.
     pub revision: Option<RevisionId>,
+    /// A later one that it can't run, and whose keys and tokens it goes by.
+    pub heeded: Option<RevisionId>,
     /// The keys that may sign the next.
     pub signers: Vec<PublicKey>,
     /// Equal on two nodes that keep the same revisions.

@@ -28,7 +28,8 @@ mod snapshot;
 mod tls;
 
 pub use backend::{
-    Author, Backend, BackendError, Declaration, MoveAnswer, Offer, ReleaseOrder, Standing, Taken,
+    Author, Backend, BackendError, Declaration, Intent, MoveAnswer, Offer, ReleaseOrder, Standing,
+    Taken,
 };
 pub use client::{Chain, Client, ClientError, Objection};
 pub use histogram::Histogram;

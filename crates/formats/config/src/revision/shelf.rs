@@ -94,6 +94,15 @@ impl Shelf {
         durable::read_either(&path, |bytes| Revision::unpack(bytes.into()).ok()).map_err(at(&path))
     }
 
+    /// Removes that, unless it follows the revision that the node `runs`.
+    pub fn drop_overtaken(&self, runs: RevisionId) -> Result<(), RevisionError> {
+        let path = self.0.join(HEEDED);
+        match self.heeded()? {
+            Some(it) if !it.follows(&runs) => durable::remove_both(&path).map_err(at(&path)),
+            _ => Ok(()),
+        }
+    }
+
     /// Writes out the files of `revision`, and gives its plant with the secrets of the `given` one.
     pub fn unpack(&self, revision: &Revision, given: &Plant) -> Result<Plant, RevisionError> {
         let (plant, folder) = (self.locate(revision, given)?, self.folder(revision.id()));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use qgate_admin::{Client, ClientError, Offer, Taken};
+use qgate_admin::{Client, ClientError, Intent, Offer, Taken};
 use qgate_config::keys::SigningKey;
 use qgate_config::revision::Revision;
 use qgate_config::{Plant, PublicKey};
@@ -94,7 +94,7 @@ impl<'a> Delivery<'a> {
         let cause = "it runs with a key that the revision doesn't accept; give it its new secret";
         let mut refusals = Vec::from_iter(shut_out.map(|node| (node, cause.to_owned())));
         let bar = progress("Checking", nodes.len());
-        self.offer(&nodes, true, |node, answer| {
+        self.offer(&nodes, Intent::Rehearse, |node, answer| {
             bar.inc(1);
             if let Err(ClientError::Refused(cause)) = answer {
                 refusals.push((node, cause));
@@ -129,7 +129,7 @@ impl<'a> Delivery<'a> {
         let bar = progress("Applying", self.targets.len());
         bar.set_position(self.answers.values().flatten().count() as u64);
         let mut answers = Vec::new();
-        self.offer(nodes, false, |node, answer| {
+        self.offer(nodes, Intent::Run, |node, answer| {
             bar.inc(answer.is_ok().into());
             answers.push((node, answer));
         });
@@ -141,15 +141,14 @@ impl<'a> Delivery<'a> {
     fn offer(
         &self,
         nodes: &[&'a str],
-        is_rehearsal: bool,
+        intent: Intent,
         mut hear: impl FnMut(&'a str, Result<Taken, ClientError>),
     ) {
         let knows =
             |node: &&str| self.revision.signers().any(|it| self.signers_of(node).contains(&it));
         let (current, behind): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(knows);
         for (nodes, steps) in [(current, &[][..]), (behind, &self.steps)] {
-            let offer =
-                Offer { revision: self.revision.clone(), steps: steps.to_vec(), is_rehearsal };
+            let offer = Offer { revision: self.revision.clone(), steps: steps.to_vec(), intent };
             self.client.offer(&nodes, &offer, &mut hear);
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use qgate_address::Addresses;
-use qgate_admin::{BackendError, Offer, Taken};
+use qgate_admin::{BackendError, Intent, Offer, Taken};
 use qgate_config::keys::Bundle;
 use qgate_config::revision::{Revision, RevisionError, Shelf};
 use qgate_config::{Edition, KeyError, Plant};
@@ -29,8 +29,8 @@ pub(super) fn given_files(options: &Options, setup: &Setup) -> Edition {
 pub(super) fn reload(node: &mut Supervisor) -> Result<(), Error> {
     let (old, given) = (node.setup(), Plant::load(&node.options.plant)?);
     let brought = revisions::in_key_folder(&given, old.revision.as_deref())?.map(Arc::new);
-    let new = old.successor(&node.options, given, brought.or_else(|| old.revision.clone()))?;
-    let new = change_over(node, new)?;
+    let new = old.successor(&node.options, given, brought.clone().or(old.revision.clone()));
+    let new = run_or_heed(node, new, brought)?;
 
     let given = given_files(&node.options, &new);
     let before = std::mem::replace(&mut node.given, given);
@@ -49,11 +49,11 @@ pub(super) fn reload(node: &mut Supervisor) -> Result<(), Error> {
 
 /// Carries out an offer from `qgate apply`, or of a revision that was fetched from a peer.
 pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, BackendError> {
-    let Offer { revision, steps, is_rehearsal } = offer;
+    let Offer { revision, steps, intent } = offer;
     let (before, heading) = (node.setup().revision_id(), revision.heading());
-    let taken = take(node, revision, &steps, is_rehearsal);
+    let taken = take(node, revision, &steps, intent);
     match &taken {
-        _ if is_rehearsal || before == Some(heading.id) => {}
+        _ if intent != Intent::Run || before == Some(heading.id) => {}
         Ok(_) => node.backend.set_reload_error(None),
         // A later one has overtaken it on its way here.
         Err(Error::Revision(RevisionError::Old { .. })) => {}
@@ -84,7 +84,7 @@ fn take(
     node: &mut Supervisor,
     new: Arc<Revision>,
     steps: &[Revision],
-    is_rehearsal: bool,
+    intent: Intent,
 ) -> Result<Arc<Setup>, Error> {
     let old = node.setup();
     if old.revision_id() == Some(new.id()) {
@@ -94,6 +94,10 @@ fn take(
     if old.heeded.as_ref().is_none_or(|it| it.id() != new.id()) {
         new.check_line(old.keys.plant_id(), old.revision_id(), old.access.named(), steps)?;
     }
+    if intent == Intent::Heed {
+        return heed(node, new).map(|()| node.setup());
+    }
+    let is_rehearsal = intent == Intent::Rehearse;
     let fits =
         |it: &Rehearsed| Arc::ptr_eq(&it.from, &old) && it.to.revision_id() == Some(new.id());
     let setup = match node.rehearsed.take().filter(|it| !is_rehearsal && fits(it)) {
@@ -101,11 +105,7 @@ fn take(
         None => old.successor(&node.options, Plant::clone(&old.file), Some(new.clone())),
     };
     if !is_rehearsal {
-        return setup.and_then(|it| change_over(node, it)).inspect_err(|_| {
-            if let Err(error) = heed(node, new) {
-                tracing::error!("can't even take up and store the revision's revocations: {error}");
-            }
-        });
+        return run_or_heed(node, setup, Some(new));
     }
     let new = setup?;
     room_for_stations(&new, crate::make_room_for_files()?)?;
@@ -123,8 +123,21 @@ fn take(
     Ok(node.rehearsed.insert(Rehearsed { from: old, to: Arc::new(new) }).to.clone())
 }
 
+/// Changes over to `setup`. If that fails, the `later` revision in it is heeded.
+fn run_or_heed(
+    node: &mut Supervisor,
+    setup: Result<Setup, Error>,
+    later: Option<Arc<Revision>>,
+) -> Result<Arc<Setup>, Error> {
+    setup.and_then(|it| change_over(node, it)).inspect_err(|_| {
+        if let Some(Err(error)) = later.map(|it| heed(node, it)) {
+            tracing::error!("can't even take up and store the revision's revocations: {error}");
+        }
+    })
+}
+
 /// A revocation must not wait for a busy port or a full disk, so it is stored only once it holds.
-/// A starting node can't count on its peers for it, since none may run the revision.
+/// A starting node can't count on its peers for it, since they may be down.
 fn heed(node: &mut Supervisor, later: Arc<Revision>) -> Result<(), Error> {
     let (old, shelf) = (node.setup(), Shelf::of(&node.options.data));
     if let Some(heeded) = old.heeded.as_ref().filter(|it| it.covers(&later.id())) {

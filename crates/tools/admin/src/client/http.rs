@@ -128,7 +128,7 @@ impl Dialer {
     }
 
     pub(super) async fn offer(&self, node: &str, offer: &Offer) -> Result<Taken, ClientError> {
-        let path = format!("/api/apply?rehearsal={}", offer.is_rehearsal);
+        let path = format!("/api/apply?rehearsal={}", offer.intent == crate::Intent::Rehearse);
         let packed = offer.revision.pack_line(&offer.steps).into();
         within(REVISION_TIME_MAX, self.exchange(node, Method::POST, &path, packed)).await
     }

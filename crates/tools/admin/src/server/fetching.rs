@@ -11,10 +11,10 @@ use tokio::time::{Instant, sleep};
 
 use super::earlier_revisions;
 use super::monitor::call;
-use super::revisions::{failed, id_of};
+use super::revisions::{failed, heeded_id, id_of};
 use super::shared::Shared;
 use crate::client::Dialer;
-use crate::{BackendError, ClientError, Offer, Snapshot, Standing};
+use crate::{BackendError, ClientError, Intent, Offer, Snapshot, Standing};
 
 /// How often the node looks whether a peer has named other files.
 const LOOK_GAP: Duration = Duration::from_millis(100);
@@ -23,6 +23,8 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 const ROUND_GAP_MAX: Duration = Duration::from_secs(5);
 /// The pause between two visits to nodes that are no peers doubles up to this.
 const VISIT_GAP_MAX: Duration = Duration::from_secs(10);
+/// A peer's greeting names only the revision that it runs, so it is asked this often what it heeds.
+const HEED_GAP: Duration = Duration::from_secs(10);
 /// What made the node refuse a revision may pass, as when a port was in use.
 const REFUSAL_LIFE: Duration = Duration::from_secs(30);
 
@@ -30,6 +32,7 @@ struct Fetcher<'a> {
     shared: &'a Shared,
     /// By the node that had it, since another may have the steps that this one lacks.
     refused: HashMap<(RevisionId, String), Instant>,
+    asked_all_at: Instant,
 }
 
 /// Keeps the node as new as the plant, for as long as it is polled.
@@ -92,7 +95,7 @@ async fn make_visits(shared: &Shared) {
 
 impl<'a> Fetcher<'a> {
     fn new(shared: &'a Shared) -> Self {
-        Self { shared, refused: HashMap::new() }
+        Self { shared, refused: HashMap::new(), asked_all_at: Instant::now() }
     }
 
     /// A node that no peer answers goes by what it has, or nobody could release its cells.
@@ -105,7 +108,7 @@ impl<'a> Fetcher<'a> {
         let kept = call(&self.shared.backend, |it| it.shelf()?.ids().map_err(failed)).await;
         let mut runs = kept.unwrap_or_default().pop();
         for (peer, standing) in theirs {
-            if standing.is_ok_and(|it| it.revision > runs)
+            if standing.is_ok_and(|it| it.revision.max(it.heeded) > runs)
                 && let Err(error) =
                     self.catch_up_with(&identity.dialer, (&peer, true), &mut runs).await
             {
@@ -116,7 +119,11 @@ impl<'a> Fetcher<'a> {
 
     async fn ask_peers(&mut self, own: &Snapshot) {
         let (identity, mut runs) = (self.shared.identity(), own.revision);
-        for peer in own.peers.iter().filter(|peer| peer.plant_differs) {
+        let asks_all = self.asked_all_at.elapsed() >= HEED_GAP;
+        if asks_all {
+            self.asked_all_at = Instant::now();
+        }
+        for peer in own.peers.iter().filter(|it| it.plant_differs || asks_all && it.connected) {
             // A removed cell keeps its nodes in touch, but is no reason to share a trial.
             let is_peer = identity.plant.peers_of(&own.name).any(|it| it.name == peer.name);
             if let Err(error) =
@@ -152,6 +159,7 @@ impl<'a> Fetcher<'a> {
     }
 
     /// Changes to the revision that `node` runs, if that is later than the one that this node `runs`.
+    /// Of one that it only heeds, this node too takes only the keys and tokens.
     async fn catch_up_with(
         &mut self,
         dialer: &Dialer,
@@ -170,7 +178,25 @@ impl<'a> Fetcher<'a> {
             let plant_wide = dialer.revisions(node).await?.into_iter().rfind(|it| it.plant_wide);
             wanted = plant_wide.map(|it| it.id).filter(is_wanted);
         }
-        let Some(id) = wanted else { return Ok(()) };
+        let heeded = theirs.heeded.filter(is_wanted);
+        if let Some(id) = wanted {
+            self.fetch(dialer, (node, is_peer), (id, Intent::Run), runs).await?;
+        }
+        if let Some(id) = heeded
+            && heeded_id(self.shared).await.max(*runs).is_none_or(|own| own.number < id.number)
+        {
+            self.fetch(dialer, (node, is_peer), (id, Intent::Heed), runs).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch(
+        &mut self,
+        dialer: &Dialer,
+        (node, is_peer): (&str, bool),
+        (id, intent): (RevisionId, Intent),
+        runs: &mut Option<RevisionId>,
+    ) -> Result<(), ClientError> {
         let revision = Arc::new(dialer.revision(node, id).await?);
         if !is_peer && !revision.is_plant_wide() {
             return Ok(());
@@ -183,8 +209,9 @@ impl<'a> Fetcher<'a> {
                 steps.extend(dialer.revision(node, step).await.map(Revision::without_documents));
             }
         }
-        let offer = Offer { revision, steps, is_rehearsal: false };
+        let offer = Offer { revision, steps, intent };
         match call(&self.shared.backend, |backend| backend.consider(offer)).await {
+            Ok(_) if intent == Intent::Heed => {}
             Ok(_) => (*runs, self.refused) = (Some(id), HashMap::new()),
             Err(BackendError::Refused(_)) => {
                 _ = self.refused.insert((id, node.to_owned()), Instant::now())

@@ -16,8 +16,8 @@ use serde::Deserialize;
 use super::access::Presented;
 use super::monitor::call;
 use super::refusal::Refusal;
-use super::shared::Node;
-use crate::{BackendError, Offer, Standing, Taken};
+use super::shared::{Node, Shared};
+use crate::{BackendError, Intent, Offer, Standing, Taken};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,7 +34,8 @@ pub(super) async fn standing(State(shared): Node) -> Result<Json<Standing>, Refu
         own.cells.iter().map(|it| (it.name.clone(), it.status.revision.map(id_of))).collect();
     let kept = call(&shared.backend, |it| it.shelf()?.ids().map_err(failed)).await.ok();
     let kept = kept.map(|ids| BuildHasherDefault::<DefaultHasher>::new().hash_one(ids).to_string());
-    Ok(Json(Standing { revision: own.revision, signers, kept, chains }))
+    let heeded = heeded_id(&shared).await;
+    Ok(Json(Standing { revision: own.revision, heeded, signers, kept, chains }))
 }
 
 pub(super) async fn list(State(shared): Node) -> Result<Json<Vec<Heading>>, Refusal> {
@@ -45,7 +46,8 @@ pub(super) async fn one(State(shared): Node, Path(name): Path<String>) -> Result
     let found = call(&shared.backend, move |backend| {
         let shelf = backend.shelf()?;
         let id = shelf.ids().map_err(failed)?.into_iter().find(|id| id.to_string() == name);
-        id.map_or(Ok(None), |id| shelf.get(id)).map_err(failed)
+        let heeded = || shelf.heeded().map(|it| it.filter(|it| it.id().to_string() == name));
+        id.map_or_else(heeded, |id| shelf.get(id)).map_err(failed)
     });
     let missing = || Refusal(StatusCode::NOT_FOUND, "this node lacks that revision".into());
     Ok(found.await?.ok_or_else(missing)?.packed().to_vec())
@@ -61,7 +63,8 @@ pub(super) async fn offer(
     let taken = call(&shared.backend, move |backend| {
         let refused = |error: RevisionError| BackendError::Refused(error.to_string());
         let (revision, steps) = Revision::unpack_line(&packed).map_err(refused)?;
-        let offer = Offer { revision: Arc::new(revision), steps, is_rehearsal: rehearsal };
+        let intent = if rehearsal { Intent::Rehearse } else { Intent::Run };
+        let offer = Offer { revision: Arc::new(revision), steps, intent };
         let taken = backend.consider(offer)?;
         if !rehearsal {
             backend.confirm_revision()?;
@@ -69,6 +72,10 @@ pub(super) async fn offer(
         Ok(taken)
     });
     Ok(Json(taken.await?))
+}
+
+pub(super) async fn heeded_id(shared: &Shared) -> Option<RevisionId> {
+    Some(call(&shared.backend, |it| it.shelf()?.heeded().map_err(failed)).await.ok()??.id())
 }
 
 pub(super) fn id_of(RevisionRef { number, hash }: RevisionRef) -> RevisionId {
