@@ -80,4 +80,15 @@ The rule above let a screen take over by writing once and polling, so the real c
 | A writer is relieved once its addresses are overwritten | A screen may write the very register that the commander does. Not built. |
 | **Any that has stayed ends it, unless another's steady writes show who commands** | Chosen. If two stations each wrote once and poll, either's leaving stops the drive. We prefer that to a drive that runs on. |
 
-Between two steady writers, the first counts unless the later one writes half as often again. A recipe's download is later, and a screen's sign of life is slower.
+## Between two steady writers
+
+| rule | result |
+| --- | --- |
+| The first counts | A later commander's loss went unseen, and closing a screen that came first stopped the drive. |
+| The first, unless the later one writes half as often again, by its mean pace | A recipe of 500 writes hid the commander's loss for over a minute. |
+| The same, by its longest recent pause | One pause of 1 s, or a screen's 30 quick writes, hid it. |
+| **Both count** | Chosen. Every such loss is shown, and closing either station stops the drive. |
+
+No pace can decide it. Let one station write five times a second and another once. They may be a commander and a screen with a sign of life, or a screen that streams a display value and a commander that refreshes its setpoint. The gate sees the same bytes.
+
+All the earlier rules also let 3 s of silence end a station's command. That hid the loss of its power or its cable beside any steady screen, since such a loss is known only after 3 s or more. A steady writer now has to show by a poll that it is alive and has stopped writing.

@@ -428,10 +428,71 @@ fn so_it_is_while_a_later_station_writes_on() {
 }
 
 #[test]
-// Open bug 1311.
-#[should_panic(expected = "the drive runs on")]
 fn so_it_is_while_an_earlier_one_does() {
     assert!(hangs_up_beside_a_steady_writer(2, 1), "the drive runs on");
+}
+
+#[test]
+fn a_commander_s_pause_does_not_hide_its_loss() {
+    // The loss of its power is known only after a silence.
+    for (writes_after, silence) in [(2, Duration::ZERO), (0, 2 * STEADY)] {
+        for pause in [STEADY / 3, 3 * STEADY] {
+            let mut rig = Rig::new(Duration::ZERO);
+            let screen_writes_for = |rig: &mut Rig, span: Duration| {
+                for _ in 0..span.as_millis() / 500 {
+                    rig.now = rig.now + 500 * MS;
+                    rig.send_write(12);
+                }
+            };
+            rig.keep_writing(&[1, 1, 1, 12], 150 * MS);
+            screen_writes_for(&mut rig, pause);
+            (0..writes_after).for_each(|_| _ = rig.send_write(1));
+            screen_writes_for(&mut rig, silence);
+            rig.leave(1);
+            // One more connects just then.
+            [12, 13].into_iter().for_each(|screen| _ = rig.send_write(screen));
+            assert!(rig.hangs_up_after(GRACE), "{pause:?}, {silence:?}");
+        }
+    }
+}
+
+#[test]
+fn a_commander_that_connects_again_stops_no_drive() {
+    for is_known_at_once in [true, false] {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.keep_writing(&[1], 100 * MS);
+        if !is_known_at_once {
+            rig.keep_writing(&[2], 100 * MS);
+        }
+        rig.leave(1);
+        if is_known_at_once {
+            rig.send_write(2);
+        }
+        assert!(!rig.hangs_up_after(GRACE));
+    }
+}
+
+#[test]
+fn nor_does_a_screen_that_wrote_for_a_while_and_has_since_only_polled() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.keep_writing(&[12, 1], 100 * MS);
+    rig.keep_writing(&[1], 100 * MS);
+    rig.poll(12, &BLOCK);
+    rig.serve(Accepts::Anything, MS);
+    rig.send_write(1);
+    rig.leave(12);
+    assert!(!rig.hangs_up_after(GRACE));
+}
+
+#[test]
+// Open bug 1311.
+#[should_panic(expected = "the drive runs on")]
+fn the_loss_of_a_station_that_wrote_once_is_shown_while_a_screen_writes_steadily() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.write_and_stay(1);
+    rig.keep_writing(&[12], 1000 * MS);
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
 }
 
 #[test]
@@ -463,17 +524,24 @@ fn a_screen_s_leaving_stops_no_drive_whose_station_writes_steadily() {
     }
 }
 
+fn hangs_up_beside_a_sign_of_life(lost: u8) -> bool {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.keep_writing(&[2, 1, 1, 1, 1, 1], 150 * MS);
+    rig.leave(lost);
+    rig.send_write(3 - lost);
+    rig.hangs_up_after(GRACE)
+}
+
 #[test]
+// Open bug 1780.
+#[should_panic(expected = "the drive stops")]
 fn nor_does_that_of_a_screen_that_came_first_and_wrote_a_sign_of_life() {
-    for (lost, other) in [(1, 2), (2, 1)] {
-        let mut rig = Rig::new(Duration::ZERO);
-        rig.keep_writing(&[2, 1, 1, 1, 1, 1], 150 * MS);
-        rig.leave(lost);
-        if lost == 2 {
-            rig.send_write(other);
-        }
-        assert_eq!(rig.hangs_up_after(GRACE), lost == 1);
-    }
+    assert!(!hangs_up_beside_a_sign_of_life(2), "the drive stops");
+}
+
+#[test]
+fn such_a_screen_does_not_hide_the_commander_s_loss() {
+    assert!(hangs_up_beside_a_sign_of_life(1));
 }
 
 #[test]

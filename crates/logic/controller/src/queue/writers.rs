@@ -2,10 +2,12 @@
 //!
 //! A drive stops when the connection that commands it falls silent or ends. All stations share the
 //! gate's, and nothing says whether a drive follows its first writer or its last. So the connection
-//! ends with any station that may be in command. Only another's steady writes show that one isn't.
+//! ends with any station that may be in command. Only another's steady writes show that one isn't,
+//! and not even those while it writes steadily itself.
 //!
 //! Word of its leaving can be lost, so it also counts as gone once no node vouches for it.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use qgate_consensus::Instant;
@@ -14,7 +16,6 @@ use smallvec::SmallVec;
 use super::Queue;
 use crate::acknowledged::{Acknowledged, SEQUEL_WAIT};
 use crate::dispatch::{Demand, RequestId};
-use crate::line::timing::faded;
 use crate::station_key::StationKey;
 
 /// How much later than on a direct connection a device may learn of that. Stations that write more
@@ -48,8 +49,10 @@ struct Writer {
     /// The first and the last of its writes since its latest pause.
     run_from: Instant,
     wrote_at: Instant,
-    /// The longest pause between those, which fades with each write.
-    pause: Duration,
+    /// Its latest request of any kind.
+    asked_at: Instant,
+    /// It has written steadily, now or earlier.
+    is_regular: bool,
     turn: Turn,
     /// Its leaving must be shown even if other writers stay.
     may_command: bool,
@@ -79,7 +82,8 @@ impl Writer {
             joined_at: at,
             run_from: at,
             wrote_at: at,
-            pause: Duration::ZERO,
+            asked_at: at,
+            is_regular: false,
             turn: Turn::Since(at),
             may_command: false,
             missed_calls: 0,
@@ -90,11 +94,18 @@ impl Writer {
         self.wrote_at >= self.run_from + STEADY
     }
 
-    /// Whether it was there before `other`, and has written steadily beside it and about as often.
-    fn outranks(&self, other: &Self) -> bool {
-        self.is_steady()
-            && (self.joined_at..self.wrote_at).contains(&other.joined_at)
-            && (!other.is_steady() || self.pause < other.pause * 3 / 2)
+    /// Whether it may be `other` on a new connection.
+    fn succeeds(&self, other: &Self) -> bool {
+        self.station.host() == other.station.host() && self.joined_at >= other.wrote_at
+    }
+
+    /// Whether its steady writes show that `other` isn't in command.
+    fn relieves(&self, other: &Self) -> bool {
+        match other.is_regular {
+            // Silence is no evidence, since that is how a loss begins.
+            true => other.asked_at >= other.wrote_at + STEADY || self.succeeds(other),
+            false => self.joined_at <= other.joined_at,
+        }
     }
 }
 
@@ -102,20 +113,21 @@ impl Writers {
     /// Notes that a write of `station` goes to the controller.
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
         let mut writer = self.remove(station).unwrap_or(Writer::new(station, now));
-        match now.since(std::mem::replace(&mut writer.wrote_at, now)) {
-            pause if pause >= STEADY => (writer.run_from, writer.pause) = (now, Duration::ZERO),
-            pause => writer.pause = pause.max(faded(writer.pause, 8)),
+        if now >= std::mem::replace(&mut writer.wrote_at, now) + STEADY {
+            writer.run_from = now;
         }
         if !matches!(writer.turn, Turn::Since(_)) {
             writer.turn = Turn::Since(now);
         }
         if writer.is_steady() {
-            self.present.retain(|it| now < it.wrote_at + STEADY);
-            for junior in self.present.iter_mut().filter(|it| writer.outranks(it)) {
-                (junior.turn, junior.may_command) = (Turn::Over, false);
+            writer.is_regular = true;
+            self.present.retain(|it| it.is_regular || now < it.wrote_at + STEADY);
+            for other in self.present.iter_mut().filter(|it| writer.relieves(it)) {
+                (other.turn, other.may_command) = (Turn::Over, false);
             }
         }
-        self.left.take_if(|(gone, _)| !gone.outranks(&writer));
+        writer.may_command |= writer.is_regular;
+        self.left.take_if(|(gone, _)| !gone.is_regular || writer.succeeds(gone));
         if self.present.len() == WRITERS_MAX {
             let visitor = (1..WRITERS_MAX).find(|&it| !self.present[it].may_command);
             self.present.remove(visitor.unwrap_or(1));
@@ -128,7 +140,7 @@ impl Writers {
     pub(super) fn note_request(&mut self, now: Instant, station: StationKey) {
         let Some(place) = self.place_of(station) else { return };
         let writer = &mut self.present[place];
-        writer.missed_calls = 0;
+        (writer.asked_at, writer.missed_calls) = (now, 0);
         if writer.turn != Turn::Over {
             self.heard_at = Some(now);
         }
@@ -149,10 +161,11 @@ impl Writers {
         let Some(gone) = self.remove(station) else { return };
         let was_first = self.present.iter().all(|it| it.joined_at > gone.joined_at);
         let is_missed = gone.may_command
-            || was_first && now >= gone.joined_at + GRACE
+            || was_first && !gone.is_regular && now >= gone.joined_at + GRACE
             || gone.turn != Turn::Over && self.present.iter().all(|it| it.turn == Turn::Over);
         // A visitor that leaves just then must not hide the loss of its senior.
-        if is_missed && self.left.is_none_or(|(other, _)| gone.joined_at < other.joined_at) {
+        let rank = |it: Writer| (it.is_regular, Reverse(it.joined_at));
+        if is_missed && self.left.is_none_or(|(other, _)| rank(gone) > rank(other)) {
             self.left = Some((gone, now));
         }
     }
