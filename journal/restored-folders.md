@@ -50,7 +50,15 @@ Our first wording was "all three are copies". Two copies beside an empty disk lo
 The mark is a bit of each cell's ballot, set before the stamp is renewed and cleared by a finished recovery. A restart therefore doesn't launder a copy, and folders can move one after another.
 A copy that the boot memo vouches for is exactly what the node last flushed, and gets no mark. Recovery is unchanged, so the copy with the best log wins.
 
+## Where there is no better evidence
+A file system without reserves hid the last second, and a backup of 0.4.0 that was put back into its own folder kept that folder's birth. The change times, which we had rejected above, now decide in just those two cases, as they already did without times of birth.
+So a `chown -R` and a reboot can make a cell wait there. Under 0.4.0's folders that can happen once, at the upgrade.
+
 ## What is left
-- A snapshot of a whole disk or virtual machine keeps every inode. It passes for a power cut, unless `NODE.ran` in the key folder names a later run. Only a witness shows that loss.
-- A backup from the last second before a crash passes if a tool patches blocks into the log files without cutting them, as `dd conv=notrunc` does, or if the file system keeps no reserves.
-- A backup of 0.4.0 that is put back into its own folder before the first start of a later version passes, as it did under 0.4.0.
+| what passes | the history that looks the same |
+| --- | --- |
+| A snapshot of a whole disk or virtual machine, unless `NODE.ran` in the key folder names a later run | The power fails at the moment of the snapshot. Every block of the disk is equal, so only a witness shows that loss. |
+| A backup from the last second whose blocks are patched into the log file, as by `dd conv=notrunc` | The power fails at the moment of the backup, just after the kernel has dated the file for a write that never reached it. The dates differ by the length of the restore, which a clock's step explains as well. |
+| On a file system without reserves, any such backup that is written into the log file without its old times | The same |
+
+In the last two, a log file that is far younger than its last record would be a sign. We didn't build that rule, since records are dated by other machines' clocks, and batches without records have no date.

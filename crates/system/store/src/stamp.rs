@@ -76,7 +76,8 @@ pub(crate) fn shows_copy(
     let Some(text) = folder::read_if_present(&path)? else {
         let checkpoint = folder::read_if_present(&folder.checkpoint())?.unwrap_or_default();
         return Ok(Checkpoint::version_of(&checkpoint) >= Some(STAMPED_FORMAT)
-            || is_younger_than_its_records(folder, state)?);
+            || is_younger_than_its_records(folder, state)?
+            || has_strange_times(folder, end)?);
     };
     let Some((stated, moment)) = parse(&text) else { return Ok(true) };
     let file = metadata(&path)?;
@@ -89,7 +90,10 @@ pub(crate) fn shows_copy(
     if is_rewritten || stated.born_ns == 0 && shows_other_hand(folder, end)? {
         return Ok(true);
     }
-    if state.has_files && moment.is_some_and(|it| it.has_reserves) && lacks_reserve(folder, end)? {
+    if let Some(Moment { has_reserves, .. }) = moment.filter(|_| state.has_files)
+        && lacks_reserve(folder, end)?
+        && (has_reserves || has_strange_times(folder, end)?)
+    {
         return Ok(true);
     }
     // A copy may get the number of its deleted original, but is younger.
@@ -116,14 +120,19 @@ fn is_younger_than_its_records(folder: &DataFolder, state: &Checkpoint) -> Resul
     Ok(newest.is_some_and(|newest| newest < born))
 }
 
-/// Whether the checkpoint, or the file in which the log ends at `end`, has a change time that none
-/// of the node's own writes and renames explains. No tool can set that time, so this shows even the
-/// freshest restore in place. It shows a change of owner too, and so counts only where two nodes
-/// would go on by themselves, or where the file system keeps no time of birth.
+/// Whether anything but the node may have changed the folder, if only its owner. That counts where
+/// two nodes would go on by themselves.
 pub(crate) fn shows_other_hand(folder: &DataFolder, end: LogPosition) -> Result<bool, Error> {
-    let (Some(_), Some(checkpoint)) = (find(&folder.stamp())?, find(&folder.checkpoint())?) else {
-        return Ok(true);
-    };
+    let is_whole = find(&folder.stamp())?.and(find(&folder.checkpoint())?).is_some();
+    Ok(!is_whole || has_strange_times(folder, end)?)
+}
+
+/// Whether the checkpoint, or the file in which the log ends at `end`, has a change time that none
+/// of the node's own writes and renames explains. No tool can set that time, so this shows a restore
+/// in place. It shows a change of owner too, and so marks a copy only for want of a stamp, a time of
+/// birth or a reserve.
+fn has_strange_times(folder: &DataFolder, end: LogPosition) -> Result<bool, Error> {
+    let Some(checkpoint) = find(&folder.checkpoint())? else { return Ok(false) };
     // After a power cut btrfs makes the latest renames again, which dates the folder anew too.
     let renamed_ns = modified_ns(&metadata(&folder.log())?) + RENAMING_NS;
     // A write sets both times alike. A tool that puts back the old one doesn't.

@@ -13,6 +13,8 @@ use qgate_history::{History, SEGMENT_RECORDS};
 use crate::rig::{Machine, chain, copy_dir};
 
 const FIRST_FILE: &str = "log/0000000000000001.wal";
+/// No restore follows a node's last rename sooner.
+const REBOOT_TIME: Duration = Duration::from_millis(1_100);
 
 /// A stopped machine with 20 records, and a backup that was made in the same run.
 fn backed_up() -> Machine {
@@ -208,6 +210,26 @@ fn segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up() {
 }
 
 /// The stamp is the same in the backup and after the crash, as it is within any one second.
+fn shell(machine: &Machine, line: &str) {
+    let status = Command::new("sh").args(["-c", line]).current_dir(&machine.root).status();
+    assert!(status.unwrap().success(), "{line}");
+}
+
+/// A machine that has crashed, with a backup of its log file that has the same stamp.
+fn backed_up_in_the_last_second() -> Machine {
+    let (machine, records) = (Machine::new("a"), chain("oven", 20, 1));
+    let mut node = machine.start();
+    node.restore("oven");
+    shell(&machine, "ln data/stamp stamp");
+    node.commit("oven", &records[..10], 0);
+    shell(&machine, &format!("mkdir -p backup/log && cp -a data/{FIRST_FILE} backup/log"));
+    node.commit("oven", &records, 10);
+    drop(node);
+    shell(&machine, "cp -a stamp backup && rm data/stamp && mv stamp data");
+    machine.reboot();
+    machine
+}
+
 #[test]
 fn a_backup_from_the_last_second_shows_though_a_new_owner_does_not() {
     for (command, is_restore) in [
@@ -216,56 +238,89 @@ fn a_backup_from_the_last_second_shows_though_a_new_owner_does_not() {
         ("cp backup/log/*.wal data/log", true),
         ("mv backup/log/*.wal data/log", true),
     ] {
-        let (machine, records) = (Machine::new("a"), chain("oven", 20, 1));
-        let shell = |line: &str| {
-            let mut shell = Command::new("sh");
-            assert!(
-                shell.args(["-c", line]).current_dir(&machine.root).status().unwrap().success()
-            );
-        };
-        let mut node = machine.start();
-        node.restore("oven");
-        shell("ln data/stamp stamp");
-        node.commit("oven", &records[..10], 0);
-        shell(&format!("mkdir -p backup/log && cp -a data/{FIRST_FILE} backup/log"));
-        node.commit("oven", &records, 10);
-        drop(node);
-        shell("cp -a stamp backup && rm data/stamp && mv stamp data");
-        shell(command);
-        machine.reboot();
+        let machine = backed_up_in_the_last_second();
+        shell(&machine, command);
         assert_eq!(is_copy(&machine), is_restore, "{command}");
     }
 }
 
 #[test]
+fn without_reserves_it_shows_by_its_times() {
+    for (command, is_restore) in [("true", false), ("cp -a backup/log/*.wal data/log", true)] {
+        let machine = backed_up_in_the_last_second();
+        // As such a file system leaves the log and the stamp.
+        shell(&machine, &format!("cp data/{FIRST_FILE} log && cat log > data/{FIRST_FILE}"));
+        shell(&machine, "sed s/true/false/ backup/stamp > data/stamp");
+        shell(&machine, "touch -r backup/stamp data/stamp");
+        thread::sleep(REBOOT_TIME);
+        shell(&machine, command);
+        assert_eq!(is_copy(&machine), is_restore, "{command}");
+    }
+}
+
+#[test]
+// Open bug 1325.
+#[should_panic(expected = "it passes for the original")]
+fn it_shows_even_if_its_blocks_are_patched_in() {
+    let machine = backed_up_in_the_last_second();
+    thread::sleep(REBOOT_TIME);
+    shell(&machine, &format!("dd if=backup/{FIRST_FILE} of=data/{FIRST_FILE} bs=1M conv=notrunc"));
+    let restored = machine.start().restore("oven");
+    assert_eq!(restored.committed, 10);
+    assert!(restored.ballot.is_copy(), "it passes for the original");
+}
+
+/// A machine with two records in a folder of format 4, which has no stamp.
+fn from_before_stamps(is_sealed: bool) -> Machine {
+    let machine = Machine::new("a");
+    let mut node = machine.start();
+    node.restore("oven");
+    let mut records = chain("oven", 20, 1);
+    let time = WallTime(UNIX_EPOCH.elapsed().unwrap().as_micros() as i64);
+    let term = Record::Term { term: 9, time, seed: None, leader: "a" }.to_body();
+    records.truncate(1);
+    records.push((records[0].0.link(&term), term.into()));
+    node.commit("oven", &records, 0);
+    is_sealed.then(|| node.store.close().unwrap());
+    drop(node);
+
+    let [checkpoint, draft] = ["log/checkpoint", "log/new"].map(|it| machine.data().join(it));
+    let mut bytes = fs::read(&checkpoint).unwrap();
+    bytes[8] = 4;
+    let (covered, sum) = bytes.split_last_chunk_mut().unwrap();
+    *sum = crc32fast::hash(covered).to_le_bytes();
+    fs::write(&draft, bytes).unwrap();
+    fs::rename(draft, checkpoint).unwrap();
+    fs::remove_file(machine.data().join("stamp")).unwrap();
+    machine.reboot();
+    machine
+}
+
+#[test]
 fn a_folder_from_before_stamps_is_a_copy_if_it_is_younger_than_its_records() {
     for (is_copied, is_sealed) in [(false, false), (false, true), (true, false), (true, true)] {
-        let machine = Machine::new("a");
-        let mut node = machine.start();
-        node.restore("oven");
-        let mut records = chain("oven", 20, 1);
-        let time = WallTime(UNIX_EPOCH.elapsed().unwrap().as_micros() as i64);
-        let term = Record::Term { term: 9, time, seed: None, leader: "a" }.to_body();
-        records.truncate(1);
-        records.push((records[0].0.link(&term), term.into()));
-        node.commit("oven", &records, 0);
-        is_sealed.then(|| node.store.close().unwrap());
-        drop(node);
-
-        let checkpoint = machine.data().join("log/checkpoint");
-        let mut bytes = fs::read(&checkpoint).unwrap();
-        bytes[8] = 4;
-        let (covered, sum) = bytes.split_last_chunk_mut().unwrap();
-        *sum = crc32fast::hash(covered).to_le_bytes();
-        fs::write(checkpoint, bytes).unwrap();
-        fs::remove_file(machine.data().join("stamp")).unwrap();
+        let machine = from_before_stamps(is_sealed);
         if is_copied {
             thread::sleep(Duration::from_millis(20));
             machine.back_up();
             machine.swap_with_backup();
         }
-        machine.reboot();
         let restored = machine.start().restore("oven");
         assert_eq!((restored.ballot.is_copy(), restored.committed), (is_copied, 2));
+    }
+}
+
+#[test]
+fn so_it_is_if_a_backup_was_put_back_into_it() {
+    for (command, is_restore) in [
+        ("mv data moved && mv moved data", false),
+        ("cp -a backup/. data", true),
+        ("cp -r backup/. data", true),
+    ] {
+        let machine = from_before_stamps(false);
+        shell(&machine, "cp -a data backup");
+        thread::sleep(REBOOT_TIME);
+        shell(&machine, command);
+        assert_eq!(is_copy(&machine), is_restore, "{command}");
     }
 }
