@@ -18,7 +18,8 @@ The simulator's `node_that_missed_the_record_makes_a_quorum_with_the_new_one` wa
 None failed of 25,000 seeds with twice the moves, in which a new node waits only 2 ms for its second peer.
 
 ## Cost
-One bit of the ballot. A node that restarts again before it has the record, or whose machine has rebooted, still needs both peers.
+One bit of the ballot. A node that restarts again before it has the record, or whose machine has rebooted, still needs both peers. **That is open,** and `so_it_does_if_its_machine_has_rebooted` is expected to fail.
+After a reboot the node's disk may be an old copy, so it must recover, and that takes two full members. The returning third node ends the stop unaided.
 
 ## Attempts
 Letting a full member stay one without the record ends the outage in that test, and passes the simulator's other moves. At first it was not kept, because the record is also what shows that the machine is the cell's present one.

@@ -14,6 +14,7 @@ A leader that alone links the other two hands over for a controller's sake only 
 
 ## Test
 The simulator's `lead_does_not_swing_around_a_bridge_that_misses_a_controller` counts 384 changes without the fix, and passes with it. The finder's script went down to 6 changes.
+`every_node_takes_writes_around_a_bridge_that_misses_another_controller` shows the cost below, and is expected to fail.
 
 ## Cost
 While both faults last, the bridge still tries the lead every few seconds, and one node's stations are shut out in between. In the finder's script they had a quarter to a third of their writes confirmed.

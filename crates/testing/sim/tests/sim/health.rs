@@ -217,3 +217,18 @@ fn lead_does_not_swing_around_a_bridge_that_misses_a_controller() {
     let changes = terms(&world)[C] - before;
     assert!(changes <= 24, "{changes} changes of leader");
 }
+
+#[test]
+// Open bug 478.
+#[should_panic(expected = "is shut out")]
+fn every_node_takes_writes_around_a_bridge_that_misses_another_controller() {
+    let mut world = plant(Settings { controllers_per_cell: 2, ..Settings::default() }, 0);
+    world.set_loaded(true);
+    world.inject(Fault::CutController(C, 1), FOR_GOOD);
+    world.inject(Fault::CutLink(A, B), FOR_GOOD);
+    world.run_for(ms(5_000));
+    for node in NODES {
+        let taken = (0..100).filter(|_| forwards(&mut world, node)).count();
+        assert!(taken >= 90, "node {node} is shut out, and took {taken} of 100 writes");
+    }
+}

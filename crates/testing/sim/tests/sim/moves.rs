@@ -259,13 +259,24 @@ fn cell_outlasts_a_cut_between_the_nodes_that_stay_at_any_step() {
 
 #[test]
 fn node_that_missed_the_record_makes_a_quorum_with_the_new_one() {
+    miss_the_record(Fault::Kill(B, Moment::Now));
+}
+
+#[test]
+// Open bug 416.
+#[should_panic(expected = "two sound nodes take no write")]
+fn so_it_does_if_its_machine_has_rebooted() {
+    miss_the_record(Fault::PowerCut(B, Moment::Now));
+}
+
+fn miss_the_record(end: Fault) {
     for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
         let mut world = plant(Settings::default(), seed);
         world.begin_move(C);
         world.run_for(us(delay_us));
         world.inject(Fault::Isolate(B), ms(30));
         world.run_for(ms(20));
-        world.inject(Fault::Kill(B, Moment::Now), ms(4_000));
+        world.inject(end, ms(4_000));
         world.run_for(ms(3_000));
         if forwards(&mut world, C) {
             world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
