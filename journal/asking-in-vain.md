@@ -20,4 +20,12 @@ A holder with any connection keeps the address, since nothing shows that a peer 
 
 A second model showed two cuts that the last rule misses and the one before it mended. A host's answer never expired while it kept asking (`old_answer_keeps_address`). Nodes now go on probing such a host, and three questions without an answer end its effect. That costs each node a probe about once a second, for as long as the host asks.
 
-The other cut stays open. A host that ignores probes from 0.0.0.0 draws no address, which has no test. The simulator models no probe.
+In the other cut, a host that ignores probes from 0.0.0.0 drew no address (`probeless_station_keeps_address`). Probes now come from the node's own address. The simulator models no probe.
+
+A third model found what the steady probes broke ([bug 1880](bugs/1880-steady-askers-take-every-probe.md)). Hosts now take turns, and only a probe that was sent can count as unanswered.
+
+## What stays open
+| the holder keeps its address | the history that looks the same to all three nodes |
+| --- | --- |
+| A filter in the switch passes ARP and drops TCP (`firewalled_holder_keeps_address`). | A host has asked for the address, got its answer, and has nothing to send. No node gets any other packet. |
+| It serves one station and is cut from another (`busy_holder_keeps_address`). | There is none, but a move is no cure. It resets the served station, and a peer may be cut from that one in turn. The peers would first have to probe every connected station, which we didn't build. |

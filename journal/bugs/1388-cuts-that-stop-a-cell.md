@@ -13,7 +13,8 @@ No node has evidence that stations are trying and failing, since silence is also
 A holder gives its address up on [the evidence of ARP](../asking-in-vain.md). One behind a filter that passes ARP still keeps it, and so does one that some other station reaches.
 
 ## Test
-`an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address`, `unheard_holder_keeps_address` and `old_answer_keeps_address`, all failed before the fix. `firewalled_holder_keeps_address` is expected to show its fault.
+`an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address`, `unheard_holder_keeps_address` and `old_answer_keeps_address`, all failed before the fix. So did `probeless_station_keeps_address`.
+`firewalled_holder_keeps_address` and `busy_holder_keeps_address` are expected to show their faults. What is left of bugs 416 and 478 has tests under those numbers.
 
 ## Cost
 About one ARP packet a second from each node to a host that keeps asking. A node that has given an address up takes none by plan for ten minutes.

@@ -4,6 +4,7 @@ The right result is that the station is served again.
 """
 
 import time
+from collections.abc import Sequence
 
 from ..case import Expect, require, shell, verdict, within
 from ..modbus import Device
@@ -19,7 +20,7 @@ def run(trigger: bool) -> None:
     lose_at_holder(f'iifname "{{}}-eth0" oifname "{FLOOR}-eth0"' if trigger else None)
 
 
-def lose_at_holder(match: str | None, questions: int = 0) -> None:
+def lose_at_holder(match: str | None, questions: int = 0, also: Sequence[str] = ()) -> None:
     plant = retrofit(oven="")
     Device(OVEN, "oven")
     plant.start_all()
@@ -28,7 +29,7 @@ def lose_at_holder(match: str | None, questions: int = 0) -> None:
     for _ in range(questions):
         holder()
     if match:
-        lose(match.format(first))
+        lose(match.format(first), *also)
     shell("ip neigh flush dev eth0", FLOOR)
     station = within(20, served)
     verdict(not station, f"the station is served: {bool(station)}")

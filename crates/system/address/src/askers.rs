@@ -6,10 +6,14 @@ use std::time::{Duration, Instant};
 
 use qgate_types::Demand;
 
+use crate::arp::Frame;
+
 /// A host that gets no answer asks about once a second (RFC 1122, section 2.3.2.1). Anything much
 /// sooner is a copy.
-pub(crate) const QUESTION_GAP_MIN: Duration = Duration::from_millis(400);
+const QUESTION_GAP_MIN: Duration = Duration::from_millis(400);
 const QUESTIONS_IN_VAIN: u32 = 3;
+/// The last of these may be on its way.
+const PROBES_IN_VAIN: u32 = 3;
 const ASKERS_MAX: usize = 16;
 
 #[derive(Default)]
@@ -18,7 +22,8 @@ pub(crate) struct Askers(BTreeMap<Ipv4Addr, Asker>);
 struct Asker {
     asked_at: Instant,
     questions: u32,
-    /// Its questions since it last answered this node.
+    has_answered: bool,
+    /// This node's probes since it last did. Its first question counts as one.
     unanswered: u32,
 }
 
@@ -29,20 +34,26 @@ impl Askers {
         match self.0.get_mut(&host) {
             Some(it) if now >= it.asked_at + QUESTION_GAP_MIN => {
                 (it.asked_at, it.questions) = (now, it.questions.saturating_add(1));
-                it.unanswered = it.unanswered.saturating_add(1);
                 return true;
             }
             None if has_room => {
-                self.0.insert(host, Asker { asked_at: now, questions: 1, unanswered: 1 });
+                let asker =
+                    Asker { asked_at: now, questions: 1, has_answered: false, unanswered: 1 };
+                self.0.insert(host, asker);
             }
             _ => {}
         }
         false
     }
 
+    /// Notes that this node probes a host, and says whether it is one of these.
+    pub(crate) fn handle_probe(&mut self, host: Ipv4Addr) -> bool {
+        self.0.get_mut(&host).map(|it| it.unanswered = it.unanswered.saturating_add(1)).is_some()
+    }
+
     /// Notes that a host has answered this node, and says whether it is one of these.
     pub(crate) fn handle_answer(&mut self, host: Ipv4Addr) -> bool {
-        self.0.get_mut(&host).map(|it| it.unanswered = 0).is_some()
+        self.0.get_mut(&host).map(|it| (it.has_answered, it.unanswered) = (true, 0)).is_some()
     }
 
     pub(crate) fn advance(&mut self, now: Instant) {
@@ -56,10 +67,48 @@ impl Askers {
     pub(crate) fn demand(&self) -> Demand {
         let demand = |it: &Asker| match (it.questions, it.unanswered) {
             (..QUESTIONS_IN_VAIN, _) => Demand::Asked,
-            (_, ..QUESTIONS_IN_VAIN) => Demand::Insistent,
-            _ => Demand::None,
+            (_, PROBES_IN_VAIN..) => Demand::None,
+            _ if it.has_answered => Demand::Insistent,
+            _ => Demand::Asked,
         };
         self.0.values().map(demand).max().unwrap_or_default()
+    }
+}
+
+/// Has the hosts that keep asking take turns to be probed, whichever addresses they ask for.
+#[derive(Default)]
+pub(crate) struct Turns {
+    hosts: BTreeMap<Ipv4Addr, Turn>,
+    probed_at: Option<Instant>,
+}
+
+struct Turn {
+    asked_at: Instant,
+    probed_at: Option<Instant>,
+    probe: Option<Frame>,
+}
+
+impl Turns {
+    pub(crate) fn enlist(&mut self, now: Instant, host: Ipv4Addr, probe: Frame) {
+        let probed_at = self.hosts.get(&host).and_then(|it| it.probed_at);
+        let probe = probed_at.is_none_or(|at| now >= at + QUESTION_GAP_MIN).then_some(probe);
+        self.hosts.insert(host, Turn { asked_at: now, probed_at, probe });
+    }
+
+    pub(crate) fn has(&self, host: Ipv4Addr) -> bool {
+        self.hosts.contains_key(&host)
+    }
+
+    /// The probe for the host that has gone longest without one, if it is time for another.
+    pub(crate) fn next(&mut self, now: Instant) -> Option<(Ipv4Addr, Frame)> {
+        if self.probed_at.is_some_and(|at| now < at + QUESTION_GAP_MIN) {
+            return None;
+        }
+        self.hosts.retain(|_, it| now < it.asked_at + Demand::MEMORY);
+        let waiting = self.hosts.iter_mut().filter(|(_, it)| it.probe.is_some());
+        let (&host, turn) = waiting.min_by_key(|(_, it)| it.probed_at)?;
+        (turn.probed_at, self.probed_at) = (Some(now), Some(now));
+        Some((host, turn.probe.take()?))
     }
 }
 
@@ -74,7 +123,10 @@ mod tests {
             let at = |ms| start + Duration::from_millis(ms);
             for &(ms, host) in questions {
                 askers.advance(at(ms));
-                askers.note(at(ms), Ipv4Addr::new(10, 0, 0, host));
+                let host = Ipv4Addr::new(10, 0, 0, host);
+                if askers.note(at(ms), host) {
+                    askers.handle_probe(host);
+                }
                 askers.handle_answer(Ipv4Addr::new(10, 0, 0, 1));
             }
             askers.advance(at(at_ms));

@@ -14,16 +14,14 @@ use qgate_types::Claim;
 
 use crate::agenda::Agenda;
 use crate::arp::{Arp, Frame, Link, Operation, Packet};
-use crate::askers::QUESTION_GAP_MIN;
+use crate::askers::{Askers, Turns};
 use crate::hearing::Hearing;
 use crate::speaker::{PROBE_GAP, Speaker, State};
-use crate::survey::Sites;
+use crate::survey::{Port, Sites};
 
 /// The least time between two routine checks. Each sends one packet by each interface, and a holder
 /// also answers those of its two peers.
 pub(crate) const CHECK_GAP: Duration = Duration::from_millis(250);
-/// The hosts that are probed in about a second, beside those checks.
-const PROBED_MAX: usize = 2;
 
 pub(crate) struct Speakers {
     speakers: BTreeMap<IpAddr, Speaker>,
@@ -39,8 +37,7 @@ pub(crate) struct Speakers {
     /// The interfaces that addresses are on.
     links: Vec<Link>,
     greetings: Vec<Frame>,
-    /// The hosts that keep asking for an address, and when each was probed in turn.
-    probed: BTreeMap<Ipv4Addr, Instant>,
+    askers: Turns,
     check_from: Instant,
     released: BTreeSet<IpAddr>,
     /// Every other check goes to a released controller first, since its stations may be waiting.
@@ -59,7 +56,7 @@ impl Speakers {
             hearing,
             links,
             greetings,
-            probed: BTreeMap::new(),
+            askers: Turns::default(),
             check_from: now,
             released,
             favours_released: false,
@@ -120,11 +117,8 @@ impl Speakers {
             && self.links.contains(&Link { interface, mac: target_mac })
         {
             hearing.answered_at = Some(now);
-            if self.probed.contains_key(&arp.sender) {
-                for (&address, speaker) in &mut self.speakers {
-                    self.stirred
-                        .extend(speaker.askers.handle_answer(arp.sender).then_some(address));
-                }
+            if self.askers.has(arp.sender) {
+                self.tell_askers(|it| it.handle_answer(arp.sender));
             }
         }
         let asked = self.speakers.get(&arp.target.into()).filter(|it| !it.is_the_cells());
@@ -132,6 +126,7 @@ impl Speakers {
             && (link.interface, arp.epoch()) == (interface, Some(0))
             && arp.sender_mac != link.mac
         {
+            let hearing = self.hearing.entry(interface).or_default();
             self.greetings.extend(hearing.greet(now, link, arp.sender_mac));
         }
         for address in [Some(arp.sender), (arp.target != arp.sender).then_some(arp.target)] {
@@ -146,19 +141,23 @@ impl Speakers {
         if arp.operation == (Operation::Request { epoch: None })
             && ![arp.target, Ipv4Addr::UNSPECIFIED].contains(&arp.sender)
             && let Some(speaker) = self.stir(arp.target.into())
-            && let Some(link) =
-                speaker.port().map(|it| it.link).filter(|it| it.interface == interface)
+            && let Some(&Port { link, own, .. }) = speaker.port()
+            && link.interface == interface
             // A holder doesn't hear its own machine.
             && !speaker.was_claimed_by(arp.sender_mac)
             && speaker.askers.note(now, arp.sender)
         {
-            // One probe does for all the addresses that it asks for.
-            self.probed.retain(|_, &mut at| now < at + 2 * QUESTION_GAP_MIN);
-            if self.probed.len() < PROBED_MAX && !self.probed.contains_key(&arp.sender) {
-                self.probed.insert(arp.sender, now);
-                let packet = Packet::Arp(Arp::probe(link.mac, arp.sender, None));
-                self.greetings.push(Frame { interface, to: arp.sender_mac, packet });
-            }
+            // Some hosts ignore a probe from 0.0.0.0.
+            let probe = Arp::probe(link.mac, arp.sender, None);
+            let packet = Packet::Arp(Arp { sender: own.unwrap_or(probe.sender), ..probe });
+            self.askers.enlist(now, arp.sender, Frame { interface, to: arp.sender_mac, packet });
+        }
+    }
+
+    /// Stirs the addresses whose askers say that it concerns them.
+    fn tell_askers(&mut self, tell: impl Fn(&mut Askers) -> bool) {
+        for (&address, speaker) in &mut self.speakers {
+            self.stirred.extend(tell(&mut speaker.askers).then_some(address));
         }
     }
 
@@ -171,6 +170,10 @@ impl Speakers {
         self.stirred.extend(self.wakes.due(now));
         let mut frames = self.listen(now);
         frames.append(&mut self.greetings);
+        if let Some((host, probe)) = self.askers.next(now) {
+            self.tell_askers(|it| it.handle_probe(host));
+            frames.push(probe);
+        }
         frames.extend(self.check(now));
         self.stirred.retain(|&address| {
             let speaker = self.speakers.get_mut(&address).expect("only speakers are stirred");

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::take;
 
-use qgate_types::Tenure;
+use qgate_types::{Demand, Tenure};
 
 use super::*;
 use crate::Trouble;
@@ -648,4 +648,27 @@ fn nodes_say_and_post_the_same_as_if_each_turn_visited_every_address() {
             }
         }
     }
+}
+
+#[test]
+fn hosts_that_keep_asking_for_one_address_leave_a_turn_for_another_host() {
+    let other = Ipv4Addr::new(10, 0, 0, 51);
+    let mut network =
+        Network::with(|node| [ADDRESS, other].map(|it| (it.into(), site(node))).into());
+    let ask = |network: &mut Network, sender, target| {
+        let probe = Arp::probe(STATION_MAC, target, None);
+        network.nodes[0].handle_broadcast(network.now, FRONT, Arp { sender, ..probe });
+        network.run(50);
+    };
+    for second in 0..20 {
+        (30..40).for_each(|host| ask(&mut network, Ipv4Addr::new(10, 0, 0, host), other));
+        match second {
+            17.. => ask(&mut network, STATION, ADDRESS),
+            _ => network.run(50),
+        }
+        network.run(450);
+    }
+    assert_eq!(network.state(0).standing.demand, Demand::Insistent);
+    let probes = network.sent.iter().filter(|(_, frame)| frame.to == STATION_MAC).count();
+    assert!(probes <= 50, "{probes} probes in 20 s could shut a switch's port");
 }
