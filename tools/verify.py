@@ -432,7 +432,12 @@ def archived_heads(folder: Path, start: int) -> Iterator[Head]:
     # A file of heads is copied just before its segment.
     files = [path for path in sorted(folder.glob("*.heads")) if start <= int(path.stem) < sealed]
     end = max((path.stem[17:] for path in folder.glob("*-*.part")), default="")
-    files += folder.glob(f"{end}.late") if end > f"{sealed:016}" else []
+    for late in folder.glob(f"{end}.late") if end > f"{sealed:016}" else []:
+        try:
+            _, _, *_ = frames(late.read_bytes(), b"HJ")
+        except (NotIntact, ValueError):
+            raise NotIntact(f"{late.name} is damaged, or has lost one of its two heads") from None
+        files.append(late)
     for data in chain((path.read_bytes() for path in files), parts(folder, sealed)):
         for head in frames(data, b"HJ"):
             is_joint = head.take(1) == b"J"

@@ -30,4 +30,4 @@ One small part for each archive run of a busy cell. An older archive that ends a
 A model that tested it found that an idle cell's archive never got the second signature of its last records, which stayed hidden. `archive` now adds those heads in a file of their own (`an_idle_cells_archive_gets_the_second_signature_of_its_end`).
 It also found a sound folder `NOT PROVED` for good after a move, so the rule on lone folders was undone.
 A third model found that `tools/verify.py` failed every sealed export of a plant with revisions, since it hashed the `0x` before the revision's hash. The test's export had no revision, and has one now.
-It also found that nothing reports damage to a file of late heads. That is open, and `damage_to_that_signature_is_reported` is expected to fail.
+It also found that nothing reported damage to a file of late heads, so readers lost the archive's last records in silence. Such a file is written with two heads, and both verifiers and `archive` now fail if it has fewer (`damage_to_that_signature_is_reported` and `python_reports_that_damage`). The operator deletes it, and the next run writes it again.

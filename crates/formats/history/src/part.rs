@@ -133,6 +133,21 @@ impl Parts {
         self.has_gap.then(|| Flaw::Missing.at(self.end()))
     }
 
+    /// Fails if the heads that came after the last part have lost one of their two.
+    pub(crate) fn check_late_heads(&self) -> Result<(), Error> {
+        match self.late_heads()? {
+            Some(heads) if heads.len() < 2 => {
+                Err(Flaw::Corrupt("file .late").at(self.end()).into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn late_heads(&self) -> Result<Option<Vec<SignedHead>>, Error> {
+        let file = self.has_late_heads.then(|| self.storage.read(FileName::LateHeads(self.end())));
+        Ok(file.transpose()?.flatten().map(|file| HeadsFile::parse(&file).heads))
+    }
+
     /// Reads the newest.
     pub fn last(&self) -> Result<Option<Part>, Error> {
         self.ranges.last().map(|range| self.read(range)).transpose()
@@ -148,10 +163,7 @@ impl Parts {
             all.heads.extend(heads);
             all.start = start;
         }
-        if self.has_late_heads {
-            let file = self.storage.read(FileName::LateHeads(self.end()))?.unwrap_or_default();
-            all.heads.extend(HeadsFile::parse(&file).heads);
-        }
+        all.heads.extend(self.late_heads()?.unwrap_or_default());
         Ok(all)
     }
 

@@ -83,7 +83,8 @@ impl Snapshot {
             pruned_len,
             ..Self::of_storage(archive, first..sealed_len)
         };
-        match snapshot.add_parts(parts) {
+        let late_heads = parts.check_late_heads();
+        match snapshot.add_parts(parts).and(late_heads) {
             Err(Error::Damaged(damage)) => snapshot.damage = Some(damage),
             other => other?,
         }

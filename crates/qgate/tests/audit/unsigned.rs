@@ -7,7 +7,7 @@ use qgate_history::History;
 use serde_json::json;
 
 use crate::records::{CONFIRMED, ORIGIN, SECOND, command, outcome, pad, settle};
-use crate::site::{Bodies, NODES, Site, traffic};
+use crate::site::{Bodies, NODES, Output, Site, traffic};
 
 const SET_40: &[u8] = &[6, 0, 40, 0, 3];
 const UNSIGNED: &str = "haven't signed";
@@ -114,7 +114,7 @@ fn an_older_exports_old_values_and_tags_are_ignored() {
 }
 
 /// Has `check` judge an archive whose last write got its second signature only after it was copied.
-fn gets_a_late_signature(check: fn(&Site, &str) -> crate::site::Output) {
+fn gets_a_late_signature(check: fn(&Site, &str) -> Output) {
     let (mut bodies, site) = (traffic(10), Site::new());
     let mut heads = site.sign(&NODES, &bodies);
     settle(&mut bodies, command("oven", SECOND, SET_40), CONFIRMED);
@@ -139,16 +139,28 @@ fn python_counts_that_signature() {
     gets_a_late_signature(crate::forgeries::pythons_check);
 }
 
+/// Has `check` judge the archive while its file of late heads is damaged, and once that is mended.
+fn damage_and_mend(site: &Site, place: &str, check: fn(&Site, &str) -> Output) -> Output {
+    let late = site.path(&format!("{place}/paint/{:016}.late", traffic(10).len() + 2));
+    if late.exists() {
+        fs::write(&late, [9; 200]).unwrap();
+        check(site, place).expect(1, ".late");
+        site.qgate("archive plant a --to shelf").expect(1, ".late");
+        fs::remove_file(&late).unwrap();
+        site.qgate("archive plant a --to shelf").expect(0, "");
+    }
+    check(site, place)
+}
+
 #[test]
-// Open bug 1363.
-#[should_panic(expected = "wanted 1")]
 fn damage_to_that_signature_is_reported() {
+    gets_a_late_signature(|site, place| damage_and_mend(site, place, crate::forgeries::own_check));
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_reports_that_damage() {
     gets_a_late_signature(|site, place| {
-        let late = format!("{place}/paint/{:016}.late", traffic(10).len() + 2);
-        if site.path(&late).exists() {
-            fs::write(site.path(&late), [9; 200]).unwrap();
-            crate::forgeries::own_check(site, place).expect(1, "NOT INTACT");
-        }
-        crate::forgeries::own_check(site, place)
+        damage_and_mend(site, place, crate::forgeries::pythons_check)
     });
 }
