@@ -169,3 +169,17 @@ fn an_old_value_ends_with_an_odd_answer_a_logged_read_or_a_command_of_unknown_ef
         }
     }
 }
+
+/// Bug 1740.
+#[test]
+fn a_node_looks_for_old_values_in_the_archive() {
+    let (bodies, _) = chain(SEGMENT_RECORDS as usize + 3 * 4096);
+    let mut site = Site::honest(&["a"], &bodies);
+    let ask = |site: &Site| site.serve("log", "cell=paint&from=2027-01-01T00:00:09Z&changes=true");
+    site.outline("a");
+    let whole = ask(&site).unwrap();
+    site.offload("a");
+    assert!(ask(&site).unwrap_err().contains("some old values are unknown"));
+    site.add_setting(&format!("archive={:?}", site.path("archive")));
+    assert_eq!(ask(&site), Ok(whole));
+}

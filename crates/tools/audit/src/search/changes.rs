@@ -73,11 +73,15 @@ impl Changes {
                 return Ok(false);
             }
             let stopped_at = self.earlier.stopped_at();
+            if stopped_at == Some(resolver.chain.range().start) && pages.reach_into_archive() {
+                self.earlier.resume(&pages.resolver.chain);
+                return Ok(false);
+            }
             page.gaps.extend(stopped_at.map(|unread_before| Gap::OldValues { unread_before }));
         }
         self.lacking = Vec::new();
         page.entries
-            .retain(|entry| !is_repeat(request.filter_at(&entry.cell, entry.index).0, entry));
+            .retain(|entry| !is_repeat(pages.request.filter_at(&entry.cell, entry.index).0, entry));
         Ok(true)
     }
 

@@ -76,6 +76,14 @@ impl Earlier {
         self.stopped_at
     }
 
+    /// Goes on from where it stopped, in a `chain` that now begins earlier.
+    pub(super) fn resume(&mut self, chain: &Chain) {
+        if let Some(end) = self.stopped_at.take() {
+            self.unread = chain.range().start..end;
+            self.notice_start_of(chain);
+        }
+    }
+
     /// Reads some more runs, `batch_len` at once, for the devices that `filter` admits.
     pub(super) fn step(&mut self, resolver: &mut Resolver, filter: &Filter, batch_len: usize) {
         match self.read_runs(resolver, filter, batch_len) {

@@ -104,6 +104,8 @@ impl<'a> Local<'a> {
                 let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
                 (pages.wiring, pages.budget) = (wiring.clone(), budget);
                 pages.revisions = source.revisions();
+                let place = archive.clone().filter(|_| !request.stops_at_archive);
+                pages.archive = place.map(|place| (source.clone(), place));
                 if !is_on_node && source.export().is_none() {
                     pages.first_unsigned = Some(first_unsigned(&pages.resolver.chain));
                 }
@@ -119,10 +121,10 @@ impl<'a> Local<'a> {
                 return Ok(Scan::stopped(pages, gap, bounds.records.start));
             }
             // An archive may be slow, and the newest matches seldom reach it.
-            if let Some(archive) = archive
+            if let Some(archive) = &archive
                 && reaches_archive(&chain, bounds.records.start, request.times.as_ref())?
                 && (request.last.is_none() || runs_into_archive(open(chain.clone())?))
-                && let Some(whole) = source.with_archive(&archive, &chain)?
+                && let Some(whole) = source.with_archive(archive, &chain)?
             {
                 return open(whole);
             }

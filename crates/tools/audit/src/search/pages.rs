@@ -23,6 +23,7 @@ use crate::error::Error;
 use crate::guard::{GuardNote, Passages};
 use crate::revisions::StoredRevisions;
 use crate::signers::Signers;
+use crate::source::Source;
 use crate::state::Wiring;
 
 /// A count of refused writes is logged behind the refused writes that were kept in full, and its
@@ -40,6 +41,8 @@ pub(super) struct Pages {
     pub(super) revisions: StoredRevisions,
     /// Where lines may begin to rest on unsigned records, if the entries won't say so themselves.
     pub(super) first_unsigned: Option<u64>,
+    /// A node's folder, and the archive that may have the old values which that lacks.
+    pub(super) archive: Option<(Arc<Source>, String)>,
     /// Bounds the old values that it keeps.
     pub(super) budget: Budget,
     /// How many pages are made at once.
@@ -84,6 +87,7 @@ impl Pages {
             wiring: Wiring::default(),
             revisions: StoredRevisions::of([]),
             first_unsigned: None,
+            archive: None,
             budget: Budget::default(),
             batch_len,
             lead_in: Vec::new(),
@@ -143,6 +147,13 @@ impl Pages {
         gaps.extend(is_released.then_some(Gap::Released));
         chain.forget_runs();
         gaps
+    }
+
+    /// Adds the archive's records to its chain, and says whether that worked. It tries only once.
+    pub(super) fn reach_into_archive(&mut self) -> bool {
+        let Some((source, place)) = self.archive.take() else { return false };
+        let whole = source.with_archive(&place, &self.resolver.chain).unwrap_or(None);
+        whole.map(|whole| self.resolver.chain = whole).is_some()
     }
 
     /// Whether a passed connection was open as a search for writes begins. It may have no record in
