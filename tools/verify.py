@@ -51,7 +51,7 @@ HEAD = {"node": str, "len": int, "hash": str, "signature": str, "path": [str]}
 # The fields that an export's first line may have, and their types. The key `str` stands for any.
 MANIFEST: dict[Any, Any] = {
     **dict.fromkeys(("format", "plant", "cell"), str),
-    **dict.fromkeys(("released", "lost", "passed"), bool),
+    **dict.fromkeys(("released", "lost", "passed", "unguarded"), bool),
     **dict.fromkeys(("first", "left_out"), int),
     "keys": {str: [str]},
     "former": {str: int},
@@ -644,7 +644,7 @@ def check_seal(manifest: Any, signers: Signers, listed: Signers) -> None:
         manifest["first"],
         *map(manifest.get("asked", {}).get, ("from", "to", "start", "before")),
         manifest.get("left_out", 0),
-        *(manifest.get(hole, False) for hole in ("released", "lost", "passed")),
+        *(manifest.get(hole, False) for hole in ("released", "lost", "passed", "unguarded")),
         manifest.get("revision", {}).get("number"),
         manifest["revision"]["hash"].removeprefix("0x") if "revision" in manifest else None,
     ]

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use qgate_audit::ABSENT;
 use qgate_audit::log::{Labels, Query, Utc};
 use qgate_audit::search::Replica;
 use qgate_cell::DeviceId;
@@ -321,17 +322,32 @@ fn bypassed(others: &[Vec<u8>]) -> Site {
 }
 
 #[test]
-// Open bug 1361.
-#[should_panic(expected = "Guarded throughout.")]
-fn one_node_does_not_end_a_lapse_that_another_still_sees() {
-    let (time, topic, text) = (after(20 * SECOND), Topic::Guarded, "oven: back");
-    let end = Record::Note { origin: ORIGIN, time, topic, node: "b", text }.to_body();
-    assert_says(&between(&bypassed(&[end]), [30, 40]), &["Not guarded"]);
+fn a_search_inside_a_lapse_has_a_note_of_it() {
+    let log =
+        |site: &Site, from| site.qgate(&format!("log a --from {} --to {}", at(from), at(from + 2)));
+    log(&bypassed(&[]), 30).expect(0, "was not guarded");
+    let absent = |second, name| guard_note(Topic::Unguarded, second, &format!("{name}: {ABSENT}"));
+    let site = bypassed(&[
+        guard_note(Topic::Guarded, 20, "oven: back"),
+        absent(22, "fan"),
+        absent(40, "belt"),
+        guard_note(Topic::Guarded, 50, "belt: back"),
+    ]);
+    let has_note = [5, 15, 30, 45, 55].map(|it| log(&site, it).err.contains("was not guarded"));
+    assert_eq!(has_note, [false, true, false, true, false]);
 }
 
 #[test]
-// Open bug 1361.
-#[should_panic(expected = "wanted 0 and \"was not guarded\"")]
-fn a_search_inside_a_lapse_has_a_note_of_it() {
-    bypassed(&[]).qgate(&format!("log a --from {}", at(30))).expect(0, "was not guarded");
+fn an_export_inside_a_lapse_says_so_to_its_readers() {
+    let mut writes = begun();
+    writes.push(guard_note(Topic::Unguarded, 10, "oven: bypassed"));
+    for second in [100, 200, 300] {
+        set(&mut writes, second, 40 + (second / 100) as u8, 1);
+    }
+    let site = site_with(&writes);
+    let export = site.qgate(&format!("export plant a --cell paint --from {}", at(150)));
+    fs::write(site.path("part"), &export.expect(0, "was not guarded").out).unwrap();
+    site.qgate("log part").expect(0, "was not guarded");
+    site.qgate(&format!("report plant part --cell paint --from {}", at(250)))
+        .expect(0, "Not guarded throughout.");
 }

@@ -40,6 +40,7 @@ pub mod witness;
 
 pub use chain::Chain;
 pub use error::Error;
+pub use guard::ABSENT;
 pub use inquiry::Chains;
 pub use location::Location;
 pub use outline::Outliner;

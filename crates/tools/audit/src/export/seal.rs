@@ -18,8 +18,8 @@ use crate::search::{self, Gap, Remote, Timeline};
 use crate::signers::{HeadLine, Signers};
 use crate::source::Source;
 
-/// What `released`, `lost` and `passed` stand for.
-pub(super) const HOLES: [Gap; 3] = [Gap::Released, Gap::Lost, Gap::Passed];
+/// What `released`, `lost`, `passed` and `unguarded` stand for.
+pub(super) const HOLES: [Gap; 4] = [Gap::Released, Gap::Lost, Gap::Passed, Gap::Unguarded];
 /// Far more than a node's answer takes.
 const BYTES_MAX: u64 = 1 << 16;
 
@@ -42,6 +42,9 @@ pub(super) struct Context {
     /// A connection of another protocol was open at its first record.
     #[serde(default, skip_serializing_if = "Not::not")]
     passed: bool,
+    /// A controller was bypassed or absent as that time began.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    unguarded: bool,
     /// The revision whose tags its first record is read with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) revision: Option<RevisionId>,
@@ -126,22 +129,34 @@ impl Context {
         left_out: u64,
     ) -> Result<Self, Error> {
         let (first, holes) = (records.start, search::holes_in(chain, &records, window.times())?);
-        let [released, lost, passed] = HOLES.map(|hole| holes.contains(&hole));
+        let [released, lost, passed, unguarded] = HOLES.map(|hole| holes.contains(&hole));
         let revision = Timeline::of(chain, first..first + 1).at(first).revision();
-        Ok(Self { first, asked: window.clone(), left_out, released, lost, passed, revision })
+        Ok(Self {
+            first,
+            asked: window.clone(),
+            left_out,
+            released,
+            lost,
+            passed,
+            unguarded,
+            revision,
+        })
     }
 
     pub(super) fn holes(&self) -> Vec<Gap> {
-        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed]);
+        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed, self.unguarded]);
         stated.filter_map(|(hole, is_stated)| is_stated.then_some(hole)).collect()
     }
 
     /// What is signed for an export whose signed records end in `head`.
     pub(super) fn digest(&self, head: Hash) -> Hash {
-        let Self { first, asked, left_out, released, lost, passed, revision } = self;
+        let Self { first, asked, left_out, released, lost, passed, unguarded, revision } = self;
         let Window { from, to, start, before } = asked;
         let (number, hash) = revision.map(|it| (it.number, hex::encode(it.hash))).unzip();
-        let all = (first, from, to, start, before, left_out, released, lost, passed, number, hash);
+        let all = (
+            first, from, to, start, before, left_out, released, lost, passed, unguarded, number,
+            hash,
+        );
         head.link(&serde_json::to_vec(&all).expect("it has no map"))
     }
 }

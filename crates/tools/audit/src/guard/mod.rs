@@ -10,7 +10,8 @@ mod removals;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub(crate) use notes::GuardNote;
+pub use notes::ABSENT;
+pub(crate) use notes::{GuardNote, is_unguarded_at};
 pub(crate) use passages::Passages;
 use qgate_chain::{Names, Record, Releases, Topic, WallTime, may_set_values};
 

@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qgate_chain::{Record, Topic, WallTime};
-use qgate_history::BLOCK_RECORDS;
+use qgate_history::{BLOCK_RECORDS, block_of};
 
 use super::{FOR_EVER, Guard, Lapse, Period};
+use crate::chain::Chain;
 use crate::error::Error;
 use crate::inquiry::Inquiry;
-use crate::search::REMINDER_GAP_MAX;
+use crate::search::{Gap, REMINDER_GAP_MAX};
 use crate::state::{Calendar, Doubt, Ledger};
+
+/// The cause that a node gives for a controller that is out of the plant file.
+pub const ABSENT: &str = "not among the cell's controllers";
+const STATED: &str =
+    "a controller was not guarded as this export began, and it can't show which, or for how long";
 
 /// Such a note, taken apart.
 pub(crate) struct GuardNote<'a> {
@@ -34,6 +40,32 @@ impl<'a> GuardNote<'a> {
     }
 }
 
+/// Whether the notes in `runs` show a lapse that was open at `time`. A controller that has left and
+/// not returned is no part of the cell.
+pub(crate) fn is_unguarded_at(chain: &Chain, runs: &[u64], time: WallTime) -> bool {
+    let (mut last_words, mut returning) = (BTreeMap::new(), BTreeSet::new());
+    for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
+        let end = chain.range().end.min(runs[runs.len() - 1] + BLOCK_RECORDS);
+        // Damage out here is an error only for a search that covers it.
+        _ = chain.skim_events(runs[0].max(chain.range().start)..end, |_, record| {
+            let Some((note, at)) = GuardNote::of(record).zip(record.time()) else { return };
+            let word = (at, note.doubt == Doubt::Unguarded, note.cause == ABSENT);
+            for name in note.controllers().map(String::from) {
+                if at < time {
+                    let last = last_words.entry(name).or_insert(word);
+                    *last = word.max(*last);
+                } else if note.doubt == Doubt::Returned {
+                    returning.insert(name);
+                }
+            }
+        });
+    }
+    let mut open = last_words.into_iter().filter(|(_, (_, is_open, _))| *is_open);
+    open.any(|(name, (at, _, has_left))| {
+        returning.contains(&name) || time.since(at) <= REMINDER_GAP_MAX && !has_left
+    })
+}
+
 impl Guard {
     pub(super) fn add_noted(
         &mut self,
@@ -42,6 +74,9 @@ impl Guard {
         ledger: &Ledger,
     ) -> Result<(), Error> {
         let Period { records, times } = self.period.clone();
+        if inquiry.chain.stated_holes().contains(&Gap::Unguarded) {
+            self.add_timed(Doubt::Unguarded, times.start..FOR_EVER, STATED);
+        }
         let (mut starts, mut ends) = (BTreeMap::new(), BTreeSet::new());
         let mut gone = BTreeSet::new();
         for (device, name) in ledger.devices.iter().map(|it| (it, &it.name)) {

@@ -40,7 +40,7 @@ pub use remote::Remote;
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request, TagPlace};
 pub(crate) use room::{Budget, Room, is_no_room, no_room};
 pub use running::RunningTallies;
-pub(crate) use scan::{extent, first_try, holes_in, holes_noted};
+pub(crate) use scan::{extent, first_try, holes_in, holes_noted, lapse_at};
 pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};

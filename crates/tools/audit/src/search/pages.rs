@@ -20,7 +20,7 @@ use super::tally::Tallies;
 use super::timeline::Timeline;
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::guard::{GuardNote, Passages};
+use crate::guard::{GuardNote, Passages, is_unguarded_at};
 use crate::revisions::StoredRevisions;
 use crate::signers::Signers;
 use crate::source::Source;
@@ -51,6 +51,8 @@ pub(super) struct Pages {
     lead_in: Vec<u64>,
     /// The first runs that end after those times.
     lead_out: Vec<u64>,
+    /// The runs that may tell of a lapse that was open as those times began.
+    lapse_runs: Vec<u64>,
     shapes: Option<Shapes>,
     /// Covers the runs of the plan, in a search that has a use for it.
     pub(super) timeline: Timeline,
@@ -92,6 +94,7 @@ impl Pages {
             batch_len,
             lead_in: Vec::new(),
             lead_out: Vec::new(),
+            lapse_runs: Vec::new(),
             shapes,
             timeline: Timeline::default(),
             amendable: BTreeMap::new(),
@@ -111,6 +114,9 @@ impl Pages {
         scopes.iter().for_each(|(run, scope)| self.resolver.note(*run, scope));
         if let Some(times) = &self.request.times {
             let earlier = scopes.iter().filter(|(_, scope)| scope.earliest < times.start);
+            let is_recent = |it: &Scope| times.start.since(it.latest) <= holes::REMINDER_GAP_MAX;
+            self.lapse_runs =
+                earlier.clone().filter(|it| is_recent(&it.1)).map(|it| it.0).collect();
             self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
             let later = scopes.iter().skip_while(|(_, scope)| scope.latest < times.end);
             self.lead_out = later.map(|&(run, _)| run).take(BACKLOG_RUNS_MAX + 2).collect();
@@ -147,6 +153,16 @@ impl Pages {
         gaps.extend(is_released.then_some(Gap::Released));
         chain.forget_runs();
         gaps
+    }
+
+    /// Whether a controller was bypassed or absent as a search's times begin.
+    pub(super) fn begins_unguarded(&self) -> bool {
+        let (Kinds::Writes | Kinds::Events, Some(times)) =
+            (self.request.kinds, &self.request.times)
+        else {
+            return false;
+        };
+        is_unguarded_at(&self.resolver.chain, &self.lapse_runs, times.start)
     }
 
     /// Adds the archive's records to its chain, and says whether that worked. It tries only once.

@@ -66,6 +66,7 @@ impl Scan {
         let runs = pages.plan(&records)?;
         let mut holes = pages.holes_around(&records);
         holes.extend(pages.begins_in_passage(&runs, &records).then_some(Gap::Passed));
+        holes.extend(pages.begins_unguarded().then_some(Gap::Unguarded));
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
@@ -295,14 +296,25 @@ pub(crate) fn holes_in(
     let mut at_start = holes_noted(chain, times.start..WallTime(times.start.0 + 1), &chain.range());
     at_start.retain(|&hole| hole == Gap::Released);
     at_start.extend((!Passages::before(chain, records.start)?.is_empty()).then_some(Gap::Passed));
+    at_start.extend(lapse_at(chain, times.start));
     Ok([at_start, holes_noted(chain, times, &(records.end..chain.range().end))].concat())
 }
 
 /// The holes in `times` that the records in `notes` tell of from outside those times.
 pub(crate) fn holes_noted(chain: &Chain, times: Range<WallTime>, notes: &Range<u64>) -> Vec<Gap> {
+    planned(chain, times).holes_around(notes)
+}
+
+/// The gap, if a controller was bypassed or absent at `time`.
+pub(crate) fn lapse_at(chain: &Chain, time: WallTime) -> Option<Gap> {
+    let is_noted = || planned(chain, time..WallTime(i64::MAX)).begins_unguarded();
+    Some(Gap::Unguarded).filter(|gap| chain.stated_holes().contains(gap) || is_noted())
+}
+
+fn planned(chain: &Chain, times: Range<WallTime>) -> Pages {
     let request = Arc::new(Request { times: Some(times), ..Request::default() });
     let mut pages = Pages::new(chain.clone(), request, None, 1);
     // Damage is an error only for an export that covers it.
     _ = pages.plan(&chain.range());
-    pages.holes_around(notes)
+    pages
 }
