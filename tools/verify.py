@@ -616,10 +616,19 @@ def prove(
     return proof
 
 
+def key_lines(folder: Path) -> dict[str, str]:
+    """What each node's `.pub` file has, and what the list of a bundle or a revision has of it."""
+    lines = {path.stem: path.read_text() for path in folder.glob("*.pub")}
+    for path in folder.glob("public-keys"):
+        for key, node in re.findall("(.*) of (.*)", path.read_text()):
+            lines[node] = f"{lines.get(node, '')}\n{key}"
+    return lines
+
+
 def read_keys(folder: Path, cell: str) -> Signers:
     keys = {
-        path.stem: [bytes.fromhex(word) for word in path.read_text().split() if len(word) == 64]
-        for path in folder.glob("*.pub")
+        node: [bytes.fromhex(word) for word in lines.split() if len(word) == 64]
+        for node, lines in key_lines(folder).items()
     }
     roster = folder / "roster"
     cells = tomllib.loads(roster.read_text())["cells"] if roster.exists() else {}
@@ -776,7 +785,7 @@ def read_proof(path: Path, key_folder: Path, start: int = 2**64) -> Any:
 
 def check_proof(path: Path, key_folder: Path) -> str:
     proof = read_proof(path, key_folder)
-    listed = " ".join(file.read_text().lower() for file in key_folder.glob("*.pub"))
+    listed = " ".join(key_lines(key_folder).values()).lower()
     if all(re.search(rf"{it['key']}\s+retired", listed) for it in proof["signatures"]):
         raise NotProved("both of its keys have been retired; ask for a new proof")
     (first, second), leaves = (signed["node"] for signed in proof["signatures"]), proof["leaves"]

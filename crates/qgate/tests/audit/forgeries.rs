@@ -412,3 +412,20 @@ fn python_judges_an_archives_parts_as_verify_does() {
         check(shelved(site)).expect(code, "");
     }
 }
+
+/// Bug 1863.
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_keys_from_the_list_of_a_bundle() {
+    let site = Site::honest(&["a"], &traffic(10));
+    fs::write(site.path("export"), site.qgate("export plant a --cell paint").out).unwrap();
+    let lines = NODES.map(|node| {
+        let file = site.path(&format!("keys/{node}.pub"));
+        let key = fs::read_to_string(&file).unwrap();
+        fs::remove_file(file).unwrap();
+        format!("{} of {node}\n", key.trim())
+    });
+    fs::write(site.path("keys/public-keys"), lines.concat()).unwrap();
+    own_check(&site, "export").expect(0, "Intact");
+    pythons_check(&site, "export").expect(0, "Intact");
+}
