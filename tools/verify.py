@@ -10,6 +10,7 @@ something contradicts a hash or a signature, and with 2 if records or signatures
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
 import re
@@ -31,7 +32,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 OUTCOMES, NOTE, TERMS = 3, 6, (1, 15)
 WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
 LATE_MARKS = 8, 14
-LOSS_ACCEPTED, PRUNED = 8, 13
+GENESIS, LAYOUT, REVISION, OPENED, CLOSED, RENEWED, DESTINATION = 0, 13, 17, 20, 21, 23, 26
+CLOCK_STEP, LOSS_ACCEPTED, RELEASED, RESUMED, PRUNED = 5, 8, 10, 11, 13
 PATH_MAX = 16
 BLOCK_RECORDS = 4096
 EMPTY_SUMMARY = bytes(37)
@@ -71,6 +73,35 @@ PROOF_SPELLING = (
     f'{{"format":"qgate proof 1","plant":"[0-9a-f]+","cell":{NAME},"size":{NUMBER},"root":{HASH},'
     rf'"leaves":\[({LEAF},?)+\],"signatures":\[{SIGNATURE},{SIGNATURE}\]}}(\r?\n)*'
 )
+
+# The fields that each format adds to a summary, in the postcard encoding. A number is so many bytes,
+# "u" and "i" are integers, a list repeats its item, and a dict has a field for each variant.
+PAIR, TEXT, HOST, NOTHING = ("u", "u"), [1], {0: 4, 1: 16}, 0
+UNREAD = PAIR, 2, "u"
+FATE = dict.fromkeys((0, 1, 3, 4), NOTHING) | {2: {0: NOTHING, 1: PAIR, 2: NOTHING}, 5: 1}
+SUMMARY: list[dict[str, Any]] = [
+    {"start": ("u", 32, "u"), "origins": [PAIR], "open": [PAIR], "doubts": [PAIR]},
+    {
+        "members": {0: NOTHING, 1: (TEXT, TEXT, TEXT, "u")},
+        "holders": [(HOST, TEXT, "u")],
+        "resent": ["u"],
+    },
+    {"exemptions": [(TEXT, 1, "u")]},
+    {
+        "layouts": [("u", "u", "u")],
+        "unread": ([UNREAD], [UNREAD], {0: NOTHING, 1: ["u"]}),
+        "releases": [("i", "i", "u")],
+        "ended_at": {0: NOTHING, 1: "i"},
+    },
+    {
+        "salts": 32,
+        "revision": {0: NOTHING, 1: ("u", 32, "u")},
+        "passages": [("u", PAIR, "u", "u", "u", "i", {0: NOTHING, 1: "u"})],
+        "unsettled": ([("u", 16, "u", PAIR, "u", "u", "u", "u", "i", FATE)], TEXT, "u"),
+    },
+    {"destinations": [(TEXT, HOST, "u")], "is_whole": 1, "steps_back": [("i", "i")]},
+]
+RELEASE_SECONDS, RELEASES_MAX, PASSAGES_MAX = 3600, 64, 4096
 
 
 class NotIntact(Exception):
@@ -181,6 +212,117 @@ class Reader:
 
     def rest(self) -> bytes:
         return self.take(len(self.data) - self.offset)
+
+    def postcard(self, shape: Any) -> Any:
+        """A value of one of the shapes in `SUMMARY`."""
+        if isinstance(shape, int):
+            return self.take(shape) or None
+        if isinstance(shape, tuple):
+            return tuple(map(self.postcard, shape))
+        value = shift = 0
+        while True:
+            byte = self.unsigned(1)
+            value, shift = value | (byte & 0x7F) << shift, shift + 7
+            if byte < 0x80:
+                break
+        if isinstance(shape, list):
+            return [self.postcard(shape[0]) for _ in range(value)]
+        if isinstance(shape, dict):
+            return self.postcard(shape[value])
+        return value if shape == "u" else (value >> 1) ^ -(value & 1)
+
+
+@dataclass
+class Past:
+    """What readers take from a summary, which no signature covers."""
+
+    format: int = field(compare=False)
+    # Each has its start, its end and the index of its last note.
+    releases: list[tuple[int, int, int]]
+    ended_at: int | None
+    passages: list[Any]
+    revision: tuple[int, bytes, int] | None
+    layout: tuple[int, int, int] | None
+    has_stepped_back: bool = field(compare=False)
+
+    @staticmethod
+    def read(version: int, summary: Reader) -> "Past":
+        it = {name: summary.postcard(part[name]) for part in SUMMARY[:version] for name in part}
+        layout, has_stepped = [None, *it.get("layouts", [])][-1], bool(it.get("steps_back"))
+        releases, passages = it.get("releases", []), it.get("passages", [])
+        return Past(
+            version, releases, it.get("ended_at"), passages, it.get("revision"), layout, has_stepped
+        )
+
+    def apply(self, record: Record) -> None:
+        index, body, kind = record.index, record.body, record.body[0]
+        if kind == GENESIS:
+            self.format = int.from_bytes(body[1:3])
+        elif kind == DESTINATION or (kind == NOTE and body[25] >= 15):
+            self.format = 6
+        elif kind >= 15 or (kind == NOTE and body[25] >= 12):
+            self.format = max(self.format, 5)
+        if kind == LAYOUT:
+            self.format = max(self.format, 4)
+            self.layout = int.from_bytes(body[9:17]), int.from_bytes(body[17:21]), index
+        elif kind == REVISION:
+            self.revision = int.from_bytes(body[9:17]), body[17:49], index
+        elif kind in (OPENED, RENEWED, CLOSED):
+            self.follow_passage(record)
+        elif kind == NOTE:
+            topic, text = body[25], body[27 + body[26] :].decode()
+            if topic in (RELEASED, RESUMED) and self.format >= 4:
+                self.follow_release(record, topic, text)
+            elif topic == CLOCK_STEP and self.format >= 6:
+                self.has_stepped_back |= bool(re.match(r"the wall clock stepped by -.*[1-9]", text))
+
+    def follow_passage(self, record: Record) -> None:
+        fields = Reader(record.body)
+        kind, origin = fields.unsigned(1), (fields.unsigned(8), fields.unsigned(8))
+        fields.take(8)
+        if kind == CLOSED:
+            opened = fields.unsigned(8)
+            self.passages = [it for it in self.passages if it[0] != opened]
+            return
+        lease_ms = fields.unsigned(4)
+        until = (record.time() or 0) + 1000 * lease_ms
+        if kind == RENEWED:
+            self.passages = [
+                (*it[:3], record.index, lease_ms, max(it[5], until), it[6])
+                if it[1][0] == origin[0]
+                else it
+                for it in self.passages
+            ]
+            return
+        is_udp, is_outbound = fields.unsigned(1), fields.unsigned(1)
+        fields.take(4 if fields.unsigned(1) == 4 else 16)
+        is_harmless = fields.unsigned(2) in (53, 123, 162, 514) and is_udp and is_outbound
+        fields.take(2)
+        fields.take(fields.unsigned(1))
+        name = 0xCBF29CE484222325
+        for byte in fields.take(fields.unsigned(1)):
+            name = (name ^ byte) * 0x100000001B3 % 2**64
+        new = record.index, origin, is_udp, record.index, lease_ms, until
+        self.passages = [*self.passages, (*new, None if is_harmless else name)][-PASSAGES_MAX:]
+
+    def follow_release(self, note: Record, topic: int, text: str) -> None:
+        def join(some: list[tuple[int, int, int]]) -> tuple[int, int, int]:
+            starts, ends, notes = zip(*some, strict=True)
+            return min(starts), max(ends), max(notes)
+
+        time, known = note.time() or 0, self.releases
+        if topic == RESUMED:
+            known = [(a, min(b, time) if a <= time else b, last) for a, b, last in known]
+            if not text.startswith("the cell's removal ended"):
+                self.ended_at = time if self.ended_at is None else max(self.ended_at, time)
+        start = min(time, next(times_in(text), time))
+        end = time + (RELEASE_SECONDS * SECOND if topic == RELEASED else 0)
+        met = [it for it in known if it[0] <= end and start <= it[1]]
+        known = sorted([join([(start, end, note.index), *met]), *set(known) - set(met)])
+        if len(known) > RELEASES_MAX:
+            at = min(range(1, len(known)), key=lambda at: abs(known[at][0] - known[at - 1][1]))
+            known[at - 1 : at + 1] = [join(known[at - 1 : at + 1])]
+        self.releases = known
 
 
 @dataclass
@@ -299,6 +441,14 @@ def utc(micros: int) -> str:
     return (
         f"{datetime.fromtimestamp(0, UTC) + timedelta(microseconds=micros):%Y-%m-%dT%H:%M:%S.%fZ}"
     )
+
+
+def times_in(text: str) -> Iterator[int]:
+    for word in re.split("[ ,]", text):
+        # A time without a zone can't be subtracted.
+        with contextlib.suppress(ValueError, TypeError):
+            since = datetime.fromisoformat(word) - datetime.fromtimestamp(0, UTC)
+            yield since // timedelta(microseconds=1)
 
 
 def link(prev: bytes, body: bytes) -> bytes:
@@ -427,6 +577,27 @@ def archived_records(folder: Path, start: Start) -> Iterator[Record]:
         yield from records
 
 
+def with_summaries_checked(folder: Path, records: Iterable[Record]) -> Iterator[Record]:
+    """Holds each segment's summary against the records before it, unless those were pruned."""
+    past = None
+    for record in records:
+        if record.index % SEGMENT_RECORDS == 0:
+            segment = folder / f"{record.index:016}.seg"
+            files = [segment.read_bytes()] if segment.exists() else []
+            starts = [(int(it[7:8]), next(frames(it[8:], b"S")).data[1:]) for it in files] or [
+                (start.data[1], start.data[2:])
+                for part in parts(folder, record.index)
+                for start in frames(part, b"S")
+            ]
+            for stated in (Past.read(version, Reader(data)) for version, data in starts):
+                past = past or stated
+                if stated != past or past.has_stepped_back > stated.has_stepped_back:
+                    raise NotIntact(f"the summary at record {record.index} misstates the past")
+        if past and record.body[0] != OUTCOMES:
+            past.apply(record)
+        yield record
+
+
 def archived_heads(folder: Path, start: int) -> Iterator[Head]:
     sealed = sealed_length(folder)
     # A file of heads is copied just before its segment.
@@ -470,8 +641,9 @@ def busy_seconds(records: Iterable[Record]) -> int:
 def check_archive(folder: Path, key_folder: Path) -> Proof:
     signers = read_keys(key_folder, folder.resolve().name)
     start = read_start(folder, key_folder)
-    proof = prove(archived_records(folder, start), archived_heads(folder, start.first), signers)
-    print("Only `qgate verify` checks an archive's summaries, outlines and revisions too.")
+    records = with_summaries_checked(folder, archived_records(folder, start))
+    proof = prove(records, archived_heads(folder, start.first), signers)
+    print("Only `qgate verify` checks an archive's outlines and revisions too.")
     if start.first:
         print(f"PRUNED before record {start.first}: {start.words!r}")
     if proof.reached < proof.length:

@@ -12,13 +12,13 @@ Summaries once served only a node's start, and readers came to use them later.
 ## Fix
 `verify` folds each archived segment, and compares those fields with the next summary. Of the clocks' steps back it compares only whether there were any. Nothing can check the first summary of a pruned archive.
 
-**It is open in `tools/verify.py`,** which would need the encoding and the fold of six formats. It says that it doesn't check summaries.
+`tools/verify.py` does the same with its own decoder and fold. It reads all six formats from one table of shapes.
 
 ## Test
-`a_summary_that_hides_a_release_is_not_intact`. Its twin for Python is expected to fail.
+`a_summary_that_hides_a_release_is_not_intact` and `python_finds_a_summary_that_hides_a_release`. Their past has passed connections, a revision, a layout, a step of the clock and 71 releases, and the sound archive must pass first.
 
 ## Cost
-An archive's records are unpacked twice. I measured no times.
+An archive's records are unpacked twice. I measured no times. The Python verifier grew by about 160 lines.
 
 ## Attempts
 None failed.

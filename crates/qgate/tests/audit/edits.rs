@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use qgate_audit::export;
 use qgate_audit::log::Window;
-use qgate_chain::{Hash, Record, Revision, Topic};
+use qgate_chain::{Hash, Names, Record, Renewed, Revision, Topic};
 use qgate_history::{Folder, Parts, SEGMENT_RECORDS, Storage};
 use serde_json::{Value, json};
 
 use crate::forgeries::{own_check, pythons_check, shelved};
+use crate::guard::{guard_note, layout};
+use crate::modelled::{closed, opened};
 use crate::nodes::FolderNodes;
-use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, note, pad, release_note, settle};
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, note, pad, settle};
+use crate::revised::Revised;
 use crate::site::{Bodies, NODES, Output, Site, traffic};
 
 type Check = fn(&Site, &str) -> Output;
@@ -243,36 +246,61 @@ fn one_node_alone_seals_no_export() {
     site.qgate("verify plant export").expect(0, "NO SEAL");
 }
 
-/// Has `check` judge an archive whose second segment's summary has lost the release in its first.
-fn edit_a_summary(check: Check) {
-    let mut bodies = crate::revised::begun();
-    bodies.push(release_note());
-    pad(&mut bodies, SEGMENT_RECORDS as usize + 10);
-    let site = Site::honest(&["a"], &bodies);
+/// Each kind of record that readers know of through summaries, and some that change what those say.
+fn a_past() -> Revised {
+    let renewed = Renewed { origin: ORIGIN, time: after(9 * SECOND), lease_ms: 70_000 };
+    let mut chain = Revised::new();
+    chain.bodies.extend([
+        opened(SECOND).to_body(),
+        opened(2 * SECOND).to_body(),
+        closed(2, 3 * SECOND).to_body(),
+        Record::Renewed(renewed).to_body(),
+    ]);
+    chain.apply_tags(9, crate::report::TAGS);
+    let bodies = &mut chain.bodies;
+    bodies.extend([
+        layout(10, 50_000, Names::Kept),
+        guard_note(Topic::Upgraded, 11, ""),
+        guard_note(Topic::ClockStep, 12, "the wall clock stepped by -2.000 s"),
+        guard_note(Topic::Released, 30, "since 2027-01-01T00:00:20.000001Z, by ann"),
+        guard_note(Topic::Resumed, 40, ""),
+    ]);
+    bodies.extend((0..70).map(|it| guard_note(Topic::Released, 100 + it * (4000 - it % 7), "")));
+    bodies.extend(crate::records::oddities(bodies.len() as u64));
+    chain
+}
+
+/// Has `check` judge archives whose second segment's summary has lost one of those records.
+fn edit_a_summary(check: Check, lost: &[usize]) {
+    let mut chain = a_past();
+    let past = chain.bodies.clone();
+    pad(&mut chain.bodies, SEGMENT_RECORDS as usize + 10);
+    let (site, mut bodies) = (chain.site(), chain.bodies);
     fs::create_dir(site.path("shelf")).unwrap();
     site.qgate("archive plant a --to shelf").expect(0, "");
-    site.qgate("verify plant shelf").expect(0, "Intact");
+    check(&site, "shelf").expect(0, "Intact");
 
     let folder = Arc::new(Folder(site.path("shelf/paint")));
     let parts = Parts::among(&folder.list().unwrap(), folder.clone(), SEGMENT_RECORDS);
     let mut part = parts.last().unwrap().unwrap();
-    let head = std::mem::take(&mut part.start).head();
-    bodies[2] = note("all is well");
-    bodies[..SEGMENT_RECORDS as usize].iter().for_each(|body| part.start.apply_valid(body, head));
-    folder.remove(qgate_history::FileName::Part(SEGMENT_RECORDS, parts.end())).unwrap();
-    part.put(&*folder).unwrap();
-    check(&site, "shelf").expect(1, "NOT INTACT");
+    for &index in lost {
+        let head = std::mem::take(&mut part.start).head();
+        bodies[index] = note("all is well");
+        bodies[..SEGMENT_RECORDS as usize].iter().for_each(|it| part.start.apply_valid(it, head));
+        bodies[index] = past[index].clone();
+        folder.remove(qgate_history::FileName::Part(SEGMENT_RECORDS, parts.end())).unwrap();
+        part.put(&*folder).unwrap();
+        check(&site, "shelf").expect(1, "NOT INTACT");
+    }
 }
 
 #[test]
 fn a_summary_that_hides_a_release_is_not_intact() {
-    edit_a_summary(own_check);
+    edit_a_summary(own_check, &[3, 6, 7, 9, 10]);
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
-// Open bug 1660.
-#[should_panic(expected = "Only `qgate verify` checks")]
 fn python_finds_a_summary_that_hides_a_release() {
-    edit_a_summary(pythons_check);
+    edit_a_summary(pythons_check, &[3, 10]);
 }
