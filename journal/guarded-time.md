@@ -36,7 +36,7 @@ Layouts and revisions proved too little for one controller's absence. A layout h
 A node notes an absence once the chain has its list, or else when the device returns. It drops one during which the cell took writes under another list, so a lone follower's wrong file is no lapse.
 An end is logged with its beginning again, so a reader finds both by the blocks' times, and the summary needs no new field. A bypass is noted again each hour.
 
-All three nodes log the same lapse. A node that returns late makes that device's values uncertain once more. A bypass is dated 15 s before it was seen, or from the last record if the node has just started.
+All three nodes log the same lapse. A node that returns late makes that device's values uncertain once more. A bypass is dated back by the longest gap between a node's probes, or from the last record if the node has just started.
 
 ## The model
 `tests/audit/truth` runs a plant with lost answers, logged reads, releases, losses, connections, panels, renames, removals, second names and stepping clocks. It asks a node's routes, a folder, an archive and an export.

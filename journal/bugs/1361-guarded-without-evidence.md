@@ -31,13 +31,26 @@ The cases are `removed_controller_counts_as_guarded`, which was expected to fail
 
 My first draft took a device's old address in another's hands for its return, and a node that heard late of a removal for a new lapse. Reading found both.
 
+## What the notes got wrong
+A model that tested the notes found these faults on real nodes.
+
+| fault | cause | fix and test |
+| --- | --- | --- |
+| A bypass that was mended while the nodes were off never ended. | Open bypasses weren't saved. | They are. |
+| A bypass ended when its controller was switched off, or one node was cut off. | A node took silence for an end. | Only an answer from the isolated side ends one (`silence_ends_a_bypass`). |
+| One follower's reload ended an absence. | A node went by its own list. | It waits until the chain has that list (`an_absence_ends_only_when_the_chain_lists_the_device_again`). |
+| A bypass in an outage left no record. | Only an address's holder probed for the controller, and a lone node held none. | Every node of a retrofit probes, which costs an ARP packet for each address every 10 s (`bypass_in_an_outage_leaves_no_record`). |
+| A search or an export inside a lapse had no note. | It saw only the notes in its range. | It reads the events of the two hours before, and those that were logged later about earlier times. The seal has a field for it (`a_search_inside_a_lapse_has_a_note_of_it`, and the test after it). |
+| A second bypass ended with the first. | Its start is dated back, to before that end. | It is also noted from just after that end (`a_second_bypass_counts_from_the_end_of_the_first`). |
+
+Reading found that removing a bypassed controller ended its absence at once, with the note that ended the bypass. That note is now left out.
+
+The expected failure for the cut-off node asked readers to let each node end only its own lapse. I chose against that: a node that died during a bypass would leave it open for good, and one that returned late would stretch it. So the nodes need evidence for an end, and the cases above replace that test.
+
 ## What remains
-No node notes a removal that began and ended while all three were off. Where an earlier release ran its own files, a cell's removal doesn't show, and a controller's only in a report that has both ends, if the same list came back. Each has a test that is expected to fail. In a chain of 0.5.0, `--changes` doesn't know of a removal.
-A search has its note on unguarded time only if it covers one of the nodes' notes. A bypass that no node can see leaves no record.
+Each of these has a test that is expected to fail.
 
-A model that tested the notes found six faults. A bypass that was mended while the nodes were off never ended, and a second one within 15 s ended with the first. Open bypasses are now saved, and noted at the moment they are seen too.
-Four are open. Any one node's `guarded` ends a lapse, even if that node is only cut off, or alone lists the controller again. A search inside a lapse has no note. Those have tests that are expected to fail. A lone node without a quorum sees no bypass, and that has no test yet.
-
-It later found more, which are open and have no tests. A bypassed controller that is switched off counts as guarded again, even once it is back on the stations' network. Ending a bypass only on an answer from the isolated side should cure that and the cut-off node.
-An absence that 0.5.0 passed over in an outage counts as guarded, which the rule on skipped revisions had caught if a name changed too.
-False lapses follow if all three nodes are replaced during an absence, if a cut-off node runs an old bundle, or if a controller changes both name and address and another gets the old address.
+- No node notes a removal that began and ended while all three were off.
+- Where an earlier release ran its own files, a cell's removal doesn't show, and a controller's only in a report that has both ends.
+- An absence that 0.5.0 passed over in an outage counts as guarded.
+- False lapses follow if all three nodes are replaced during an absence, if a cut-off node runs an old bundle, or if a controller changes both name and address and another gets the old address.

@@ -284,6 +284,20 @@ fn a_cell_that_an_earlier_release_removed_by_a_reload_is_not_guarded() {
 }
 
 #[test]
+// Open bug 1361.
+#[should_panic(expected = "Guarded throughout.")]
+fn an_absence_that_an_earlier_release_passed_over_in_an_outage_is_not_guarded() {
+    let mut chain = Revised::new();
+    let whole = chain.plant.clone();
+    chain.apply_tags(1, TAGS);
+    chain.apply(10, &whole.replace("oven", "belt").replace("9:5020", "8:5020"), TAGS);
+    *chain.bodies.last_mut().unwrap() =
+        Record::Term { term: 9, time: after(19 * SECOND), leader: "b", seed: None }.to_body();
+    chain.apply(20, &whole, TAGS);
+    assert_says(&between(&chain.site(), [5, 20]), &["Not guarded"]);
+}
+
+#[test]
 fn a_reload_that_only_renamed_a_controller_lost_none() {
     let [oven, kiln] = ["oven", "kiln"].map(|name| (name, "127.0.0.9:5020"));
     let (pump, fan) = (("pump", "127.0.0.8:502"), ("fan", "127.0.0.7:502"));

@@ -4,17 +4,18 @@
 //! Neither needs a quorum, and the node may stop before it has one. So its lists, the open lapses
 //! and the unlogged notes are kept in the data folder.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::io::{self, Write as _};
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use qgate_address::{Trouble, Watch};
-use qgate_audit::Source;
-use qgate_cell::{CellId, DeviceId};
+use qgate_address::{State, Watch};
+use qgate_audit::{ABSENT, Source};
+use qgate_cell::{CellId, DeviceId, Readiness};
 use qgate_chain::{Origin, RELEASE_REMINDER_SECONDS, Record, Topic, WallTime};
-use qgate_config::Cell;
+use qgate_config::{Cell, Plant};
 use qgate_durable as durable;
 use qgate_history::BLOCK_RECORDS;
 
@@ -23,16 +24,15 @@ use crate::clock;
 use crate::setup::Setup;
 
 const FILE: &str = "guarded";
-const ABSENT: &str = "not among the cell's controllers";
-const BYPASSED: &str = "on the stations' network, past the gate";
+const BYPASSED: &str = "on the stations' network, past the gate, or another host had its address";
 const BACK: &str = "guarded again";
 /// So many of the longest names fit in a record.
 const NAMES_PER_NOTE: usize = 50;
 const SECOND: i64 = 1_000_000;
-/// A node probes a controller's old place on the network often enough to find it there within this.
-const BYPASS_SEEN_WITHIN: i64 = 15 * SECOND;
 /// A leader has logged its new list within this, or has lost its quorum.
 const LIST_LOGGED_WITHIN: i64 = 2 * SECOND;
+/// The end of an absence that only this node's list has ended.
+const NOT_YET: WallTime = WallTime(i64::MAX);
 
 #[derive(Default)]
 pub(super) struct Lapses {
@@ -41,6 +41,8 @@ pub(super) struct Lapses {
     setup: Weak<Setup>,
     addresses: Option<Watch>,
     started_at: WallTime,
+    /// A bypass may have begun this many microseconds before the node sees it.
+    seen_within: i64,
     is_unsaved: bool,
 }
 
@@ -51,6 +53,8 @@ struct Account {
     absences: Vec<Absence>,
     /// Since when each controller is bypassed, and when that was last noted.
     bypasses: BTreeMap<String, (WallTime, WallTime)>,
+    /// When this process last ended a lapse.
+    ended_at: WallTime,
     owed: Vec<Note>,
     has_changed: bool,
 }
@@ -59,7 +63,17 @@ struct Absence {
     name: String,
     address: String,
     since: WallTime,
+    /// When this node listed it again. That counts once the chain has the same list.
+    until: Option<WallTime>,
     stage: Stage,
+}
+
+/// Where a controller whose own address the cell serves was last heard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Stations,
+    Isolated,
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,12 +103,12 @@ pub(super) fn follow(node: &mut Supervisor) {
         lapses.addresses.get_or_insert_with(|| node.surroundings.addresses.watch(|| ()));
     for (name, account) in &mut lapses.cells {
         if let Some(cell) = setup.plant.cell(name) {
-            let seen_by = WallTime(now.0 - BYPASS_SEEN_WITHIN);
+            let seen_by = WallTime(now.0 - lapses.seen_within);
             let since = || match seen_by < lapses.started_at {
                 true => last_time_before(node, name, seen_by).unwrap_or(seen_by),
                 false => seen_by,
             };
-            account.follow_bypasses(&bypassed(node, addresses, cell), since, now);
+            account.follow_bypasses(&sides(node, addresses, cell), since, now);
             account.weigh_absences(node, name, now);
             account.send(node, name);
         }
@@ -128,8 +142,9 @@ impl Lapses {
             for (name, address) in listed {
                 _ = writeln!(lines, "{cell}\t{name}\t{address}");
             }
-            for Absence { name, address, since, stage } in absences {
-                _ = writeln!(lines, "{cell}\t{name}\t{address}\t{}\t{stage:?}", since.0);
+            for Absence { name, address, since, until, stage } in absences {
+                let until = until.map(|it| format!(" {}", it.0)).unwrap_or_default();
+                _ = writeln!(lines, "{cell}\t{name}\t{address}\t{}{until}\t{stage:?}", since.0);
             }
             for Note { topic, time, text, .. } in owed {
                 _ = writeln!(lines, "{cell}\t{}\t{}\t{text}", topic.name(), time.0);
@@ -155,6 +170,7 @@ impl Lapses {
             let list = all.map(|it| (it.name.clone(), it.address.canonical().to_string()));
             account.take_list(list.collect(), now);
         }
+        self.seen_within = seen_within(&setup.plant, &setup.name);
         self.setup = Arc::downgrade(setup);
     }
 }
@@ -173,14 +189,15 @@ impl Account {
                 let time = WallTime(time.parse().ok()?);
                 self.owed.push(Note { topic, time, text: text.into(), offered: None });
             }
-            [name, address, since, stage] => {
+            [name, address, times, stage] => {
                 let stages = [Stage::Unlogged, Stage::Overruled, Stage::Noted];
                 let stage = stages.into_iter().find(|it| format!("{it:?}") == stage)?;
-                let since = WallTime(since.parse().ok()?);
+                let mut times = times.split(' ').map_while(|it| it.parse().ok()).map(WallTime);
                 self.absences.push(Absence {
                     name: name.into(),
                     address: address.into(),
-                    since,
+                    since: times.next()?,
+                    until: times.next(),
                     stage,
                 });
             }
@@ -193,34 +210,37 @@ impl Account {
     fn take_list(&mut self, new: BTreeMap<String, String>, now: WallTime) {
         self.has_changed |= new != self.listed;
         let addresses = BTreeSet::from_iter(new.values());
-        let is_back = |Absence { name, address, .. }: &mut Absence| {
-            addresses.contains(&*address)
-                || new.contains_key(name) && !self.listed.contains_key(name)
-        };
-        let mut back = Vec::from_iter(self.absences.extract_if(.., is_back));
-        // A device that got a new address was never away if another inherits the old one.
-        let has_moved = |it: &Absence| {
-            self.listed.contains_key(&it.name) && new.get(&it.name) != Some(&it.address)
-        };
-        back.retain(|it| it.stage != Stage::Overruled && !has_moved(it));
-        for some in back.chunk_by(|one, other| one.since == other.since) {
-            let names = Vec::from_iter(some.iter().map(|it| &*it.name));
-            note_lapse(&mut self.owed, &names, ABSENT, some[0].since, Some(now));
-        }
+        self.absences.retain_mut(|it| {
+            let (was_listed, address) = (self.listed.contains_key(&it.name), new.get(&it.name));
+            let is_back = addresses.contains(&it.address) || address.is_some() && !was_listed;
+            if it.until.is_some() {
+                it.until.take_if(|_| !is_back && address.is_none());
+                return true;
+            }
+            it.until = is_back.then_some(now);
+            // A device that got a new address was never away if another inherits the old one.
+            let has_moved = was_listed && address != Some(&it.address);
+            !is_back || it.stage != Stage::Overruled && !has_moved
+        });
         for (name, address) in std::mem::take(&mut self.listed) {
+            let is_known = |it: &Absence| it.until.is_none() && it.address == address;
             if !addresses.contains(&address) {
-                self.absences.push(Absence { name, address, since: now, stage: Stage::Unlogged });
+                if !self.absences.iter().any(is_known) {
+                    let stage = Stage::Unlogged;
+                    self.absences.push(Absence { name, address, since: now, until: None, stage });
+                }
+            } else if self.bypasses.contains_key(&name) {
+                // A bypass goes on under the device's new name, of which a note is due at once.
+                for (heir, _) in new.iter().filter(|it| *it.1 == address) {
+                    self.bypasses.entry(heir.clone()).or_insert((now, WallTime(0)));
+                }
             }
         }
         self.listed = new;
     }
 
-    /// Notes the absences once the chain has this node's list. They don't count while the cell
-    /// takes writes under another.
     fn weigh_absences(&mut self, node: &Supervisor, cell: &str, now: WallTime) {
-        let mut open =
-            Vec::from_iter(self.absences.iter_mut().filter(|it| it.stage != Stage::Noted));
-        if open.is_empty() {
+        if self.absences.iter().all(|it| it.stage == Stage::Noted && it.until.is_none()) {
             return;
         }
         let id = CellId::of(cell);
@@ -228,10 +248,26 @@ impl Account {
             let chain = engine.cell_status(id).filter(|it| it.writable).and(engine.applied(id))?;
             Some(chain.layout_at(chain.len()).map(|it| it.digest >> 32))
         });
-        let Ok(Some(logged)) = logged.recv() else { return };
+        if let Ok(Some(logged)) = logged.recv() {
+            self.compare_lists(logged, now);
+        }
+    }
+
+    /// Notes who has left or returned once the chain has this node's list. Neither counts while the
+    /// cell takes writes under another.
+    fn compare_lists(&mut self, logged: Option<u64>, now: WallTime) {
         let tags =
             self.listed.iter().map(|(name, address)| DeviceId::new(address, 0).tag_with(name));
         if logged.is_none_or(|it| it == u64::from(tags.fold(0, |all, tag| all ^ tag))) {
+            let back = Vec::from_iter(self.absences.extract_if(.., |it| it.until.is_some()));
+            for some in back.chunk_by(|a, b| (a.since, a.until) == (b.since, b.until)) {
+                let names = Vec::from_iter(some.iter().map(|it| &*it.name));
+                let until = some[0].until.map(|it| it.min(now));
+                note_lapse(&mut self.owed, &names, ABSENT, some[0].since, until);
+                self.ended_at = self.ended_at.max(until.unwrap_or_default());
+            }
+            let mut open =
+                Vec::from_iter(self.absences.iter_mut().filter(|it| it.stage != Stage::Noted));
             for some in open.chunk_by(|one, other| one.since == other.since) {
                 let mut names = Vec::from_iter(some.iter().map(|it| &*it.name));
                 // Such a device has only got a new address, unless the old one comes back.
@@ -242,38 +278,51 @@ impl Account {
             self.has_changed = true;
             return;
         }
-        for absence in open.into_iter().filter(|it| (now.0 - it.since.0).abs() > LIST_LOGGED_WITHIN)
-        {
-            self.has_changed |= absence.stage != Stage::Overruled;
-            (absence.stage, absence.since) = (Stage::Overruled, now);
+        let is_overdue = |time: WallTime| (now.0 - time.0).abs() > LIST_LOGGED_WITHIN;
+        for absence in &mut self.absences {
+            match absence.until {
+                Some(until) if until != NOT_YET && is_overdue(until) => {
+                    (absence.until, self.has_changed) = (Some(NOT_YET), true);
+                }
+                None if absence.stage != Stage::Noted && is_overdue(absence.since) => {
+                    self.has_changed |= absence.stage != Stage::Overruled;
+                    (absence.stage, absence.since) = (Stage::Overruled, now);
+                }
+                _ => {}
+            }
         }
     }
 
-    fn follow_bypasses(&mut self, names: &[String], since: impl Fn() -> WallTime, now: WallTime) {
-        let owed = self.owed.len();
-        for (name, (since, _)) in self.bypasses.extract_if(.., |name, _| !names.contains(name)) {
-            note_lapse(&mut self.owed, &[&name], BYPASSED, since, Some(now));
+    /// Silence ends no bypass, since the controller may be switched off or this node cut off.
+    fn follow_bypasses(
+        &mut self,
+        sides: &BTreeMap<&str, Side>,
+        since: impl Fn() -> WallTime,
+        now: WallTime,
+    ) {
+        let before = (self.owed.len(), self.bypasses.len());
+        let has_ended = |name: &str| sides.get(name).is_none_or(|&it| it == Side::Isolated);
+        for (name, (since, _)) in self.bypasses.extract_if(.., |name, _| has_ended(name)) {
+            // An absence takes its place, which an end would end too.
+            if sides.contains_key(&*name) || !self.absences.iter().any(|it| it.name == name) {
+                note_lapse(&mut self.owed, &[&name], BYPASSED, since, Some(now));
+                self.ended_at = now;
+            }
         }
-        for name in names {
-            let since = match self.bypasses.get(name) {
-                None => {
-                    let since = since();
-                    note_lapse(&mut self.owed, &[name], BYPASSED, since, None);
-                    since
-                }
-                Some(&(since, noted_at))
-                    if (now.0 - noted_at.0).abs()
-                        >= i64::from(RELEASE_REMINDER_SECONDS) * SECOND =>
-                {
-                    since
-                }
-                Some(_) => continue,
-            };
-            // An earlier lapse may have ended after `since`, and readers would end this one there too.
-            note_lapse(&mut self.owed, &[name], BYPASSED, now, None);
-            self.bypasses.insert(name.clone(), (since, now));
+        for (&name, _) in sides.iter().filter(|it| *it.1 == Side::Stations) {
+            self.bypasses.entry(name.into()).or_insert_with(|| (since(), WallTime(0)));
         }
-        self.has_changed |= self.owed.len() > owed;
+        for (name, (since, noted_at)) in &mut self.bypasses {
+            if (now.0 - noted_at.0).abs() >= i64::from(RELEASE_REMINDER_SECONDS) * SECOND {
+                // An earlier lapse may have ended after `since`, and readers would end this one there too.
+                let after_end = Some(WallTime(self.ended_at.0 + 1)).filter(|it| it > since);
+                for time in [*since].into_iter().chain(after_end).chain([now]) {
+                    note_lapse(&mut self.owed, &[name], BYPASSED, time, None);
+                }
+                *noted_at = now;
+            }
+        }
+        self.has_changed |= (self.owed.len(), self.bypasses.len()) != before;
     }
 
     /// Offers the new notes, and forgets those that the chain has.
@@ -319,17 +368,33 @@ fn note_lapse(
     }
 }
 
-/// The controllers that the cell has guarded, and that answer on the stations' network again.
-fn bypassed(node: &Supervisor, addresses: &Watch, cell: &Cell) -> Vec<String> {
-    let is_outside = |address| addresses.state(address).trouble == Some(Trouble::AwaitsCable);
-    let mut floating = cell.controllers.iter().filter_map(|it| it.floating_address);
-    if !floating.any(is_outside) || node.releases.contains(&cell.name) {
-        return Vec::new();
-    }
+/// A node probes its addresses in turn. Each controller may have one, and each cell two of its own.
+fn seen_within(plant: &Plant, node: &str) -> i64 {
+    let addresses = plant.cells_of(node).map(|it| it.controllers.len() as u32 + 2);
+    State::age_max(addresses.sum()).as_micros() as i64
+}
+
+/// The side of each retrofitted controller. One that the cell has never guarded, or has released,
+/// belongs on the stations' network.
+fn sides<'a>(node: &Supervisor, addresses: &Watch, cell: &'a Cell) -> BTreeMap<&'a str, Side> {
     let id = CellId::of(&cell.name);
-    let all = node.loops.of(&cell.name).with_engine(move |engine, _| engine.addresses(id));
-    let all = all.recv().unwrap_or_default().into_iter();
-    all.filter(|it| it.was_held && is_outside(it.address)).filter_map(|it| it.controller).collect()
+    let statuses = LazyCell::new(|| {
+        let all = node.loops.of(&cell.name).with_engine(move |engine, _| engine.addresses(id));
+        all.recv().unwrap_or_default()
+    });
+    let side = |address| {
+        let state = addresses.state(address);
+        let was_held = || statuses.iter().any(|it| it.was_held && it.address == address);
+        let is_isolated =
+            state.isolated_by.is_some() && state.standing.readiness >= Readiness::Ready;
+        match state.has_stranger {
+            true if !node.releases.contains(&cell.name) && was_held() => Side::Stations,
+            false if is_isolated => Side::Isolated,
+            _ => Side::Unknown,
+        }
+    };
+    let retrofitted = cell.controllers.iter().filter(|it| it.is_retrofit());
+    retrofitted.filter_map(|it| Some((&*it.name, side(it.floating_address?)))).collect()
 }
 
 /// The latest time before `limit` that the newest records of `cell` show a node to have run.
@@ -347,6 +412,8 @@ fn last_time_before(node: &Supervisor, cell: &str, limit: WallTime) -> Option<Wa
 mod tests {
     use super::*;
 
+    const TODAY: i64 = 1_800_000_000 * SECOND;
+
     /// The notes that a node owes after these lists, if it restarts between any two.
     fn notes_after(lists: &[&str]) -> Vec<(i64, String)> {
         let data = tempfile::tempdir().unwrap();
@@ -357,8 +424,9 @@ mod tests {
             lapses.cells.entry("paint".into()).or_default().take_list(list, WallTime(time));
             lapses.save(data.path()).unwrap();
         }
-        let owed = Lapses::load(data.path()).unwrap().cells.remove("paint").unwrap().owed;
-        owed.into_iter().map(|it| (it.time.0, it.text)).collect()
+        let mut account = Lapses::load(data.path()).unwrap().cells.remove("paint").unwrap();
+        account.compare_lists(None, WallTime(100));
+        account.owed.into_iter().map(|it| (it.time.0, it.text)).collect()
     }
 
     #[test]
@@ -374,15 +442,85 @@ mod tests {
     #[test]
     fn a_bypass_is_noted_as_it_is_seen_too_and_ends_after_a_restart() {
         let (data, mut lapses) = (tempfile::tempdir().unwrap(), Lapses::default());
-        for (names, now) in [(&["oven".into()][..], 20), (&[], 30)] {
+        let at = |time| WallTime(TODAY + time);
+        for (side, now) in [(Side::Stations, 20), (Side::Unknown, 25), (Side::Isolated, 30)] {
             let account = lapses.cells.entry("paint".into()).or_default();
-            account.follow_bypasses(names, || WallTime(5), WallTime(now));
+            account.follow_bypasses(&[("oven", side)].into(), || at(5), at(now));
             lapses.save(data.path()).unwrap();
             lapses = Lapses::load(data.path()).unwrap();
         }
-        let notes = lapses.cells["paint"].owed.iter().map(|it| (it.topic.name(), it.time.0));
+        let notes =
+            lapses.cells["paint"].owed.iter().map(|it| (it.topic.name(), it.time.0 - TODAY));
         let wanted = [("unguarded", 5), ("unguarded", 20), ("unguarded", 5), ("guarded", 30)];
         assert_eq!(Vec::from_iter(notes), wanted);
+    }
+
+    #[test]
+    fn a_second_bypass_counts_from_the_end_of_the_first() {
+        let (mut account, at) = (Account::default(), |time| WallTime(TODAY + time));
+        for (side, now) in [(Side::Stations, 20), (Side::Isolated, 30), (Side::Stations, 40)] {
+            account.follow_bypasses(&[("oven", side)].into(), || at(now - 15), at(now));
+        }
+        assert!(account.owed.iter().any(|it| (it.topic, it.time) == (Topic::Unguarded, at(31))));
+    }
+
+    #[test]
+    fn taking_a_bypassed_controller_off_the_list_ends_no_lapse() {
+        let (mut account, now) = (Account::default(), WallTime(TODAY));
+        account.take_list([("oven".into(), "x".into())].into(), now);
+        account.follow_bypasses(&[("oven", Side::Stations)].into(), || now, now);
+        account.take_list(BTreeMap::new(), now);
+        account.follow_bypasses(&BTreeMap::new(), || now, now);
+        assert!(account.owed.iter().all(|it| it.topic == Topic::Unguarded));
+    }
+
+    #[test]
+    fn a_larger_hall_dates_a_bypass_further_back() {
+        let mut plant = Plant::default();
+        let (nodes, controllers) = (["a", "b", "c"].map(String::from), vec![Default::default(); 4]);
+        plant.cells.push(Cell { nodes, controllers, ..Cell::default() });
+        assert_eq!(seen_within(&plant, "a"), 15 * SECOND);
+        plant.cells = vec![plant.cells[0].clone(); 40];
+        assert!(seen_within(&plant, "a") > 160 * SECOND / 4);
+    }
+
+    #[test]
+    // Open bug 1361.
+    #[should_panic(expected = "a false lapse")]
+    fn a_new_controller_at_a_renamed_ones_former_address_is_no_return() {
+        let notes = notes_after(&["oven=x", "oven=y", "kiln=y", "kiln=y pump=x"]);
+        assert_eq!(notes, [], "a false lapse");
+    }
+
+    #[test]
+    // Open bug 1361.
+    #[should_panic(expected = "a false lapse")]
+    fn a_cut_off_node_with_an_old_list_notes_no_absence() {
+        // The other two served the oven throughout, and this node had no quorum.
+        assert_eq!(notes_after(&["oven=x", "", "oven=x"]), [], "a false lapse");
+    }
+
+    #[test]
+    fn an_absence_ends_only_when_the_chain_lists_the_device_again() {
+        let (mut account, at) = (Account::default(), |second| WallTime(second * SECOND));
+        let whole = || BTreeMap::from([("oven".into(), "x".into())]);
+        for (list, second) in [(whole(), 0), (BTreeMap::new(), 10), (whole(), 20)] {
+            account.take_list(list, at(second));
+            account.compare_lists(Some(0), at(second + 5));
+        }
+        account.compare_lists(Some(DeviceId::new("x", 0).tag_with("oven").into()), at(40));
+        let ends = account.owed.iter().filter(|it| it.topic == Topic::Guarded);
+        assert_eq!(Vec::from_iter(ends.map(|it| it.time)), [at(40)]);
+    }
+
+    #[test]
+    fn a_silent_controllers_bypass_goes_on_under_its_new_name() {
+        let (mut account, now) = (Account::default(), WallTime(TODAY));
+        for (name, side) in [("oven", Side::Stations), ("kiln", Side::Unknown)] {
+            account.take_list([(name.into(), "x".into())].into(), now);
+            account.follow_bypasses(&[(name, side)].into(), || now, now);
+        }
+        assert_eq!(account.owed.last().unwrap().text, format!("kiln: {BYPASSED}"));
     }
 
     #[test]
