@@ -11,7 +11,7 @@ use qgate_config::revision::Shelf;
 
 use crate::modelled::{closed, opened};
 use crate::nodes::{FolderNodes, in_quorum};
-use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, outcome, pad, settle};
 use crate::report::{TAGS, assert_says, between, site_with};
 use crate::revised::{Revised, begun};
 use crate::site::Site;
@@ -324,6 +324,31 @@ fn a_reload_that_only_renamed_a_controller_lost_none() {
         let site = site_with(&bodies).with_controller(pump.0, pump.1);
         assert_says(&between(&site, [5, 25]), &[verdict]);
     }
+}
+
+/// Bug 1862.
+#[test]
+fn a_write_that_an_earlier_release_logged_ahead_of_a_loss_shortens_no_lapse() {
+    let mut bodies = begun();
+    set(&mut bodies, 5, 40, 100);
+    let early = bodies.len() as u64;
+    bodies.push(Record::Write(command("oven", 50 * SECOND, &[6, 0, 40, 1, 44])).to_body());
+    bodies.extend([guard_note(Topic::LossAccepted, 50, ""), outcome(early, CONFIRMED)]);
+    set(&mut bodies, 60, 41, 1);
+    assert_says(&between(&site_with(&bodies), [1, 55]), &["09:00:05 09:00:50 the cell went on"]);
+}
+
+#[test]
+// Open bug 1862.
+#[should_panic(expected = "the change is hidden")]
+fn a_write_that_an_earlier_release_logged_ahead_of_a_loss_is_no_repeat() {
+    let mut bodies = begun();
+    set(&mut bodies, 5, 40, 100);
+    let early = bodies.len() as u64;
+    bodies.push(Record::Write(command("oven", 50 * SECOND, &[6, 0, 40, 0, 100])).to_body());
+    bodies.extend([guard_note(Topic::LossAccepted, 50, ""), outcome(early, CONFIRMED)]);
+    let lines = site_with(&bodies).qgate("log a --changes --format jsonl").json();
+    assert_eq!(lines.len(), 2, "the change is hidden");
 }
 
 /// Node `a` has seen a bypass since second 10, and `others` are noted after that.

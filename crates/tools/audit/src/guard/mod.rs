@@ -216,7 +216,8 @@ impl Guard {
 
         let span = times.start..WallTime(times.end.0.saturating_add(1));
         for (index, time) in losses {
-            let (last, sent_at) = calendar.last_sent_before(index)?.unwrap_or((index, times.start));
+            let (last, sent_at) =
+                calendar.last_sent_before_loss(index)?.unwrap_or((index, times.start));
             self.add_placed(Doubt::Lost, sent_at..time, index.min(last + 1)..index + 1, LOST);
         }
         if holes_noted(chain, span.clone(), &(records.end..chain.range().end)).contains(&Gap::Lost)
