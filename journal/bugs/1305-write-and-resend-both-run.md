@@ -15,7 +15,7 @@ Partly fixed. A FIN earns nothing, and equal frames on different connections alw
 That left a fixed id's write that a loss held up until its retry, on the same connection or another. The probes date it: a loss of 200 ms costs one of them, or one shows the missing bytes.
 Until a later probe finds the stream whole, a write carries the time for which it may have been kept. It is then no part of a pipeline of equal frames, and a run of an equal frame in that time holds it back. At `run_once` addresses that time also counts against its receipt.
 
-**Still open** for a connection that isn't probed. The gate then gets the very packets that two programs on one host would send. A cell with over 2,048 recent writes forgets the run after a deadline.
+**Still open** for a connection that isn't probed. The gate then gets the very packets that two programs on one host would send.
 
 ## Test
 The case `held_write_and_retry_both_run`, and `write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once`. `so_it_does_if_its_station_is_not_probed` is an expected failure.

@@ -13,10 +13,12 @@ UDP acknowledges nothing, and a send succeeds without a carrier too.
 Partly fixed. At `run_once` addresses it takes a prompt next request, as [bug 1302](1302-run-once-command-runs-twice.md) says.
 Elsewhere the node must have heard a peer after it sent the answer. And a frame that directly repeats the last id of a count of 16 is held back, whatever the receipt.
 
-**Still open** if the answer is lost beyond the node's own cable, and the station takes a new port, or has not just counted 16 ids in steps of one. Its resend is then the very datagram of a slow heartbeat.
+A first try that a cut has kept is now [compared with the log](../kept-writes.md), so neither a new leader nor a busy cell lets it run after its retry.
+
+**Still open** if the answer is lost beyond the node's own cable, and the station takes a new port or node, its node restarts, or it has not just counted 16 ids in steps of one. Its resend is then the very datagram of a slow heartbeat.
 
 ## Test
-The case `lost_udp_answer_frees_resend`, and `a_datagram_that_repeats_the_last_id_of_a_count_does_not_run`. `a_datagram_that_a_cut_has_lost_settles_nothing` is expected to fail.
+The case `lost_udp_answer_frees_resend`, and `a_datagram_that_repeats_the_last_id_of_a_count_does_not_run`. The case `kept_datagram_runs_after_a_failover` had two runs before the fix, and has one. `a_busy_cell_holds_back_a_kept_datagram_too` was an expected failure. `a_datagram_that_a_cut_has_lost_settles_nothing` is expected to fail.
 
 ## Cost
 A UDP write's receipt comes up to 300 ms later. A station that counts 16 ids and then repeats its last write as a heartbeat loses the next 16, which `a_heartbeat_that_ends_a_long_table_loses_no_datagram` shows as an expected failure.

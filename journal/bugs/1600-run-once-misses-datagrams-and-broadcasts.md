@@ -19,5 +19,4 @@ The finder's three scripts, `and_not_if_that_may_be_its_retry` and `a_datagram_m
 A UDP station must poll between two equal `run_once` commands, and such a broadcast runs once a minute.
 
 ## Attempts
-None failed. A new leader doesn't know its predecessor's settled writes, and a cell with over 2,048 recent ones forgets them early. A kept datagram can then still run, as [bug 1511](1511-udp-answer-counts-when-sent.md) allows.
-A testing model showed the second beside 750 writes a second, and `a_busy_cell_holds_back_a_kept_datagram_too` is its expected failure.
+The first fix lived in the judge, which forgot settled writes after a failover and beside 750 writes a second. [The log has them](../kept-writes.md).

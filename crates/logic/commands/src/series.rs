@@ -33,6 +33,12 @@ impl Command {
     }
 }
 
+/// A digest of a write's process, session and port.
+pub(crate) fn connection_of(write: &Write<'_>) -> u64 {
+    let session = write.session.map_or(0, |it| it.number);
+    FixedState::default().hash_one((write.origin.incarnation, session, write.station.port()))
+}
+
 impl Series {
     /// The index of the attempt of which one at `time` is a retry. That is the first within the
     /// [`RETRY_WINDOW`] since its station last had an answer, and a dropped one only if all were.

@@ -4,14 +4,13 @@
 //! node remembers each command that has lately run or been refused, in case it comes to lead.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use qgate_chain::{DropReason, Outcome, Write};
 use qgate_types::Instant;
 
-use crate::series::{Command, RETRY_WINDOW};
+use crate::series::{Command, RETRY_WINDOW, connection_of};
 
 /// TCP has delivered or lost a try by then, since a longer silence ends its connection.
 const KEPT_MAX: Duration = Duration::from_secs(10);
@@ -26,7 +25,6 @@ const ROOM_KEPT: usize = 64;
 #[derive(Clone, Copy, Debug)]
 pub struct Try {
     command: Command,
-    /// A digest of its process, session and port.
     connection: u64,
     at: Instant,
 }
@@ -57,13 +55,7 @@ struct Refusal {
 impl Try {
     /// A `write` for the device with this number.
     pub fn new(write: &Write<'_>, device: usize, at: Instant) -> Self {
-        let session = write.session.map_or(0, |it| it.number);
-        let connection = FixedState::default().hash_one((
-            write.origin.incarnation,
-            session,
-            write.station.port(),
-        ));
-        Self { command: Command::at(device, write), connection, at }
+        Self { command: Command::at(device, write), connection: connection_of(write), at }
     }
 }
 

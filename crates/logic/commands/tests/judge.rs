@@ -72,7 +72,7 @@ impl Leader {
     }
 
     fn judge_again(&mut self, policy: Policy) -> Verdict {
-        self.commands.judge(Instant(0), (self.len - 1, policy), &mut self.node)
+        self.commands.judge(Instant(0), (self.len - 1, policy), New, &mut self.node)
     }
 
     fn settle(&mut self, index: u64, receipt: Receipt) {
@@ -389,25 +389,6 @@ fn resend_after_a_flood(connection: fn(u32) -> u32) -> Verdict {
     leader.log(again(3000, 700), USUAL)
 }
 
-/// Bug 1600.
-#[test]
-fn a_datagram_may_have_been_kept_for_three_seconds_while_its_retry_ran() {
-    for (ms, port, policy, verdict) in [
-        (2900, 1, USUAL, Ambiguous(1)),
-        (2900, 2, ONCE, Ambiguous(1)),
-        (2900, 2, USUAL, New),
-        (3000, 1, ONCE, New),
-    ] {
-        let mut leader = Leader::after(Opening, Some(ANSWERED));
-        leader.settle(1, Receipt::Delivered);
-        leader.commands.tidy(at(ms), DEADLINE);
-        let kept = write(ms, 700, Session::new(2, 699, Counting));
-        leader.log(Write { station: ([10, 0, 0, 1], port).into(), ..kept }, policy);
-        leader.commands.handle_kept(2, qgate_commands::Kept::Unseen);
-        assert_eq!(leader.judge_again(policy), verdict);
-    }
-}
-
 #[test]
 fn a_repeat_holds_up_the_write_behind_it_under_its_id_unless_it_is_a_broadcast() {
     for (is_broadcast, verdict) in [(false, Verdict::WaitBehind), (true, New)] {
@@ -415,19 +396,4 @@ fn a_repeat_holds_up_the_write_behind_it_under_its_id_unless_it_is_a_broadcast()
         assert_eq!(leader.log(again(500, 700), Policy { is_broadcast, ..USUAL }), Ambiguous(1));
         assert_eq!(leader.log(Write { unit: 2, ..again(520, 700) }, USUAL), verdict);
     }
-}
-
-#[test]
-// Open bug 1511.
-#[should_panic(expected = "its retry was forgotten")]
-fn a_busy_cell_holds_back_a_kept_datagram_too() {
-    let mut leader = Leader::after(Opening, Some(ANSWERED));
-    for index in 2..3_000_u64 {
-        leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);
-    }
-    (1..3_000).for_each(|index| leader.settle(index, Receipt::Delivered));
-    leader.commands.tidy(at(1_500), DEADLINE);
-    leader.log(again(1_500, 700), ONCE);
-    leader.commands.handle_kept(3_000, qgate_commands::Kept::Unseen);
-    assert_ne!(leader.judge_again(ONCE), New, "its retry was forgotten");
 }

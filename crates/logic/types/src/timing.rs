@@ -24,6 +24,8 @@ pub const RIVAL_PATIENCE: Duration = RETRY_GAP.saturating_mul(4);
 pub const LAZY_FLUSH_WAIT: Duration = PATIENCE.checked_div(10).expect("not by zero");
 /// How long a link that broke soon after coming up must last before it's trusted again.
 pub const FLAPPING_PROBATION: Duration = RETRY_GAP.saturating_mul(2);
+/// A datagram can wait so long for ARP, unseen. Over TCP, probes drop a write far sooner.
+pub const DATAGRAM_AGE_MAX: Duration = Duration::from_secs(3);
 
 /// A deadline, and the times that follow from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -143,7 +143,7 @@ impl<J: Journal> Engine<J> {
     /// fetch them. The engine frees them from memory soon after.
     pub fn handle_sealed(&mut self, now: Now, cell: CellId, len: u64) {
         self.traffic_by_id(now, cell, |Replica { consensus, gate, .. }, host| {
-            consensus.handle_sealed(host, len, gate.controllers().deadline_max(host));
+            consensus.handle_sealed(host, len, gate.write_age_max(host));
         });
     }
 

@@ -5,6 +5,7 @@
 //! no difference whether that is this node.
 
 mod controllers;
+mod crossings;
 mod drops;
 mod marks;
 mod outcomes;

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
-use qgate_commands::Try;
+use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Transport, Write, WriteRef};
+use qgate_commands::{Kept, Policy, Try};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros, wire};
 use qgate_controller::{
     Accepts, Dispatch, Permit, QueuedWrite, Requester, StationKey, WriteResult,
@@ -112,6 +112,7 @@ impl Egress {
                 body.clear();
                 record.encode(body);
                 consensus.propose(host, &record, body, Instant::default());
+                self.repeats.handle_logged();
             }
         }
     }
@@ -183,10 +184,23 @@ impl Egress {
         let telling = slot.filter(|&slot| self.controllers[slot].config.repeats.tells_of_drops);
         let its_try = telling.map(|slot| Try::new(&record, slot, arrival.min(now)));
         let opened_at = arrival - Duration::from_micros(proposal.open_us.into());
-        let policy = slot.map(|slot| self.controllers[slot].config.repeats.policy(record.pdu));
+        let policy = slot.map(|slot| {
+            let config = &self.controllers[slot].config;
+            let is_broadcast = record.unit == 0 && config.broadcast_unit_0;
+            Policy { is_broadcast, ..config.repeats.policy(record.pdu) }
+        });
+        let is_datagram = record.session.is_some_and(|it| it.transport == Transport::Udp);
+        self.repeats.crossings.has_datagrams |= is_datagram;
+        let loss = Duration::from_micros(proposal.kept_us.into());
+        let kept = slot.zip(policy).and_then(|it| Kept::new(&record, it, arrival.min(now), loss));
         let deadline = proposal.deadline.and_then(|cutoff| {
             if its_try.is_some_and(|it| self.refusals.tries.may_be_withdrawn(it, opened_at)) {
                 return Err(DropReason::Duplicate);
+            }
+            // Its retry may lie in history that this process has never read.
+            let log = consensus.log();
+            if kept.is_some_and(|it| log.base() > 0 && it.may_precede(log.expires_at(0))) {
+                return Err(DropReason::Held);
             }
             let write = (&record, policy.unwrap_or_default());
             self.repeats.check_not_outrun(consensus, write, (arrival, cutoff))
@@ -215,10 +229,12 @@ impl Egress {
         let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
         self.repeats.push(now, consensus, write.index, arrival.min(now));
-        self.repeats.handle_kept(write.index, &record, proposal.kept_us);
+        if !loss.is_zero() {
+            self.repeats.handle_kept(write.index);
+        }
         self.refusals.push(now, write.index, its_try.filter(|_| is_judged));
-        if let (true, Ok(slot)) = (is_judged, slot) {
-            self.screen(host, consensus, (write.index, slot), &record);
+        if let (true, Ok(slot), Some(policy)) = (is_judged, slot, policy) {
+            self.screen(host, consensus, (write.index, slot), (policy, kept));
         }
 
         let queued = admitted.and_then(|(slot, deadline)| {
