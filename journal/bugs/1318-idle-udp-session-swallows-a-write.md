@@ -10,10 +10,10 @@ A model that had written none of the product, on real processes.
 The sweep ended an idle session, and its socket stayed open until the loop next woke. The datagram that woke it was closed with it.
 
 ## Fix
-The sweep connects the socket to itself, so that the station's datagrams go to the port again. If the socket is then empty it is closed at once, and otherwise the session goes on. An adopted socket now also hands back what other stations sent before it was connected.
+The sweep connects the socket to a port that never sends, so that the station's datagrams go to the gate's port again. The socket stays open until a later sweep finds it empty, and a datagram that the kernel had already chosen it for is served.
 
 ## Test
-`idle_udp_session_swallows_write` lost 19 of 1,200 writes on 0.5.0, and loses none. The adopted socket has no test.
+`idle_udp_session_swallows_write` lost 19 of 1,200 writes on 0.5.0, and loses none. `an_idle_session_outlives_its_detaching_and_leaves_its_successor_alone` has the two steps. The race in the kernel itself can't be staged.
 
 ## Cost
 One system call for each idle session.
@@ -21,4 +21,4 @@ One system call for each idle session.
 ## Attempts
 A close in the same sweep alone would still lose a datagram that came between the look and the close. We didn't build that.
 
-The finder's script later lost 1 of 3,600 writes on a busy machine, and none in four more runs. That is untraced. A guess is that the kernel had chosen the session's socket just before it was detached, and queued the datagram just after the last look.
+The first fix closed the socket right after it had been detached and found empty. The finder's script then lost 1 of 18,000 writes. We take that for a datagram which was queued just after the look, as [bug 1800](1800-new-udp-ports-lose-writes.md) showed at a session's start. It was not traced.

@@ -50,7 +50,7 @@ pub trait Network {
     /// The next connection that waits, and its far end.
     fn accept(&mut self, listener: &Self::Listener) -> io::Result<(Self::Socket, SocketAddr)>;
 
-    /// If a socket had a TLS handshake before it was accepted, a time before any of its requests came.
+    /// If a TLS handshake or a detour came before a socket was accepted, a time before any of its requests came.
     fn greeted_at(_: &Self::Socket) -> Option<Now> {
         None
     }
@@ -60,8 +60,8 @@ pub trait Network {
         Instant::default()
     }
 
-    /// Has a UDP station's next datagram begin a new session, unless one lies unread. Says whether it
-    /// will. The socket must then be closed before its port is next asked.
+    /// Has a UDP station's next datagram begin a new session, unless one lies unread. Says whether the
+    /// socket is now to be closed, before its port is next asked.
     fn detach(socket: &mut Self::Socket) -> bool {
         socket.peek(&mut [0]) == 0
     }

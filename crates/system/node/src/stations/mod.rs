@@ -101,7 +101,11 @@ impl Network for StationSockets {
     }
 
     fn greeted_at(socket: &StationSocket) -> Option<Now> {
-        if let StationSocket::Tls(it) = socket { Some(it.greeted_at) } else { None }
+        match socket {
+            StationSocket::Tcp(_) => None,
+            StationSocket::Tls(it) => Some(it.greeted_at),
+            StationSocket::Udp(it) => it.strayed_since,
+        }
     }
 
     fn seen_until(socket: &StationSocket) -> Instant {

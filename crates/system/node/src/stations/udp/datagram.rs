@@ -7,6 +7,7 @@ use std::os::fd::AsRawFd;
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
 };
+use qgate_cell::Now;
 use qgate_chain::WallTime;
 use qgate_modbus::{FRAME_LEN_MAX, Frame};
 use socket2::{Domain, Socket, Type};
@@ -24,6 +25,8 @@ pub(super) struct Envelope {
     /// Absent for a broadcast or a multicast, which would run once for each node that heard it.
     pub(super) to: Option<IpAddr>,
     pub(super) stamp: Option<WallTime>,
+    /// If it came to another station's socket, when that was opened. The port's own events don't date it.
+    pub(super) strayed_since: Option<Now>,
 }
 
 /// What tells one session from another. A station's socket may talk to several of a node's addresses.
@@ -95,6 +98,7 @@ pub(super) fn read(socket: &Socket, buffer: &mut [u8; BUFFER_LEN]) -> io::Result
         from: from.ok_or(io::ErrorKind::InvalidData)?,
         to,
         stamp,
+        strayed_since: None,
     }))
 }
 

@@ -12,7 +12,8 @@ use qgate_types::Carrier;
 use rustix::net::RecvFlags;
 
 use super::UdpPort;
-use super::datagram::{self, BUFFER_LEN, Ends};
+use super::datagram::{self, BUFFER_LEN, Ends, Envelope};
+use super::port::Unread;
 use crate::clock;
 use crate::stations::arrival;
 use crate::stations::stamped::Stamped;
@@ -21,6 +22,8 @@ sockopt_impl!(PeekOffset, SetOnly, libc::SOL_SOCKET, libc::SO_PEEK_OFF, libc::c_
 
 /// A session ends if one read meets this many datagrams or errors that are of no use to it.
 const USELESS_MAX: usize = 64;
+/// Nothing sends from there, so a socket that is connected to it gets nothing.
+const DISCARD_PORT: u16 = 9;
 
 pub(crate) struct UdpStation {
     pub(in crate::stations) socket: socket2::Socket,
@@ -32,6 +35,11 @@ pub(crate) struct UdpStation {
     /// When the last of that came.
     stamp: Option<WallTime>,
     has_received: bool,
+    opened_at: Now,
+    /// A time before its first datagram came, if that had strayed to another's socket.
+    pub(in crate::stations) strayed_since: Option<Now>,
+    /// Its station's datagrams go to the port again.
+    is_detached: bool,
     sent: u64,
 }
 
@@ -39,17 +47,28 @@ impl UdpStation {
     pub(super) fn new(
         port: &Arc<UdpPort>,
         socket: socket2::Socket,
-        ends: Ends,
-        unread: Vec<u8>,
-        stamp: Option<WallTime>,
+        (ends, opened_at): (Ends, Now),
+        Unread { bytes: unread, stamp, strayed_since }: Unread,
     ) -> Self {
         let (port, has_received) = (Arc::downgrade(port), !unread.is_empty());
-        Self { socket, ends, port, unread, stamp, has_received, sent: 0 }
+        Self {
+            socket,
+            ends,
+            port,
+            unread,
+            stamp,
+            has_received,
+            opened_at,
+            strayed_since,
+            is_detached: false,
+            sent: 0,
+        }
     }
 
     pub(crate) fn park(&self) -> io::Result<SocketState> {
         // The session may have the start of a frame, which the next holder could never finish.
-        let state = self.unread.is_empty().then(|| SocketState::of_udp(self.ends.station));
+        let state = (self.unread.is_empty() && !self.is_detached)
+            .then(|| SocketState::of_udp(self.ends.station));
         state.ok_or(ErrorKind::ResourceBusy.into())
     }
 
@@ -62,11 +81,20 @@ impl UdpStation {
         Ok(())
     }
 
-    /// Has the station's datagrams go to the port again, unless one has come here. Says whether they do.
+    /// Has the station's datagrams go to the port again, unless one has come here. Only a later call says
+    /// that the socket can be closed, since the kernel may already have chosen it for one more.
     pub(crate) fn detach(&mut self) -> bool {
-        // Connected to itself it gets nothing, so no datagram can slip in between a look and the close.
-        _ = self.socket.local_addr().and_then(|own| self.socket.connect(&own));
-        self.peek(&mut [0]) == 0 || self.socket.connect(&self.ends.station.into()).is_err()
+        let is_empty = self.peek(&mut [0]) == 0;
+        if !is_empty || self.is_detached {
+            return is_empty;
+        }
+        if let Some(mut nobody) = self.socket.local_addr().ok().and_then(|it| it.as_socket()) {
+            nobody.set_port(DISCARD_PORT);
+            _ = self.socket.connect(&nobody.into());
+        }
+        self.port.upgrade().inspect(|port| port.forget(self.ends));
+        self.is_detached = true;
+        false
     }
 
     /// Reads until it has `len` bytes, or the kernel has no more.
@@ -75,8 +103,12 @@ impl UdpStation {
         while self.unread.len() < len {
             match datagram::read(&self.socket, &mut buffer) {
                 Ok(None) => break,
-                // Another's came before the socket was connected, and an error is an answer's ICMP.
-                Ok(Some(it)) if it.from != self.ends.station => useless += 1,
+                Ok(Some(it)) if it.from != self.ends.station => {
+                    let stray = Envelope { strayed_since: Some(self.opened_at), ..it };
+                    self.port.upgrade().inspect(|port| port.take_stray(stray, &buffer[..it.len]));
+                    useless += 1;
+                }
+                // An error is an answer's ICMP.
                 Err(_) => useless += 1,
                 Ok(Some(it)) if datagram::is_whole(&buffer[..it.len]) => {
                     self.unread.extend_from_slice(&buffer[..it.len]);
@@ -144,10 +176,11 @@ impl Socket for UdpStation {
         for frame in datagram::frames(bytes) {
             // An earlier answer's ICMP error fails one call. No event would tell of room after a
             // full buffer, so that ends the session like any other error.
-            self.socket
-                .send(frame)
-                .or_else(|_| self.socket.send(frame))
-                .map_err(io::Error::other)?;
+            let send = || match self.is_detached {
+                true => self.socket.send_to(frame, &self.ends.station.into()),
+                false => self.socket.send(frame),
+            };
+            send().or_else(|_| send()).map_err(io::Error::other)?;
             self.sent += frame.len() as u64;
         }
         Ok(bytes.len())
@@ -180,6 +213,6 @@ impl Socket for UdpStation {
 
 impl Drop for UdpStation {
     fn drop(&mut self) {
-        self.port.upgrade().inspect(|port| port.forget(self.ends));
+        self.port.upgrade().filter(|_| !self.is_detached).inspect(|port| port.forget(self.ends));
     }
 }
