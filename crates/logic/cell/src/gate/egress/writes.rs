@@ -12,7 +12,7 @@ use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros
 use qgate_controller::{
     Accepts, Dispatch, Permit, QueuedWrite, Requester, StationKey, WriteResult,
 };
-use qgate_types::Pdu;
+use qgate_types::{DATAGRAM_AGE_MAX, Pdu};
 
 use super::{DeferredReply, Egress};
 use crate::gate::ingress::ReceiptBook;
@@ -183,13 +183,15 @@ impl Egress {
         self.follow_tries(host.now, consensus.log(), consensus.log().len());
         let telling = slot.filter(|&slot| self.controllers[slot].config.repeats.tells_of_drops);
         let its_try = telling.map(|slot| Try::new(&record, slot, arrival.min(now)));
-        let opened_at = arrival - Duration::from_micros(proposal.open_us.into());
+        // A datagram needs no connection, so any may be as old as ARP can make it.
+        let is_datagram = record.session.is_some_and(|it| it.transport == Transport::Udp);
+        let open_for = Duration::from_micros(proposal.open_us.into());
+        let opened_at = arrival - if is_datagram { DATAGRAM_AGE_MAX } else { open_for };
         let policy = slot.map(|slot| {
             let config = &self.controllers[slot].config;
             let is_broadcast = record.unit == 0 && config.broadcast_unit_0;
             Policy { is_broadcast, ..config.repeats.policy(record.pdu) }
         });
-        let is_datagram = record.session.is_some_and(|it| it.transport == Transport::Udp);
         self.repeats.crossings.has_datagrams |= is_datagram;
         let loss = Duration::from_micros(proposal.kept_us.into());
         let kept = slot.zip(policy).and_then(|it| Kept::new(&record, it, arrival.min(now), loss));
