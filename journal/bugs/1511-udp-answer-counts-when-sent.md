@@ -25,4 +25,5 @@ A UDP write's receipt comes up to 300 ms later. A station that counts 16 ids and
 
 ## Attempts
 Demanding a prompt next request everywhere would stop every slow heartbeat.
+The receipt of a counting station could wait for its next request, which would carry the guard to another node. Each fault would then mark its next equal command as a retry, and a planned move would wait for it. We didn't build that.
 The first version took one step of ids for a count. A testing model's station read under id 1 and had a heartbeat under id 2, and lost 16 of those.

@@ -1,6 +1,7 @@
 //! What a session says of each write's answer.
 
 use qgate_session::Settings;
+use qgate_session::Taken;
 use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
 use qgate_types::{Due, Instant, Reply};
 
@@ -303,6 +304,7 @@ fn over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once() {
     {
         let mut rig = Rig::new(SETTINGS);
         rig.wire.is_udp = true;
+        rig.exchange(&poll(0, 1));
         let write = rig.ask(&command(1, 1));
         answer(&mut rig, &write, runs_once);
         rig.wait(ms);
@@ -311,11 +313,47 @@ fn over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once() {
     }
 }
 
+/// Bug 1801.
+#[test]
+fn and_only_if_the_request_before_it_shows_that_no_cut_has_kept_it() {
+    for (before, delivery) in
+        [(Some(399), Delivered), (Some(400), Undelivered), (None, Undelivered)]
+    {
+        let mut rig = Rig::new(SETTINGS);
+        rig.wire.is_udp = true;
+        if let Some(ms) = before {
+            rig.exchange(&poll(0, 1));
+            rig.wait(ms);
+        }
+        let write = rig.ask(&command(1, 1));
+        answer(&mut rig, &write, true);
+        rig.wait(100);
+        rig.exchange(&poll(2, 1));
+        assert_eq!(rig.ask(&command(3, 1)).deliveries, [(write.arrived.ticket, delivery)]);
+    }
+}
+
+/// Bug 1803.
+#[test]
+fn the_resend_of_a_logged_read_is_held_back_like_that_of_a_write() {
+    for (taken, is_barred) in [(Taken::Write, true), (Taken::Poll, false)] {
+        let mut rig = Rig::new(SETTINGS);
+        rig.wire.is_udp = true;
+        (1..20).for_each(|id| _ = rig.exchange(&poll(id, 2)));
+        rig.send(&poll(20, 1));
+        let read = rig.read_with(|_| taken).remove(0);
+        answer(&mut rig, &read, false);
+        rig.wait(1_000);
+        assert_eq!(rig.ask(&poll(20, 1)).arrived.barred.is_some(), is_barred);
+    }
+}
+
 /// Bug 1600.
 #[test]
 fn and_not_if_that_may_be_its_retry() {
     let mut rig = Rig::new(SETTINGS);
     rig.wire.is_udp = true;
+    rig.exchange(&poll(0, 1));
     let write = rig.ask(&command(1, 1));
     answer(&mut rig, &write, true);
     rig.wait(50);
@@ -393,7 +431,7 @@ fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time(
 fn a_brief_connection_settles_no_write_that_runs_once() {
     let mut rig = Rig::new(SETTINGS);
     rig.send(&command(1, 1));
-    rig.read_with(|_| qgate_session::Taken::RunOnce);
+    rig.read_with(|_| Taken::RunOnce);
     reset(&mut rig);
     assert_eq!(verdicts(&mut rig), [Undelivered]);
 }
