@@ -351,6 +351,37 @@ fn a_write_that_an_earlier_release_logged_ahead_of_a_loss_is_no_repeat() {
     assert_eq!(lines.len(), 2, "the change is hidden");
 }
 
+/// Bug 1864.
+#[test]
+fn a_lapse_ends_old_values_at_its_time_however_late_its_first_note_is() {
+    let mut bodies = begun();
+    let lapse = |until| {
+        [(Topic::Unguarded, 10), (Topic::Guarded, until)]
+            .map(|it| guard_note(it.0, it.1, "oven: lent"))
+    };
+    set(&mut bodies, 5, 40, 100);
+    set(&mut bodies, 5, 41, 100);
+    set(&mut bodies, 30, 40, 300);
+    pad(&mut bodies, 4096);
+    bodies.extend(lapse(20));
+    set(&mut bodies, 40, 40, 400);
+    pad(&mut bodies, 3 * 4096);
+    bodies.push(guard_note(Topic::Started, 45, ""));
+    set(&mut bodies, 50, 40, 500);
+    // This node was away, and tells nothing new.
+    bodies.extend(lapse(60));
+    let site = site_with(&bodies);
+    let old_values = |from| {
+        let lines =
+            site.qgate(&format!("log a --changes --format jsonl --from {}", at(from))).json();
+        Vec::from_iter(lines.iter().map(|it| it["old_values"][0].as_u64()))
+    };
+    assert_eq!(old_values(25), [None, None, Some(400)]);
+    assert_eq!(old_values(48), [Some(400)]);
+    assert_eq!(values(&site, 25), "returned returned");
+    assert_says(&between(&site, [1, 35]), &["? → 30.0"]);
+}
+
 /// Node `a` has seen a bypass since second 10, and `others` are noted after that.
 fn bypassed(others: &[Vec<u8>]) -> Site {
     let mut bodies = begun();

@@ -3,6 +3,7 @@
 //! Time is guarded only where the copy shows it: from the chain's first record to its last, or to the
 //! present if a quorum vouches, and outside every release, loss, removal, bypass and passed connection.
 
+mod exposure;
 mod notes;
 mod passages;
 mod removals;
@@ -10,6 +11,7 @@ mod removals;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub(crate) use exposure::Exposure;
 pub use notes::ABSENT;
 pub(crate) use notes::{GuardNote, is_unguarded_at};
 pub(crate) use passages::Passages;
@@ -55,6 +57,8 @@ pub(crate) struct Guard {
     period: Period,
     lapses: Vec<Lapse>,
     releases: Releases,
+    /// When each noted lapse of a controller ended. Its notes may lie any distance later.
+    ended: Vec<(String, WallTime)>,
 }
 
 impl Lapse {
@@ -75,8 +79,8 @@ impl Guard {
         ledger: &Ledger,
         period: Period,
     ) -> Result<Self, Error> {
-        let mut guard =
-            Self { period, lapses: Vec::new(), releases: releases_from(&inquiry.chain, 0) };
+        let releases = releases_from(&inquiry.chain, 0);
+        let mut guard = Self { period, lapses: Vec::new(), releases, ended: Vec::new() };
         guard.add_ends(inquiry, calendar, ledger)?;
         guard.add_logged(calendar, ledger)?;
         guard.add_noted(inquiry, calendar, ledger)?;
@@ -136,7 +140,16 @@ impl Guard {
         // A release needs no quorum, so its note may come any time later.
         let was_released =
             || self.releases.overlap(basis.time, time, len).then_some(Doubt::Released);
-        self.lapses.iter().find(lies_between).map(|it| it.doubt).or_else(was_released)
+        let has_returned = || {
+            let mut ends = self.ended.iter().filter(|it| (basis.time..=time).contains(&it.1));
+            ends.any(|it| has_name(&it.0)).then_some(Doubt::Returned)
+        };
+        self.lapses
+            .iter()
+            .find(lies_between)
+            .map(|it| it.doubt)
+            .or_else(was_released)
+            .or_else(has_returned)
     }
 
     /// Adds the time before the chain's first record, and that after its last unless a quorum vouches.
@@ -218,7 +231,12 @@ impl Guard {
         for (index, time) in losses {
             let (last, sent_at) =
                 calendar.last_sent_before_loss(index)?.unwrap_or((index, times.start));
-            self.add_placed(Doubt::Lost, sent_at..time, index.min(last + 1)..index + 1, LOST);
+            let first = index.min(last + 1);
+            // Several nodes may note one loss.
+            self.lapses.pop_if(|it| {
+                it.doubt == Doubt::Lost && it.records.as_ref().is_some_and(|it| it.start == first)
+            });
+            self.add_placed(Doubt::Lost, sent_at..time, first..index + 1, LOST);
         }
         if holes_noted(chain, span.clone(), &(records.end..chain.range().end)).contains(&Gap::Lost)
         {

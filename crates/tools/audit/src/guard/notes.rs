@@ -38,28 +38,40 @@ impl<'a> GuardNote<'a> {
     pub(crate) fn controllers(&self) -> impl Iterator<Item = &'a str> + use<'a> {
         self.names.split(' ')
     }
+
+    /// Shows `visit` each one in `runs`, with its index and time.
+    pub(super) fn visit(
+        chain: &Chain,
+        runs: &[u64],
+        mut visit: impl FnMut(u64, WallTime, GuardNote<'_>),
+    ) {
+        for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
+            let end = chain.range().end.min(runs[runs.len() - 1] + BLOCK_RECORDS);
+            // Damage out here is an error only for a search that covers it.
+            _ = chain.skim_events(runs[0].max(chain.range().start)..end, |index, record| {
+                if let Some((note, time)) = GuardNote::of(record).zip(record.time()) {
+                    visit(index, time, note);
+                }
+            });
+        }
+    }
 }
 
 /// Whether the notes in `runs` show a lapse that was open at `time`. A controller that has left and
 /// not returned is no part of the cell.
 pub(crate) fn is_unguarded_at(chain: &Chain, runs: &[u64], time: WallTime) -> bool {
     let (mut last_words, mut returning) = (BTreeMap::new(), BTreeSet::new());
-    for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
-        let end = chain.range().end.min(runs[runs.len() - 1] + BLOCK_RECORDS);
-        // Damage out here is an error only for a search that covers it.
-        _ = chain.skim_events(runs[0].max(chain.range().start)..end, |_, record| {
-            let Some((note, at)) = GuardNote::of(record).zip(record.time()) else { return };
-            let word = (at, note.doubt == Doubt::Unguarded, note.cause == ABSENT);
-            for name in note.controllers().map(String::from) {
-                if at < time {
-                    let last = last_words.entry(name).or_insert(word);
-                    *last = word.max(*last);
-                } else if note.doubt == Doubt::Returned {
-                    returning.insert(name);
-                }
+    GuardNote::visit(chain, runs, |_, at, note| {
+        let word = (at, note.doubt == Doubt::Unguarded, note.cause == ABSENT);
+        for name in note.controllers().map(String::from) {
+            if at < time {
+                let last = last_words.entry(name).or_insert(word);
+                *last = word.max(*last);
+            } else if note.doubt == Doubt::Returned {
+                returning.insert(name);
             }
-        });
-    }
+        }
+    });
     let mut open = last_words.into_iter().filter(|(_, (_, is_open, _))| *is_open);
     open.any(|(name, (at, _, has_left))| {
         returning.contains(&name) || time.since(at) <= REMINDER_GAP_MAX && !has_left
@@ -125,7 +137,10 @@ impl Guard {
             // Each of the nodes notes the same lapse.
             let is_new = last.replace((name.clone(), until)) != last;
             let has_left = until == FOR_EVER && gone.contains(&name);
-            if is_new && !has_left && since <= times.end && times.start <= until {
+            if until < times.start {
+                self.ended.push((name, until));
+            } else if is_new && !has_left && since <= times.end {
+                self.ended.push((name.clone(), until));
                 let (doubt, controller) = (Doubt::Unguarded, Some(name));
                 self.lapses.push(Lapse {
                     doubt,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qgate_chain::{Category, Record, Releases, WallTime, Write};
+use qgate_history::block_of;
 use qgate_modbus::Span;
 
 use super::earlier::Earlier;
@@ -15,7 +16,7 @@ use super::room::{Room, no_room};
 use super::twins;
 use super::values::{Value, Values, outdates_writes, span_of};
 use crate::error::Error;
-use crate::guard::Passages;
+use crate::guard::{Exposure, Passages};
 
 /// A note on a release that seems to be later than this is from a clock that was far behind.
 const NOTE_DELAY_MAX_US: i64 = 90 * 86_400 * 1_000_000;
@@ -38,6 +39,8 @@ pub(super) struct Changes {
     /// The connections that are open before the record at this index.
     passages: Option<(u64, Passages)>,
     releases: Option<Releases>,
+    /// By a chain of this length.
+    exposure: Option<(u64, Exposure)>,
 }
 
 impl Changes {
@@ -86,13 +89,19 @@ impl Changes {
     }
 
     /// Marks the writes that came while a passed connection could reach their controller, or between
-    /// a release and its late note.
+    /// a release or another lapse and its late note.
     fn mark_exposed(&mut self, pages: &Pages, page: &mut Page) -> Result<(), Error> {
         let records = page.run.range();
         let mut open = match self.passages.take() {
             Some((len, open)) if len == records.start => open,
             _ => Passages::before(&pages.resolver.chain, records.start)?,
         };
+        let chain = &pages.resolver.chain;
+        self.exposure.take_if(|it| it.0 != chain.range().end);
+        let (_, exposure) = self.exposure.get_or_insert_with(|| {
+            let end = pages.request.times.as_ref().map_or(WallTime(i64::MAX), |it| it.end);
+            (chain.range().end, Exposure::of(chain, block_of(records.start), end))
+        });
         let (mut entries, mut apart) = (page.entries.iter_mut().peekable(), BTreeMap::new());
         for linked in page.run.iter() {
             let entry = entries.next_if(|it| it.index == linked.index);
@@ -105,7 +114,10 @@ impl Changes {
                     apart.entry(controller).or_insert_with(|| pages.wiring.apart_from(controller));
                 let releases =
                     self.releases.get_or_insert_with(|| releases_from(&pages.resolver.chain, 0));
+                let mut names =
+                    pages.wiring.twins(controller).iter().map(|it| &**it).chain([controller]);
                 entry.is_exposed = open.reach_beyond(apart)
+                    || names.any(|it| exposure.covers(it, time, linked.index))
                     || releases.overlap(
                         WallTime(time.0.saturating_sub(NOTE_DELAY_MAX_US)),
                         time,
