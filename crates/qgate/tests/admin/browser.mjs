@@ -93,7 +93,8 @@ async function pageAndDownload(page) {
   await growsWithoutAGap(page);
   const text = readFileSync(await download(page), "utf8");
   assert.ok(text.startsWith("\ufeffcell,index,"));
-  const rows = text.trim().split("\n");
+  // A starved node only counts some refusals, and the file rightly says so.
+  const rows = text.trim().split("\n").filter((row) => !/^"Note: .* and only counted them\./.test(row));
   assert.ok(rows.length > 200);
   assert.equal(new Set(rows.slice(1).map((row) => row.split(",")[0])).size, 4);
 }
@@ -151,7 +152,7 @@ async function onlyAConfirmedWriteIsGreen(page) {
     [`/api/log?cell=${cell}&unit=9&last=1&partial=true`, key],
   );
   const [line, ...notes] = text.split("\n").filter(Boolean);
-  assert.deepEqual(notes.filter((it) => JSON.parse(it).gap !== "broadcast"), []);
+  assert.deepEqual(notes.filter((it) => !["broadcast", "counted"].includes(JSON.parse(it).gap)), []);
   const real = { ...JSON.parse(line), outcome: "forwarded", answer: "06", exception: undefined, rejected: undefined };
   const edits = [
     { late_us: 1200 },
