@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use qgate_chain::{Answer, Observed, Outcome, Record, Write};
+use qgate_chain::{Answer, DropReason, Observed, Outcome, Record, Write};
 
 use crate::bucket::Bucket;
-use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
+use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, outcome, pad, settle};
 use crate::report::{TAGS, assert_says, between, site_with};
 use crate::revised::{Revised, begun};
 use crate::site::{Bodies, Site};
@@ -195,6 +195,28 @@ fn a_gateway_was_one_before_the_file_said_so_and_a_former_twin_still_counts() {
     let site = chain.site().with_gateway();
     assert_eq!(crate::state::values(&site, 20), "5 7 other_unit");
     assert_eq!(site.qgate("log a --plant plant --changes --format jsonl").json().len(), 4);
+}
+
+/// Bug 1366.
+#[test]
+fn an_unanswered_write_may_run_after_any_that_is_confirmed_within_a_minute() {
+    let mut bodies = begun();
+    for register in 41..=43 {
+        settle(&mut bodies, command("oven", SECOND, &[6, 0, register, 0, 9]), UNANSWERED);
+    }
+    let dropped = settle(&mut bodies, command("oven", SECOND, &[6, 0, 44, 0, 9]), Outcome::InDoubt);
+    for (register, value) in [(41, 5), (42, 5), (43, 9), (44, 5)] {
+        set(&mut bodies, 2, register, value);
+    }
+    bodies.push(outcome(dropped, Outcome::Dropped(DropReason::Late)));
+    set(&mut bodies, 62, 42, 5);
+    pad(&mut bodies, 40 * 4096);
+    let site = Site::honest(&["a"], &bodies);
+    for _ in ["from the records", "from an outline"] {
+        assert_eq!(crate::state::values(&site, 10), "straggler straggler 9 5");
+        assert_eq!(crate::state::values(&site, 70), "straggler 5 9 5");
+        site.outline("a");
+    }
 }
 
 #[test]

@@ -68,7 +68,9 @@ fn after_every_kind_of_fault_a_value_is_right_or_uncertain() {
         }
     }
     println!("{counts:?}");
-    assert!(4 * counts["certain"] > counts.values().sum(), "{counts:?}");
+    // That doubt is named only if there is no other, and the model's faults come every few seconds.
+    assert!(counts["straggler"] < counts["certain"] / 4, "{counts:?}");
+    assert!(4 * (counts["certain"] + counts["straggler"]) > counts.values().sum(), "{counts:?}");
     for doubt in "in_doubt under_way no_answer exception odd_answer masked read other_unit released lost passed changing".split(' ') {
         assert!(counts.contains_key(doubt), "no case of {doubt} in {counts:?}");
     }

@@ -1,4 +1,5 @@
-//! What a ledger keeps beyond what the outlines of 0.5.0 store: who set each bit, and the logged reads.
+//! What a ledger keeps beyond what the outlines of 0.5.0 store: who set each bit, the logged reads,
+//! and the stragglers.
 //!
 //! An outline has this behind its ledger. The first values of a pruned archive can't be worked out
 //! again, so a ledger without it stays in use, and knows that it lacks these facts.
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::device::{Address, Device};
 use super::ledger::Ledger;
 use super::slot::Cause;
+use super::stragglers::Stragglers;
 
 /// Beyond this many different reads of one controller, the oldest is forgotten.
 const READS_MAX: usize = 256;
@@ -37,8 +39,8 @@ pub(crate) struct Reads {
     last: BTreeMap<(u8, bool, u16, u16), (u64, WallTime)>,
 }
 
-/// For each device, its reads and the older bits of each value.
-type Addendum = Vec<(Reads, Vec<OlderBits>)>;
+/// For each device, its reads and the older bits and the stragglers of each value.
+type Addendum = Vec<(Reads, Vec<(OlderBits, Stragglers)>)>;
 
 impl OlderBits {
     /// Notes a change of the register that leaves only the bits in `kept`, and whose last change
@@ -106,9 +108,11 @@ impl PartialEq for Reads {
 impl Ledger {
     /// Its entry in an outline. `head` is the hash of its last record.
     pub(crate) fn to_entry(&self, head: Hash) -> OutlineEntry {
-        fn part(device: &Device) -> (&Reads, Vec<&OlderBits>) {
-            let held = device.slots().filter_map(|(_, slot)| slot.held.as_ref());
-            (&device.reads, held.map(|it| &it.older).collect())
+        fn part(device: &Device) -> (&Reads, Vec<(&OlderBits, &Stragglers)>) {
+            let held = device
+                .slots()
+                .filter_map(|(_, it)| Some((&it.held.as_ref()?.older, &it.stragglers)));
+            (&device.reads, held.collect())
         }
         OutlineEntry::new(self.len, head, &(self, Vec::from_iter(self.devices.iter().map(part))))
     }
@@ -122,9 +126,11 @@ impl Ledger {
             let (reads, older) = parts.next().unwrap_or_else(lacking);
             let mut older = older.into_iter();
             device.reads = reads;
-            for held in device.slots_mut().filter_map(|slot| slot.held.as_mut()) {
-                held.older =
-                    older.next().unwrap_or(OlderBits { causes: Vec::new(), unknown: u16::MAX });
+            for slot in device.slots_mut() {
+                let Some(held) = &mut slot.held else { continue };
+                (held.older, slot.stragglers) = older.next().unwrap_or_else(|| {
+                    (OlderBits { causes: Vec::new(), unknown: u16::MAX }, Stragglers::unknown())
+                });
             }
         }
         (len == entry.len).then_some(ledger)

@@ -28,6 +28,7 @@ pub enum Doubt {
     Unvouched,
     Unguarded,
     Returned,
+    Straggler,
 }
 
 impl Doubt {
@@ -54,6 +55,7 @@ impl Doubt {
             Self::Removed => "the cell was not in the plant file",
             Self::Unguarded => "the controller could be written to past the gate",
             Self::Returned => "the controller was not guarded for a time",
+            Self::Straggler => "an earlier write got no answer, and may have run after this one",
             Self::Unvouched => "no quorum confirms that this copy has the newest records",
         }
     }

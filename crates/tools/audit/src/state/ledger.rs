@@ -320,6 +320,9 @@ impl Ledger {
         if let Some((span, bits_at)) = effect.as_ref().filter(|_| has_run || is_amendment) {
             let stale_before = device.last_break(&self.breaks, *unit).map_or(0, |it| it.index);
             device.update(*unit, *span, |address, slot| {
+                if is_amendment && verdict != Verdict::Perhaps(Doubt::NoAnswer) {
+                    slot.stragglers.settle(cause.index);
+                }
                 if is_amendment && !slot.end_doubt(cause.index) {
                     return;
                 }

@@ -15,6 +15,7 @@ mod point;
 mod polls;
 mod sight;
 mod slot;
+mod stragglers;
 mod wiring;
 
 use std::io::{self, Read, Write};

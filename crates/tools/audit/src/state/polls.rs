@@ -86,7 +86,7 @@ impl Ledger {
         let fits = |bits: Option<Bits>| {
             bits.is_none_or(|it| u32::from(seen) & it.mask & 0xFFFF == it.value)
         };
-        let explains = |Slot { held, rivals }: &Slot| {
+        let explains = |Slot { held, rivals, .. }: &Slot| {
             held.iter().any(|it| is_later(it.last.index) && fits(Some(it.bits)))
                 || rivals.iter().any(|it| is_later(it.cause.index) && fits(it.bits))
         };

@@ -182,6 +182,8 @@ impl<'a> Sight<'a> {
             (read.is_some() || is_unlisted).then_some(Reason(Doubt::Read, read)),
             changing.map(|it| *it.1),
             (held.bits.mask & mask != mask).then(|| of(Doubt::Masked, &held.last)),
+            (slot.stragglers.writes().iter().rfind(|it| changes(it.bits)))
+                .map(|it| of(Doubt::Straggler, &it.cause)),
         ];
         let reason = reasons.into_iter().flatten().next();
         Some(Finding { held: Some(Confirmed { bits: held.bits, since, last: &held.last }), reason })

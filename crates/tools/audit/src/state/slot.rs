@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::addendum::OlderBits;
 use super::doubt::Doubt;
+use super::stragglers::Stragglers;
 
 /// Beyond this many, a slot's oldest rivals count as one that may have left anything.
-const RIVALS_MAX: usize = 8;
+pub(super) const RIVALS_MAX: usize = 8;
 
 /// The record behind a value. All the addresses of one write share it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub(crate) struct Slot {
     pub(crate) held: Option<Held>,
     /// In chain order, and all after `held`.
     pub(crate) rivals: Vec<Rival>,
+    #[serde(skip)]
+    pub(super) stragglers: Stragglers,
 }
 
 /// What confirmed writes have left at an address.
@@ -141,6 +144,7 @@ impl Slot {
         (bits, table): (Bits, Table),
         is_stale: bool,
     ) {
+        self.stragglers.follow(cause, bits, &self.rivals);
         // A coil has no bits that could be older than itself.
         let kept =
             |old: Bits| if table == Table::Coils { 0 } else { old.kept_by(Some(bits)).mask as u16 };
