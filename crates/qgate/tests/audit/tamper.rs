@@ -217,6 +217,14 @@ fn a_cut_tail_is_exposed_by_the_heads_left_behind_or_by_a_witness() {
     // With one whole copy, the others merely lag.
     site.fill("c", &bodies, &heads);
     site.qgate("verify plant a b c --witness witness").expect(0, "Intact");
+    // Bug 1866.
+    let heads = fs::read_to_string(site.path("witness")).unwrap();
+    for (text, code, words) in
+        [("", 2, "no heads"), (&heads.replace("paint", "weld"), 0, "paint: NOT WITNESSED")]
+    {
+        fs::write(site.path("other"), text).unwrap();
+        site.qgate("verify plant a b c --witness other").expect(code, words);
+    }
 
     // Not even all three keys can rewrite what the witness saw.
     let [(forged, _), ..] = rewrites(&bodies);

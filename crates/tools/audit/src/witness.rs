@@ -71,6 +71,10 @@ impl WitnessedHeads {
         for Entry { cell, head, .. } in entries(path, &file)? {
             cells.entry(cell).or_default().push(head.into());
         }
+        if cells.is_empty() {
+            let advice = "has no heads, so it shows nothing. Check that the witness runs";
+            return Err(Error::Refused(format!("{} {advice}", path.display())));
+        }
         Ok(Self(cells))
     }
 

@@ -27,6 +27,8 @@ pub struct Report {
     pub shortfalls: Vec<Shortfall>,
     /// The cells that a witness has seen, and that none of the places holds or should hold.
     pub unchecked: Vec<String>,
+    /// The cells that were checked, and of which the witness has no head.
+    pub unwitnessed: Vec<String>,
     /// The plant's cells of which an archive among the places has nothing, if no other place has them.
     pub unarchived: Vec<String>,
     /// The last revision in those places that told of a key or a move which the key folder lacks.
@@ -218,6 +220,10 @@ impl fmt::Display for Report {
         }
         if !self.unchecked.is_empty() {
             writeln!(f, "{}: witnessed, but in none of these places", abridged(&self.unchecked))?;
+        }
+        if !self.unwitnessed.is_empty() {
+            let cells = abridged(&self.unwitnessed);
+            writeln!(f, "{cells}: NOT WITNESSED, so a cut of every copy would not show")?;
         }
         match self.contradictions() {
             0 if self.has_lacking_copy() => write!(

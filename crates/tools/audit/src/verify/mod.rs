@@ -97,6 +97,9 @@ fn verify_with(
         listed.map(|cell| &cell.name).filter(is_wanted).filter(|it| !names.contains(it));
     let unarchived = unarchived.cloned().collect();
     names.retain(is_wanted);
+    let has_witness = options.witness.cells().next().is_some();
+    let unwitnessed = names.iter().filter(|it| has_witness && options.witness.of(it).is_empty());
+    let unwitnessed = unwitnessed.map(|&it| it.clone()).collect();
     let cells = names.into_par_iter().map(|name| {
         let holders = places.iter().filter(|place| place.cells.contains(name));
         let copies = holders.map(|place| place.copy(name, options)).collect::<Result<_, _>>()?;
@@ -113,6 +116,7 @@ fn verify_with(
     if report.copies.iter().filter(|it| it.finding.is_some()).any(was_pruned) {
         return verify_with(plant, keys, locations, options, progress);
     }
+    report.unwitnessed = unwitnessed;
     let stored = StoredRevisions::of(locations.iter().chain(&options.archive));
     report.damaged_revisions = stored.damaged(usize::MAX)?;
     let present = stored.ids()?;
