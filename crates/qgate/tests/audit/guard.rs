@@ -298,6 +298,31 @@ fn an_absence_that_an_earlier_release_passed_over_in_an_outage_is_not_guarded() 
 }
 
 #[test]
+// Open bug 1361.
+#[should_panic(expected = "Not guarded throughout.")]
+fn an_absence_ends_though_the_nodes_that_noted_it_have_been_replaced() {
+    let mut bodies = begun();
+    let nodes = ["d", "e", "f"];
+    bodies.extend([
+        guard_note(Topic::Unguarded, 10, &format!("oven: {ABSENT}")),
+        Record::Members { origin: ORIGIN, time: after(15 * SECOND), nodes }.to_body(),
+        layout(20, 50_000, Names::Kept),
+    ]);
+    [25, 40].into_iter().for_each(|second| _ = set(&mut bodies, second, 40, 1));
+    assert_says(&between(&site_with(&bodies), [30, 35]), &["Guarded throughout."]);
+}
+
+/// Bug 1862.
+#[test]
+fn three_notes_of_one_loss_are_one_lapse() {
+    let mut bodies = begun();
+    set(&mut bodies, 5, 40, 100);
+    bodies.extend([50, 50, 51].map(|second| guard_note(Topic::LossAccepted, second, "")));
+    set(&mut bodies, 60, 41, 1);
+    assert_says(&between(&site_with(&bodies), [1, 55]), &["at 1 time.", "09:00:05 09:00:51"]);
+}
+
+#[test]
 fn a_reload_that_only_renamed_a_controller_lost_none() {
     let [oven, kiln] = ["oven", "kiln"].map(|name| (name, "127.0.0.9:5020"));
     let (pump, fan) = (("pump", "127.0.0.8:502"), ("fan", "127.0.0.7:502"));
