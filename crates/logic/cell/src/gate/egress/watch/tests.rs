@@ -346,3 +346,14 @@ fn a_value_that_the_device_rounded_accuses_nobody() {
     oven.write(1, 23, CONFIRMED);
     assert!(!oven.alarms(20), "it blames a panel");
 }
+
+#[test]
+// Open bug 1371.
+#[should_panic(expected = "it is blind")]
+fn an_unanswered_write_elsewhere_leaves_a_restarted_watch_its_sight() {
+    let mut oven = Oven::new();
+    let index = oven.send(1, &[6, 0, 99, 0, 8]);
+    oven.end(index, Outcome::Forwarded { waited_us: 0, answer: Answer::Unknown });
+    oven.watch.begin(oven.now, oven.len);
+    assert!(!oven.watch.is_blind(oven.now + 2 * SECOND, &Summary::default(), true), "it is blind");
+}
