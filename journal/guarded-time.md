@@ -44,4 +44,5 @@ Its first full run came after nearly all the testers' scripts passed, and failed
 All 40 pass now. A chain from which one kind of record is left out fails it, for each of five kinds.
 
 ## Cost
-I measured no times. A state now also reads the events of the day around it, and the revisions since its oldest value once in each process.
+A search by time reads the events of the two hours before it. On a chain of 5.6 million records in 50 minutes, a debug build took 47 to 58 ms for a short search instead of 42 to 46. Without outlines it took 415 to 648 ms instead of 56 to 123.
+I measured no other times. A state now also reads the events of the day around it, and the revisions since its oldest value once in each process.
