@@ -364,8 +364,6 @@ fn a_write_that_an_earlier_release_logged_ahead_of_a_loss_shortens_no_lapse() {
 }
 
 #[test]
-// Open bug 1862.
-#[should_panic(expected = "the change is hidden")]
 fn a_write_that_an_earlier_release_logged_ahead_of_a_loss_is_no_repeat() {
     let mut bodies = begun();
     set(&mut bodies, 5, 40, 100);

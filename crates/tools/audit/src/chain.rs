@@ -477,6 +477,21 @@ impl Chain {
         })
     }
 
+    /// Where the writes begin that may have followed the loss which is noted at index `len`. Before
+    /// format 6, such writes could precede its note, but no outcome could.
+    pub(crate) fn loss_at(&self, len: u64) -> Result<u64, Error> {
+        for run in Vec::from_iter(self.runs(0..len)).into_iter().rev() {
+            let mut last = None;
+            self.skim(run..len.min(block_of(run) + BLOCK_RECORDS), |index, record| {
+                last = matches!(record, Record::Outcomes(_)).then_some(index).or(last);
+            })?;
+            if let Some(index) = last {
+                return Ok(index);
+            }
+        }
+        Ok(self.range().start)
+    }
+
     /// The newest format of its records, if it is a node's own copy.
     pub(crate) fn version(&self) -> u16 {
         self.recent.iter().map(|run| run.version()).fold(self.snapshot.version(), u16::max)

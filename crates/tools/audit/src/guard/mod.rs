@@ -230,7 +230,7 @@ impl Guard {
         let span = times.start..WallTime(times.end.0.saturating_add(1));
         for (index, time) in losses {
             let (last, sent_at) =
-                calendar.last_sent_before_loss(index)?.unwrap_or((index, times.start));
+                calendar.last_sent_before(chain.loss_at(index)?)?.unwrap_or((index, times.start));
             let first = index.min(last + 1);
             // Several nodes may note one loss.
             self.lapses.pop_if(|it| {

@@ -38,22 +38,14 @@ impl<'a> GuardNote<'a> {
     pub(crate) fn controllers(&self) -> impl Iterator<Item = &'a str> + use<'a> {
         self.names.split(' ')
     }
+}
 
-    /// Shows `visit` each one in `runs`, with its index and time.
-    pub(super) fn visit(
-        chain: &Chain,
-        runs: &[u64],
-        mut visit: impl FnMut(u64, WallTime, GuardNote<'_>),
-    ) {
-        for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
-            let end = chain.range().end.min(runs[runs.len() - 1] + BLOCK_RECORDS);
-            // Damage out here is an error only for a search that covers it.
-            _ = chain.skim_events(runs[0].max(chain.range().start)..end, |index, record| {
-                if let Some((note, time)) = GuardNote::of(record).zip(record.time()) {
-                    visit(index, time, note);
-                }
-            });
-        }
+/// Shows `visit` at least the events in `runs`, with their indexes.
+pub(super) fn visit_events(chain: &Chain, runs: &[u64], mut visit: impl FnMut(u64, &Record<'_>)) {
+    for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
+        let end = chain.range().end.min(runs[runs.len() - 1] + BLOCK_RECORDS);
+        // Damage out here is an error only for a search that covers it.
+        _ = chain.skim_events(runs[0].max(chain.range().start)..end, &mut visit);
     }
 }
 
@@ -61,7 +53,8 @@ impl<'a> GuardNote<'a> {
 /// not returned is no part of the cell.
 pub(crate) fn is_unguarded_at(chain: &Chain, runs: &[u64], time: WallTime) -> bool {
     let (mut last_words, mut returning) = (BTreeMap::new(), BTreeSet::new());
-    GuardNote::visit(chain, runs, |_, at, note| {
+    visit_events(chain, runs, |_, record| {
+        let Some((note, at)) = GuardNote::of(record).zip(record.time()) else { return };
         let word = (at, note.doubt == Doubt::Unguarded, note.cause == ABSENT);
         for name in note.controllers().map(String::from) {
             if at < time {

@@ -180,21 +180,6 @@ impl Calendar {
         Ok(self.chain().run(first)?.iter().find_map(|linked| linked.record().time()))
     }
 
-    /// The index and time of a write that was sent before the loss which is noted at index `len`.
-    /// Before format 6, writes from after a loss could precede its note, but no outcome could.
-    pub(crate) fn last_sent_before_loss(&self, len: u64) -> Result<Option<(u64, WallTime)>, Error> {
-        for &(run, _) in self.scopes.iter().rev().filter(|(run, _)| *run < len) {
-            let mut last = None;
-            self.chain().skim(run..len.min(run + BLOCK_RECORDS), |index, record| {
-                last = matches!(record, Record::Outcomes(_)).then_some(index).or(last);
-            })?;
-            if let Some(index) = last {
-                return self.last_sent_before(index);
-            }
-        }
-        Ok(None)
-    }
-
     /// The index and time of the last write before index `len` that wasn't dropped.
     pub(crate) fn last_sent_before(&self, len: u64) -> Result<Option<(u64, WallTime)>, Error> {
         for &(run, _) in self.scopes.iter().rev().filter(|(run, _)| *run < len) {

@@ -20,7 +20,7 @@ impl Search<'_> {
         calendar.chain().skim_events(loss.index..index, |_, record| {
             has_other_lot |= matches!(record, Record::Remark(it) if it.purpose != Purpose::Comment);
         })?;
-        let start = match calendar.last_sent_before_loss(loss.index)? {
+        let start = match calendar.last_sent_before(calendar.chain().loss_at(loss.index)?)? {
             Some((last, time)) => (last + 1, time),
             None => (loss.index, calendar.first_time()?.unwrap_or(loss.time)),
         };
