@@ -34,6 +34,12 @@ impl Gate {
         };
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
+        if matches!(record, Record::Write(_))
+            && consensus.must_note_loss()
+            && consensus.is_open_in(term)
+        {
+            note_loss(host, consensus);
+        }
         if matches!(condition, Condition::Refused | Condition::Unreported)
             && is_inherited(host, peer, origin)
             && let Some(tip) = consensus.tip().filter(|_| consensus.is_open_in(term))
@@ -88,6 +94,15 @@ impl Gate {
         }
         Ok(())
     }
+}
+
+/// Readers take the writes before a loss's note for those before the loss. So it can't wait in
+/// this process's sequence.
+fn note_loss(host: &mut Host, consensus: &mut Consensus) {
+    let (origin, time) = (Origin::named(consensus.log().head().tag()), host.now.wall);
+    let (node, text) = (&host.identity.name.clone(), "the cell goes on after an accepted loss");
+    let topic = Topic::LossAccepted;
+    consensus.propose_record(host, &Record::Note { origin, time, topic, node, text });
 }
 
 /// Whether the record of this id is from another process than its proposer.
