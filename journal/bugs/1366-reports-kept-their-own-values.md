@@ -31,4 +31,4 @@ The cost is that a setpoint which was corrected just after a timeout stays uncer
 
 ## What remains
 `--changes` still goes by the confirmed write, so it can hide a repeat that undid the late one. It reads backwards and stops at the first write that gives a value, and would have to read a minute further for each. `a_repeat_may_undo_an_unanswered_write_that_ran_after_a_later_one` is expected to fail.
-A value that a state takes from an outline of 0.5.0 has no such list.
+A value that a state takes from an outline of 0.5.0 has no such list, which `an_outline_without_an_addendum_still_gives_its_stragglers` is expected to fail on.

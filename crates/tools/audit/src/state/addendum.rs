@@ -136,3 +136,39 @@ impl Ledger {
         (len == entry.len).then_some(ledger)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qgate_chain::{Answer, Origin, Outcome, Write, WriteVersion};
+
+    use super::*;
+
+    #[test]
+    // Open bug 1366.
+    #[should_panic(expected = "the straggler is forgotten")]
+    fn an_outline_without_an_addendum_still_gives_its_stragglers() {
+        let mut ledger = Ledger::default();
+        for (value, answer) in [(9, Answer::Unknown), (5, Answer::Echo)] {
+            let write = Write {
+                origin: Origin { incarnation: 1, sequence: value.into() },
+                time: WallTime(0),
+                version: WriteVersion::V2 { resendable: false, early_ms: 0, denied: false },
+                session: None,
+                station: ([10, 0, 0, 7], 1).into(),
+                station_name: "",
+                controller: "oven",
+                unit: 1,
+                transaction: 0,
+                pdu: &[6, 0, 40, 0, value],
+            };
+            ledger.apply_settled(&write, Some(Outcome::Forwarded { waited_us: 0, answer }));
+        }
+        let has_one = |entry| {
+            let read = Ledger::from_entry(&entry).unwrap();
+            read.devices[0].slots().any(|(_, slot)| !slot.stragglers.writes().is_empty())
+        };
+        assert!(has_one(ledger.to_entry(Hash::ZERO)));
+        let older = OutlineEntry::new(ledger.len, Hash::ZERO, &ledger);
+        assert!(has_one(older), "the straggler is forgotten");
+    }
+}
