@@ -45,6 +45,8 @@ A model that tested the notes found these faults on real nodes.
 
 Reading found that removing a bypassed controller ended its absence at once, with the note that ended the bypass. That note is now left out.
 
+The fix for one follower's reload at first held back an absence's beginning too, until the node's next look at the chain. For that second after an outage, a lent device's old value was certain again. I hadn't run the cases of bug 1523, and CI found it. The beginning is now offered as the device returns.
+
 The expected failure for the cut-off node asked readers to let each node end only its own lapse. I chose against that: a node that died during a bypass would leave it open for good, and one that returned late would stretch it. So the nodes need evidence for an end, and the cases above replace that test.
 
 ## What remains

@@ -222,6 +222,15 @@ impl Account {
             let has_moved = was_listed && address != Some(&it.address);
             !is_back || it.stage != Stage::Overruled && !has_moved
         });
+        // The beginning of one that an outage has kept from the chain must be the first thing that a
+        // quorum logs. Only its end can wait for the chain's list.
+        let is_due = |it: &&mut Absence| it.until.is_some() && it.stage == Stage::Unlogged;
+        let mut due = Vec::from_iter(self.absences.iter_mut().filter(is_due));
+        for some in due.chunk_by(|one, other| one.since == other.since) {
+            let names = Vec::from_iter(some.iter().map(|it| &*it.name));
+            note_lapse(&mut self.owed, &names, ABSENT, some[0].since, None);
+        }
+        due.iter_mut().for_each(|it| it.stage = Stage::Noted);
         for (name, address) in std::mem::take(&mut self.listed) {
             let is_known = |it: &Absence| it.until.is_none() && it.address == address;
             if !addresses.contains(&address) {
@@ -434,7 +443,8 @@ mod tests {
         for (between, last) in
             [("", "oven=x"), ("", "kiln=x"), ("", "oven=y"), ("oven=y", "oven=x")]
         {
-            let wanted = [(1, format!("oven: {ABSENT}")), (2, format!("oven: {BACK}"))];
+            let began = (1, format!("oven: {ABSENT}"));
+            let wanted = [began.clone(), began, (2, format!("oven: {BACK}"))];
             assert_eq!(notes_after(&["oven=x", between, last]), wanted, "{between}, {last}");
         }
     }
