@@ -15,15 +15,19 @@ Each request carries a digest of the port or floating address that it came by an
 A node that runs a revision serves no poll after its start until it has heard a peer, or `apply` has reached it. It used to give up waiting after 5 s.
 A node that can't run its peers' revision gives up each floating address whose meaning that changes.
 
-**Still open:** a running node that is cut off polls by the revision that it has. It sees the same silence whether its peers are dead or have taken a revision, and polls must go on in the first case. A node that has never run a revision doesn't wait either, since a plant that is changed by files has no command that could end the wait.
+`apply` refuses to give a port or a floating address to another device while a node of that cell can't be asked. A stopped node doesn't count once the plant has a revision.
+
+**Still open:** a running node that is cut off polls by the revision that it has, if `apply` was forced or the cut came just after its question. The node sees the same silence whether its peers are dead or have taken a revision, and polls must go on in the first case. A node that has never run a revision doesn't wait at its start either, since a plant that is changed by files has no command that could end the wait. That matters if it has missed two or more.
 
 ## Test
-The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now. `a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied` covers the start, `a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up` covers the addresses, and `a_running_node_that_a_revision_never_reached_polls_no_wrong_device` is expected to fail.
+The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now. `a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied` covers the start, `a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up` covers the addresses, and `a_running_node_that_a_revision_never_reached_polls_no_wrong_device` and `a_first_revision_swaps_no_ports_while_a_node_is_stopped` cover the refusal. Those two were seen to fail on commit 1d70ba0d.
+`nor_does_it_if_the_revision_was_forced` and `a_node_that_has_missed_every_revision_and_starts_alone_polls_no_wrong_device` are expected to fail.
 `each_write_reaches_the_device_that_the_chains_revision_names_or_none` exchanges ports, addresses and names under 16 stations, and judges by the chain.
 
 ## Cost
 A controller whose ports or addresses change loses requests until the nodes and the chain agree. A poll's budget between nodes rose from 40 to 46 bytes.
 If only one node comes back from a power cut, screens stay dark until an administrator runs `apply`. `status` says so.
+While a node's machine is dead, a new address for a device takes `apply --force`.
 
 ## Attempts
 A digest of the whole cell would have cost every controller its requests at each change, so it is one for each controller. The leader's second judgement by the rules stays for the same reason.
@@ -32,4 +36,4 @@ The first digest covered `logged_reads`. A test showed that a stale node then an
 The next digest still covered all of a controller's ports. A testing model showed two losses that this caused: a stale node served nothing at an unchanged floating address, and a lone node stopped its polls when it took a new `tls_port`.
 It also showed a stale leader keeping the lead when a revision only added a controller, and a returning node polling the wrong device before it had heard a peer. All four are mended.
 
-Having `apply` refuse to exchange ports while a node is away would close the rest. It was not built, since one dead node would then block the replacement of any device.
+The refusal in `apply` was rejected at first, because one dead node would block the replacement of any device. But only the administrator can know whether a silent machine is off, and `--force` lets them say so.

@@ -8,7 +8,7 @@ use qgate_admin::Client;
 use qgate_config::Plant;
 use qgate_plant::Signal;
 
-use crate::office::Office;
+use crate::office::{Office, Ran};
 use crate::rig::{QGATE, eventually, read};
 
 /// A plant with one revision, whose devices each give their own number from register 7.
@@ -38,21 +38,74 @@ fn a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied() {
     eventually(|| polled_device(&office).map(|it| assert_eq!(it, 0)).ok_or("silence".into()));
 }
 
-#[test]
-// Open bug 1339.
-#[should_panic(expected = "the wrong device answers")]
-fn a_running_node_that_a_revision_never_reached_polls_no_wrong_device() {
+fn swap_ports(office: &mut Office) {
+    let [one, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
+    std::mem::swap(&mut one.port, &mut other.port);
+}
+
+/// Pauses the last node, applies a swap with these `options`, and then lets that node run alone.
+fn swap_behind_its_back(options: &str) -> Ran {
     let mut office = start();
     office.rig.cluster.nodes[2].signal(Signal::STOP);
     // Their old connections would keep the news for it.
     office.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
     office.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
     (0..2).for_each(|node| office.await_health(node));
-    let [one, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
-    std::mem::swap(&mut one.port, &mut other.port);
-    office.apply("swap").ends(1, "2 of 3");
+    swap_ports(&mut office);
+    let ran = office.apply(&format!("swap {options}"));
+    if ran.code == 2 {
+        office.await_revisions(&[1, 1]);
+        return ran;
+    }
     office.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
     office.rig.cluster.nodes[2].signal(Signal::CONT);
+    (0..20).for_each(|_| assert_ne!(polled_device(&office), Some(1), "the wrong device answers"));
+    ran
+}
+
+#[test]
+fn a_running_node_that_a_revision_never_reached_polls_no_wrong_device() {
+    swap_behind_its_back("").ends(2, "could go on polling");
+}
+
+#[test]
+// Open bug 1339.
+#[should_panic(expected = "the wrong device answers")]
+fn nor_does_it_if_the_revision_was_forced() {
+    swap_behind_its_back("--force");
+}
+
+#[test]
+fn a_silent_node_holds_up_no_other_change_and_a_stopped_one_no_swap() {
+    let mut office = start();
+    office.rig.cluster.nodes[2].signal(Signal::STOP);
+    let [one, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
+    (one.name, other.port) = ("renamed".into(), other.port + 100);
+    office.apply("tidied").ends(1, "2 of 3");
+    office.run_only(0..2);
+    swap_ports(&mut office);
+    office.apply("swap").ends(1, "2 of 3");
+}
+
+#[test]
+fn a_first_revision_swaps_no_ports_while_a_node_is_stopped() {
+    let mut office = Office::start(|_| {});
+    office.run_only(0..2);
+    swap_ports(&mut office);
+    office.apply("swap").ends(2, "could go on polling");
+}
+
+#[test]
+// Open bug 1339.
+#[should_panic(expected = "the wrong device answers")]
+fn a_node_that_has_missed_every_revision_and_starts_alone_polls_no_wrong_device() {
+    let mut office = Office::start(|_| {});
+    office.rig.devices[1].set_register(7, 1);
+    office.run_only(0..2);
+    office.apply("first").ends(1, "2 of 3");
+    swap_ports(&mut office);
+    office.apply("swap").ends(1, "2 of 3");
+    office.run_only(2..3);
     (0..20).for_each(|_| assert_ne!(polled_device(&office), Some(1), "the wrong device answers"));
 }
 

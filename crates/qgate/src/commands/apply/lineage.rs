@@ -91,7 +91,7 @@ impl Outlook {
     }
 
     /// The plant file of some node that runs no revision yet.
-    fn unsigned_plant(&self) -> Option<Plant> {
+    pub(super) fn unsigned_plant(&self) -> Option<Plant> {
         let (node, _) =
             self.standings.iter().find(|it| it.1.as_ref().is_ok_and(|it| it.revision.is_none()))?;
         let client = Client::signer(&keys::with_keyed_nodes(&self.draft.plant)).ok()?;

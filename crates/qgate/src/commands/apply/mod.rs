@@ -1,5 +1,6 @@
 //! `qgate apply`
 
+mod absent;
 mod delivery;
 mod lineage;
 
@@ -39,7 +40,7 @@ pub(crate) struct Args {
     /// Take the place of this revision of another administrator's, whose changes you have seen
     #[arg(long, value_name = "REVISION")]
     after: Vec<String>,
-    /// Go on even if some node refuses the revision, or none answers
+    /// Go on even if some node refuses the revision, would poll the wrong device, or none answers
     #[arg(long)]
     force: bool,
 }
@@ -53,6 +54,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     outlook.check_certificates(&plant)?;
     outlook.check_none_is_orphaned()?;
     let changes = outlook.changes_of_access();
+    let mut misled = outlook.misled_nodes(&Shelf::of(&plant.keys));
     let Outlook { standings, lineage, mut draft } = outlook;
     let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));
     let lost = lineage::lost(&standings, &earlier, &args.after)?;
@@ -84,6 +86,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     };
     let is_new = earlier.iter().all(|it| it.id() != revision.id());
+    // Once the revision may be in force, the sooner it reaches the rest the better.
+    misled.retain(|(node, _)| is_new && !args.force && targets.contains(&**node));
+    let misled = Vec::from_iter(misled.iter().map(|(node, it)| (&**node, it.clone())));
+    ensure!(
+        misled.is_empty(),
+        "nothing changed: these nodes don't answer, and could go on polling the old device at a port \
+         of these controllers{}\nMake sure that they are off, and run this again with --force",
+        by_cause(misled)
+    );
     let steps = shelf.steps_to(&revision)?;
     let mut delivery = Delivery::new(&draft.plant, (revision.clone(), steps), &targets, standings)?;
     if !args.force && delivery.has_work() {
