@@ -12,17 +12,20 @@ Such machines hold what they held on the first day, and a node's own files were 
 ## Fix
 A cell needs a *consent*. The key folder that plans the cell gets one, and `status` or `apply` gives it away to the cell's data folders, once two of its nodes can take it. The file that holds it states its own inode and time of birth, so no copy of a folder has any. Nodes that run from an administrator's key folder, as in the demo, leave their marks there instead. [The design](../births.md) has the options.
 
+A folder that spends a consent first empties the file if that has other links, so a copy made of hard links loses it too.
+A backup that is older than a cell plans it anew if `init` runs there while no node answers. It gives that consent up as soon as a node has the cell by a revision, while the folder's own revision lacks it.
+
 **Still open:** a cell's former machines can carry on a second chain from their old disks, if they reach none of its new nodes (bugs 93 and 327). They then see just what they would see if the move had never been made.
-A backup of the key folder that is older than a cell plans it anew if `init` runs there while no node answers. It then has a consent, which begins a second chain after the loss of all three machines. Withholding it from nodes that run a later revision would narrow that, and is untried.
-A copy that is made of hard links has the original file, and so its consent.
+A backup that is older than a cell still begins it again if all its machines are lost, and get their bundles from that backup. They and the folder then hold just what they would if the cell had been planned for the first time. The same goes for a plant without revisions, whose nodes can't show who planned a cell, and for an image of the administrator's whole disk.
 
 ## Test
 The tests in `crates/qgate/tests/node/consents.rs`, `a_cell_whose_marks_cannot_be_written_begins_once_on_an_administrators_word`, and the case `reinstalled_machines_start_second_chain`.
-The tests of bugs 93 and 327 show what is left.
+`a_key_folder_of_hard_links_has_no_consent` and `a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again` were seen to fail on commit 1d70ba0d.
+`nor_does_it_if_the_machines_have_its_own_bundles` and the tests of bugs 93 and 327 show what is left.
 
 ## Cost
 A cell on bundles takes no write until an administrator has run one of the two commands. `status` can now change something, and says so when it does.
-If the key folder was copied between planning and the first start, or an earlier version planned the cell, it takes `init --forget` and `apply`.
+If the key folder was copied between planning and the first start, or an earlier version planned the cell, it takes `init --forget` and `apply`. So it does if the cell was planned while no node answered, and then applied from a copy.
 
 ## Attempts
 The first fix listed the consents that a key folder had spent, so a missing line passed for permission. That needed three patches: for files from `qgate revisions --to`, for a consent that one node alone had taken, and for `move` (bug 1644). A backup from before the first start still consented again.

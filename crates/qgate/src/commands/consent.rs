@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use qgate_admin::{Client, Snapshot};
 use qgate_config::Plant;
 use qgate_config::keys::{self, Consents, Roster, TokenSecret};
+use qgate_config::revision::Revision;
 
 use super::apply::abridged;
 
@@ -26,7 +27,32 @@ pub(super) fn give(plant: &Plant) {
     }
 }
 
+/// A cell that was planned while no node answered may be older than the key folder. It is taken to
+/// be, if nodes have it from another folder's revision. This must come before the nodes settle that
+/// doubt, and before this folder's own revision.
+pub(super) fn withdraw_doubtful(plant: &Plant) -> anyhow::Result<()> {
+    let Some(roster) = Roster::load(&plant.keys)? else { return Ok(()) };
+    let is_doubtful =
+        |cell: &&str| !roster.awaited(cell).is_empty() && roster.forgotten_at(cell).is_none();
+    let mut cells = Vec::from_iter(plant.cells.iter().map(|it| &*it.name).filter(is_doubtful));
+    if cells.is_empty() {
+        return Ok(());
+    }
+    let mut consents = Consents::of_key_folder(plant)?;
+    let applied =
+        Revision::of_key_folder(plant)?.and_then(|it| it.plant().ok()).unwrap_or_default();
+    cells.retain(|cell| consents.has(&roster, cell) && applied.cell(cell).is_none());
+    let keyed = keys::with_keyed_nodes(plant);
+    let connect = || Client::signer(&keyed).or_else(|_| Client::new(&keyed)).ok();
+    let reports = cells.first().and_then(|_| connect()).map(|it| it.reports()).unwrap_or_default();
+    let revised =
+        reports.values().flatten().map(|it| &it.snapshot).filter(|it| it.revision.is_some());
+    cells.retain(|cell| revised.clone().any(|node| node.cell(cell).is_some()));
+    Ok(consents.remove(&roster, &cells)?)
+}
+
 fn try_to_give(plant: &Plant) -> anyhow::Result<()> {
+    withdraw_doubtful(plant)?;
     let roster = Roster::load(&plant.keys)?.unwrap_or_default();
     let mut consents = Consents::of_key_folder(plant)?;
     let cells = plant.cells.iter().map(|cell| &*cell.name);

@@ -94,10 +94,9 @@ fn a_move_of_a_cell_that_has_not_begun_ends_and_leaves_its_consent() {
     office.rig.cluster.wait_until_ready().unwrap();
 }
 
-#[test]
-// Open bug 1330.
-#[should_panic(expected = "it consents again")]
-fn a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again() {
+/// Loses a cell's machines, and installs them from the bundles of the key folder in `source`. An
+/// older one, in `backup`, has meanwhile planned the cell again.
+fn planned_again(source: &str) -> Office {
     let mut later = None;
     let mut office = Office::start_for("--cells 2 --controllers 1", |plant| {
         std::fs::remove_file(plant.keys.join("roster")).unwrap();
@@ -106,18 +105,55 @@ fn a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again() {
     office.copy_to("backup");
     office.rig.plant.cells.extend(later);
     office.apply("added").ends(0, "may now begin");
-    office.qgate("bundle plant.toml --to etc").succeeds();
     office.run_only(0..0);
     office.shell("cp plant.toml backup");
     office.qgate("init backup/plant.toml").succeeds();
+    office.qgate(&format!("bundle {source}/plant.toml --to etc")).succeeds();
     reinstall(&mut office, 0..3);
-    let ran = office.qgate("status backup/plant.toml");
-    assert!(!ran.err.contains("may now begin"), "it consents again");
+    office
+}
+
+fn assert_no_consent(office: &Office, commands: &[&str]) {
+    for command in commands {
+        let ran = office.qgate(&format!("{command} backup/plant.toml"));
+        assert!(!ran.err.contains("may now begin"), "it consents again");
+    }
+}
+
+#[test]
+fn a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again() {
+    for commands in [&["status"][..], &["init", "status"], &["apply --reason again", "status"]] {
+        assert_no_consent(&planned_again("."), commands);
+    }
 }
 
 #[test]
 // Open bug 1330.
 #[should_panic(expected = "it consents again")]
+fn nor_does_it_if_the_machines_have_its_own_bundles() {
+    let office = planned_again("backup");
+    for _ in 0..5 {
+        assert_no_consent(&office, &["status", "apply --reason again"]);
+    }
+}
+
+#[test]
+fn a_cell_that_was_planned_while_no_node_answered_begins() {
+    let mut later = None;
+    let mut office = Office::start_for("--cells 2 --controllers 1", |plant| {
+        std::fs::remove_file(plant.keys.join("roster")).unwrap();
+        later = plant.cells.pop();
+    });
+    office.apply("first").succeeds();
+    office.run_only(0..0);
+    office.rig.plant.cells.extend(later);
+    office.save();
+    office.qgate("init plant.toml").succeeds();
+    office.run_only(0..3);
+    office.apply("added").ends(0, "may now begin");
+}
+
+#[test]
 fn a_key_folder_of_hard_links_has_no_consent() {
     let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
     office.shell("mkdir links && cp -al plant.toml tags.csv keys links");

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use qgate_durable::{self as durable, Identity, if_present};
@@ -64,11 +65,20 @@ impl Consents {
             write!(file, "{inode} {born_ns}\n{text}")
         };
         if lines != self.lines {
+            self.empty_other_links().map_err(KeyError::io(&self.path))?;
             durable::replace(&self.path, durable::ORDINARY, fill)
                 .map_err(KeyError::io(&self.path))?;
         }
         self.lines = lines;
         Ok(())
+    }
+
+    /// A copy that is made of hard links has the original file, and would keep what this one spends.
+    fn empty_other_links(&self) -> io::Result<()> {
+        match if_present(fs::metadata(&self.path))? {
+            Some(file) if file.nlink() > 1 => File::create(&self.path)?.sync_all(),
+            _ => Ok(()),
+        }
     }
 
     fn lines_for(&self, roster: &Roster, cells: &[impl AsRef<str>]) -> BTreeSet<String> {

@@ -49,6 +49,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     revision::check_reason(&args.reason)?;
     let plant = Plant::load(&args.plant)?;
     let keys = signing_keys(&plant)?;
+    super::consent::withdraw_doubtful(&plant)?;
     let outlook = Outlook::fetch(&plant)?;
     outlook.require_seen(&plant, &args.after)?;
     outlook.check_certificates(&plant)?;

@@ -35,6 +35,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     warn_about(&plant);
     check_rules(&plant, &args.plant)?;
+    if !args.check {
+        super::consent::withdraw_doubtful(&plant)?;
+    }
     let is_settled = args.check && agrees_with_roster(&plant)?;
     let change =
         (!is_settled).then(|| Change::checked(&plant, Client::new, &args.forget)).transpose()?;
