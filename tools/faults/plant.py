@@ -77,7 +77,8 @@ class Plant:
 
     def succeed(self, *arguments: str) -> str:
         done = self.qgate(*arguments)
-        require(done.returncode == 0, f"`qgate {' '.join(arguments)}` failed: {done.stderr}")
+        output = done.stdout + done.stderr
+        require(done.returncode == 0, f"`qgate {' '.join(arguments)}` failed: {output}")
         return done.stdout
 
     def edit(self, old: str, new: str) -> bool:

@@ -16,9 +16,10 @@ BUG, EXPECT = 1701, Expect.SOUND
 def run(trigger: bool) -> None:
     for number in range(2):
         Device((DEVICE[0], DEVICE[1] + number))
-    plant = Plant(in_hall("paint", "north", 0) + in_hall("dry", "south", 1)).start_all()
+    dry = in_hall("dry", "south", 1)
+    plant = Plant(in_hall("paint", "north", 0) + dry).start_all()
     shell(COPY, cwd=plant.folder)
-    plant.edit(*(('"south"', '"north"') if trigger else ("= 1000", "= 999")))
+    plant.edit(*(('"south"', '"north"') if trigger else (dry, dry + "timeout_ms = 2000\n")))
     plant.succeed("apply", FILE, "--reason", "rebuilt")
     feed = plant.qgate("feed", f"old/{FILE}", "--once", "--state", "state", "--hall", "north")
     objects = feed.returncode != 0 and "dry" in feed.stderr
