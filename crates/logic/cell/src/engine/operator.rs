@@ -35,7 +35,8 @@ impl<J: Journal> Engine<J> {
     pub fn review_addresses(&mut self, now: Now, cell: CellId) {
         self.control(now, cell, |Replica { gate, .. }, _| {
             let (revisions, controllers) = (&gate.revisions, &gate.egress.controllers);
-            gate.addresses.shun(|slot| revisions.is_astray(&controllers[slot].config));
+            gate.addresses
+                .shun(|slot| revisions.is_astray(&controllers[slot].config, controllers.listed()));
         });
     }
 

@@ -200,20 +200,22 @@ impl Revisions {
     ) -> bool {
         let present = in_force(consensus);
         self.own.map(|it| it.number) < present.map(|it| it.number)
-            && self.rulebook(present).is_none_or(|rules| {
-                own.filter(|it| it.meanings.iter().all(|&[tcp, _]| rules.lists(tcp, &it.name)))
-                    .count()
-                    < rules.controllers()
-            })
+            && self.rulebook(present).is_none_or(|rules| goes_beyond(rules, own))
     }
 
     /// Whether both peers run a later revision, in which this controller's floating address means
-    /// something else.
-    pub(crate) fn is_astray(&self, own: &ControllerConfig) -> bool {
+    /// something else. One that only removes some of the `listed` leaves the peers nothing more to serve.
+    pub(crate) fn is_astray<'a>(
+        &self,
+        own: &ControllerConfig,
+        listed: impl Iterator<Item = &'a ControllerConfig>,
+    ) -> bool {
         let later = self.agreed().filter(|it| self.own.is_none_or(|own| own.number < it.number));
         let [_, floating] = own.meanings;
         let rules = later.and_then(|id| self.get(id));
-        rules.is_some_and(|rules| !floating.iter().all(|&it| rules.lists(it, &own.name)))
+        rules.is_some_and(|rules| {
+            !floating.iter().all(|&it| rules.lists(it, &own.name)) && goes_beyond(rules, listed)
+        })
     }
 
     /// Whether the revision that it runs may have been replaced while the node was down.
@@ -243,6 +245,12 @@ impl Revisions {
     fn get(&self, id: RevisionRef) -> Option<&dyn CellRevision> {
         self.held.iter().find(|(held, _)| *held == id).map(|(_, revision)| &**revision)
     }
+}
+
+/// Whether these rules add to the `own` controllers, or change one.
+fn goes_beyond<'a>(rules: &dyn Rulebook, own: impl Iterator<Item = &'a ControllerConfig>) -> bool {
+    let kept = own.filter(|it| it.meanings.iter().all(|&[tcp, _]| rules.lists(tcp, &it.name)));
+    kept.count() < rules.controllers()
 }
 
 /// The revision that the next record comes under, as far as this node can tell.

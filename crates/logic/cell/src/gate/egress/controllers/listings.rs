@@ -11,7 +11,7 @@ use qgate_types::AddressConfig;
 
 use super::Controllers;
 use crate::RevisionRef;
-use crate::config::DeviceId;
+use crate::config::{ControllerConfig, DeviceId};
 use crate::wire::Listing;
 
 #[derive(Default)]
@@ -67,6 +67,11 @@ impl Controllers {
         self.has_listed() && listed.all(|slot| self.is_outvoted(slot))
     }
 
+    /// Those that this node's files give the cell.
+    pub(crate) fn listed(&self) -> impl Iterator<Item = &ControllerConfig> {
+        self.slots.iter().filter(|it| it.place.is_some()).map(|it| &it.config)
+    }
+
     pub(crate) fn has_listed(&self) -> bool {
         self.slots.iter().any(|it| it.place.is_some())
     }
@@ -74,8 +79,7 @@ impl Controllers {
     /// What the peers must know before they help this node to commit.
     pub(crate) fn listing(&self, runs: Option<RevisionRef>) -> Option<Listing> {
         let revision = Some(self.listings.revision).filter(|&revision| revision > 0)?;
-        let listed = self.slots.iter().filter(|it| it.place.is_some());
-        let ids = listed.map(|it| &it.config.id).chain(&self.listings.addresses);
+        let ids = self.listed().map(|it| &it.id).chain(&self.listings.addresses);
         Some(Listing { revision, addresses: ids.map(|it| it.address).collect(), runs })
     }
 
