@@ -47,7 +47,10 @@ Reading found that removing a bypassed controller ended its absence at once, wit
 
 The fix for one follower's reload at first held back an absence's beginning too, until the node's next look at the chain. For that second after an outage, a lent device's old value was certain again. I hadn't run the cases of bug 1523, and CI found it. The beginning is now offered as the device returns.
 
-The expected failure for the cut-off node asked readers to let each node end only its own lapse. I chose against that: a node that died during a bypass would leave it open for good, and one that returned late would stretch it. So the nodes need evidence for an end, and the cases above replace that test.
+The expected failure for the cut-off node asked readers to let each node end only its own lapse. I chose against that: a node that died during a bypass would leave it open for good, and one that returned late would stretch it. So the nodes need evidence for an end. I took the cases above for that test's replacement, and was wrong: a model then showed [bug 1867](1867-one-node-ends-a-spares-bypass.md), and the test is back.
+
+The seal's new field at first made an export that began in a short absence doubt every controller to its end. It is now set only if the export's own notes don't show the lapse whole (`an_export_that_has_the_end_of_a_lapse_doubts_only_that_lapse`).
+That test showed an older fault. A period's records begin at its first write, so in a quiet cell its notes lay before it, where readers knew only the newest. A report inside the first of two lapses, or late in a long one, said "Guarded throughout". Readers now also read the notes of the two hours before (`a_second_lapse_of_a_quiet_cell_hides_no_first_one`, and the test before it).
 
 ## What remains
 Each of these has a test that is expected to fail.

@@ -444,3 +444,73 @@ fn an_export_inside_a_lapse_says_so_to_its_readers() {
     site.qgate(&format!("report plant part --cell paint --from {}", at(250)))
         .expect(0, "Not guarded throughout.");
 }
+
+#[test]
+fn an_export_that_has_the_end_of_a_lapse_doubts_only_that_lapse() {
+    let mut writes = begun();
+    let left = guard_note(Topic::Unguarded, 10, &format!("belt: {ABSENT}"));
+    writes.push(left.clone());
+    [100, 200].into_iter().for_each(|second| _ = set(&mut writes, second, 40, 1));
+    writes.extend([left, guard_note(Topic::Guarded, 220, "belt: back")]);
+    [230, 300].into_iter().for_each(|second| _ = set(&mut writes, second, 41, 1));
+    let site = site_with(&writes);
+    let export = site.qgate(&format!("export plant a --cell paint --from {}", at(150)));
+    fs::write(site.path("part"), export.out).unwrap();
+    site.qgate("log part").expect(0, "was not guarded");
+    let report = |from, to| {
+        site.qgate(&format!("report plant part --cell paint --from {} --to {}", at(from), at(to)))
+    };
+    report(205, 210).expect(0, "Not guarded throughout.");
+    report(250, 260).expect(0, "Guarded as far as this export shows.");
+}
+
+#[test]
+// Open bug 1867.
+#[should_panic(expected = "Guarded throughout.")]
+fn one_node_does_not_end_a_lapse_that_another_still_sees() {
+    let (time, topic, text) = (after(20 * SECOND), Topic::Guarded, "oven: back");
+    let end = Record::Note { origin: ORIGIN, time, topic, node: "b", text }.to_body();
+    assert_says(&between(&bypassed(&[end]), [30, 40]), &["Not guarded"]);
+}
+
+#[test]
+// Open bug 1868.
+#[should_panic(expected = "the value is in doubt")]
+fn a_nodes_late_end_of_a_mended_bypass_doubts_no_later_value() {
+    let mut bodies = begun();
+    let lapse = |until| {
+        [(Topic::Unguarded, 10), (Topic::Guarded, until)]
+            .map(|it| guard_note(it.0, it.1, "oven: past"))
+    };
+    bodies.extend(lapse(20));
+    set(&mut bodies, 30, 41, 5);
+    bodies.extend(lapse(40));
+    assert_eq!(values(&site_with(&bodies), 50), "5", "the value is in doubt");
+}
+
+#[test]
+fn a_long_bypass_of_a_quiet_cell_counts_in_each_of_its_hours() {
+    let mut bodies = begun();
+    set(&mut bodies, 5, 40, 1);
+    let seen = |second| guard_note(Topic::Unguarded, second, "oven: bypassed");
+    bodies.extend((0..5).flat_map(|hour| [seen(10), seen(25 + hour * 3600)]));
+    bodies.extend([seen(10), guard_note(Topic::Guarded, 16_000, "oven: back")]);
+    set(&mut bodies, 17_000, 40, 2);
+    let site = site_with(&bodies);
+    for from in [100, 8000, 12_000, 15_000] {
+        assert_says(&between(&site, [from, from + 10]), &["Not guarded throughout."]);
+    }
+    assert_says(&between(&site, [16_100, 16_200]), &["Guarded throughout."]);
+}
+
+#[test]
+fn a_second_lapse_of_a_quiet_cell_hides_no_first_one() {
+    let mut bodies = begun();
+    set(&mut bodies, 5, 40, 1);
+    let turns = [Topic::Unguarded, Topic::Guarded].into_iter().cycle().zip([10, 100, 200, 300]);
+    bodies.extend(turns.map(|(topic, second)| guard_note(topic, second, "oven: bypassed")));
+    set(&mut bodies, 400, 40, 2);
+    let site = site_with(&bodies);
+    let is_guarded = |from| between(&site, [from, from + 10]).contains("Guarded throughout.");
+    assert_eq!([50, 150, 250, 350].map(is_guarded), [false, true, false, true]);
+}

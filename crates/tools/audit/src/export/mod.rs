@@ -137,7 +137,7 @@ fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
         // A time in a release or a loss is mostly empty, though writes were made in it.
         let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));
         let found = HOLES.into_iter().filter(|hole| holes.iter().flatten().any(|it| it == hole));
-        let lapse = window.times().and_then(|times| search::lapse_at(chain, times.start));
+        let lapse = window.times().and_then(|times| search::lapse_at(chain, times.start, &(0..0)));
         let notes = found.chain(lapse).chain(archived).map(|hole| Note::new(chain.cell(), hole));
         let empty = String::from("the range holds no records");
         Error::Refused(notes.fold(empty, |text, note| format!("{text}; note: {note}")))

@@ -1,6 +1,7 @@
 //! The times in which, by the nodes' own notes, some of a cell's devices were not guarded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use qgate_chain::{Record, Topic, WallTime};
 use qgate_history::{BLOCK_RECORDS, block_of};
@@ -50,13 +51,22 @@ pub(super) fn visit_events(chain: &Chain, runs: &[u64], mut visit: impl FnMut(u6
 }
 
 /// Whether the notes in `runs` show a lapse that was open at `time`. A controller that has left and
-/// not returned is no part of the cell.
-pub(crate) fn is_unguarded_at(chain: &Chain, runs: &[u64], time: WallTime) -> bool {
+/// not returned is no part of the cell. One whose beginning and end are both in `told` doesn't count.
+pub(crate) fn is_unguarded_at(
+    chain: &Chain,
+    runs: &[u64],
+    time: WallTime,
+    told: &Range<u64>,
+) -> bool {
     let (mut last_words, mut returning) = (BTreeMap::new(), BTreeSet::new());
-    visit_events(chain, runs, |_, record| {
+    let mut shown = BTreeSet::new();
+    visit_events(chain, runs, |index, record| {
         let Some((note, at)) = GuardNote::of(record).zip(record.time()) else { return };
         let word = (at, note.doubt == Doubt::Unguarded, note.cause == ABSENT);
         for name in note.controllers().map(String::from) {
+            if told.contains(&index) && (at < time) == word.1 {
+                shown.insert((name.clone(), word.1));
+            }
             if at < time {
                 let last = last_words.entry(name).or_insert(word);
                 *last = word.max(*last);
@@ -65,6 +75,8 @@ pub(crate) fn is_unguarded_at(chain: &Chain, runs: &[u64], time: WallTime) -> bo
             }
         }
     });
+    last_words
+        .retain(|name, _| [true, false].iter().any(|&it| !shown.contains(&(name.clone(), it))));
     let mut open = last_words.into_iter().filter(|(_, (_, is_open, _))| *is_open);
     open.any(|(name, (at, _, has_left))| {
         returning.contains(&name) || time.since(at) <= REMINDER_GAP_MAX && !has_left
@@ -118,6 +130,31 @@ impl Guard {
                     }
                 },
             )?;
+        }
+        // A period begins at its first write, so in a quiet cell its notes may all lie before it, and
+        // a ledger has only the newest of those.
+        let recent = calendar.scopes.iter().filter(|(run, scope)| {
+            *run < records.start && times.start.since(scope.latest) <= REMINDER_GAP_MAX
+        });
+        let mut earlier = Vec::new();
+        visit_events(&inquiry.chain, &Vec::from_iter(recent.map(|it| it.0)), |index, record| {
+            let note = GuardNote::of(record).zip(record.time()).filter(|_| index < records.start);
+            let Some((note, time)) = note else { return };
+            for name in note.controllers() {
+                match note.doubt {
+                    Doubt::Returned => _ = ends.insert((name.into(), time)),
+                    _ => earlier
+                        .push(((name.to_owned(), time), format!("{name} was {}", note.cause))),
+                }
+            }
+        });
+        for (start, cause) in earlier {
+            let end = ends.range(&start..).next().filter(|it| it.0 == start.0);
+            let is_open =
+                || !gone.contains(&start.0) && times.start.since(start.1) <= REMINDER_GAP_MAX;
+            if end.map_or_else(is_open, |it| it.1 >= times.start) {
+                starts.entry(start).or_insert(cause);
+            }
         }
         let mut last = None;
         for (start, cause) in starts {

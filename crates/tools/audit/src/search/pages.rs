@@ -155,14 +155,15 @@ impl Pages {
         gaps
     }
 
-    /// Whether a controller was bypassed or absent as a search's times begin.
-    pub(super) fn begins_unguarded(&self) -> bool {
+    /// Whether a controller was bypassed or absent as a search's times begin, in a lapse that the
+    /// records in `told` don't show whole.
+    pub(super) fn begins_unguarded(&self, told: &Range<u64>) -> bool {
         let (Kinds::Writes | Kinds::Events, Some(times)) =
             (self.request.kinds, &self.request.times)
         else {
             return false;
         };
-        is_unguarded_at(&self.resolver.chain, &self.lapse_runs, times.start)
+        is_unguarded_at(&self.resolver.chain, &self.lapse_runs, times.start, told)
     }
 
     /// Adds the archive's records to its chain, and says whether that worked. It tries only once.

@@ -66,7 +66,7 @@ impl Scan {
         let runs = pages.plan(&records)?;
         let mut holes = pages.holes_around(&records);
         holes.extend(pages.begins_in_passage(&runs, &records).then_some(Gap::Passed));
-        holes.extend(pages.begins_unguarded().then_some(Gap::Unguarded));
+        holes.extend(pages.begins_unguarded(&(0..0)).then_some(Gap::Unguarded));
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
@@ -296,7 +296,7 @@ pub(crate) fn holes_in(
     let mut at_start = holes_noted(chain, times.start..WallTime(times.start.0 + 1), &chain.range());
     at_start.retain(|&hole| hole == Gap::Released);
     at_start.extend((!Passages::before(chain, records.start)?.is_empty()).then_some(Gap::Passed));
-    at_start.extend(lapse_at(chain, times.start));
+    at_start.extend(lapse_at(chain, times.start, records));
     Ok([at_start, holes_noted(chain, times, &(records.end..chain.range().end))].concat())
 }
 
@@ -305,9 +305,9 @@ pub(crate) fn holes_noted(chain: &Chain, times: Range<WallTime>, notes: &Range<u
     planned(chain, times).holes_around(notes)
 }
 
-/// The gap, if a controller was bypassed or absent at `time`.
-pub(crate) fn lapse_at(chain: &Chain, time: WallTime) -> Option<Gap> {
-    let is_noted = || planned(chain, time..WallTime(i64::MAX)).begins_unguarded();
+/// The gap, if a controller was bypassed or absent at `time`, and the records in `told` don't show that.
+pub(crate) fn lapse_at(chain: &Chain, time: WallTime, told: &Range<u64>) -> Option<Gap> {
+    let is_noted = || planned(chain, time..WallTime(i64::MAX)).begins_unguarded(told);
     Some(Gap::Unguarded).filter(|gap| chain.stated_holes().contains(gap) || is_noted())
 }
 
