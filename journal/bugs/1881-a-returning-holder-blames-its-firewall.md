@@ -1,0 +1,16 @@
+# 1881: a holder that returns from a cut gives its address up, and blames its firewall
+
+## Found by
+A model that had written none of the product, on real nodes. 0.5.0 doesn't have it.
+
+## How it showed
+One node was down, so a floating address couldn't move when its holder was cut off for 8 s. A station asked for it in vain meanwhile. Once back, the holder gave the address up, and `status` blamed its firewall for ten minutes.
+
+## Cause
+The third node remembers a station's unanswered questions for 5 s. The returning holder takes that for a present demand, sees no connection for 2 s, and concludes that stations can't reach it.
+
+## Fix
+None. The holder would have to disregard questions from before its own return.
+
+## Test
+The case `returning_holder_gives_its_address_up` is expected to show it.
