@@ -24,4 +24,7 @@ Each run asks the node's peers how they stand, and waits some seconds for a sile
 ## Attempts
 Holding back the archive until a peer has confirmed the folder was weighed, and not built. It would withhold a last survivor's only copy by default, to keep out records that are true, if abandoned.
 
+It was later built: `archive` refused to lengthen an archive unless the folder's cell had a quorum. The open case then passed, but 21 of the other 63 tests of archives, pruning and backups failed, each of which archives a folder whose nodes are off. It was undone.
+No finer rule can work. In one history a node loses both peers for good, and in the other it is cut off while they are restored and go on. In both, its folder, its marks and the archive have the same bytes, and no peer answers. The first needs those records archived, and the second doesn't.
+
 Asking the quorum at first also refused a node that its cell had left, with advice to start that running node. `a_former_node_adds_no_lost_records_to_the_archive` showed it in a full run.

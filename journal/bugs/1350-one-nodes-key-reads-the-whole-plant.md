@@ -24,3 +24,4 @@ A token that is entered in one node's console is seen by the nodes that it searc
 
 ## Attempts
 That list was first a setting of `tokens`. A second model showed that 0.5.0 then calls the file damaged, which blocked every `apply` in the middle of an upgrade. It is now a comment. If 0.5.0 drops that, the token is only replaced once more.
+No node can close the rest by itself. In one history Prometheus or the feed presents the old `read.token`, and in the other someone presents a node's copy of it. The bytes and the request are the same, and the plant file doesn't say from which hosts readers come. Only a new token tells them apart, and a person has to hand that out.

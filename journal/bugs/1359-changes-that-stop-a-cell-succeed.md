@@ -14,7 +14,7 @@ The rehearsal checks that a running cell's new address is on a network of the no
 
 `move` also waits while the leaving node alone has an earlier revision (bug 1270).
 
-**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built. `apply` also takes a source address on the wrong one of a node's networks, or a broadcast address.
+**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built. `apply` also takes a source address on the wrong one of a node's networks, and a floating address that another host has. `unfit.rs` has an expected failure for each. It takes a broadcast address too, which has no test.
 
 ## Test
 Both tests in `crates/qgate/tests/field/unfit.rs` were seen to fail on the program of 0.5.0, and to pass with the fix. Only the tester's script covers the manual's step. `a_move_takes_no_node_out_that_alone_has_a_revision` was seen in the same way. A first test of that, a move after seven idle seconds, passed on 0.5.0 too.
@@ -24,3 +24,11 @@ A new source address adds 150 ms to the rehearsal. A move to unfit nodes stops a
 
 ## Attempts
 The test of the move once blamed an old node. Its bridge had no fixed hardware address, and so can take that of a port which is added. That is the likely cause, and the test now fixes the address.
+
+Three more checks were built, and left out because they came too late for a trial by another model:
+
+| check | result |
+| --- | --- |
+| `apply` refuses a source address unless, for some controller, it is on the interface that leads there or in a subnet with it. | Its expected failure passed. It wasn't tried on a retrofit. |
+| `apply` probes a floating address that replaces an earlier one. A first one stops nothing, and its former holder may still have it. | Its expected failure passed. |
+| `move` ends by waiting up to 10 s for the new leader to connect to each controller that the old one had. | In `move_to_nodes_that_only_ping`, the command exited with 1 and not 0. The cell had still stopped. |

@@ -18,6 +18,8 @@ A node that begins to recover withdraws that claim from the answers that it has 
 
 ## Test
 `replaced_machine_that_joins_afresh_halts_no_recovering_node` runs the seed of 1086, which failed just before the fix. Later changes to the simulator may take that seed elsewhere. `damage_in_the_middle_of_a_segment_that_the_archive_has_is_mended` used to be expected to fail.
+`a_node_that_was_down_while_a_segment_filled_and_was_pruned_gives_up_its_part` is expected to fail. Such a copy ends before the archive begins, so no hash shows that it is of the pruned chain, and it may be the only copy of another.
+The ways with a release or a wrong clock have no test. Three stagings of a release on real nodes showed no fault within 30 s. In two, a new disk heard only one peer, and so took up nothing. In the third it heard both, and had copied the release's end in time.
 
 ## Cost
 An archive run reads up to four more segments of each cell.

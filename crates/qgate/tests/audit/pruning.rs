@@ -130,6 +130,17 @@ fn a_node_that_still_has_pruned_records_does_not_archive_them_again() {
 }
 
 #[test]
+// Open bug 1389.
+#[should_panic(expected = "it keeps pruned records")]
+fn a_node_that_was_down_while_a_segment_filled_and_was_pruned_gives_up_its_part() {
+    let (site, _) = pruned();
+    let early = &chain()[..SEGMENT - 5000];
+    site.fill("c", early, &site.sign(&["a", "b"], early));
+    site.qgate("archive plant c --to archive --keep-days 0");
+    assert!(!has_first_segments_files(&site, "c/history/paint"), "it keeps pruned records");
+}
+
+#[test]
 fn a_run_that_was_cut_short_is_finished_only_as_far_as_the_next_one_may_delete() {
     let (site, _) = cut_short();
     for options in ["", " --delete --reason old"] {
