@@ -12,5 +12,8 @@ The test was wrong. Starved nodes only counted 11 to 51 of the writes that they 
 ## Fix
 The test lets that one note pass, there and in its next search. Any other note still fails it.
 
+## A second cause
+CI then failed at a later step, which edits a real line into four and expects one to be unsigned. On a busy machine the real one had no second signature yet, so all four were. The step now sets every field that it looks at.
+
 ## Wrong guesses
 I suspected the script's own retries, which can close its connection before its last write is answered. No run showed that.

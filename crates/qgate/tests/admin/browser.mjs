@@ -153,7 +153,10 @@ async function onlyAConfirmedWriteIsGreen(page) {
   );
   const [line, ...notes] = text.split("\n").filter(Boolean);
   assert.deepEqual(notes.filter((it) => !["broadcast", "counted"].includes(JSON.parse(it).gap)), []);
-  const real = { ...JSON.parse(line), outcome: "forwarded", answer: "06", exception: undefined, rejected: undefined };
+  // On a busy machine the real one may be unsigned, late or dropped.
+  const flaws = ["exception", "rejected", "reason", "late_us", "maybe_late_us", "overtaken"];
+  const sound = Object.entries(JSON.parse(line)).filter(([field]) => !flaws.includes(field));
+  const real = { ...Object.fromEntries(sound), outcome: "forwarded", answer: "06", signed: true };
   const edits = [
     { late_us: 1200 },
     { exception: 2, rejected: true },
