@@ -291,8 +291,8 @@ fn a_check_that_a_busy_gateway_discards_is_made_again_once_the_line_is_quiet() {
     assert!((0..5).all(|_| rig.write(1) != Fate::Answered));
 }
 
-#[test]
-fn so_it_is_if_the_unit_is_dead() {
+/// A line whose gateway echoes only from now on, and discards requests while it awaits a dead unit.
+fn behind_a_dead_unit(idle_close: std::time::Duration) -> (Device, Rig) {
     let alive_from = now() + 5 * super::TIMEOUT;
     let device = Device::speaking(RtuOverTcp, async move |peer, request| {
         if now() >= alive_from {
@@ -303,12 +303,54 @@ fn so_it_is_if_the_unit_is_dead() {
             peer.stream.read();
         }
     });
+    let mut rig = Rig::new(device.address, |it| {
+        (it.protocol, it.answers_reads, it.idle_close) = (RtuOverTcp, false, idle_close)
+    });
+    rig.run_for(6 * super::TIMEOUT);
+    (device, rig)
+}
+
+/// What becomes of a write that follows another by one and a half timeouts.
+fn second_write_behind_a_dead_unit(idle_close: std::time::Duration) -> Fate {
+    let (_device, mut rig) = behind_a_dead_unit(idle_close);
+    rig.write(1);
+    rig.run_for(super::TIMEOUT * 3 / 2);
+    rig.write(1)
+}
+
+#[test]
+fn so_it_is_if_the_unit_is_dead() {
+    assert_eq!(second_write_behind_a_dead_unit(std::time::Duration::ZERO), Fate::Delivered);
+}
+
+#[test]
+// Open bug 1500.
+#[should_panic(expected = "its echo has confirmed it")]
+fn so_it_is_if_the_idle_connection_has_been_closed() {
+    let fate = second_write_behind_a_dead_unit(super::TIMEOUT * 4 / 5);
+    assert_ne!(fate, Fate::Answered, "its echo has confirmed it");
+}
+
+/// The gateway has no echo, and is deaf while it awaits a read.
+#[test]
+// Open bug 1500.
+#[should_panic(expected = "the last check has cost a write")]
+fn the_last_check_for_an_echo_costs_a_sound_gateway_no_write() {
+    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+        if request.pdu[0] != 3 {
+            return peer.answer(&request);
+        }
+        sleep(super::TIMEOUT * 7 / 10).await;
+        peer.stream.read();
+    });
     let mut rig =
         Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
     rig.run_for(6 * super::TIMEOUT);
-    rig.write(1);
-    rig.run_for(super::TIMEOUT * 3 / 2);
-    assert_eq!(rig.write(1), Fate::Delivered);
+    for tenths in [9, 13, 13, 13, 13] {
+        let start = now();
+        assert_eq!(rig.write(1), Fate::Answered, "the last check has cost a write");
+        rig.run_for((start + super::TIMEOUT * tenths / 10).since(now()));
+    }
 }
 
 #[test]
