@@ -177,10 +177,15 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     let Backlog { written_unit, polled_unit, last_unit, .. } = step.backlog();
     let [written, polled, last] = [written_unit, polled_unit, last_unit]
         .map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
-    let unit = step.device.debts.take_probe([written, polled, last], polled)?;
-    // Without this probe, other units lose answers.
-    (!must_spare(step, unit) || !step.device.units.was_written(unit))
-        .then(|| Job::Probe(unit, step.device.probe_pdu(unit)))
+    let debts = &mut step.device.debts;
+    let put_off = debts.take_put_off([written, polled]);
+    let unit = put_off.or_else(|| debts.take_probe([written, polled, last], polled))?;
+    // One that was only read has no watchdog to feed, and without its probe other units lose answers.
+    if must_spare(step, unit) && step.device.units.was_written(unit) {
+        step.device.debts.put_probe_off(unit);
+        return None;
+    }
+    Some(Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
 /// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.

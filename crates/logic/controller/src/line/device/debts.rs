@@ -47,6 +47,8 @@ pub(crate) struct Debts {
     unheard: BTreeMap<u8, Option<Instant>>,
     lull: Lull,
     probe_due: Option<u8>,
+    /// The units whose probe waits for their next request.
+    put_off: BTreeSet<u8>,
 }
 
 #[derive(Default)]
@@ -340,6 +342,17 @@ impl Debts {
         self.by_unit.remove(&unit);
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned = false);
         self.probe_due.take_if(|due| *due == unit);
+        self.put_off.remove(&unit);
+    }
+
+    /// Keeps the probe that is due for `unit` until a station asks for that unit.
+    pub(crate) fn put_probe_off(&mut self, unit: u8) {
+        self.put_off.insert(unit);
+    }
+
+    /// The one among the `asked` units whose probe was put off.
+    pub(crate) fn take_put_off(&mut self, asked: [Option<u8>; 2]) -> Option<u8> {
+        asked.into_iter().flatten().find(|it| self.put_off.remove(it))
     }
 
     pub(crate) fn probe_next(&mut self, unit: u8) {
