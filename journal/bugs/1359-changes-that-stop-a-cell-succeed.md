@@ -14,7 +14,7 @@ The rehearsal checks that a running cell's new address is on a network of the no
 
 `move` also waits while the leaving node alone has an earlier revision (bug 1270).
 
-**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built. `apply` also takes a source address on the wrong one of a node's networks, and a floating address that another host has. `unfit.rs` has an expected failure for each. It takes a broadcast address too, which has no test.
+**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built. `apply` also takes a source address on the wrong one of a node's networks, a broadcast address, and a floating address that another host has. `unfit.rs` has an expected failure for each.
 
 ## Test
 Both tests in `crates/qgate/tests/field/unfit.rs` were seen to fail on the program of 0.5.0, and to pass with the fix. Only the tester's script covers the manual's step. `a_move_takes_no_node_out_that_alone_has_a_revision` was seen in the same way. A first test of that, a move after seven idle seconds, passed on 0.5.0 too.

@@ -105,3 +105,14 @@ fn a_source_address_on_a_network_without_the_controllers_is_refused() {
     rig.init();
     assert_ends(&rig, APPLY, 2, "10.0.11.61");
 }
+
+#[test]
+#[ignore = "needs root"]
+// Open bug 1359.
+#[should_panic(expected = "3 of 3 nodes run")]
+fn a_broadcast_address_is_refused_as_a_source_address() {
+    let (mut rig, _device) = start();
+    rig.plant.cells[0].source_address = Some([10, 0, 0, 255].into());
+    rig.init();
+    assert_ends(&rig, APPLY, 2, "10.0.0.255");
+}
