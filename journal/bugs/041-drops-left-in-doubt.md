@@ -22,3 +22,5 @@ A move can take up to 2 s longer.
 We first had the engine tell its peers as the cell was removed. The node closes its links in the same step, so the word never left.
 
 On a machine with a load of about 50, that case once left 335 of 77,800 writes in doubt with the fix. That is untraced. The node may not have dropped them yet when it was killed, since the case waits a fixed 2 s.
+
+The case `crash_forgets_drops` waits a fixed 2 s for the node to drop its flood, and a throttled node still had 2,163 writes unread by then. A version that waited on the node's counters failed once in 35 runs, with 50 of 75,496 writes in doubt. That run's data was lost. Late drops from the warm-up may have ended its wait early, but a fault of the product isn't ruled out. The case is unchanged.

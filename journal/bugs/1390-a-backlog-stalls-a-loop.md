@@ -20,11 +20,14 @@ The other two still gained 4 and 7 MiB after minute 15. That run ended before an
 A second one put the same load on 3 cells for 18 minutes, which filled segments, and searched the whole plant for events every 30 s. All three nodes stayed between 36 and 48 MiB from minute 6 on.
 Both ran on a busy machine, and lost 2% of their writes. The run that grew had 42 cells, far more load, heavier searches and a feed, and its growth isn't traced.
 
+A third run was like that one, on commit 1d70ba0d for 45 minutes: 42 cells, 12,000 writes a second offered, a feed, a witness, an archive and searches. The nodes' own memory was 51 to 247 MiB in the first five minutes, 192 to 277 until minute 20, and 186 to 239 after that. Its peak of 325 MiB came by minute 16, so it levels off.
+We didn't find what holds it. Only 44 of up to 135 rounds of searches finished, and we don't know whether they slowed or stopped.
+
 ## Fix
 None yet. Keeping the holds in the order of their expiries would end those walks, and was not built.
 
 ## Test
-The case `backlog_stalls_its_loop` is expected to show the stall. The growth has no test.
+The case `backlog_stalls_its_loop` is expected to show the stall. The memory has no test.
 
 ## Cost
 None.

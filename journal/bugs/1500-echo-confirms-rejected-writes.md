@@ -31,3 +31,5 @@ On such a line, each leader's first confirmation waits for up to 270 ms, and so 
 - That model also had a busy gateway discard the read, with the same result. A second read now follows, and a rejection that comes unasked ends the proof.
 - A fifth model had the gateway discard both reads while it awaited a dead unit, and 10 of 10 writes were confirmed. A last read now follows a quiet timeout. A line that is never quiet for that long stays exposed.
 - The same model showed that a sound gateway which discards requests lost the write behind the second read, so we took that read out again. And a gateway's exception 11 to the read itself passed for a rejection, so that the check never ended and 3 of 12 writes were confirmed. Only a write's exception counts now.
+
+A later testing model found two more ways, and each has an expected failure. In `so_it_is_if_the_idle_connection_has_been_closed`, echoes go on confirming writes. In `the_last_check_for_an_echo_costs_a_sound_gateway_no_write`, the check that this fix added costs a write. No fix of either was built.
