@@ -43,3 +43,17 @@ Commit d5f63079 and 53f97479 took turns at four pauses and four kills of a leadi
 | Memory at the peaks, in MiB | 305, 305, 316 | 330, 337, 341 |
 
 Every verdict was clean. A failover costs what it did. A killed node serves its own stations 40 to 100 ms later than before, and the nodes take 8 to 10% more memory.
+
+## After the last fixes
+
+Commit 0a05af6c and 53f97479 took turns at the manual's command, both built by `cargo build --release`. A flush took 0.13 to 0.16 ms at the median.
+
+| three runs | 53f97479 | 0a05af6c |
+| --- | --- | --- |
+| Median, in ms | 1.61, 1.51, 1.58 | 1.66, 1.61, 1.65 |
+| 99.9th percentile, in ms | 12.54, 8.64, 7.55 | 11.20, 7.97, 8.77 |
+| Cores | 5.60, 5.42, 5.54 | 5.79, 5.53, 5.54 |
+| Memory, in MiB | 205, 198, 202 | 204, 207, 208 |
+| Lost writes and polls | 0 | 0 |
+
+The median is 0.05 to 0.1 ms longer in each pair. The longer tail of the earlier comparison didn't show.
