@@ -37,3 +37,5 @@ The next digest still covered all of a controller's ports. A testing model showe
 It also showed a stale leader keeping the lead when a revision only added a controller, and a returning node polling the wrong device before it had heard a peer. All four are mended.
 
 The refusal in `apply` was rejected at first, because one dead node would block the replacement of any device. But only the administrator can know whether a silent machine is off, and `--force` lets them say so.
+
+A testing model got past `apply`'s refusal in four ways, none of which has a test of its own. The port can change hands in two revisions, since a silent node is taken to run what its peers do. Two stopped nodes can start without the third. The whole cell can be silent while another answers. And a revision that changes the silent node's `admin_port` makes it look stopped.

@@ -77,6 +77,24 @@ fn retry_runs_after_the_timeout_of_a_controller_in_reach_unless_its_address_runs
     }
 }
 
+/// TCP takes the answer to a dose that its station has given up.
+#[test]
+// Open bug 1804.
+#[should_panic(expected = "the dose ran twice")]
+fn dose_that_a_loss_has_kept_runs_once_though_its_station_is_not_probed() {
+    let mut world = dosing_plant();
+    let poll = world.poll(B, 0).unwrap();
+    world.run_for(ms(20));
+    world.lose_next_segment(poll, ms(630));
+    let first = world.follow(poll, &DOSE).unwrap();
+    world.run_for(ms(500));
+    world.stop_waiting(first);
+    world.run_for(ms(500));
+    world.retry(first);
+    world.run_for(ms(1_000));
+    assert!(deliveries(&world.finish(), first) < 2, "the dose ran twice");
+}
+
 /// Bug 1303.
 #[test]
 fn cut_on_the_way_to_the_controller_is_no_timeout() {
