@@ -83,6 +83,10 @@ impl Freshness {
         self.setback = start.max(now - UNSEEN_MAX)..now + 2 * UNSEEN_MAX;
     }
 
+    pub(crate) fn probes(&self) -> u32 {
+        self.probes
+    }
+
     pub(crate) fn is_probed(&self) -> bool {
         self.own.is_some()
     }
