@@ -47,3 +47,18 @@ The repairs after commit 30ec1f40 have had no trial.
 - **A new field made old data look changed.** A roster without halls passed for an outdated one.
 
 Several fixes were undone instead of repaired: those of bugs 442, 1320 and 1372, and parts of 1312 and 1363.
+
+## The last set of fixes
+
+| fix | what it broke | who found it | outcome |
+| --- | --- | --- | --- |
+| 1331 | A clock step freed a resend (1900). | The simulator | Repaired |
+| 1311 | One lost reply silenced a serial unit (1821). | A model's random faults | Repaired, and tried by no second model |
+| 1388 | Steady askers took every probe (1880). | A testing model | Repaired |
+| 1339 | A late holder gave up a shared address (1506). | A case that failed in one run of four | Repaired |
+| 1361 | A lent device's values were certain again (1523). | The full set of cases | Repaired |
+| 1361 | An export doubted every controller. | A testing model | Repaired, and tried by no second model |
+| 1361 | A late end doubts later values (1868). | A testing model | Open |
+| 1804 | Healthy stations could give a dose only once a minute. | A testing model | Left out |
+
+A case that fails now and then was a fault of the product, and a control that had been called flaky failed every time. Running a case 20 times side by side settled both within a minute.
