@@ -53,7 +53,7 @@ Several fixes were undone instead of repaired: those of bugs 442, 1320 and 1372,
 | fix | what it broke | who found it | outcome |
 | --- | --- | --- | --- |
 | 1331 | A clock step freed a resend (1900). | The simulator | Repaired |
-| 1311 | One lost reply silenced a serial unit (1821). | A model's random faults | Repaired, and tried by no second model |
+| 1311 | One lost reply silenced a serial unit (1821). | A model's random faults | Repaired, which can cost a slow unit one write |
 | 1388 | Steady askers took every probe (1880). | A testing model | Repaired |
 | 1339 | A late holder gave up a shared address (1506). | A case that failed in one run of four | Repaired |
 | 1361 | A lent device's values were certain again (1523). | The full set of cases | Repaired |

@@ -49,3 +49,6 @@ A screen that wrote first and then closes now stops a drive whose station only p
 - A line whose `probe_unit` was spared sent no probe at all, and the next write expired behind one. It now asks the unit that it last heard (`spared_probe_drops_next_write`).
 - Seniority alone first decided between two steady writers. Another model showed that the closing of a screen which wrote a sign of life each second then stopped a drive that was commanded ten times a second. The senior then had to write about as often.
 - That pace was first the mean of a whole run. A further model showed that one recipe of 500 writes then hid the commander's loss for over a minute. It then became the longest recent pause, which one hiccup turned round.
+
+A testing model found that the third round fails with over eight steady writers, since a node remembers no more and forgets each before it counts as steady. `the_loss_of_one_of_twelve_steady_writers_is_shown` is expected to fail. The third round's own tests were not run without the fix, though its first script was.
+That model also showed two ways that have no test. A new leader doesn't know who wrote steadily, so a loss in its first 3 s is missed beside another writer. And a node remembers only one station that has left, so one that connects again can hide a second loss.

@@ -21,3 +21,5 @@ None.
 ## Attempts
 Swap the two stations' names, and the same bytes are those of a commander that is lost while a screen that wrote later polls on. So any rule that spares this drive keeps that one running, which is worse.
 We built three rules that ranked steady writers, and each hid a commander's loss. [The design](../watchdogs.md#between-two-steady-writers) has them.
+
+A testing model showed that a screen which once made three writes, 2 s apart, also stops the drive when it closes later. The rule before this one spared that drive. We kept the new rule, since a drive that runs on is worse. This way has no test.

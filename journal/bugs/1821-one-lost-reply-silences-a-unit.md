@@ -16,7 +16,8 @@ The probe is put off, and goes ahead of the next poll or write for that unit. Th
 The case `lost_reply_silences_a_unit` lost all four of its further polls without the fix, and none with it.
 
 ## Cost
-That request waits for one probe, so a write on a slow line can miss its deadline.
+That request waits for one probe. A testing model showed that a write to a unit which is slower than the deadline is then dropped, where it ran before. The case `put_off_probe_costs_a_write` is expected to show that.
+We kept the fix, since one logged drop is less harm than a minute of withheld answers, or 13 writes that ran unconfirmed. Letting a write pass the probe when its reply can't be mistaken is left to try.
 
 ## Attempts
 None failed.

@@ -496,6 +496,17 @@ fn the_loss_of_a_station_that_wrote_once_is_shown_while_a_screen_writes_steadily
 }
 
 #[test]
+// Open bug 1311.
+#[should_panic(expected = "the drive runs on")]
+fn the_loss_of_one_of_twelve_steady_writers_is_shown() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.keep_writing(&[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12], 20 * MS);
+    rig.leave(6);
+    rig.send_write(1);
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
+}
+
+#[test]
 fn a_recipe_s_download_does_not_hide_a_later_loss_of_the_commander() {
     let mut rig = Rig::new(Duration::ZERO);
     rig.send_write(1);
