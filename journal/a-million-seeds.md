@@ -26,3 +26,15 @@ These were not traced:
 | `--lossy 20122378`, `--no-ids 20121233` and 20160447 | A logged wait was 2 to 4 ms too long, as in bug 1372. |
 | `--lossy 20183331`, `--repeats 20148672` | A write was held back without need, amid many faults. |
 | `--lossy 20135514` | An engine held 3.8 MB at rest with 2,649 writes in doubt, where 3.5 MB is allowed. |
+
+## The last code of 0.6.0
+20,000 fresh seeds each of the plain kind, `--lossy`, `--no-ids` and `--repeats` ran from 30000000. Five failed, and none is traced.
+
+| seeds | message |
+| --- | --- |
+| `--repeats 30000795` | A station took exception 10, and a try of that command ran, as in bug 1306. |
+| `--repeats 30004014` | A receipt was unearned, as in bug 1312. |
+| 30019629, also with `--no-ids` | A write was held back without need. |
+| `--no-ids 30002861` | A logged wait was 3.6 ms too long, as in bug 1372. |
+
+The last fix of bug 1511 also makes `--repeats 2383` and `--lossy` 1938, 2680 and 9128 fail, which passed before. Each holds a write back although the equal one before it has its receipt. The likely cause is that a new leader dates inherited records by when it read them. The checker was left strict.
