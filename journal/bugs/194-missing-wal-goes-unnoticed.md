@@ -28,3 +28,5 @@ an unused spare now counts as damage, which costs a recovery.
 Making the file before the first checkpoint needs no flag at start. But old files can be reused only after that checkpoint, so a node on a full disk
 could no longer start. My first case on real processes failed its own control: it counted only `forwarded` writes, and the kill had left the write in
 doubt.
+
+The control of `missing_log_loses_writes`, which keeps the log files, once took no write for 60 s. Side by side, 2 of 16 runs then hadn't passed within 25 s, and 1 of 16 on commit 1d70ba0d. A run that passes takes 3 s. That is untraced.
