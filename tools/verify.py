@@ -29,7 +29,7 @@ import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-OUTCOMES, NOTE, TERMS = 3, 6, (1, 15)
+OUTCOMES, NOTE, TERMS = 3, 6, (1, 15, 27)
 WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
 LATE_MARKS = 8, 14
 GENESIS, LAYOUT, REVISION, OPENED, CLOSED, RENEWED, DESTINATION = 0, 13, 17, 20, 21, 23, 26
@@ -37,11 +37,11 @@ CLOCK_STEP, LOSS_ACCEPTED, RELEASED, RESUMED, PRUNED = 5, 8, 10, 11, 13
 PATH_MAX = 16
 BLOCK_RECORDS = 4096
 EMPTY_SUMMARY = bytes(37)
-FORMATS = range(1, 7)
+FORMATS = range(1, 8)
 IN_DOUBT, DROPPED, REPEAT, FIRST_RECEIPT = 0, 1, 6, 16
 SEGMENT_RECORDS, UNSIGNED_SECONDS_MAX, SECOND = 1 << 20, 30, 1_000_000
 # Where the time lies in each kind of record that has one.
-TIME_OFFSETS = dict.fromkeys((2, *range(4, 24), 26), 17) | {1: 9, 15: 9, 13: 1, 17: 1}
+TIME_OFFSETS = dict.fromkeys((2, *range(4, 24), 26), 17) | {1: 9, 15: 9, 27: 9, 13: 1, 17: 1}
 OP, SEQUENCE, TIME, TRANSACTION, LENGTH, TARGET, CODE, WAIT = range(0, 16, 2)
 PDU_HEADS, PDU_DATA, WHOLE, ORDINAL, SETTLED, OTHERS = 16, 17, 18, 19, 21, 23
 KINDS = dict.fromkeys(WRITES, "write") | dict.fromkeys(TERMS, "term")
@@ -258,8 +258,8 @@ class Past:
         index, body, kind = record.index, record.body, record.body[0]
         if kind == GENESIS:
             self.format = int.from_bytes(body[1:3])
-        elif kind == DESTINATION or (kind == NOTE and body[25] >= 15):
-            self.format = 6
+        elif kind >= DESTINATION or (kind == NOTE and body[25] >= 15):
+            self.format = max(self.format, 6)
         elif kind >= 15 or (kind == NOTE and body[25] >= 12):
             self.format = max(self.format, 5)
         if kind == LAYOUT:

@@ -25,3 +25,4 @@ pub(crate) const CLOSED: u8 = 21;
 pub(crate) const OBSERVED: u8 = 22;
 pub(crate) const RENEWED: u8 = 23;
 pub(crate) const DESTINATION: u8 = 26;
+pub(crate) const TERM_AFTER_BREAK: u8 = 27;

@@ -10,12 +10,13 @@ use crate::kind::*;
 use crate::observed::Observed;
 use crate::passage::{Closed, Opened, Renewed};
 use crate::people::{Act, Remark, Revision};
+use crate::session::Session;
 use crate::statement::Outcomes;
 use crate::topic::Topic;
 use crate::write::{Write, WriteVersion};
 
 /// The newest record format. Each format has all the records of those before it.
-pub const FORMAT_VERSION: u16 = 6;
+pub const FORMAT_VERSION: u16 = 7;
 /// No body is longer.
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.
@@ -41,6 +42,8 @@ pub enum Record<'a> {
         leader: &'a str,
         /// Bytes that nobody can guess, for the [`SaltPool`](crate::SaltPool). Format 5 has them.
         seed: Option<[u8; 32]>,
+        /// Whether no two nodes ran through the time since the record before. It needs a seed.
+        after_break: bool,
     },
     /// A station's command.
     Write(Write<'a>),
@@ -240,10 +243,11 @@ impl<'a> Record<'a> {
         let reader = &mut Reader(body);
         let record = match reader.u8()? {
             GENESIS => Self::Genesis { version: reader.u16()?, cell: reader.name()? },
-            kind @ (TERM | TERM_V5) => Self::Term {
+            kind @ (TERM | TERM_V5 | TERM_AFTER_BREAK) => Self::Term {
                 term: reader.u64()?,
                 time: time(reader)?,
-                seed: (kind == TERM_V5).then(|| reader.array()).transpose()?,
+                seed: (kind != TERM).then(|| reader.array()).transpose()?,
+                after_break: kind == TERM_AFTER_BREAK,
                 leader: reader.name()?,
             },
             kind @ (WRITE_V1 | WRITE_V2 | WRITE_V3 | WRITE_V5) => {
@@ -336,8 +340,10 @@ impl<'a> Record<'a> {
                 out.extend(version.to_be_bytes());
                 put_counted(out, cell.as_bytes());
             }
-            Self::Term { term, time, leader, seed } => {
-                out.push(if seed.is_some() { TERM_V5 } else { TERM });
+            Self::Term { term, time, leader, seed, after_break } => {
+                assert!(seed.is_some() || !after_break, "a term after a break has a seed");
+                let seeded = if after_break { TERM_AFTER_BREAK } else { TERM_V5 };
+                out.push(if seed.is_some() { seeded } else { TERM });
                 out.extend(term.to_be_bytes());
                 out.extend(time.0.to_be_bytes());
                 out.extend(seed.iter().flatten());
@@ -416,6 +422,8 @@ impl<'a> Record<'a> {
         match *self {
             // It tells a chain that no earlier release has ever kept.
             Self::Genesis { version: version @ 4.., .. } => version.min(FORMAT_VERSION),
+            Self::Term { after_break: true, .. }
+            | Self::Write(Write { session: Some(Session { undated: true, .. }), .. }) => 7,
             Self::Term { seed: Some(_), .. }
             | Self::Write(Write { session: Some(_), .. })
             | Self::Revision(_)

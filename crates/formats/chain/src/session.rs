@@ -13,6 +13,8 @@ pub struct Session<'a> {
     pub ids: IdStyle,
     /// What carried the write.
     pub transport: Transport,
+    /// Whether its connection could not show how long ago it was sent. That needs format 7.
+    pub undated: bool,
     /// Who the station proved to be, if it spoke TLS.
     pub certificate: Option<Certificate<'a>>,
 }
@@ -55,7 +57,7 @@ pub struct Certificate<'a> {
 impl Session<'_> {
     /// A place on a plain TCP connection.
     pub fn new(number: u32, ordinal: u32, ids: IdStyle) -> Self {
-        Self { number, ordinal, ids, transport: Transport::Tcp, certificate: None }
+        Self { number, ordinal, ids, transport: Transport::Tcp, undated: false, certificate: None }
     }
 }
 

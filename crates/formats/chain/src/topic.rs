@@ -40,11 +40,13 @@ pub enum Topic {
     Guarded = 16,
     /// A chain from an earlier release goes on in a newer format.
     Upgraded = 17,
+    /// The cell was running, and had logged nothing for a while.
+    Idle = 18,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -63,6 +65,7 @@ impl Topic {
         Self::Unguarded,
         Self::Guarded,
         Self::Upgraded,
+        Self::Idle,
     ];
 
     /// The word in logs.
@@ -86,12 +89,14 @@ impl Topic {
             Self::Unguarded => "unguarded",
             Self::Guarded => "guarded",
             Self::Upgraded => "upgraded",
+            Self::Idle => "idle",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
+            Self::Idle => 7,
             Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,

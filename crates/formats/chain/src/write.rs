@@ -61,7 +61,8 @@ const FLAG_RETRY: u8 = 2;
 const FLAG_RESENDABLE: u8 = 1;
 const FLAG_EARLY: u8 = 2;
 const FLAG_DENIED: u8 = 4;
-/// These two share a byte with the [`IdStyle`].
+/// These three share a byte with the [`IdStyle`].
+const FLAG_UNDATED: u8 = 0x20;
 const FLAG_UDP: u8 = 0x40;
 const FLAG_CERTIFICATE: u8 = 0x80;
 
@@ -217,12 +218,13 @@ impl<'a> Write<'a> {
 #[inline(always)]
 fn decode_session<'a>(reader: &mut Reader<'a>) -> Result<Session<'a>, DecodeError> {
     let (number, ordinal, style) = (reader.u32()?, reader.u32()?, reader.u8()?);
-    let ids = IdStyle::ALL.get(usize::from(style & !(FLAG_UDP | FLAG_CERTIFICATE)));
+    let ids = IdStyle::ALL.get(usize::from(style & !(FLAG_UNDATED | FLAG_UDP | FLAG_CERTIFICATE)));
     Ok(Session {
         number,
         ordinal,
         ids: *ids.ok_or(DecodeError::Invalid("style of ids"))?,
         transport: if style & FLAG_UDP == 0 { Transport::Tcp } else { Transport::Udp },
+        undated: style & FLAG_UNDATED != 0,
         certificate: match style & FLAG_CERTIFICATE {
             0 => None,
             _ => Some(Certificate { name: reader.name()?, role: reader.name()? }),
@@ -231,12 +233,12 @@ fn decode_session<'a>(reader: &mut Reader<'a>) -> Result<Session<'a>, DecodeErro
 }
 
 fn encode_session(session: &Session<'_>, out: &mut Vec<u8>) {
-    let Session { number, ordinal, ids, transport, certificate } = *session;
+    let Session { number, ordinal, ids, transport, undated, certificate } = *session;
     out.extend(number.to_be_bytes());
     out.extend(ordinal.to_be_bytes());
     let flags =
         flag(transport == Transport::Udp, FLAG_UDP) | flag(certificate.is_some(), FLAG_CERTIFICATE);
-    out.push(ids as u8 | flags);
+    out.push(ids as u8 | flag(undated, FLAG_UNDATED) | flags);
     if let Some(Certificate { name, role }) = certificate {
         put_counted(out, name.as_bytes());
         put_counted(out, role.as_bytes());

@@ -41,7 +41,7 @@ fn pick<T: Copy>(all: &[T], number: u64) -> T {
 prop_compose! {
     /// The fields of a record of any kind.
     fn fields()(
-        kind in 0..27u8,
+        kind in 0..28u8,
         numbers in any::<[u64; 4]>(),
         retry_of in any::<Option<NonZeroU64>>(),
         flag in any::<bool>(),
@@ -84,10 +84,11 @@ impl Fields {
         let (name, transport) = (&*self.name, pick(&Transport::ALL, sequence));
         match self.kind {
             0 => Record::Genesis { version: number as u16, cell: &self.name },
-            1 | 15 => Record::Term {
+            1 | 15 | 27 => Record::Term {
                 term: number,
                 time,
-                seed: (self.kind == 15).then(|| Hash::ZERO.link(&self.pdu).0),
+                seed: (self.kind != 1).then(|| Hash::ZERO.link(&self.pdu).0),
+                after_break: self.kind == 27,
                 leader: &self.name,
             },
             2 | 7 | 12 | 16 => Record::Write(Write {
@@ -106,6 +107,7 @@ impl Fields {
                     ordinal: (number >> 32) as u32,
                     ids: pick(&IdStyle::ALL, number),
                     transport,
+                    undated: self.flag && number % 3 == 0,
                     certificate: self.retry_of.map(|_| Certificate { name, role: "operator" }),
                 }),
                 station_name: if self.kind >= 12 { &self.name } else { "" },
@@ -348,7 +350,7 @@ fn the_writes_and_receipts_of_version_5_are_encoded_as_the_manual_says() {
             "03 0000000000000009 06 0000000000000004 0000000000000004 12 80000001".into(),
         ),
         (
-            Record::Term { term: 4, time, seed: Some(hash.0), leader: "a" },
+            Record::Term { term: 4, time, seed: Some(hash.0), leader: "a", after_break: false },
             format!("0f 0000000000000004 0000000000000003 {ones} 01 61"),
         ),
         (

@@ -131,7 +131,13 @@ fn the_newest_resent_writes_are_remembered_across_storage() {
 }
 
 fn seeded_term(seed: u8) -> Record<'static> {
-    Record::Term { term: 1, time: WallTime(0), seed: Some([seed; 32]), leader: "a" }
+    Record::Term {
+        term: 1,
+        time: WallTime(0),
+        seed: Some([seed; 32]),
+        leader: "a",
+        after_break: false,
+    }
 }
 
 #[test]

@@ -33,8 +33,8 @@ pub use keys::{AccessKeys, KeyError, NodeSecret, PlantId, PublicKey, PublicKeys,
 pub use passing::{Pass, Port, Reach};
 pub use pedigree::Pedigrees;
 pub use plant::{
-    Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX, Node, OnDrop, Plant,
-    Protocol, RuleMode, UnknownNode, default_loops,
+    AfterException5, Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX,
+    Node, OnDrop, Plant, Protocol, RuleMode, UnknownNode, default_loops,
 };
 pub use qgate_chain::Transport;
 use qgate_text as text;

@@ -11,7 +11,7 @@ use qgate_modbus::{Access, Dialect, Malformed, Span, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::values::{Address, ip_of, millis, optional_millis, span, spans};
-use crate::{Pass, Reach, Station};
+use crate::{Pass, Reach, Station, Subnet};
 
 /// The longest name of a node, cell, hall or controller, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
@@ -40,6 +40,9 @@ pub struct Plant {
     /// It is off by default, since a restored snapshot can pass for current. It suits an unattended
     /// plant that makes none. See `journal/restart-with-two.md`.
     pub restart_with_two_after_s: Option<u64>,
+    /// Hosts or subnets whose writes can't be dated, such as `["10.0.3.9"]`. Their writes run as over
+    /// a cable, however long they were held up, and are logged as undated.
+    pub unprobed_hosts: Vec<Subnet>,
     /// The key folder, relative to the plant file.
     ///
     /// [`Plant::load`] joins the two, here and below.
@@ -140,6 +143,7 @@ impl Default for Plant {
             transit_max: None,
             path_check: Duration::from_secs(1),
             restart_with_two_after_s: None,
+            unprobed_hosts: Vec::new(),
             keys: "keys".into(),
             secrets: None,
             tags: None,
@@ -322,6 +326,15 @@ pub struct Controller {
     pub probe_unit: Option<u8>,
     /// Turn it off if the device ignores every read. Writes then never wait for `probe`.
     pub answers_reads: bool,
+    /// Whether the adapter of a device without ids echoes each request. Such a device needs it if
+    /// `answers_reads` is off.
+    pub echoes: Option<bool>,
+    /// What a device without ids sends after exception 5. Without it, a unit that gives that
+    /// exception gets no more requests of the same function.
+    pub after_exception_5: Option<AfterException5>,
+    /// The stations whose loss ends the device's connection for writes, so that its watchdog trips.
+    /// Without it, that is every station that has written.
+    pub commanded_by: Option<Vec<String>>,
     /// If the device serves only one request on each connection, turning it off saves the requests
     /// by which the node would learn that.
     pub reuse_connections: bool,
@@ -447,6 +460,9 @@ impl Default for Controller {
             probe: Span::new(Table::HoldingRegisters, 0, 1),
             probe_unit: None,
             answers_reads: true,
+            echoes: None,
+            after_exception_5: None,
+            commanded_by: None,
             reuse_connections: true,
             back_off_dead_units: true,
             use_source_address: true,
@@ -489,6 +505,16 @@ pub enum MatchReplies {
     Id,
     /// The next answer belongs to the oldest open request.
     Order,
+}
+
+/// What a device without ids sends after exception 5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AfterException5 {
+    /// The request's answer, within `timeout_ms`.
+    Answer,
+    /// Nothing, so the exception is the answer.
+    Nothing,
 }
 
 /// What a cell does with a request that the station rules forbid.

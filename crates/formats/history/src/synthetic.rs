@@ -46,7 +46,13 @@ impl Traffic {
             doubt: None,
         };
         traffic.push(Record::Genesis { version: 1, cell });
-        traffic.push(Record::Term { term: 1, time: START, seed: None, leader: "a" });
+        traffic.push(Record::Term {
+            term: 1,
+            time: START,
+            seed: None,
+            leader: "a",
+            after_break: false,
+        });
         traffic
     }
 

@@ -146,7 +146,8 @@ fn edited(mut bytes: Vec<u8>, edits: &[Edit]) -> Vec<u8> {
 
 fn body() -> impl Strategy<Value = Vec<u8>> {
     let term = any::<(u64, i64)>().prop_map(|(term, time)| {
-        Record::Term { term, time: WallTime(time), seed: None, leader: "a" }.to_body()
+        Record::Term { term, time: WallTime(time), seed: None, leader: "a", after_break: false }
+            .to_body()
     });
     prop_oneof![4 => write(), 3 => outcomes(), 1 => term]
 }
@@ -176,6 +177,7 @@ fn write() -> impl Strategy<Value = Vec<u8>> {
                         (incarnation == 0).then_some(Certificate { name: "hmi", role: "" });
                     Session {
                         certificate,
+                        undated: transaction % 5 == 0,
                         ..Session::new(pdu.len() as u32 % 2, ordinal, IdStyle::Changing)
                     }
                 }),

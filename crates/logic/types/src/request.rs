@@ -76,7 +76,7 @@ impl Carrier {
     pub fn session(&self, ticket: Ticket, ids: IdStyle) -> Session<'_> {
         let transport = if self.is_udp() { Transport::Udp } else { Transport::Tcp };
         let (number, ordinal) = (ticket.connection as u32, ticket.number);
-        Session { number, ordinal, ids, transport, certificate: self.certificate() }
+        Session { number, ordinal, ids, transport, undated: false, certificate: self.certificate() }
     }
 }
 

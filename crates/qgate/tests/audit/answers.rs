@@ -47,7 +47,14 @@ fn a_name_is_found_in_any_case_and_a_wrong_one_is_an_error() {
 fn writes_that_were_only_counted_are_noted_in_any_part_of_their_time() {
     let mut bodies = traffic(0);
     bodies.push(
-        Record::Term { term: 2, time: after(60 * SECOND), seed: None, leader: "b" }.to_body(),
+        Record::Term {
+            term: 2,
+            time: after(60 * SECOND),
+            seed: None,
+            leader: "b",
+            after_break: false,
+        }
+        .to_body(),
     );
     // The count ends a backlog of older records, which fills its block.
     pad(&mut bodies, 3 * 4096 - 1);

@@ -145,7 +145,7 @@ fn catches_every_edit(site: &Site, check: impl Fn() -> Output) {
 #[test]
 fn an_export_names_a_format_that_readers_of_older_records_refuse() {
     let export = Site::honest(&["a"], &traffic(1)).qgate("export plant a --cell paint");
-    export.expect(0, "{\"format\":\"qgate export 6\"");
+    export.expect(0, "{\"format\":\"qgate export 7\"");
 }
 
 #[test]

@@ -271,7 +271,9 @@ fn a_note_stays_text_in_cef_and_a_long_one_is_cut() {
 fn a_cell_that_is_down_at_the_start_skips_only_what_was_logged_before() {
     let mut bodies = traffic(0);
     // Whatever today's date is, the first two records lie long before it.
-    bodies[1] = Record::Term { term: 1, time: WallTime(0), leader: "a", seed: None }.to_body();
+    bodies[1] =
+        Record::Term { term: 1, time: WallTime(0), leader: "a", seed: None, after_break: false }
+            .to_body();
     let folders = folders(&bodies);
     let down = FolderNodes::of(&folders.site);
     NODES.iter().for_each(|node| down.say(node, Account::Failed));

@@ -36,7 +36,7 @@ impl Modelled {
         let (time, deadline_us) = (after(0), DEADLINE_US as u32);
         let start = [
             Record::Genesis { version: 3, cell: "paint" },
-            Record::Term { term: 1, time, leader: "a", seed: None },
+            Record::Term { term: 1, time, leader: "a", seed: None, after_break: false },
             Record::Layout { time, digest: 1, deadline_us, names: Names::Kept },
         ];
         let (truth, confirmed, now, delivered, owed) = Default::default();

@@ -16,7 +16,7 @@ use crate::site::{Bodies, NODES, Site};
 /// Writes 2 to 4 share a record of outcomes, write 3 is settled much later, and the last is pending.
 fn chain(seed: Option<[u8; 32]>) -> Bodies {
     let genesis = Record::Genesis { version: 1, cell: "paint" };
-    let term = Record::Term { term: 1, time: START, leader: "a", seed };
+    let term = Record::Term { term: 1, time: START, leader: "a", seed, after_break: false };
     let mut bodies = vec![genesis.to_body(), term.to_body()];
     let mut list = Vec::new();
     for (index, end) in (2..).zip([CONFIRMED, Outcome::InDoubt, DROPPED]) {

@@ -88,7 +88,10 @@ fn a_write_is_counted_once_however_often_its_outcome_changes() {
 #[test]
 fn writes_that_were_only_counted_are_shared_out_among_their_samples_as_dropped() {
     let (mut bodies, time, until) = (traffic(0), after(3 * SECOND), after(7 * SECOND));
-    bodies.push(Record::Term { term: 2, time: until, seed: None, leader: "b" }.to_body());
+    bodies.push(
+        Record::Term { term: 2, time: until, seed: None, leader: "b", after_break: false }
+            .to_body(),
+    );
     bodies.push(Record::Refused { origin: ORIGIN, time, until, count: 100 }.to_body());
     let dropped = |window| fates(count(&mut RunningTallies::new(false), &bodies, window).0)[1];
     assert_eq!([0..1, 1..2, 2..3, 3..4, 4..5, 0..5].map(dropped), [0, 33, 33, 34, 0, 100]);

@@ -256,7 +256,7 @@ impl Consensus {
         let seed = Hash(host.identity.secret).link(self.name.as_bytes()).link(&term.to_be_bytes());
         self.propose_record(
             host,
-            &Record::Term { term, time: now.wall, seed: Some(seed.0), leader },
+            &Record::Term { term, time: now.wall, seed: Some(seed.0), leader, after_break: false },
         );
         self.restate_members(host);
         self.timeouts = 0;

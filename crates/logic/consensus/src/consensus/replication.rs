@@ -490,8 +490,10 @@ mod tests {
 
     /// Streams the third record of term 2's leader to a follower whose second is of `own_term`.
     fn takes_streamed(own_term: u64, matched: u64) -> bool {
-        let term =
-            |term| Record::Term { term, time: WallTime(0), seed: None, leader: "a" }.to_body();
+        let term = |term| {
+            Record::Term { term, time: WallTime(0), seed: None, leader: "a", after_break: false }
+                .to_body()
+        };
         let genesis = Record::Genesis { version: 1, cell: "oven" }.to_body();
         let (body, deadline) = (term(3), Duration::from_millis(50));
         let tag = Hash::ZERO.link(&genesis).link(&term(2)).link(&body).tag();

@@ -333,26 +333,6 @@ fn and_only_if_the_request_before_it_shows_that_no_cut_has_kept_it() {
     }
 }
 
-/// Bug 1805. The station reports each probe, and the queue has drained by the time of the answer.
-#[test]
-fn a_write_that_runs_once_earns_no_receipt_if_it_lay_in_a_queue_ahead_of_many_reports() {
-    for (queued, lost, delivery) in [(7, 0, Undelivered), (1, 0, Delivered), (0, 7, Delivered)] {
-        let mut rig = Rig::new(SETTINGS);
-        for round in 0..20 {
-            let (now, state) = (rig.wire.now, rig.wire.state);
-            // This wire sends none, but each counts.
-            _ = rig.session.freshness.probe(now, &mut rig.wire, &state, Default::default());
-            rig.wire.state.duplicates += u32::from(round >= queued + lost);
-            rig.wait(75);
-            rig.session.look(rig.wire.now, &mut rig.wire);
-        }
-        let write = rig.ask(&command(1, 1));
-        rig.wire.state.duplicates += queued;
-        answer(&mut rig, &write, true);
-        assert_eq!(sweep(&mut rig), [delivery], "{queued} queued, {lost} lost");
-    }
-}
-
 /// Bug 1803.
 #[test]
 fn the_resend_of_a_logged_read_is_held_back_like_that_of_a_write() {

@@ -140,5 +140,5 @@ fn it_keeps_its_round_trip_although_its_new_socket_has_measured_none() {
     let mut old = Rig::new(SETTINGS);
     old.wire.state.round_trip_min = 600 * MS;
     let new = handed_over(handed_over(old));
-    assert_eq!(new.session.freshness.round_trip(&new.wire.state), 600 * MS);
+    assert_eq!(new.session.freshness.round_trip(), 600 * MS);
 }

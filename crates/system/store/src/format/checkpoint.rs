@@ -21,8 +21,8 @@ use super::state::CellLog;
 ///
 /// Version 2 may hold records of format 2, which a reader of version 1 would take for damage.
 /// Version 3 gives each batch sectors of its own. Version 4 has what the engine keeps outside the chain.
-/// Versions 5 and 6 may hold records of those formats.
-pub const FORMAT_VERSION: u16 = 6;
+/// Versions 5 to 7 may hold records of those formats.
+pub const FORMAT_VERSION: u16 = 7;
 
 const MAGIC: &[u8; 8] = b"qgatelog";
 

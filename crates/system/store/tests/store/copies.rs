@@ -277,7 +277,8 @@ fn from_before_stamps(is_sealed: bool) -> Machine {
     node.restore("oven");
     let mut records = chain("oven", 20, 1);
     let time = WallTime(UNIX_EPOCH.elapsed().unwrap().as_micros() as i64);
-    let term = Record::Term { term: 9, time, seed: None, leader: "a" }.to_body();
+    let term =
+        Record::Term { term: 9, time, seed: None, leader: "a", after_break: false }.to_body();
     records.truncate(1);
     records.push((records[0].0.link(&term), term.into()));
     node.commit("oven", &records, 0);

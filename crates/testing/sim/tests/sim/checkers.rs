@@ -323,7 +323,11 @@ fn prompt_devices_write_that_was_a_little_late_has_no_mark() {
 fn lead_that_swings_with_no_fault() {
     breaks(Promise::SteadyLeader, |history| {
         for (term, leader) in (2..).zip(["b", "a", "b"]) {
-            append(history, Record::Term { term, time: WallTime(0), seed: None, leader }.to_body());
+            append(
+                history,
+                Record::Term { term, time: WallTime(0), seed: None, leader, after_break: false }
+                    .to_body(),
+            );
         }
         let cell = &mut history.cells[0];
         let mut last = *cell.commits.last().unwrap();
@@ -359,7 +363,14 @@ fn poll_gets_anothers_answer_on_a_line_without_ids() {
         if has_new_leader {
             append(
                 &mut history,
-                Record::Term { term: 2, time: WallTime(0), seed: None, leader: "b" }.to_body(),
+                Record::Term {
+                    term: 2,
+                    time: WallTime(0),
+                    seed: None,
+                    leader: "b",
+                    after_break: false,
+                }
+                .to_body(),
             );
             let cell = &mut history.cells[0];
             let last = WriteRef { index: cell.chain().len() as u64, tag: 0 };

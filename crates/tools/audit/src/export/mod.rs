@@ -26,13 +26,14 @@ use crate::search;
 use crate::signers::{HeadLine, Signers};
 
 /// Every format that can be read. The last is written.
-const FORMATS: [&str; 6] = [
+const FORMATS: [&str; 7] = [
     "qgate export 1",
     "qgate export 2",
     "qgate export 3",
     "qgate export 4",
     "qgate export 5",
     "qgate export 6",
+    "qgate export 7",
 ];
 /// The first line of formats 3 and 4 has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;

@@ -276,7 +276,13 @@ fn a_passed_connection_explains_any_change_of_its_own_controller_unless_it_only_
         });
         // A watch that begins later knows of it only by the chain's summary.
         let (mut later, mut chain) = (Oven::new(), Summary::default());
-        let term = Record::Term { term: 1, time, leader: "a", seed: Some(Default::default()) };
+        let term = Record::Term {
+            term: 1,
+            time,
+            leader: "a",
+            seed: Some(Default::default()),
+            after_break: false,
+        };
         [term, opened].iter().for_each(|it| chain.apply(it, Hash::ZERO));
         later.watch.begin(later.now, 2);
         assert_eq!(later.watch.is_blind(later.now, &chain, false), explains);
