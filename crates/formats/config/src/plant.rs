@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use qgate_modbus::{Access, Dialect, Malformed, Span, Table};
+use qgate_modbus::{Access, Dialect, Malformed, RequestLength, Span, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::values::{Address, ip_of, millis, optional_millis, span, spans};
@@ -343,6 +343,9 @@ pub struct Controller {
     /// Turn it on if the device speaks Enron Modbus. An RTU station's function 6 then has 32 bits
     /// at registers 5001-5999 and 7001-7999.
     pub enron: bool,
+    /// The lengths of the vendor's requests that RTU stations send, such as `[{ begins = [65], bytes = 5 }]`.
+    /// `bytes` takes in the function code. Add `counted = true` if the last of them counts further bytes.
+    pub request_lengths: Vec<RequestLength>,
     /// The speed of the serial line behind a gateway that passes RTU frames, which spaces
     /// broadcasts. Without it, that is 9600.
     pub baud: Option<u32>,
@@ -467,6 +470,7 @@ impl Default for Controller {
             back_off_dead_units: true,
             use_source_address: true,
             enron: false,
+            request_lengths: Vec::new(),
             baud: None,
             match_replies: MatchReplies::Id,
             fixed_transaction: None,

@@ -1,7 +1,55 @@
 //! How long a PDU is, going by its own function code and counts.
 
 use crate::function::*;
-use crate::word;
+use crate::{Dialect, word};
+
+/// The last sub-function of [`DIAGNOSTICS`] that the specification defines.
+pub(crate) const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;
+
+/// The length of some requests that the specification leaves open.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RequestLength {
+    /// Their function code, and as many further bytes as tell them from others.
+    pub begins: Vec<u8>,
+    /// The length of their PDU, with its function code.
+    pub bytes: u8,
+    /// Whether the last of those bytes counts further ones.
+    #[serde(default)]
+    pub counted: bool,
+}
+
+/// All that is known of how long one device's requests are.
+#[derive(Clone, Copy, Debug)]
+pub struct Layouts<'a> {
+    /// The device's dialect.
+    pub dialect: Dialect,
+    /// No two of these fit one request.
+    pub declared: &'a [RequestLength],
+}
+
+impl Layouts<'_> {
+    /// Those of the specification alone.
+    pub const STANDARD: Self = Self { dialect: Dialect::Standard, declared: &[] };
+
+    /// The length of the request whose PDU begins with `start`.
+    pub fn length(&self, start: &[u8]) -> Length {
+        match self.declared.iter().find(|it| it.may_fit(start)) {
+            Some(it) if start.len() < it.begins.len() => Length::Incomplete,
+            Some(it) if it.counted => Length::counted_at(start, usize::from(it.bytes) - 1),
+            Some(it) => Length::Known(it.bytes.into()),
+            None if self.dialect.is_wide_write(start) => Length::Known(7),
+            None => Length::of_request(start),
+        }
+    }
+}
+
+impl RequestLength {
+    /// Whether it may be the length of a request that begins with `start`.
+    pub fn may_fit(&self, start: &[u8]) -> bool {
+        self.begins.iter().zip(start).all(|(a, b)| a == b)
+    }
+}
 
 /// What the first bytes of a PDU say about its length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +97,10 @@ impl Length {
             MASK_WRITE_REGISTER => Self::Known(7),
             WRITE_READ_REGISTERS => Self::counted_at(start, 9),
             READ_FIFO => Self::Known(3),
+            DIAGNOSTICS if start.len() < 3 => Self::Incomplete,
+            DIAGNOSTICS if word(start, 1) <= PUBLIC_DIAGNOSTICS_MAX => Self::Known(5),
+            ENCAPSULATED if start.len() < 2 => Self::Incomplete,
+            ENCAPSULATED if start[1] == DEVICE_IDENTIFICATION => Self::Known(4),
             _ => Self::Open,
         }
     }

@@ -26,7 +26,10 @@ mod unit;
 
 pub use effect::{Span, Table, Write};
 pub use exception::Exception;
-pub use layout::{Length, is_usual_answer, may_confirm_itself, reply_length, reply_length_fits};
+pub use layout::{
+    Layouts, Length, RequestLength, is_usual_answer, may_confirm_itself, reply_length,
+    reply_length_fits,
+};
 pub use mbap::{FRAME_LEN_MAX, Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, PDU_LEN_MAX};
 pub use request::{Access, Dialect, Malformed, classify};
 pub use unit::{is_wildcard_unit, may_be_one_unit};

@@ -6,15 +6,14 @@ use std::time::Duration;
 use crc::{CRC_16_MODBUS, Crc};
 
 use crate::function::*;
-use crate::{Dialect, Length, PDU_LEN_MAX, word};
+use crate::layout::PUBLIC_DIAGNOSTICS_MAX;
+use crate::{Layouts, Length, PDU_LEN_MAX, word};
 
 /// The bytes around the PDU: the unit id and the CRC.
 pub const OVERHEAD: usize = 3;
 /// The ids that a unit on a serial line can have. Higher ones are reserved.
 pub const UNITS: RangeInclusive<u8> = 1..=247;
 
-/// The last sub-function of [`DIAGNOSTICS`] that the specification defines.
-const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;
 const CRC_LEN: usize = 2;
 /// How many bytes a line without bias may pick up as a unit lets go of it.
 const NOISE_MAX: usize = 2;
@@ -67,35 +66,23 @@ impl<'a> Frame<'a> {
         )
     }
 
-    /// Like [`Self::parse_reply`], for the server's side of the stream.
-    pub fn parse_request(stream: &'a [u8]) -> Result<Option<Self>, Error> {
-        Self::parse_request_in(Dialect::Standard, stream)
+    /// Like [`Self::parse_reply`], for the server's side of the stream. Where `layouts` lack its
+    /// length, the request may be a byte short, so it serves only to recognise RTU.
+    pub fn recognise_request(
+        layouts: Layouts<'_>,
+        stream: &'a [u8],
+    ) -> Result<Option<Self>, Error> {
+        Self::parse(stream, |pdu| layouts.length(pdu))
     }
 
-    /// Like [`Self::parse_request`], for a device of any dialect.
-    pub fn parse_request_in(dialect: Dialect, stream: &'a [u8]) -> Result<Option<Self>, Error> {
-        Self::parse(stream, |pdu| {
-            if dialect.is_wide_write(pdu) { Length::Known(7) } else { Length::of_request(pdu) }
-        })
-    }
-
-    /// Like [`Self::parse_request_in`], and a request without a layout also ends where it passes
-    /// its CRC and a whole request follows.
-    pub fn parse_first_request(dialect: Dialect, stream: &'a [u8]) -> Result<Option<Self>, Error> {
-        let parse = |bytes| Self::parse_request_in(dialect, bytes);
-        let whole = parse(stream);
-        if matches!(whole, Ok(Some(_)))
-            || stream.len() <= OVERHEAD
-            || Length::of_request(&stream[1..]) != Length::Open
-        {
-            return whole;
+    /// Reads the request at the start of `stream`, whose length `layouts` must give.
+    pub fn parse_request(layouts: Layouts<'_>, stream: &'a [u8]) -> Result<Option<Self>, Error> {
+        match stream {
+            [_, pdu @ ..] if stream.len() > OVERHEAD && layouts.length(pdu) == Length::Open => {
+                Err(Error::UnknownLength(pdu[0]))
+            }
+            _ => Self::recognise_request(layouts, stream),
         }
-        let ending_at = |end| {
-            let frame = parse(&stream[..end]).ok()??;
-            parse(&stream[end..]).ok()?.and(Some(frame))
-        };
-        let mut ends = OVERHEAD + 1..stream.len().min(OVERHEAD + PDU_LEN_MAX + 1);
-        ends.find_map(ending_at).map_or(whole, |frame| Ok(Some(frame)))
     }
 
     /// The frame's size on the wire.
@@ -149,6 +136,9 @@ pub enum Error {
     /// No frame can be this long.
     #[error("the RTU frame is longer than 256 bytes")]
     TooLong,
+    /// Any frame passes its CRC again with a zero behind it, so only its length can end it.
+    #[error("the length of an RTU request with function {0} is unknown")]
+    UnknownLength(u8),
 }
 
 /// A function code, then any number of words.

@@ -3,8 +3,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use qgate_modbus::{
-    Access, Dialect, Exception, Frame, FramingError, Malformed, Span, Table, Write, classify,
-    may_confirm_itself, rtu,
+    Access, Dialect, Exception, Frame, FramingError, Layouts, Malformed, Span, Table, Write,
+    classify, may_confirm_itself, rtu,
 };
 
 /// Short PDUs with small bytes are far more often well-formed than uniform ones.
@@ -52,7 +52,7 @@ proptest! {
             frame.encode(&mut out);
         }
         prop_assert!(stream.starts_with(&out));
-        for parse in [rtu::Frame::parse_request, rtu::Frame::parse_reply] {
+        for parse in [|it| rtu::Frame::recognise_request(Layouts::STANDARD, it), rtu::Frame::parse_reply] {
             out.clear();
             if let Ok(Some(frame)) = parse(&stream) {
                 frame.encode(&mut out);
@@ -91,13 +91,13 @@ proptest! {
         let frame = rtu::Frame { unit: 9, pdu: &write_registers(0, &values) };
         let mut wire = Vec::new();
         frame.encode(&mut wire);
-        prop_assert_eq!(rtu::Frame::parse_request(&wire), Ok(Some(frame)));
+        prop_assert_eq!(rtu::Frame::parse_request(Layouts::STANDARD, &wire), Ok(Some(frame)));
         for cut in 0..wire.len() {
-            prop_assert_eq!(rtu::Frame::parse_request(&wire[..cut]), Ok(None));
+            prop_assert_eq!(rtu::Frame::parse_request(Layouts::STANDARD, &wire[..cut]), Ok(None));
         }
         let bit = flipped_bit.index(8 * values.len());
         wire[7 + bit / 8] ^= 1 << (bit % 8);
-        prop_assert_eq!(rtu::Frame::parse_request(&wire), Err(rtu::Error::Crc));
+        prop_assert_eq!(rtu::Frame::parse_request(Layouts::STANDARD, &wire), Err(rtu::Error::Crc));
     }
 }
 

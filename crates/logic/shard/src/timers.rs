@@ -17,8 +17,6 @@ pub enum Timer {
     Lines,
     /// The answers to polls that have gathered.
     Answers,
-    /// The pause that ends an RTU request.
-    Frame,
     /// The next pings, if nobody is heard.
     Pings,
     /// The probes of the stations' connections.
@@ -30,13 +28,12 @@ pub enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 9] = [
         Self::Sweep,
         Self::Engine,
         Self::Peers,
         Self::Lines,
         Self::Answers,
-        Self::Frame,
         Self::Pings,
         Self::Probes,
         Self::Receipts,
@@ -62,7 +59,6 @@ impl<J: Journal, N: Network> Shard<J, N> {
             Timer::Peers => io.peers_due_at(&self.engine),
             Timer::Lines => self.lines.wake_at(),
             Timer::Answers => self.stations.answers_due_at(),
-            Timer::Frame => self.stations.frame_due_at(),
             Timer::Pings => self.stations.pings_due_at(),
             Timer::Probes => self.stations.probes_due_at(),
             Timer::Receipts => self.stations.chase_due_at(),

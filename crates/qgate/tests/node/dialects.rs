@@ -8,7 +8,7 @@ use std::time::Instant;
 use std::{iter, thread};
 
 use qgate_config::Protocol;
-use qgate_modbus::rtu;
+use qgate_modbus::{Layouts, RequestLength, rtu};
 
 use crate::rig::{DEADLINE, QGATE, Rig, eventually, frame, read, write};
 
@@ -194,6 +194,22 @@ fn an_rtu_station_s_vendor_command_passes_though_nothing_follows_it() {
     assert_eq!(got[..], rtu_frame(&[65, 9]));
 }
 
+#[test]
+fn a_vendor_command_of_unknown_length_is_refused_and_status_names_the_setting() {
+    let (heard, has_heard) = std::sync::mpsc::channel();
+    let mut rig = behind_gateway(move |request| {
+        _ = heard.send(request.pdu[0]);
+        Some(sevens(request.pdu))
+    });
+    let (_, follower) = rig.keep_two_nodes();
+    await_service(&rig, follower);
+    let mut station = rig.station(follower, 0);
+    station.socket.write_all(&rtu_frame(&[66, 1, 2, 3, 4])).unwrap();
+    assert_eq!(station.socket.read(&mut [0]).unwrap(), 0);
+    await_advice(&rig, "begins = [66]", true);
+    assert!(has_heard.try_iter().all(|function| function == 3));
+}
+
 /// A plant whose first controller is a serial gateway that takes broadcasts, and answers so.
 fn behind_gateway(answer: impl Fn(rtu::Frame<'_>) -> Option<Vec<u8>> + Send + 'static) -> Rig {
     let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -202,7 +218,8 @@ fn behind_gateway(answer: impl Fn(rtu::Frame<'_>) -> Option<Vec<u8>> + Send + 's
     let serve = move |mut socket: TcpStream| {
         let mut request = [0; 8];
         while socket.read_exact(&mut request).is_ok() {
-            let request = rtu::Frame::parse_request(&request).unwrap().unwrap();
+            let request =
+                rtu::Frame::recognise_request(Layouts::STANDARD, &request).unwrap().unwrap();
             _ = answer.lock().unwrap()(request).map(|pdu| socket.write_all(&rtu_frame(&pdu)));
         }
     };
@@ -215,6 +232,8 @@ fn behind_gateway(answer: impl Fn(rtu::Frame<'_>) -> Option<Vec<u8>> + Send + 's
         let controller = &mut plant.cells[0].controllers[0];
         (controller.protocol, controller.address) = (Protocol::RtuOverTcp, address.into());
         (controller.broadcast_unit_0, controller.timeout) = (true, DEADLINE);
+        controller.request_lengths =
+            vec![RequestLength { begins: vec![65], bytes: 5, counted: false }];
     })
 }
 
@@ -232,7 +251,7 @@ fn serve_rtu(mut socket: TcpStream) -> std::io::Result<()> {
     let mut request = [0; 8];
     loop {
         socket.read_exact(&mut request)?;
-        let pdu = rtu::Frame::parse_request(&request).unwrap().unwrap().pdu;
+        let pdu = rtu::Frame::recognise_request(Layouts::STANDARD, &request).unwrap().unwrap().pdu;
         socket.write_all(&rtu_frame(&if pdu[0] == 3 { sevens(pdu) } else { pdu.to_vec() }))?;
     }
 }

@@ -11,7 +11,7 @@ use qgate_modbus::function::{
     MASK_WRITE_REGISTER, WRITE_COILS, WRITE_READ_REGISTERS, WRITE_REGISTERS,
 };
 use qgate_modbus::{
-    Access, Dialect, Frame, FramingError, HEADER_LEN, Length, classify, function, rtu,
+    Access, Frame, FramingError, HEADER_LEN, Layouts, Length, classify, function, rtu,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -55,26 +55,22 @@ pub enum ReadError {
 impl Framing {
     /// The framing in which to serve a stream that starts with these bytes, or `None` if more are
     /// needed. RTU is served where a direct connection would have taken it.
-    pub(super) fn choose_in(
-        dialect: Dialect,
+    pub(super) fn choose(
+        layouts: Layouts<'_>,
         start: &[u8],
         takes_rtu: bool,
     ) -> Result<Option<Self>, BadFraming> {
         // Its address stands where Modbus TCP has zeros, so it can be nothing else.
-        if takes_rtu && start.get(1..).is_some_and(|pdu| dialect.is_wide_write(pdu)) {
+        if takes_rtu && start.get(1..).is_some_and(|pdu| layouts.dialect.is_wide_write(pdu)) {
             return Ok(Some(Self::Rtu));
         }
-        Self::choose(start, takes_rtu)
-    }
-
-    fn choose(start: &[u8], takes_rtu: bool) -> Result<Option<Self>, BadFraming> {
         let is_write = |it: rtu::Frame<'_>| classify(it.pdu) != Ok(Access::Read);
         if !takes_rtu {
-            return Self::choose_without_rtu(start);
+            return Self::choose_without_rtu(layouts, start);
         }
-        match detect(start) {
+        match detect(layouts, start) {
             Some(Self::Rtu)
-                if rtu::Frame::parse_request(start)?.is_some_and(is_write)
+                if rtu::Frame::recognise_request(layouts, start)?.is_some_and(is_write)
                     && Frame::parse(start).is_ok_and(|frame| frame.is_some_and(is_plausible)) =>
             {
                 Err(BadFraming::Ambiguous)
@@ -82,7 +78,7 @@ impl Framing {
             // It can't be Modbus TCP, so the rest of an RTU request may yet come.
             Some(Self::Mbap)
                 if Frame::parse(start).is_err()
-                    && matches!(rtu::Frame::parse_request(start), Ok(None)) =>
+                    && matches!(rtu::Frame::recognise_request(layouts, start), Ok(None)) =>
             {
                 Ok(None)
             }
@@ -90,30 +86,30 @@ impl Framing {
         }
     }
 
-    fn choose_without_rtu(start: &[u8]) -> Result<Option<Self>, BadFraming> {
+    fn choose_without_rtu(layouts: Layouts<'_>, start: &[u8]) -> Result<Option<Self>, BadFraming> {
         let well_formed = |stream: &[u8]| {
             let frame = Frame::parse(stream).ok()??;
             is_plausible(frame).then(|| frame.wire_len())
         };
-        match (Frame::parse(start), count_rtu_frames(start)) {
+        match (Frame::parse(start), count_rtu_frames(layouts, start)) {
             _ if count_frames(start, well_formed) > 0 => Ok(Some(Self::Mbap)),
             // One checksum can match by chance, so the rest of a Modbus TCP frame may yet come.
             (Ok(None), 0 | 1) => Ok(None),
             (_, 1..) => Err(BadFraming::UnexpectedRtu),
             (Ok(_), 0) => Ok(Some(Self::Mbap)),
-            (Err(_), 0) => Ok(detect(start).map(|_| Self::Mbap)),
+            (Err(_), 0) => Ok(detect(layouts, start).map(|_| Self::Mbap)),
         }
     }
 
     /// The request at the start of `stream`, and its size there. RTU has no ids, so each gets 0.
-    pub(super) fn parse(
+    pub(super) fn parse<'a>(
         self,
-        dialect: Dialect,
-        stream: &[u8],
-    ) -> Result<Option<(Frame<'_>, usize)>, BadFraming> {
+        layouts: Layouts<'_>,
+        stream: &'a [u8],
+    ) -> Result<Option<(Frame<'a>, usize)>, BadFraming> {
         Ok(match self {
             Self::Mbap => Frame::parse(stream)?.map(|frame| (frame, frame.wire_len())),
-            Self::Rtu => rtu::Frame::parse_first_request(dialect, stream)?
+            Self::Rtu => rtu::Frame::parse_request(layouts, stream)?
                 .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())),
         })
     }
@@ -132,8 +128,10 @@ fn is_plausible(frame: Frame<'_>) -> bool {
 }
 
 /// How many RTU requests `stream` consists of, or 0 if it has anything else.
-pub(super) fn count_rtu_frames(stream: &[u8]) -> usize {
-    count_frames(stream, |stream| Some(rtu::Frame::parse_request(stream).ok()??.wire_len()))
+pub(super) fn count_rtu_frames(layouts: Layouts<'_>, stream: &[u8]) -> usize {
+    count_frames(stream, |stream| {
+        Some(rtu::Frame::recognise_request(layouts, stream).ok()??.wire_len())
+    })
 }
 
 fn count_frames(mut stream: &[u8], length: impl Fn(&[u8]) -> Option<usize>) -> usize {
@@ -144,12 +142,12 @@ fn count_frames(mut stream: &[u8], length: impl Fn(&[u8]) -> Option<usize>) -> u
     if stream.is_empty() { count } else { 0 }
 }
 
-fn detect(start: &[u8]) -> Option<Framing> {
-    match rtu::Frame::parse_request(start) {
+fn detect(layouts: Layouts<'_>, start: &[u8]) -> Option<Framing> {
+    match rtu::Frame::recognise_request(layouts, start) {
         // A first transaction id under 5 looks like a read of unit 0.
         Ok(Some(rtu::Frame { unit: 0, pdu: [0, ..] })) => Some(Framing::Mbap),
         Ok(Some(rtu::Frame { unit: 0, pdu: [1..=4, ..] })) => match Frame::parse(start) {
-            _ if count_rtu_frames(start) > 1 => Some(Framing::Rtu),
+            _ if count_rtu_frames(layouts, start) > 1 => Some(Framing::Rtu),
             Ok(Some(frame)) if is_plausible(frame) => Some(Framing::Mbap),
             Ok(None) if may_begin_a_standard_request(start) => None,
             _ => Some(Framing::Rtu),
@@ -167,18 +165,14 @@ fn may_begin_a_standard_request(start: &[u8]) -> bool {
         && !matches!(Length::of_request(pdu), Length::Known(length) if length + 1 != stated)
 }
 
-/// Whether these bytes are the start of a request of the standard, as far as any layout can show.
-pub(super) fn is_unfinished_request(start: &[u8]) -> bool {
+/// Whether these bytes are the start of a request, as far as any layout can show.
+pub(super) fn is_unfinished_request(layouts: Layouts<'_>, start: &[u8]) -> bool {
     let with = |byte: u8| [start, &[byte]].concat();
-    let ends_with = |byte| {
-        rtu::Frame::parse_request(&with(byte)).is_ok_and(|it| {
-            it.is_some_and(|it| {
-                Length::of_request(it.pdu) != Length::Open && classify(it.pdu).is_ok()
-            })
-        })
-    };
-    matches!(rtu::Frame::parse_request(start), Ok(None))
-        && (start.len() >= 7 && may_begin_an_rtu_write(&with(0)) || (0..=255).any(ends_with))
+    let ends_with = |byte| matches!(rtu::Frame::parse_request(layouts, &with(byte)), Ok(Some(it)) if classify(it.pdu).is_ok());
+    let is_declared = || layouts.declared.iter().any(|it| it.may_fit(&start[1..]));
+    matches!(rtu::Frame::parse_request(layouts, start), Ok(None))
+        && (start.len() >= 7 && (may_begin_an_rtu_write(&with(0)) || is_declared())
+            || (0..=255).any(ends_with))
 }
 
 fn may_begin_an_rtu_write(start: &[u8]) -> bool {
@@ -201,6 +195,14 @@ fn may_begin_an_rtu_write(start: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn choose(start: &[u8], takes_rtu: bool) -> Result<Option<Framing>, BadFraming> {
+        Framing::choose(Layouts::STANDARD, start, takes_rtu)
+    }
+
+    fn detect(start: &[u8]) -> Option<Framing> {
+        super::detect(Layouts::STANDARD, start)
+    }
 
     fn rtu_requests() -> impl Iterator<Item = Vec<u8>> {
         (1..=100u8).flat_map(|n| {
@@ -233,8 +235,8 @@ mod tests {
         for pdu in [&b"\x41user=op;pin=1234"[..], &[21, 9, 6, 0, 4, 0, 7, 0, 1, 6, 0xaf]] {
             let mut bytes = Vec::new();
             rtu::Frame { unit: 1, pdu }.encode(&mut bytes);
-            assert!((0..bytes.len()).all(|len| Framing::choose(&bytes[..len], true) == Ok(None)));
-            assert_eq!(Framing::choose(&bytes, true), Ok(Some(Framing::Rtu)));
+            assert!((0..bytes.len()).all(|len| choose(&bytes[..len], true) == Ok(None)));
+            assert_eq!(choose(&bytes, true), Ok(Some(Framing::Rtu)));
         }
     }
 
@@ -242,10 +244,10 @@ mod tests {
     fn a_write_that_is_also_a_modbus_tcp_request_is_served_in_neither_framing() {
         // As Modbus TCP, this asks unit 8 for its event counter.
         let write = [1, 6, 0, 0, 0, 2, 8, 11];
-        assert_eq!(Framing::choose(&write, true), Err(BadFraming::Ambiguous));
+        assert_eq!(choose(&write, true), Err(BadFraming::Ambiguous));
         let read = [1, 3, 0, 0, 0, 2, 0xc4, 11];
-        assert_eq!(Framing::choose(&read, true), Ok(Some(Framing::Rtu)));
-        assert_eq!(Framing::choose(&write, false), Ok(Some(Framing::Mbap)));
+        assert_eq!(choose(&read, true), Ok(Some(Framing::Rtu)));
+        assert_eq!(choose(&write, false), Ok(Some(Framing::Mbap)));
     }
 
     #[test]
@@ -270,16 +272,16 @@ mod tests {
     fn assert_is_served(frame: Frame<'_>) {
         let mut bytes = Vec::new();
         frame.encode(&mut bytes);
-        assert!((0..bytes.len()).all(|len| Framing::choose(&bytes[..len], false) == Ok(None)));
-        assert_eq!(Framing::choose(&bytes, false), Ok(Some(Framing::Mbap)), "{bytes:02x?}");
+        assert!((0..bytes.len()).all(|len| choose(&bytes[..len], false) == Ok(None)));
+        assert_eq!(choose(&bytes, false), Ok(Some(Framing::Mbap)), "{bytes:02x?}");
     }
 
     #[test]
     fn an_rtu_station_s_retry_does_not_complete_a_modbus_tcp_frame() {
         let mut write = Vec::new();
         rtu::Frame { unit: 1, pdu: &[6, 0, 0, 0, 6] }.encode(&mut write);
-        assert_eq!(Framing::choose(&write, false), Ok(None));
-        assert_eq!(Framing::choose(&write.repeat(2), false), Err(BadFraming::UnexpectedRtu));
+        assert_eq!(choose(&write, false), Ok(None));
+        assert_eq!(choose(&write.repeat(2), false), Err(BadFraming::UnexpectedRtu));
     }
 
     #[test]
@@ -289,9 +291,9 @@ mod tests {
             for address in [0, 1] {
                 let mut read = Vec::new();
                 rtu::Frame { unit: 0, pdu: &[function, 0, address, 0, count] }.encode(&mut read);
-                assert_ne!(Framing::choose(&read, true), Ok(Some(Framing::Mbap)), "{read:02x?}");
-                assert_eq!(Framing::choose(&read.repeat(2), true), Ok(Some(Framing::Rtu)));
-                waits += usize::from(Framing::choose(&read, true) == Ok(None));
+                assert_ne!(choose(&read, true), Ok(Some(Framing::Mbap)), "{read:02x?}");
+                assert_eq!(choose(&read.repeat(2), true), Ok(Some(Framing::Rtu)));
+                waits += usize::from(choose(&read, true) == Ok(None));
             }
         }
         assert!(waits < 50, "{waits} first tries get no answer");

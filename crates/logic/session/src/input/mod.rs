@@ -5,11 +5,10 @@ mod padding;
 mod passage;
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use qgate_modbus::{Dialect, FRAME_LEN_MAX, Frame, Length};
-use qgate_types::{Instant, Now, Timing};
+use qgate_modbus::{FRAME_LEN_MAX, Frame, Layouts};
+use qgate_types::{Instant, Now};
 
 pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
@@ -24,14 +23,11 @@ use crate::{Received, Settings, Socket};
 const READ_BYTES_MAX: usize = 2048;
 /// How long the rest of a frame may take to follow its start.
 const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
-/// How long an RTU request without a layout must be followed by nothing. A frame whose CRC ends in
-/// zero passes it a byte early. A station that sends in pieces gets twice its longest gap.
-const FRAME_PAUSE: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(500);
 /// A look at a socket that took longer than this was interrupted, and may be out of date.
 const GLANCE_MAX: Duration = Duration::from_millis(1);
 /// Well over what Linux delays an acknowledgement by on a local network.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(100);
-/// A record states how uncertain its time is from this much on.
+/// A record states how uncertain its time is from this much on, and always after a move.
 const UNCERTAINTY_MIN: Duration = Duration::from_millis(50);
 
 /// The buffer that all sessions read into.
@@ -49,11 +45,7 @@ pub(crate) struct Input {
     partial: Vec<u8>,
     partial_since: Instant,
     /// Set while `partial` may hold a whole frame, which mustn't be dated by a later read.
-    kept: Option<Box<Kept>>,
-    /// The size of the last piece that ended in the middle of a frame, and the gap behind it.
-    last_cut: (usize, Duration),
-    /// A bit for each unit that it has addressed, modulo 64.
-    units: u64,
+    kept: Option<Box<Piece>>,
     padding: Padding,
     /// Set around a move between nodes.
     passage: Option<Box<Passage>>,
@@ -82,14 +74,8 @@ struct Piece {
     len: usize,
     empty_at: Now,
     received: Received,
-}
-
-struct Kept {
-    piece: Piece,
-    /// The longest time between two pieces of `partial`.
-    gap: Duration,
-    /// When an RTU request that passes its CRC counts as whole.
-    whole_at: Instant,
+    /// It was read on another node, so its times are only bounds.
+    has_moved: bool,
 }
 
 impl Default for Scratch {
@@ -109,8 +95,6 @@ impl Input {
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             kept: None,
-            last_cut: Default::default(),
-            units: 0,
             padding: Padding::default(),
             passage: None,
         }
@@ -158,11 +142,6 @@ impl Input {
         is_drained
     }
 
-    /// When an RTU request that it has kept counts as whole, or [`Instant::NEVER`].
-    pub(crate) fn pauses_until(&self) -> Instant {
-        self.kept.as_ref().map_or(Instant::NEVER, |it| it.whole_at)
-    }
-
     /// Notes that a reply leaves, which may set free the stray bytes behind an RTU request.
     pub(crate) fn handle_reply(&mut self, now: Instant) {
         self.padding.handle_reply(now);
@@ -196,18 +175,14 @@ impl Input {
             None => self.receive(now, socket, room)?,
             held => held,
         };
-        let Some(Piece { empty_at, received, .. }) = piece else {
-            self.take_paused(now.instant, socket, settings.dialect, take)?;
-            return Ok(None);
-        };
+        let Some(piece @ Piece { received, .. }) = piece else { return Ok(None) };
         if received.len == 0 {
             (self.hung_up, self.state) = (true, State::Ended);
-            self.take_paused(Instant::NEVER, socket, settings.dialect, take)?;
             let is_whole = self.partial.is_empty();
             return if is_whole { Ok(None) } else { Err(self.explain_partial_frame()) };
         }
-        let stream = self.padding.strip(settings.dialect, &scratch.0[..before + received.len]);
-        let piece = Piece { len: stream.len(), empty_at, received };
+        let stream = self.padding.strip(settings.layouts(), &scratch.0[..before + received.len]);
+        let piece = Piece { len: stream.len(), ..piece };
         self.split(now.instant, socket, settings, (stream, piece), take)?;
         Ok(Some(received.last_byte))
     }
@@ -223,7 +198,7 @@ impl Input {
         let len = self.passage.as_ref().map_or(buffer.len(), |it| it.next_read(buffer.len()));
         let buffer = &mut buffer[..len];
         let mut piece = match socket.receive(buffer, empty_at, now) {
-            Ok(received) => Some(Piece { len: received.len, empty_at, received }),
+            Ok(received) => Some(Piece { len: received.len, empty_at, received, has_moved: false }),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => None,
             Err(error) => return Err(error),
         };
@@ -261,7 +236,8 @@ impl Input {
     }
 
     fn explain_partial_frame(&self) -> ReadError {
-        let is_rtu = self.framing.is_none() && count_rtu_frames(&self.partial) > 0;
+        let is_rtu =
+            self.framing.is_none() && count_rtu_frames(Layouts::STANDARD, &self.partial) > 0;
         if is_rtu { BadFraming::UnexpectedRtu.into() } else { ReadError::Unfinished }
     }
 
@@ -274,36 +250,14 @@ impl Input {
         (stream, piece): (&[u8], Piece),
         take: impl FnMut(&mut S, Dated<'_>),
     ) -> Result<(), BadFraming> {
+        let (layouts, came_at) = (settings.layouts(), piece.received.time.instant);
         if self.framing.is_none() {
-            self.framing = Framing::choose_in(settings.dialect, stream, settings.takes_rtu)?;
+            self.framing = Framing::choose(layouts, stream, settings.takes_rtu)?;
         }
-        let came_at = piece.received.time.instant;
-        let since_last = |it: &Kept| came_at.since(it.piece.received.time.instant);
-        let gap = self.kept.as_deref().map_or(Duration::ZERO, |it| it.gap.max(since_last(it)));
-        if let Some(kept) = self.kept.as_ref().filter(|it| it.whole_at == Instant::NEVER) {
-            self.last_cut = (kept.piece.received.len, gap);
-        }
-        let pause = |gap: Duration| (2 * gap).clamp(*FRAME_PAUSE.start(), *FRAME_PAUSE.end());
-        let (len, spare) = (piece.received.len, Timing::new(settings.deadline).cutoff() / 2);
-        let has_rival = self.padding.has_rival(settings.dialect, stream);
-        let pause_ends = came_at
-            + match self.last_cut {
-                (full, gap) if full == len && has_rival => pause(gap).max(spare),
-                // Unless further bytes clear it, it's only logged.
-                _ if has_rival && self.units >> (stream[1] % 64) & 1 == 1 => {
-                    settings.deadline.max(*FRAME_PAUSE.end())
-                }
-                _ if has_rival => spare,
-                // Behind a full piece, a last zero is as likely as ever. Better late than a byte short.
-                (full, gap) if full == len => pause(gap),
-                _ => pause(gap).min(spare),
-            };
-        let may_go_on = self.held_since().unwrap_or(now) < pause_ends;
-        let mut rest = match has_rival {
+        // Only further bytes can tell two readings apart, however long they take.
+        let mut rest = match self.padding.has_rival(layouts, stream) {
             true => stream,
-            false => {
-                self.take_frames(socket, settings.dialect, (stream, piece), may_go_on, take)?
-            }
+            false => self.take_frames(socket, layouts, (stream, piece), take)?,
         };
         if !rest.is_empty() {
             // Nagle's algorithm may be holding the rest back until this part is acknowledged.
@@ -315,17 +269,12 @@ impl Input {
         // Until the framing is known, a whole Modbus TCP frame may be the start of an RTU one.
         if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {
             // A request keeps its own time while the one behind it comes in pieces.
-            let is_whole =
-                |it: &Piece| rest.len() == stream.len() && count_rtu_frames(&rest[..it.len]) == 1;
-            let first = self.kept.as_deref().map(|it| it.piece).filter(is_whole);
-            self.kept = (!rest.is_empty() && self.framing != Some(Framing::Mbap)).then(|| {
-                let is_paused = self.framing.is_some() && count_rtu_frames(rest) == 1;
-                let whole_at = if is_paused { pause_ends } else { Instant::NEVER };
-                let gap = if rest.len() == stream.len() { gap } else { Duration::ZERO };
-                let latest = Piece { len: rest.len(), ..piece };
-                let piece = first.filter(|_| !is_paused).unwrap_or(latest);
-                Box::new(Kept { piece, gap, whole_at })
-            });
+            let is_whole = |it: &Piece| {
+                rest.len() == stream.len() && count_rtu_frames(layouts, &rest[..it.len]) == 1
+            };
+            let first = self.kept.take().filter(|it| is_whole(it));
+            self.kept = (!rest.is_empty() && self.framing != Some(Framing::Mbap))
+                .then(|| first.unwrap_or_else(|| Box::new(Piece { len: rest.len(), ..piece })));
         }
         rest.clone_into(&mut self.partial);
         if !rest.is_empty() {
@@ -334,57 +283,38 @@ impl Input {
         Ok(())
     }
 
-    /// Hands on an RTU request that nothing has followed until `now`.
-    fn take_paused<S>(
-        &mut self,
-        now: Instant,
-        socket: &mut S,
-        dialect: Dialect,
-        take: impl FnMut(&mut S, Dated<'_>),
-    ) -> Result<(), BadFraming> {
-        let is_whole = |it: &mut Box<Kept>| it.whole_at <= now && it.whole_at < Instant::NEVER;
-        if let Some(kept) = self.kept.take_if(is_whole) {
-            let stream = std::mem::take(&mut self.partial);
-            self.take_frames(socket, dialect, (&stream, kept.piece), false, take)?;
-        }
-        Ok(())
-    }
-
-    /// Hands on the whole frames in `all`, which ends with `latest`, and returns the rest. If it
-    /// `may_go_on`, that includes a last frame whose only end is its CRC.
+    /// Hands on the whole frames in `all`, which ends with `latest`, and returns the rest.
     fn take_frames<'a, S>(
         &mut self,
         socket: &mut S,
-        dialect: Dialect,
+        layouts: Layouts<'_>,
         (all, latest): (&'a [u8], Piece),
-        may_go_on: bool,
         mut take: impl FnMut(&mut S, Dated<'_>),
     ) -> Result<&'a [u8], BadFraming> {
         let Some(framing) = self.framing else { return Ok(all) };
         let (mut stream, mut is_first) = (all, true);
-        while let Some((frame, length)) = framing.parse(dialect, stream)? {
-            let is_open = framing == Framing::Rtu && Length::of_request(frame.pdu) == Length::Open;
-            if may_go_on && is_open && length == stream.len() {
-                break;
-            }
+        while let Some((frame, length)) = framing.parse(layouts, stream)? {
             stream = &stream[length..];
             let end = all.len() - stream.len();
             let kept = self.kept.as_deref().filter(|_| end <= self.partial.len());
-            let Piece { len, empty_at, received: Received { last_byte, time, .. } } =
-                kept.map_or(latest, |it| it.piece);
+            let Piece { len, empty_at, received: Received { last_byte, time, .. }, has_moved } =
+                kept.copied().unwrap_or(latest);
             let is_dated = end == len && last_byte > empty_at.instant;
             // The frames before it lay unacknowledged, which may have held it up in the station.
             let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };
             let (instant, early) = match is_dated {
-                true => (empty_at.instant.max(last_byte - held), Duration::ZERO),
+                true => (
+                    empty_at.instant.max(last_byte - held),
+                    if has_moved { time.instant.since(last_byte) } else { Duration::ZERO },
+                ),
                 false => (empty_at.instant, time.wall.since(empty_at.wall)),
             };
             let (at, came_at) = (Now { instant, wall: time.wall }, time.instant.max(instant));
-            let early_ms = if early < UNCERTAINTY_MIN { 0 } else { early.as_millis() + 1 };
+            let early_ms =
+                if early < UNCERTAINTY_MIN && !has_moved { 0 } else { early.as_millis() + 1 };
             let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
             self.padding.handle_request(came_at);
             self.padding.unit = frame.unit;
-            self.units |= 1 << (frame.unit % 64);
             take(socket, Dated { frame, framing, at, came_at, early_ms });
             self.partial_since = Instant::NEVER;
         }

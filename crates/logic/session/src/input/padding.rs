@@ -5,7 +5,7 @@
 //! the connection has shown, and given up only once no request can begin there.
 
 use qgate_modbus::function::*;
-use qgate_modbus::{Dialect, Length, rtu};
+use qgate_modbus::{Layouts, rtu};
 use qgate_types::{Instant, TIMEOUT_MIN};
 
 use super::PARTIAL_FRAME_TIME_MAX;
@@ -103,7 +103,7 @@ impl Padding {
     }
 
     /// Takes a `stream` that begins with them, and leaves off those that aren't part of its request.
-    pub(super) fn strip<'a>(&mut self, dialect: Dialect, stream: &'a [u8]) -> &'a [u8] {
+    pub(super) fn strip<'a>(&mut self, layouts: Layouts<'_>, stream: &'a [u8]) -> &'a [u8] {
         if self.doubtful == 0 {
             return stream;
         }
@@ -113,7 +113,7 @@ impl Padding {
         }
         let last = self.doubtful.min(stream.len());
         let likely = self.likely_len(stream).min(last);
-        let parse = |start| rtu::Frame::parse_first_request(dialect, &stream[start..]);
+        let parse = |start| rtu::Frame::parse_request(layouts, &stream[start..]);
         // With no more than its checksum to speak for it, a request must also be all that has come.
         let is_whole = |&start: &usize| {
             let Ok(Some(frame)) = parse(start) else { return false };
@@ -132,15 +132,8 @@ impl Padding {
         };
         let mut starts = (likely..=last).chain((0..likely).rev());
         let zeros = stream[..last].iter().take_while(|&&byte| byte == 0).count();
-        // A request of the standard that is just all that has come beats one that leaves a byte over.
-        let is_exact = |&start: &usize| {
-            parse(start).is_ok_and(|it| {
-                it.is_some_and(|it| {
-                    start + it.wire_len() == stream.len()
-                        && Length::of_request(it.pdu) != Length::Open
-                })
-            })
-        };
+        // A request that is just all that has come beats one that leaves a byte over.
+        let is_exact = |&start: &usize| matches!(parse(start), Ok(Some(it)) if start + it.wire_len() == stream.len());
         let start = (likely..=zeros)
             .find(is_exact)
             .into_iter()
@@ -154,11 +147,13 @@ impl Padding {
 
     /// Whether the whole frame that begins what [`Self::strip`] has left may be none, but padding and
     /// the start of a longer one.
-    pub(super) fn has_rival(&self, dialect: Dialect, stream: &[u8]) -> bool {
+    pub(super) fn has_rival(&self, layouts: Layouts<'_>, stream: &[u8]) -> bool {
         let mut starts = 1..=self.doubtful.saturating_sub(self.bytes.len());
         !starts.is_empty()
-            && matches!(rtu::Frame::parse_first_request(dialect, stream), Ok(Some(_)))
-            && starts.any(|start| stream[start - 1] == 0 && is_unfinished_request(&stream[start..]))
+            && matches!(rtu::Frame::parse_request(layouts, stream), Ok(Some(_)))
+            && starts.any(|start| {
+                stream[start - 1] == 0 && is_unfinished_request(layouts, &stream[start..])
+            })
     }
 
     /// How many of the first bytes there is reason to take for padding.
@@ -197,7 +192,7 @@ mod tests {
         assert!(padding.admits(first.len(), at(210)));
         padding.keep(at(210), at(210), first);
         let stream = [padding.bytes(at(250)), rest].concat();
-        padding.strip(Dialect::Standard, &stream).to_vec()
+        padding.strip(Layouts::STANDARD, &stream).to_vec()
     }
 
     #[test]
@@ -233,21 +228,28 @@ mod tests {
         let mut partial = Vec::new();
         for piece in rest.chunks(size) {
             let stream = [padding.bytes(at(50)), &partial, piece].concat();
-            partial = padding.strip(Dialect::Standard, &stream).to_vec();
-            if let Some(frame) = rtu::Frame::parse_request(&partial).unwrap()
-                && !padding.has_rival(Dialect::Standard, &partial)
+            partial = padding.strip(Layouts::STANDARD, &stream).to_vec();
+            if let Some(frame) = rtu::Frame::parse_request(Layouts::STANDARD, &partial).unwrap()
+                && !padding.has_rival(Layouts::STANDARD, &partial)
             {
                 return partial[..frame.wire_len()].to_vec();
             }
         }
         // Nothing more comes, so a frame that has waited for its rival is taken.
-        if rtu::Frame::parse_request(&partial).unwrap().is_some() { partial } else { Vec::new() }
+        if rtu::Frame::parse_request(Layouts::STANDARD, &partial).unwrap().is_some() {
+            partial
+        } else {
+            Vec::new()
+        }
     }
 
     #[test]
     fn a_stray_zero_makes_no_broadcast_of_the_start_of_the_next_request() {
         let next = request(6, &[&[16, 6, 0x80, 0, 13, 26][..], &[7; 26]].concat());
-        assert!(matches!(rtu::Frame::parse_request(&[&[0], &next[..7]].concat()), Ok(Some(_))));
+        assert!(matches!(
+            rtu::Frame::parse_request(Layouts::STANDARD, &[&[0], &next[..7]].concat()),
+            Ok(Some(_))
+        ));
         for reply_ms in [Some(20), Some(5), None] {
             for size in 1..=next.len() {
                 let taken = first_taken(
@@ -295,9 +297,9 @@ mod tests {
             assert!(padding.admits(1, at(25)));
             padding.keep(at(25), at(25), &[second]);
             let half = [padding.bytes(at(30)), &rest[..3]].concat();
-            let partial = padding.strip(Dialect::Standard, &half);
+            let partial = padding.strip(Layouts::STANDARD, &half);
             let stream = [padding.bytes(at(35)), partial, &rest[3..]].concat();
-            assert_eq!(padding.strip(Dialect::Standard, &stream), next);
+            assert_eq!(padding.strip(Layouts::STANDARD, &stream), next);
         }
     }
 

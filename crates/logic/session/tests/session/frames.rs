@@ -1,9 +1,11 @@
 //! From bytes to requests.
 
-use qgate_session::{OUTSTANDING_MAX, Settings};
+use qgate_modbus::RequestLength;
+use qgate_modbus::rtu::Error::UnknownLength;
+use qgate_session::{BadFraming, OUTSTANDING_MAX, ReadError, Scratch, Settings, Taken};
 use qgate_types::Reply;
 
-use crate::rig::{Rig, SETTINGS, Seen, command, mbap, rtu};
+use crate::rig::{Rig, SETTINGS, Seen, both_clocks, command, mbap, rtu};
 
 const WRITE: [u8; 5] = [6, 0, 117, 0, 1];
 
@@ -18,55 +20,56 @@ fn a_first_write_that_might_have_begun_an_rtu_frame_keeps_its_own_time() {
     assert!(seen[0].arrived.at.instant <= came_by && came_by < seen[1].arrived.at.instant);
 }
 
+/// A session whose device has a vendor's function 65 of four bytes, and a 66 with a count.
+fn with_vendor_functions() -> Rig {
+    let lengths = [
+        RequestLength { begins: vec![65], bytes: 4, counted: false },
+        RequestLength { begins: vec![66, 1], bytes: 3, counted: true },
+    ];
+    Rig::new(Settings { takes_rtu: true, request_lengths: Some(lengths.into()), ..SETTINGS })
+}
+
+/// Bug 1320. The first one's checksum ends in a zero, so it also passes without that byte.
 #[test]
-fn an_rtu_station_s_vendor_command_waits_for_a_last_byte_of_zero() {
-    let (mut rig, pdu) = (Rig::rtu(), [65, 1, 0, 0x50]);
-    let bytes = rtu(1, &pdu);
-    assert!(rig.feed(&bytes[..bytes.len() - 1]).is_empty() && rig.feed(&[0]).is_empty());
-    rig.wire.now = rig.session.pauses_until();
-    assert_eq!(rig.feed(&[]), [pdu]);
+fn a_request_of_known_length_is_taken_at_its_last_byte_however_it_is_cut_up() {
+    assert_eq!(rtu(1, &[65, 1, 0, 0x50]).last(), Some(&0));
+    for pdu in [&[65, 1, 0, 0x50][..], &[66, 1, 3, 7, 8, 9], &[8, 0, 10, 0, 0], &[43, 14, 1, 0]] {
+        for (piece_len, is_first) in (1..=9).flat_map(|it| [(it, true), (it, false)]) {
+            let (mut rig, mut taken) = (with_vendor_functions(), Vec::new());
+            if !is_first {
+                rig.exchange(&rtu(1, &WRITE));
+            }
+            for piece in rtu(1, pdu).chunks(piece_len) {
+                rig.pause(40);
+                assert!(taken.is_empty() && rig.feed(&[]).is_empty(), "it is a byte short");
+                taken = rig.feed(piece);
+            }
+            assert_eq!(taken, [pdu], "in pieces of {piece_len}");
+        }
+    }
 }
 
 #[test]
 fn an_rtu_station_s_vendor_command_ends_where_its_next_request_begins() {
     for (command, unit) in [([65, 1, 2, 3], 1), ([65, 1, 2, 3], 0), ([65, 1, 0, 0x50], 1)] {
-        let (mut rig, next) = (Rig::rtu(), [6, 0, 5, 0, 1]);
-        assert!(rig.feed(&rtu(1, &command)).is_empty());
-        assert!(rig.feed(&rtu(unit, &next)[..3]).is_empty());
-        assert_eq!(rig.feed(&rtu(unit, &next)[3..]), [&command[..], &next]);
+        let (mut rig, next) = (with_vendor_functions(), [6, 0, 5, 0, 1]);
+        rig.exchange(&rtu(1, &WRITE));
+        assert_eq!(rig.feed(&[&rtu(1, &command), &rtu(unit, &next)[..3]].concat()), [command]);
+        assert_eq!(rig.feed(&rtu(unit, &next)[3..]), [next]);
     }
 }
 
 #[test]
-fn a_vendor_command_in_slow_pieces_does_not_spend_its_deadline_on_the_pause() {
-    let (mut rig, bytes) = (Rig::rtu(), rtu(1, &[65, 1, 2, 3]));
-    rig.feed(&bytes[..3]);
-    rig.wait(100);
-    assert!(rig.feed(&bytes[3..]).is_empty());
-    assert_eq!(rig.session.pauses_until(), rig.wire.now + rig.session.timing().cutoff() / 2);
-}
-
-/// What is taken of a vendor's command whose last byte, a zero, follows the rest after 40 ms.
-fn with_a_late_zero(rig: &mut Rig, piece_len: usize) -> Vec<Vec<u8>> {
-    let mut taken = Vec::new();
-    for piece in rtu(1, &[65, 1, 0, 0x50]).chunks(piece_len).chain([&[][..]; 3]) {
-        taken.extend(rig.feed(piece));
-        rig.pause(40);
-        taken.extend(rig.feed(&[]));
+fn a_request_of_unknown_length_is_refused() {
+    for pdu in [&[67, 1, 0, 0x50][..], &[66, 2, 0], &[8, 1, 0, 0, 0], &[43, 13, 1]] {
+        let mut rig = with_vendor_functions();
+        rig.send(&rtu(1, pdu));
+        let (now, scratch) = (both_clocks(rig.wire.now), &mut Scratch::default());
+        let result =
+            rig.session.read(now, &mut rig.wire, scratch, |it| -> Taken { panic!("{it:?}") });
+        let expected = BadFraming::Rtu(UnknownLength(pdu[0]));
+        assert!(matches!(result, Err(ReadError::Framing(it)) if it == expected), "{result:?}");
     }
-    taken
-}
-
-#[test]
-fn a_vendor_command_in_slow_pieces_of_one_size_keeps_its_last_byte() {
-    for piece_len in 1..=3 {
-        assert_eq!(with_a_late_zero(&mut Rig::rtu(), piece_len), [[65, 1, 0, 0x50]]);
-    }
-    let (mut rig, earlier) = (Rig::rtu(), rtu(1, &WRITE));
-    rig.feed(&earlier[..6]);
-    rig.wait(40);
-    rig.feed(&earlier[6..]);
-    assert_eq!(with_a_late_zero(&mut rig, 6), [[65, 1, 0, 0x50]]);
 }
 
 /// Bug 1308. Each request's first seven bytes make a broadcast with the zero.
@@ -82,11 +85,9 @@ fn a_rare_zero_makes_no_broadcast_that_could_run() {
             rig.wait(5);
             assert!(rig.feed(&[0]).is_empty() && rig.feed(&next[..7]).is_empty());
             rig.pause(if is_finished { 100 } else { 500 });
-            let late = rig.wire.now - rig.session.timing().deadline;
             rig.send(if is_finished { &next[7..] } else { &[] });
-            let [Seen { arrived, .. }] = &rig.read()[..] else { panic!("one request has come") };
-            let expected = if is_finished { (6, false) } else { (0, true) };
-            assert_eq!((arrived.ticket.unit, arrived.at.instant < late), expected);
+            let units = rig.read().into_iter().map(|Seen { arrived, .. }| arrived.ticket.unit);
+            assert!(units.eq(is_finished.then_some(6)));
         }
     }
 }
@@ -105,23 +106,16 @@ fn byte_by_byte(bytes: &[u8]) -> Vec<Vec<u8>> {
 }
 
 #[test]
-fn a_broadcast_whose_rest_could_begin_a_request_is_in_time_if_it_comes_byte_by_byte() {
-    assert_eq!(byte_by_byte(&rtu(0, &[6, 22, 3, 0, 1])), [[6, 22, 3, 0, 1]]);
+fn a_broadcast_may_come_byte_by_byte_unless_its_rest_could_begin_a_request() {
+    assert_eq!(byte_by_byte(&rtu(0, &[6, 21, 255, 0, 1])), [[6, 21, 255, 0, 1]]);
+    assert!(byte_by_byte(&rtu(0, &[6, 22, 3, 0, 1])).is_empty());
 }
 
+/// Bug 1308.
 #[test]
-// Open bug 1308.
-#[should_panic(expected = "it made a broadcast")]
 fn a_request_that_comes_so_behind_a_rare_zero_may_stall_anywhere() {
     let next = rtu(6, &[&[16, 6, 0x80, 0, 13, 26][..], &[7; 26]].concat());
     assert!(byte_by_byte(&[&[0], &next[..7]].concat()).is_empty(), "it made a broadcast");
-}
-
-#[test]
-// Open bug 1320.
-#[should_panic(expected = "it is a byte short")]
-fn so_it_does_if_nothing_has_shown_that_its_station_sends_pieces() {
-    assert_ne!(with_a_late_zero(&mut Rig::rtu(), 6), [[65, 1, 0]], "it is a byte short");
 }
 
 #[test]

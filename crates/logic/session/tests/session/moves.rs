@@ -142,3 +142,17 @@ fn it_keeps_its_round_trip_although_its_new_socket_has_measured_none() {
     let new = handed_over(handed_over(old));
     assert_eq!(new.session.freshness.round_trip(), 600 * MS);
 }
+
+/// Bug 1372. The new node knows only that the snapshot was made in the last `TRANSIT`.
+#[test]
+fn a_request_is_dated_by_its_latest_bound_and_its_deadline_goes_by_the_earliest() {
+    let mut old = Rig::new(SETTINGS);
+    old.hold(&command(1, 1));
+    old.pause(10);
+    let mut new = handed_over(old);
+    let latest = both_clocks(new.wire.now - 10 * MS);
+    let arrived = new.read()[0].arrived;
+    assert_eq!((arrived.at.wall, arrived.came_at), (latest.wall, latest.instant));
+    assert_eq!(arrived.at.instant, latest.instant - TRANSIT);
+    assert_eq!(arrived.early_ms * MS, TRANSIT + MS);
+}

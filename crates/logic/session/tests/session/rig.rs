@@ -16,6 +16,7 @@ pub(crate) const DROPPED: Reply = Reply::Dropped(DropReason::Late);
 pub(crate) const SETTINGS: Settings = Settings {
     takes_rtu: false,
     dialect: Dialect::Standard,
+    request_lengths: None,
     deadline: Duration::from_millis(45),
     tells_of_drops: false,
     tells_of_denials: false,

@@ -38,9 +38,11 @@ impl Log {
             Protocol::Tcp | Protocol::Udp => {
                 Frame::parse(unread).unwrap().map(|it| (it, it.wire_len()))
             }
-            Protocol::RtuOverTcp => rtu::Frame::parse_request(unread)
-                .unwrap()
-                .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())),
+            Protocol::RtuOverTcp => {
+                rtu::Frame::recognise_request(qgate_modbus::Layouts::STANDARD, unread)
+                    .unwrap()
+                    .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len()))
+            }
         }?;
         let request = Received { connection, at, transaction, unit, pdu: pdu.to_vec() };
         unread.drain(..length);

@@ -232,6 +232,7 @@ mod tests {
         let settings = Settings {
             takes_rtu: false,
             dialect: qgate_config::Controller::default().dialect(),
+            request_lengths: None,
             deadline: PAUSE,
             tells_of_drops: false,
             tells_of_denials: false,

@@ -87,7 +87,9 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
                 );
                 let (stated, waited) = (us((*waited_us).into()), got.sent - sent.arrived);
                 let most = waited.mul_f64(1.02) + error_of_wait(evidence, logged, sent, got.sent);
-                let plausible = waited.saturating_sub(sent.stamp_lag).mul_f64(0.98)
+                // A wait counts from the record's time, which says how much too late it may be.
+                let unsure = sent.stamp_lag.max(ms(write.version.early_ms().into()));
+                let plausible = waited.saturating_sub(unsure).mul_f64(0.98)
                     ..=most.min(evidence.history.deadline);
                 ensure!(
                     plausible.contains(&stated),

@@ -104,10 +104,3 @@ fn a_seed_replays_exactly() {
 fn a_move_of_the_lead_with_no_fault_drops_no_write() {
     healthy_seed(1_246_000_168, false).unwrap_or_else(|failure| panic!("{failure}"));
 }
-
-#[test]
-// Open bug 1372.
-#[should_panic(expected = "TrueOutcomes")]
-fn a_logged_wait_is_true_though_its_connection_has_changed_nodes() {
-    scan_seed(5_003_218, false).unwrap_or_else(|failure| panic!("{failure}"));
-}
