@@ -29,6 +29,7 @@ await browse(async (page) => {
   await aLotsReportCanBeReadAndSaved(page);
   await aQuestionWithoutAnAnswerSaysWhy(page);
   await aDownloadHasNoWriteThatItsPageLacks(page);
+  await aDownloadHasNoEventThatItsPageLacks(page);
   await anOpenPageNoticesItsNewCell(page);
   await aPausedNodeLeavesTheBanner(page);
 });
@@ -128,6 +129,15 @@ async function aDownloadHasNoWriteThatItsPageLacks(page) {
   await send(["0600c9d431"]);
   const rows = readFileSync(await download(page), "utf8");
   assert.deepEqual([rows.includes(",200,"), rows.includes(",201,")], [true, false], rows);
+}
+
+/** @param {Page} page */
+async function aDownloadHasNoEventThatItsPageLacks(page) {
+  await page.goto(`${url}#/audit?cell=${cell}&events=true`);
+  await page.getByRole("cell", { name: "genesis" }).first().waitFor();
+  qgate("note", plant, "--cell", cell, "an afterthought");
+  const rows = readFileSync(await download(page), "utf8");
+  assert.deepEqual(["genesis", "done", "afterthought"].map((it) => rows.includes(it)), [true, true, false], rows);
 }
 
 /** @param {Page} page */

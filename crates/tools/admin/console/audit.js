@@ -89,15 +89,14 @@ async function results(search, names, status, signal) {
 /**
  * @param {URLSearchParams} search
  * @param {string} name
- * @param {() => number} until The page has no later write, so the file gets none either.
+ * @param {() => number} until The page has no later row, so the file gets none either.
  * @param {AbortSignal} signal
  */
 function download(search, name, until, signal) {
   return action("Download all as CSV", async () => {
     const query = toQuery(search);
     const to = Math.min(until(), Date.parse(query.get("to") ?? "") || Infinity);
-    // Some events have no time, and a bound would leave those out.
-    if (!query.has("events") && !(to <= Date.parse(query.get("from") ?? ""))) query.set("to", new Date(to).toJSON());
+    if (!(to <= Date.parse(query.get("from") ?? ""))) query.set("to", new Date(to).toJSON());
     const response = await get(`/api/log?${query}&format=csv&partial=true`, signal);
     saveCsv(await gather(response), `qgate-${name}`, signal);
   });

@@ -175,6 +175,8 @@ impl Padding {
 mod tests {
     use std::time::Duration;
 
+    use qgate_modbus::RequestLength;
+
     use super::*;
 
     fn request(unit: u8, pdu: &[u8]) -> Vec<u8> {
@@ -185,6 +187,7 @@ mod tests {
 
     /// What is taken for the next request, if `first` comes just after a reply and `rest` later.
     fn after_a_reply(first: &[u8], rest: &[u8]) -> Vec<u8> {
+        let declared = &[RequestLength { begins: vec![65], bytes: 8, counted: false }];
         let at = |ms| Instant::default() + Duration::from_millis(ms);
         let mut padding = Padding::default();
         padding.handle_request(at(0));
@@ -192,7 +195,7 @@ mod tests {
         assert!(padding.admits(first.len(), at(210)));
         padding.keep(at(210), at(210), first);
         let stream = [padding.bytes(at(250)), rest].concat();
-        padding.strip(Layouts::STANDARD, &stream).to_vec()
+        padding.strip(Layouts { declared, ..Layouts::STANDARD }, &stream).to_vec()
     }
 
     #[test]

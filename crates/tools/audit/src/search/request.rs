@@ -191,7 +191,10 @@ impl Request {
 
     pub(crate) fn covers_time_of(&self, record: &Record<'_>) -> bool {
         self.times.as_ref().is_none_or(|times| {
-            period(record).is_some_and(|(from, until)| until >= times.start && from < times.end)
+            // A chain's first record has no time, and comes before every other.
+            let first = matches!(record, Record::Genesis { .. }).then_some(WallTime(i64::MIN));
+            let period = period(record).or(first.zip(first));
+            period.is_some_and(|(from, until)| until >= times.start && from < times.end)
         })
     }
 }
