@@ -13,15 +13,13 @@ The request was taken to begin at any offset where a checksum passed. While the 
 The start is chosen first, by evidence: bytes that came while the station awaited a reply, or that match what stood between its last two requests, are padding. Until that habit shows, zeros and CR LF stand in for it, unless they begin a plausible broadcast.
 Another start counts only once no request can begin at the chosen one, or if it makes a request of just all that has come.
 
-A rare zero can still make a whole frame that ends with a piece. If what follows the zero also begins a request of the standard, that frame now waits for further bytes. If none come in 500 ms or its deadline, it is logged as late and doesn't run.
-
-**Still open:** a station that sends byte by byte, or has yet to address that unit, waits only for half the deadline or twice its longest gap, and may stall just there. The long wait would cost such a station every broadcast to the addresses 5,632 to 6,143.
+A rare zero can still make a whole frame that ends with a piece. If what follows the zero also begins a request, only further bytes decide, and without them the frame never runs. [The rule](../rtu-lengths.md) replaced three waits.
 
 ## Test
-The finder's script and the case `rare_stray_zero_makes_a_broadcast` show the fault on 0.5.0, and pass. `a_rare_zero_makes_no_broadcast_wherever_the_pieces_end` was an expected failure, and `a_rare_zero_makes_no_broadcast_that_could_run` has the wait. `a_request_that_comes_so_behind_a_rare_zero_may_stall_anywhere` is expected to fail.
+The finder's script and the case `rare_stray_zero_makes_a_broadcast` show the fault on 0.5.0, and pass. `a_rare_zero_makes_no_broadcast_wherever_the_pieces_end` was an expected failure, and `a_rare_zero_makes_no_broadcast_that_could_run` has the wait. `a_request_that_comes_so_behind_a_rare_zero_may_stall_anywhere` was an expected failure too, and passes.
 
 ## Cost
-A true broadcast is dropped if its first byte comes alone within 100 ms of a reply, and its rest could begin a request to a unit that its connection has addressed. It also ends what was left of bug 415.
+A true broadcast is dropped if its first byte comes alone within 100 ms of a reply, and its rest could begin a request. It also ends what was left of bug 415.
 
 ## Attempts
 - Waiting until all other readings have failed was rejected by reasoning. A vendor's function has no length, so such a reading never fails.

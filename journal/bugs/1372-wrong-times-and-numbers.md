@@ -15,5 +15,5 @@ A local time is refused if `TZ` can't be read. The nine decimals follow the lead
 ## Test
 `a_local_time_is_refused_in_a_zone_that_cant_be_read`, `a_tiny_scale_keeps_its_digits` and `lots.mjs`.
 
-## What remains
-Bug 1264 is open. `Input::restore` dates a moved request by the cautious time that its deadline needs. A download of events can have later rows than its page.
+## The rest
+[Bug 1264](1264-writes-dated-early-in-a-stop.md) was the date of a moved write. A download of events had no upper bound, since that left out `genesis`, which has no time. That record now counts as earlier than every time, and `lots.mjs` checks both.
