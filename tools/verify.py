@@ -29,7 +29,8 @@ import zstandard
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-OUTCOMES, NOTE, TERMS = 3, 6, (1, 15, 27)
+OUTCOMES, NOTE, BREAK = 3, 6, 27
+TERMS = 1, 15, BREAK
 WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
 LATE_MARKS = 8, 14
 GENESIS, LAYOUT, REVISION, OPENED, CLOSED, RENEWED, DESTINATION = 0, 13, 17, 20, 21, 23, 26
@@ -100,6 +101,7 @@ SUMMARY: list[dict[str, Any]] = [
         "unsettled": ([("u", 16, "u", PAIR, "u", "u", "u", "u", "i", FATE)], TEXT, "u"),
     },
     {"destinations": [(TEXT, HOST, "u")], "is_whole": 1, "steps_back": [("i", "i")]},
+    {"records_breaks_from": "u"},
 ]
 RELEASE_SECONDS, RELEASES_MAX, PASSAGES_MAX = 3600, 64, 4096
 
@@ -244,6 +246,7 @@ class Past:
     revision: tuple[int, bytes, int] | None
     layout: tuple[int, int, int] | None
     has_stepped_back: bool = field(compare=False)
+    records_breaks_from: int | None
 
     @staticmethod
     def read(version: int, summary: Reader) -> "Past":
@@ -251,7 +254,14 @@ class Past:
         layout, has_stepped = [None, *it.get("layouts", [])][-1], bool(it.get("steps_back"))
         releases, passages = it.get("releases", []), it.get("passages", [])
         return Past(
-            version, releases, it.get("ended_at"), passages, it.get("revision"), layout, has_stepped
+            version,
+            releases,
+            it.get("ended_at"),
+            passages,
+            it.get("revision"),
+            layout,
+            has_stepped,
+            it.get("records_breaks_from"),
         )
 
     def apply(self, record: Record) -> None:
@@ -262,6 +272,8 @@ class Past:
             self.format = max(self.format, 6)
         elif kind >= 15 or (kind == NOTE and body[25] >= 12):
             self.format = max(self.format, 5)
+        if self.records_breaks_from is None and (kind == BREAK or self.format >= 7):
+            self.records_breaks_from = index
         if kind == LAYOUT:
             self.format = max(self.format, 4)
             self.layout = int.from_bytes(body[9:17]), int.from_bytes(body[17:21]), index

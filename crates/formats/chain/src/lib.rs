@@ -48,7 +48,7 @@ pub use releases::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Releases, release
 pub use session::{Certificate, IdStyle, Session, Transport};
 pub use statement::{Outcomes, Statement};
 pub use steps::{step_in, step_in_words};
-pub use summary::Summary;
+pub use summary::{IDLE_NOTE_GAP, Summary};
 pub use topic::Topic;
 pub use unread::Unread;
 pub use unsettled::{Attempt, Fate, Unsettled};

@@ -24,6 +24,10 @@ use crate::unread::{Unread, UnreadWrites};
 use crate::unsettled::{Attempt, Unsettled};
 use crate::write::Write;
 
+/// A running cell whose chain [records its breaks](Summary::records_breaks_from) logs something
+/// about this often.
+pub const IDLE_NOTE_GAP: Duration = Duration::from_secs(600);
+
 /// Incarnations whose highest sequence is remembered. Only those that are alive need to be.
 const ORIGINS_MAX: usize = 64;
 /// The newest writes in doubt, which can be amended at any time. Formats before 4 kept no others.
@@ -76,6 +80,9 @@ pub struct Summary {
     /// Present from the chain's first record of format 6 on.
     #[serde(skip)]
     facts: Option<Box<Facts>>,
+    /// Present from the chain's genesis or first break of format 7 on.
+    #[serde(skip)]
+    records_breaks_from: Option<u64>,
 }
 
 impl Summary {
@@ -128,6 +135,14 @@ impl Summary {
         if self.facts.is_some() || record.version() > 5 {
             self.facts.get_or_insert_default().apply(record, self.len);
         }
+        if self.records_breaks_from.is_none()
+            && matches!(
+                record,
+                Record::Genesis { version: 7.., .. } | Record::Term { after_break: true, .. }
+            )
+        {
+            self.records_breaks_from = Some(self.len);
+        }
         self.advance(record.origin(), hash);
     }
 
@@ -170,6 +185,7 @@ impl Summary {
     pub fn version(&self) -> u16 {
         match self.assignments {
             None => 1,
+            Some(_) if self.records_breaks_from.is_some() => 7,
             Some(_) if self.facts.is_some() => 6,
             Some(_) if self.standing.is_some() => 5,
             Some(_) if self.releases.is_some() => 4,
@@ -196,6 +212,12 @@ impl Summary {
     /// What the chain last said of each device that has ever been exempt from the source address.
     pub fn exemptions(&self) -> &[Exemption] {
         &self.exemptions
+    }
+
+    /// The index from which on each break has its record. That is the genesis of a chain that began
+    /// in format 7, and otherwise the break with which it was upgraded.
+    pub fn records_breaks_from(&self) -> Option<u64> {
+        self.records_breaks_from
     }
 
     /// Whether it's known to have lost no record. That takes a chain which began in format 6.
@@ -274,6 +296,9 @@ impl Summary {
         if let Some(facts) = &self.facts {
             put(facts, out);
         }
+        if let Some(index) = &self.records_breaks_from {
+            put(index, out);
+        }
     }
 
     /// Takes a summary in the format `version` off the front of `bytes`.
@@ -283,7 +308,7 @@ impl Summary {
         let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match version {
             1 => {}
-            2..=6 => {
+            2..=7 => {
                 let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
                 (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
@@ -304,6 +329,10 @@ impl Summary {
         if version > 5 {
             let (facts, after) = postcard::take_from_bytes(rest).ok()?;
             (summary.facts, rest) = (Some(facts), after);
+        }
+        if version > 6 {
+            let (index, after) = postcard::take_from_bytes(rest).ok()?;
+            (summary.records_breaks_from, rest) = (Some(index), after);
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)

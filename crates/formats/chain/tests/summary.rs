@@ -230,3 +230,21 @@ fn each_leaf_speaks_of_one_write_under_a_salt_that_takes_every_seed_and_link() {
     let salts = HashSet::<_>::from_iter(all.iter().map(|it| it.salt));
     assert_eq!([hashes.len(), salts.len()], [9; 2]);
 }
+
+#[test]
+fn a_stored_summary_says_from_where_its_chain_records_its_breaks() {
+    let (time, seed) = (WallTime(0), Some([0; 32]));
+    let term = |after_break| Record::Term { term: 1, time, seed, leader: "a", after_break };
+    for (version, before, after) in [(1, None, 2), (6, None, 2), (7, Some(0), 0)] {
+        let summary = &mut Summary::default();
+        apply(summary, &Record::Genesis { version, cell: "oven" });
+        apply(summary, &term(false));
+        assert_eq!(summary.records_breaks_from(), before);
+        apply(summary, &term(true));
+        apply(summary, &term(true));
+        let mut bytes = Vec::new();
+        summary.encode(&mut bytes);
+        let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
+        assert_eq!((stored.records_breaks_from(), &stored), (Some(after), &*summary));
+    }
+}

@@ -35,6 +35,8 @@ pub struct Status {
     pub(crate) for_recovery: Option<ForRecovery>,
     /// Absent unless the plant lets two nodes go on by themselves.
     pub(crate) evidence: Option<Evidence>,
+    /// The sender's process has lately been in a quorum, so it can vouch for the time since.
+    pub(crate) is_warm: bool,
     /// How well it would lead.
     pub health: Health,
 }

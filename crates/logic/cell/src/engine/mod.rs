@@ -98,7 +98,11 @@ impl<J: Journal> Engine<J> {
     /// is queued for a removed one runs out of time.
     pub fn set_controllers(&mut self, cell: CellId, controllers: Vec<ControllerConfig>) {
         self.control(self.host.now, cell, |it, host| {
+            let before = it.gate.controllers().digest();
             it.gate.egress.configure(host, &it.consensus, controllers);
+            if it.gate.controllers().digest() != before {
+                it.consensus.handle_list_changed(host);
+            }
         });
     }
 

@@ -5,6 +5,7 @@
 //! under way but traffic. The much shorter [`Replica::follow_traffic`] then stands in for the advance,
 //! and committed records wait to be applied by the next sweep.
 
+mod idle;
 mod placing;
 mod release;
 mod report;
@@ -47,6 +48,8 @@ pub(crate) struct Replica {
     /// Nothing is under way but traffic, which can change neither a role nor a status.
     is_steady: bool,
     outcomes_logged_at: Instant,
+    /// The log's length, and when it was first seen to have that.
+    last_growth: (u64, Instant),
     terms_led: u64,
     handovers: u64,
     handed_over_at: Instant,
@@ -92,6 +95,7 @@ impl Replica {
             announced: (Phase::Recovering, None),
             is_steady: false,
             outcomes_logged_at: Instant::default(),
+            last_growth: (0, host.instant()),
             terms_led: 0,
             handovers: 0,
             handed_over_at: Instant::default(),
@@ -161,13 +165,7 @@ impl Replica {
         addresses.drop_stranded_writes(host, &self.consensus, egress, self.handed_over_at);
         self.gate.drop_writes_left_behind(host, &self.consensus);
         self.announce(host);
-        // Some of what a summary knows begins only with a record of today's format.
-        if matches!(self.gate.route(), Route::Leader { peer: None, term } if self.consensus.is_open_in(term))
-            && self.consensus.tip().is_some_and(|tip| tip.version() < Topic::Upgraded.version())
-        {
-            let text = format!("the chain goes on in record format {}", Topic::Upgraded.version());
-            self.gate.ingress.note(host, Topic::Upgraded, &text);
-        }
+        self.note_idleness(host);
         self.gate.controllers().log_due_layout(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);

@@ -245,7 +245,7 @@ impl Consensus {
 
     fn take_lead(&mut self, host: &mut Host) {
         let (tip, now) = (self.log().tip(), host.now);
-        let first = tip.len().max(1);
+        let (first, after_break) = (tip.len().max(1), self.follows_break(host));
         let lead = Lead { tip, first, quorum_at: now.instant, successor: None, loss_note: None };
         self.state = State::Leader(lead);
         if self.log().len() == 0 {
@@ -256,7 +256,7 @@ impl Consensus {
         let seed = Hash(host.identity.secret).link(self.name.as_bytes()).link(&term.to_be_bytes());
         self.propose_record(
             host,
-            &Record::Term { term, time: now.wall, seed: Some(seed.0), leader, after_break: false },
+            &Record::Term { term, time: now.wall, seed: Some(seed.0), leader, after_break },
         );
         self.restate_members(host);
         self.timeouts = 0;

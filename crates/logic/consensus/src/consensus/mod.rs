@@ -17,6 +17,7 @@ mod restart;
 mod storage;
 mod streaming;
 mod succession;
+mod warmth;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -35,6 +36,7 @@ use self::restart::Restart;
 pub use self::restart::TRAIL_KEY;
 use self::storage::Storage;
 use self::succession::{Emptied, Inheritance};
+use self::warmth::Warmth;
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Restored, Vote};
 use crate::report::{Past, Phase};
@@ -76,6 +78,7 @@ pub struct Consensus {
     inheritance: Option<Inheritance>,
     emptied: Option<Emptied>,
     restart: Restart,
+    warmth: Warmth,
     changes: VecDeque<Change>,
 }
 
@@ -169,6 +172,7 @@ impl Consensus {
             inheritance: None,
             emptied: None,
             restart: Restart::recall(&restored.kept),
+            warmth: Warmth::default(),
             changes: VecDeque::new(),
         };
         if !is_intact || restored.ballot.recovered_in != Some(host.identity.boot) {
@@ -183,6 +187,7 @@ impl Consensus {
         self.advance_recovery(host);
         self.advance_restart(host);
         self.advance_loss(host);
+        self.advance_warmth(host);
         self.advance_election(host);
         self.choose_upstream(host);
     }
@@ -246,6 +251,7 @@ impl Consensus {
             loss_note: self.loss_note(),
             for_recovery: Some(for_recovery).filter(|it| *it != ForRecovery::default()),
             evidence: self.evidence_for(peer),
+            is_warm: self.is_warm(),
             health,
         }
     }
@@ -327,7 +333,10 @@ impl Consensus {
         };
         // The commit of a loss's note changes the status, and ends the need for a new era.
         let ballot = self.storage.ballot();
-        has_leader && self.storage.flushed_ballot() == ballot && !ballot.flags.owes_loss_note
+        has_leader
+            && self.is_warm()
+            && self.storage.flushed_ballot() == ballot
+            && !ballot.flags.owes_loss_note
     }
 
     /// The link that leads to `peer`.

@@ -166,9 +166,9 @@ fn a_checkpoint_has_what_is_kept_and_not_what_was_forgotten() {
 
 #[test]
 fn a_newer_format_is_not_taken_for_damage() {
-    let mut bytes = b"qgatelog\x07\x00".to_vec();
+    let mut bytes = b"qgatelog\x08\x00".to_vec();
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(7)));
+    assert_eq!(Checkpoint::decode(&bytes), Err(CheckpointError::Version(8)));
 }
 
 #[test]

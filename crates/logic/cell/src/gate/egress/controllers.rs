@@ -68,6 +68,10 @@ impl Controllers {
         self.slots.iter().map(|it| it.config.deadline).fold(host.timing.deadline, Duration::max)
     }
 
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest
+    }
+
     pub(crate) fn wants_line(&self, slot: usize) -> bool {
         self.slots[slot].is_wanted
     }
