@@ -1,5 +1,5 @@
 """A node is down, and a VPN then turns forwarding on and adds a routing rule without a priority,
-which goes ahead of the node's blocks (control: it adds none).
+which goes ahead of all others (control: it adds none).
 
 The right result is that no datagram passes the machine.
 """
@@ -9,7 +9,7 @@ from ..case import Expect, shell, verdict
 from ..modbus import Device
 from ..retrofit import retrofit
 
-BUG, EXPECT = 1326, Expect.FAULT
+BUG, EXPECT = 1326, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -1,14 +1,18 @@
-//! Finds a machine that would forward writes to its controllers. A node's own settings stop that, but
-//! after a boot only the package's unit lays them before the node starts.
+//! Finds a machine that would forward writes to its controllers. A node's blocks stop that, but
+//! while it is down only the package's unit puts them back after a boot or a firewall's reload.
 
 use std::net::IpAddr;
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
 use qgate_config::{Controller, Plant};
+use qgate_netlink::Firewall;
 
+use crate::blocks::Blocks;
 use crate::kernel::Kernel;
-use crate::survey::{Interface, Surveyor, interfaces};
+use crate::plan::Plan;
+use crate::survey::interfaces;
 
 /// The wait for a name, which only a machine that forwards has.
 const NAME_TIME_MAX: Duration = Duration::from_secs(2);
@@ -41,8 +45,16 @@ pub fn check_forwarding<'a>(
     let all = interfaces(&kernel.netlink)?;
     let (mut of_v4, mut of_v6) = (Vec::new(), Vec::new());
     for interface in all.iter().filter(|_| all.len() > 1) {
-        of_v4.extend(is_on(&format!("ipv4/conf/{}", interface.name))?.then_some(interface));
-        of_v6.extend(is_on("ipv6/conf/all")?.then_some(interface));
+        let (name, dotless) = (&interface.name, interface.name.replace('.', "/"));
+        if is_on(&format!("ipv4/conf/{name}/forwarding"))? {
+            let setting = format!("net.ipv4.ip_forward or net.ipv4.conf.{dotless}.forwarding");
+            of_v4.push((interface, setting));
+        }
+        if is_on("ipv6/conf/all/forwarding")? {
+            of_v6.push((interface, "net.ipv6.conf.all.forwarding".to_owned()));
+        } else if is_on(&format!("ipv6/conf/{name}/force_forwarding"))? {
+            of_v6.push((interface, format!("net.ipv6.conf.{dotless}.force_forwarding")));
+        }
     }
     for controller in controllers.filter(|_| !of_v4.is_empty() || !of_v6.is_empty()) {
         let device = qgate_names::within(&controller.address, NAME_TIME_MAX)
@@ -60,15 +72,8 @@ pub fn check_forwarding<'a>(
         };
         let is_retrofit = controller.floating_address == Some(device.ip());
         let Some(way) = way.filter(|&it| !is_retrofit || !leads_to_peers(it)) else { continue };
-        if let Some(Interface { name: from, .. }) = inlets.iter().find(|it| it.index != way) {
-            let setting = match device.ip().to_canonical() {
-                IpAddr::V4(_) => format!(
-                    "net.ipv4.ip_forward or net.ipv4.conf.{}.forwarding",
-                    from.replace('.', "/")
-                ),
-                IpAddr::V6(_) => "net.ipv6.conf.all.forwarding".into(),
-            };
-            let (from, controller) = (from.clone(), controller.name.clone());
+        if let Some((from, setting)) = inlets.iter().find(|it| it.0.index != way).cloned() {
+            let (from, controller) = (from.name.clone(), controller.name.clone());
             return Err(ForwardingError::Forwards { from, controller, setting });
         }
     }
@@ -77,19 +82,20 @@ pub fn check_forwarding<'a>(
 
 /// Leaves the blocks on forwarding in the kernel for a node that won't start. Its machine would
 /// otherwise forward to the controllers until somebody came.
-pub fn block_forwarding(plant: &Plant, node: &str) -> io::Result<()> {
+pub fn block_forwarding(plant: &Plant, node: &str, data: &Path) -> io::Result<()> {
     for controller in plant.cells_of(node).flat_map(|it| &it.controllers) {
         _ = qgate_names::within(&controller.address, NAME_TIME_MAX);
     }
-    let mut surveyor = Surveyor::new()?;
-    surveyor.set_node(Some((plant.clone(), node.to_owned())));
-    surveyor.block_forwarding();
-    Ok(())
+    let mut kernel = Kernel::open()?;
+    plant.node(node).into_iter().for_each(|it| kernel.set_node(it));
+    let mut blocks = Blocks::saved_in(data, kernel.metric);
+    blocks.to.extend(Plan::of(plant, node, &[].into()).controllers);
+    blocks.lay(&Firewall::open()?)
 }
 
-/// A kernel without IPv6 lacks the file, and so does an interface that has just gone.
-fn is_on(folder: &str) -> io::Result<bool> {
-    match fs::read_to_string(format!("/proc/sys/net/{folder}/forwarding")) {
+/// An older kernel or one without IPv6 lacks the file, and so does an interface that has just gone.
+fn is_on(setting: &str) -> io::Result<bool> {
+    match fs::read_to_string(format!("/proc/sys/net/{setting}")) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
         setting => Ok(setting?.trim() != "0"),
     }

@@ -14,7 +14,7 @@ use qgate_netlink::address::{AddressAttribute, AddressMessage, AddressScope};
 use qgate_netlink::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
-use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
+use qgate_netlink::rule::{RuleAction, RuleAttribute, RuleMessage, RulePortRange};
 use qgate_netlink::{
     AddressFamily, LOOPBACK_INDEX, Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE,
     Netlink,
@@ -27,8 +27,8 @@ use crate::trial::TRIAL_PORT;
 /// The number of our first routing table, the usual priority of its rules, and the owner of our routes.
 const NUMBER: u8 = 183;
 const OUR_PROTOCOL: RouteProtocol = RouteProtocol::Other(NUMBER);
-/// The table for what this machine would otherwise forward.
-const FORWARDING: u8 = NUMBER + 1;
+/// The table with which releases up to 0.6.0 blocked forwarding. Its rules outlast an upgrade.
+const RETIRED: u8 = NUMBER + 1;
 /// The table for this machine's own packets to retrofitted controllers. Were those routes in the
 /// main table, other hosts' packets would take them whenever a rule was missing.
 const OWN_PACKETS: u8 = Traffic::Icmp as u8 + 1;
@@ -42,10 +42,10 @@ pub(crate) enum Traffic {
     /// What stations send to a floating address.
     Requests = NUMBER,
     /// TCP to the ports that writes come from.
-    Replies = FORWARDING + 1,
+    Replies = NUMBER + 2,
     Icmp,
     /// What a controller sends to a server that it may reach.
-    Outbound = FORWARDING + 4,
+    Outbound = NUMBER + 5,
 }
 
 /// One thing that a node adds to its kernel.
@@ -61,12 +61,6 @@ pub(crate) enum Setting {
     Fragments { interface: String, traffic: Traffic, address: Ipv4Addr },
     /// This machine's own packets look in theirs.
     OwnPacketsRule,
-    /// Every packet from outside that is not delivered looks in a last table.
-    ForwardingRule,
-    /// That table discards what is for a controller, since it would get there unlogged.
-    NoForwarding(Ipv4Addr),
-    /// Nor is anything forwarded from this interface, where controllers take the node for a server or a router.
-    NoForwardingFrom(String),
     /// The table for this kind of packet delivers the address locally.
     Deliver(Ipv4Addr, Traffic),
     /// Hides the local route that the kernel adds for an address on loopback, each time that
@@ -86,7 +80,7 @@ pub(crate) struct Kernel {
     pub(crate) netlink: Netlink,
     /// The metric of this node's routes, which tells them from those of other nodes on the machine.
     pub(crate) metric: u32,
-    /// The priority of our rules. The one against forwarding has the next.
+    /// The priority of our rules.
     priority: u32,
 }
 
@@ -112,8 +106,8 @@ impl Kernel {
             // Rules of one priority stand in the order in which they were added.
             tolerate(libc::ENOENT, self.netlink.request(deletion, 0))?;
         }
-        // A controller's route may have led by another interface, and a block have had another owner.
-        let replaces = matches!(setting, Setting::Device { .. } | Setting::NoForwarding(_));
+        // A controller's route may have led by another interface.
+        let replaces = matches!(setting, Setting::Device { .. });
         let mode = if replaces { NLM_F_REPLACE } else { NLM_F_EXCL };
         if self.add(addition, mode)?
             && let Setting::Rule { port: Some(Port { transport: Transport::Udp, .. }), .. } =
@@ -145,7 +139,6 @@ impl Kernel {
             Setting::Rule { port: Some(port), .. } if *port != Port::tcp(FLOATING_PORT) => false,
             &Setting::Rule { traffic, .. } => is_used(traffic as u8),
             Setting::OwnPacketsRule => is_used(OWN_PACKETS),
-            Setting::ForwardingRule => is_used(FORWARDING),
             _ => false,
         };
         if !is_needed {
@@ -166,15 +159,23 @@ impl Kernel {
     pub(crate) fn go_first(&mut self) {
         let others = self.rule_messages().into_iter().filter(|it| !is_ours(it));
         let first = others.map(|it| priority_of(&it)).filter(|&priority| priority > 0).min();
-        self.priority = first.unwrap_or(u32::MAX).saturating_sub(2).clamp(1, NUMBER.into());
+        self.priority = first.unwrap_or(u32::MAX).saturating_sub(1).clamp(1, NUMBER.into());
     }
 
     /// Removes our rules of other priorities, once those that replace them are in place.
     pub(crate) fn remove_misplaced_rules(&self) {
         for rule in self.rule_messages().into_iter().filter(is_ours).rev() {
-            if priority_of(&rule) != self.priority + u32::from(rule.header.table == FORWARDING) {
+            if priority_of(&rule) != self.priority {
                 _ = self.netlink.request(Message::DelRule(rule), 0);
             }
+        }
+    }
+
+    /// Removes an earlier release's blocks on forwarding, which could come to stand ahead of our rules.
+    pub(crate) fn remove_retired_rules(&self) {
+        let rules = self.rule_messages().into_iter();
+        for rule in rules.filter(|it| it.header.table == RETIRED && is_marked(it)) {
+            _ = self.netlink.request(Message::DelRule(rule), 0);
         }
     }
 
@@ -184,20 +185,19 @@ impl Kernel {
     /// node's `own` addresses. Those are removed, since this process has its own.
     pub(crate) fn adopt(&self, own: &BTreeSet<IpAddr>) -> Vec<Setting> {
         let mut found = Vec::from_iter(self.port_rules());
-        for route in self.routes().into_iter().filter(is_our_route) {
+        for route in self.routes().into_iter().filter(|it| it.header.protocol == OUR_PROTOCOL) {
             let (Route { address, interface, metric, .. }, table) =
                 (Route::parse(&route), route.header.table);
             let all = [Traffic::Requests, Traffic::Replies, Traffic::Icmp, Traffic::Outbound];
             let setting = match (all.into_iter().find(|&it| it as u8 == table), interface) {
-                _ if table == LOCAL_TABLE => continue,
+                _ if matches!(table, LOCAL_TABLE | RETIRED) => continue,
                 (Some(traffic), _) => Setting::Deliver(address, traffic),
-                _ if table == FORWARDING => Setting::NoForwarding(address),
                 (_, Some(interface)) => Setting::Device { address, interface },
                 (_, None) => Setting::NowhereElse(address),
             };
             if metric & !1 != self.metric {
                 // Another node on this machine may guard the same controller.
-                if !own.contains(&address.into()) || table == FORWARDING && metric != 0 {
+                if !own.contains(&address.into()) {
                     continue;
                 }
                 _ = self.netlink.request(Message::DelRoute(route), 0);
@@ -306,26 +306,6 @@ impl Kernel {
             Setting::Screen(address) => {
                 both(route(address, LOCAL_TABLE, RouteType::Throw, None), 0)
             }
-            Setting::ForwardingRule => {
-                let mut rule = rule("lo", FORWARDING, self.priority + 1);
-                rule.header.flags = RuleFlags::Invert;
-                [Message::NewRule(rule.clone()), Message::DelRule(rule)]
-            }
-            Setting::NoForwardingFrom(ref interface) => {
-                let mut rule = rule(interface, FORWARDING, self.priority + 1);
-                rule.header.action = RuleAction::BlackHole;
-                [Message::NewRule(rule.clone()), Message::DelRule(rule)]
-            }
-            Setting::NoForwarding(address) => {
-                let mut block = route(address, FORWARDING, RouteType::BlackHole, None);
-                // This also deletes one that an earlier release has left.
-                block.header.protocol = RouteProtocol::Unspec;
-                let [_, deletion] = both(block.clone(), self.metric);
-                // systemd-networkd deletes all others as it starts, when no node puts them back.
-                block.header.protocol = RouteProtocol::Kernel;
-                let [addition, _] = both(block, self.metric);
-                [addition, deletion]
-            }
             Setting::Own(address) => {
                 let assignment = on_loopback(address);
                 [Message::NewAddress(assignment.clone()), Message::DelAddress(assignment)]
@@ -368,14 +348,13 @@ impl Route {
     }
 }
 
-fn is_our_route(RouteMessage { header, .. }: &RouteMessage) -> bool {
-    let is_block = (header.table, header.kind) == (FORWARDING, RouteType::BlackHole);
-    header.protocol == OUR_PROTOCOL || is_block && header.protocol == RouteProtocol::Kernel
+fn is_ours(rule: &RuleMessage) -> bool {
+    let table = rule.header.table;
+    table != RETIRED && (NUMBER..=Traffic::Outbound as u8).contains(&table) && is_marked(rule)
 }
 
-fn is_ours(rule: &RuleMessage) -> bool {
-    (NUMBER..=Traffic::Outbound as u8).contains(&rule.header.table)
-        && rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel))
+fn is_marked(rule: &RuleMessage) -> bool {
+    rule.attributes.contains(&RuleAttribute::Protocol(RouteProtocol::Kernel))
 }
 
 /// The setting that `rule` is, if it's ours and depends on the plant file's ports.
@@ -394,9 +373,6 @@ fn port_rule(rule: &RuleMessage) -> Option<Setting> {
             }
             _ => {}
         }
-    }
-    if (rule.header.action, rule.header.table) == (RuleAction::BlackHole, FORWARDING) {
-        return interface.map(Setting::NoForwardingFrom);
     }
     let traffic = [Traffic::Requests, Traffic::Outbound]
         .into_iter()

@@ -12,7 +12,7 @@ mod agenda;
 mod arp;
 mod askers;
 mod blocked;
-mod boot_blocks;
+mod blocks;
 mod claims;
 mod forwarding;
 mod hand_back;
@@ -41,7 +41,7 @@ mod trouble;
 mod ways;
 
 pub use blocked::{Attempt, Blocked, BlockedCounts, Obstacle};
-pub use boot_blocks::restore_blocks;
+pub use blocks::restore_blocks;
 pub use forwarding::{ForwardingError, block_forwarding, check_forwarding};
 pub use repair::{Position, bind_beside_listeners, sequence_after_syn, silence};
 pub use service::{Addresses, Watch, check};

@@ -1,7 +1,7 @@
 //! The part of the plant file that concerns one node's addresses.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 
 use qgate_config::{Address, Cell, Plant};
 use qgate_types::CellId;
@@ -28,7 +28,7 @@ pub(crate) struct Plan {
     /// Other nodes' hosts. Stations reach those too, so the way there is the stations' interface.
     pub(crate) peers: Vec<IpAddr>,
     /// The controllers on other machines, to which this one must forward nothing.
-    pub(crate) controllers: Vec<Ipv4Addr>,
+    pub(crate) controllers: Vec<IpAddr>,
     /// Some controller's name has yet to resolve, so that list may lack its address.
     pub(crate) lacks_a_controller: bool,
 }
@@ -42,11 +42,7 @@ impl Plan {
             for controller in &cell.controllers {
                 let device = ip(&controller.address);
                 plan.lacks_a_controller |= device.is_none();
-                if let Some(IpAddr::V4(device)) =
-                    device.filter(|&it| !qgate_netlink::stays_on_loopback(it))
-                {
-                    plan.controllers.push(device);
-                }
+                plan.controllers.extend(device.filter(|&it| !qgate_netlink::stays_on_loopback(it)));
                 let Some(floating) = controller.floating_address else { continue };
                 let floating = floating.to_canonical();
                 let purpose = match device {

@@ -94,8 +94,8 @@ impl Addresses {
         self.shared.survey(&mut surveyor);
     }
 
-    /// Saves the blocks on forwarding in the node's `data` folder, now and whenever they change,
-    /// for [`restore_blocks`](crate::restore_blocks) at the next boot.
+    /// Blocks forwarding to the controllers from now on. The blocks are saved in the node's `data`
+    /// folder, for [`restore_blocks`](crate::restore_blocks) at the next boot.
     pub fn keep_blocks_in(&self, data: &Path) -> io::Result<()> {
         self.shared.surveyor.lock().keep_blocks_in(data)
     }

@@ -16,7 +16,7 @@ use qgate_types::CellId;
 
 use crate::Trouble;
 use crate::arp::{Link, Mac};
-use crate::boot_blocks::{Blocks, Keeper};
+use crate::blocks::Keeper;
 use crate::kernel::{Kernel, Rules, Setting, Traffic};
 use crate::plan::{Plan, Purpose};
 
@@ -117,13 +117,15 @@ impl Surveyor {
     /// Counts what earlier processes of this node have put in the kernel as this one's.
     pub(crate) fn adopt_leftovers(&mut self) {
         let addresses = self.plan.addresses.iter().map(|&(address, _)| address);
-        let controllers = self.plan.controllers.iter().map(|&it| it.into());
+        let controllers = self.plan.controllers.iter().copied();
         self.settings.extend(self.kernel.adopt(&addresses.chain(controllers).collect()));
     }
 
-    /// Saves the blocks on forwarding in the `data` folder, now and whenever they change.
+    /// Blocks forwarding from now on, and saves the blocks in the `data` folder.
     pub(crate) fn keep_blocks_in(&mut self, data: &Path) -> io::Result<()> {
-        self.keeper = Some(Keeper::start(data, Blocks::among(&self.settings, &self.kernel))?);
+        let isolated = self.isolated_interfaces();
+        self.keeper = Some(Keeper::start(data, self.kernel.metric, &self.plan, isolated)?);
+        self.kernel.remove_retired_rules();
         Ok(())
     }
 
@@ -147,11 +149,12 @@ impl Surveyor {
         !self.plan.controllers.is_empty() || self.plan.lacks_a_controller
     }
 
-    /// Whether an interface or a rule has changed since the last survey. This is much cheaper than a survey.
+    /// Whether an interface, a rule or a block has changed since the last survey. This is much cheaper than a survey.
     pub(crate) fn is_outdated(&self) -> bool {
         let has_new_interfaces =
             || interfaces(&self.kernel.netlink).is_ok_and(|it| it != self.interfaces);
-        self.kernel.rules() != self.rules || self.has_addresses() && has_new_interfaces()
+        self.keeper.as_ref().is_some_and(Keeper::is_outdated)
+            || self.has_addresses() && (self.kernel.rules() != self.rules || has_new_interfaces())
     }
 
     /// Finds each address's site, puts back any setting that is missing, and removes the unwanted.
@@ -177,8 +180,7 @@ impl Surveyor {
         }
         self.let_controllers_out(&sites, &mut wanted);
         self.let_fragments_in(&sites, &mut wanted);
-        // This comes last, or for a moment it could stand ahead of the rules that deliver.
-        self.forbid_forwarding(&sites, &mut wanted);
+        self.forbid_forwarding();
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
         let is_source = |address: Ipv4Addr| Some(sites.get(&address.into())?.is_source);
         let has_other_route = |setting: &Setting, device| {
@@ -187,23 +189,12 @@ impl Surveyor {
             wanted.iter().filter(is_route).any(|route| route != setting)
         };
         let is_unwanted = |setting: &Setting| match setting {
-            // Stations go on sending to a stopped node's machine.
-            Setting::ForwardingRule | Setting::NoForwarding(_) | Setting::NoForwardingFrom(_)
-                if self.node.is_none() || self.plan.lacks_a_controller =>
-            {
-                false
-            }
             Setting::Rule { port: Some(_), .. }
             | Setting::Fragments { .. }
             | Setting::Deliver(_, Traffic::Outbound) => !self.plan.openings.needs(setting),
             &Setting::Neighbour { path, .. } => !self.plan.openings.neighbours.contains(&path),
-            Setting::NoForwardingFrom(_) => {
-                self.plan.addresses.iter().all(|it| it.1 != Purpose::Retrofit)
-            }
             Setting::Rule { .. } => sites.is_empty(),
-            Setting::OwnPacketsRule | Setting::ForwardingRule | Setting::NoForwarding(_) => {
-                !wanted.contains(setting)
-            }
+            Setting::OwnPacketsRule => !wanted.contains(setting),
             &Setting::Deliver(address, Traffic::Icmp) if self.silent.contains(&address.into()) => {
                 true
             }
@@ -226,10 +217,7 @@ impl Surveyor {
             self.settings.remove(setting);
         }
         self.settings.append(&mut wanted);
-        if let Some(keeper) = &mut self.keeper {
-            keeper.note(Blocks::among(&self.settings, &self.kernel));
-        }
-        if self.has_addresses() || self.has_controllers() {
+        if self.has_addresses() {
             self.kernel.remove_misplaced_rules();
         }
         self.rules = self.kernel.rules();
@@ -240,22 +228,20 @@ impl Surveyor {
         self.interfaces.iter().flat_map(|it| &it.addresses).any(|&(own, _)| own == address)
     }
 
-    /// Blocks forwarding to the controllers, and sets nothing else up.
-    pub(crate) fn block_forwarding(&mut self) {
-        self.kernel.go_first();
-        self.forbid_forwarding(&Sites::new(), &mut BTreeSet::new());
+    fn forbid_forwarding(&mut self) {
+        let isolated = self.isolated_interfaces();
+        // Stations go on sending to a stopped node's machine.
+        if let (Some(keeper), Some(_)) = (&mut self.keeper, &self.node) {
+            keeper.follow(&self.plan, isolated);
+        }
     }
 
-    fn forbid_forwarding(&self, sites: &Sites, done: &mut BTreeSet<Setting>) {
-        let rule = self.has_controllers().then_some(Setting::ForwardingRule);
-        let towards = self.plan.controllers.iter().map(|&it| Setting::NoForwarding(it));
-        let isolated = sites.values().filter_map(|site| Some(site.isolated.as_ref()?.name.clone()));
-        let from = BTreeSet::from_iter(isolated.map(Setting::NoForwardingFrom));
-        for setting in towards.chain(from).chain(rule) {
-            // This fails only where the fence and the addresses do, and those report it.
-            _ = self.kernel.ensure(&setting);
-            done.insert(setting);
-        }
+    fn isolated_interfaces(&self) -> BTreeSet<String> {
+        let name = |address: &(IpAddr, Purpose)| match *address {
+            (IpAddr::V4(it), Purpose::Retrofit) => Some(self.isolated_port(it).ok()?.name),
+            _ => None,
+        };
+        self.plan.addresses.iter().filter_map(name).collect()
     }
 
     fn prepare(

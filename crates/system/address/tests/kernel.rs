@@ -12,10 +12,12 @@ use qgate_config::{Cell, Controller, FLOATING_PORT, Plant};
 use qgate_netlab::{Host, Switch};
 use qgate_types::{Claim, Readiness, Tenure};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tempfile::TempDir;
 
 const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 100));
 const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 10));
+const RULESET: &str = "nft list ruleset";
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[test]
@@ -158,15 +160,12 @@ fn a_retrofit_takes_the_controllers_address_once_it_has_left_the_stations_networ
     assert_eq!(device.accept().unwrap().1.ip(), SOURCE);
 
     node.addresses.clear();
-    // Only the block on forwarding stays.
-    let rest =
-        "(ip rule; ip -4 route show table all; ip -4 addr) | grep -Ev '^184:|^blackhole .* 184 '";
-    assert_eq!(node.host.sh(rest), before);
-    let blocks =
-        node.host.sh("ip rule show pref 184 | cut -f2; ip route show table 184 | cut -d' ' -f1,2");
-    let blocks = Vec::from_iter(blocks.lines().map(|it| it.replace(" proto kernel", "")));
-    let rules = ["from all iif isolated lookup 184 blackhole", "not from all iif lo lookup 184"];
-    assert_eq!(blocks, [rules[0], rules[1], "blackhole 10.0.0.10"]);
+    // Only the blocks on forwarding stay.
+    assert_eq!(node.host.sh("ip rule; ip -4 route show table all; ip -4 addr"), before);
+    let blocks = node.host.sh(RULESET);
+    for block in ["{ 10.0.0.10 }", "ip daddr @controllers4 drop", "iifname \"isolated\" drop"] {
+        assert!(blocks.contains(block), "{blocks}");
+    }
 }
 
 #[test]
@@ -257,7 +256,7 @@ fn no_change_of_the_routing_rules_lets_a_packet_past_a_retrofit() {
     let add = "ip rule add table main suppress_prefixlength 0";
     let delete = "ip rule del table main suppress_prefixlength 0";
     station.run(|| connect(CONTROLLER)).unwrap();
-    for change in [add, add, delete, delete, "ip rule del table 184"] {
+    for change in [add, add, delete, delete, "ip rule del table 183"] {
         node.host.sh(change);
         for _ in 0..20 {
             sender.send_to(b"w", (CONTROLLER, FLOATING_PORT)).unwrap();
@@ -321,19 +320,46 @@ fn a_node_removes_the_routes_of_an_earlier_release_or_peer_port() {
 fn a_ban_on_forwarding_stays_while_a_controllers_name_is_unknown() {
     let mut switch = Switch::new("10.0.0.250/24").unwrap();
     let mut plant = plant(FLOATING, None);
-    let Node { host: gate, .. } = Node::start(host(&mut switch, 1), &plant);
+    let Node { host: gate, data, .. } = Node::start(host(&mut switch, 1), &plant);
     // No name server is asked for a name with an empty label.
     plant.cells[0].controllers[0].address.host = "oven..test".to_owned();
-    assert!(Node::start(gate, &plant).host.sh("ip route show table 184").contains("10.0.0.10"));
+    assert!(Node::start_in(gate, &plant, data).host.sh(RULESET).contains("10.0.0.10"));
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_node_puts_back_the_blocks_of_thousands_of_controllers_after_a_firewalls_reload() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let mut plant = plant(FLOATING, None);
+    let oven = plant.cells[0].controllers[0].clone();
+    plant.cells[0].controllers.extend((1..=3000).map(|number| {
+        let mut other = oven.clone();
+        (other.address.host, other.floating_address) = (format!("fd00::{number}"), None);
+        other
+    }));
+    let node = Node::start(host(&mut switch, 1), &plant);
+    for reload in [":", "nft flush ruleset", "nft flush $(nft list tables | grep qgate)"] {
+        node.host.sh(reload);
+        eventually(|| node.host.sh(RULESET).contains("ip6 daddr @controllers6 drop"));
+        assert_eq!(node.host.sh(RULESET).matches("fd00::").count(), 3000);
+    }
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn the_routing_rules_with_which_an_earlier_release_blocked_forwarding_are_removed() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let gate = host(&mut switch, 1);
+    gate.sh("ip rule add pref 184 not iif lo table 184 protocol kernel");
+    assert!(!Node::start(gate, &plant(FLOATING, None)).host.sh("ip rule").contains("184"));
 }
 
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn a_boot_lays_the_blocks_of_the_last_change_and_the_node_removes_those_that_it_does_not_want() {
-    let (mut switch, data) = (Switch::new("10.0.0.250/24").unwrap(), tempfile::tempdir().unwrap());
-    let (mut plant, file) = (plant(FLOATING, None), data.path().join("no-forwarding"));
+    let (mut switch, mut plant) = (Switch::new("10.0.0.250/24").unwrap(), plant(FLOATING, None));
     let node = Node::start(host(&mut switch, 1), &plant);
-    node.addresses.keep_blocks_in(data.path()).unwrap();
+    let file = node.data.path().join("no-forwarding");
     let mut changed = plant.clone();
     changed.cells[0].controllers[0].address.host = "10.0.0.11".to_owned();
     node.addresses.set_plant(&changed, "a");
@@ -344,7 +370,7 @@ fn a_boot_lays_the_blocks_of_the_last_change_and_the_node_removes_those_that_it_
     }
 
     let booted = host(&mut switch, 2);
-    let blocks = |host: &Host| host.sh("ip route show table 184 | cut -d' ' -f2");
+    let blocks = |host: &Host| host.sh("nft list ruleset | grep -o '10[.][0-9.]*'");
     assert_eq!(booted.run(|| restore_blocks(&file)).unwrap(), 1);
     assert_eq!(blocks(&booted).trim(), "10.0.0.11");
     plant.cells[0].controllers[0].address.host = "10.0.0.12".to_owned();
@@ -424,14 +450,20 @@ struct Node {
     host: Host,
     addresses: Addresses,
     watch: Watch,
+    data: TempDir,
 }
 
 impl Node {
     fn start(host: Host, plant: &Plant) -> Self {
+        Self::start_in(host, plant, tempfile::tempdir().unwrap())
+    }
+
+    fn start_in(host: Host, plant: &Plant, data: TempDir) -> Self {
         let addresses = host.run(Addresses::start).unwrap();
         addresses.set_plant(plant, "a");
         addresses.remove_leftovers();
-        Self { host, watch: addresses.watch(|| ()), addresses }
+        host.run(|| addresses.keep_blocks_in(data.path())).unwrap();
+        Self { host, watch: addresses.watch(|| ()), addresses, data }
     }
 
     fn hold(&self, address: IpAddr, epoch: u64, stations: Vec<SocketAddr>) {

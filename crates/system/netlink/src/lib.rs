@@ -1,5 +1,7 @@
-//! Questions and orders for the kernel's routing and traffic control.
+//! Questions and orders for the kernel's routing, traffic control and firewall.
 
+mod firewall;
+mod netfilter;
 mod tracking;
 
 use std::io;
@@ -15,6 +17,7 @@ pub use netlink_packet_route::{
 };
 use netlink_sys::Socket;
 
+pub use self::firewall::Firewall;
 pub use self::tracking::forget_connection;
 
 /// Linux gives loopback this index in every network namespace.

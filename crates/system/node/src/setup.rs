@@ -204,7 +204,7 @@ impl Setup {
         )
         .inspect_err(|_| {
             if running.is_none() {
-                _ = qgate_address::block_forwarding(&plant, &name);
+                _ = qgate_address::block_forwarding(&plant, &name, &options.data);
             }
         })?;
         roster::check_signers(&plant, &name, &options.data)?;
