@@ -106,7 +106,7 @@ Five faults on running nodes had one cause: silence, or a count of failures, was
   its route to the controller. Refusing connections from source addresses alone would have missed a
   cell that has none, since the plant file doesn't list the nodes' second addresses.
 - **Forwarding is stopped by a rule for packets that didn't start on this machine,** and a table of
-  blackhole routes. Turning `ip_forward` off would fight with whatever software turned it on.
+  blackhole routes. ([nftables has replaced those](forwarding.md).) Turning `ip_forward` off would fight with whatever software turned it on.
 
 After these changes the deaf follower's stations had a longest gap of 90 ms on a busy machine, and none
 of four cells lost its source address under the flapping link.
