@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qgate_chain::WriteRef;
 use qgate_types::Instant;
 
 use crate::dispatch::{
@@ -69,6 +70,10 @@ pub trait RequestSource {
     /// Reports that the line is about to give up a write's answer, which a direct connection would
     /// still have got. The station's retry is then a resend, and no new command.
     fn handle_lost_answer(&mut self, _: &Permit) {}
+
+    /// Reports proof that the device never answered a write that has ended as
+    /// [delivered](WriteResult::Delivered). No answer was lost on the way, so a resend may run.
+    fn handle_ignored(&mut self, _: WriteRef) {}
 
     /// Reports a further reply to a request that ended with exception 5.
     fn handle_sequel(&mut self, _of: RequestId, _pdu: &[u8]) {}

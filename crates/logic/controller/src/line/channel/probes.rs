@@ -114,7 +114,7 @@ impl Channel {
 }
 
 #[cold]
-pub(super) fn obey(step: &mut Step<'_>, connection: &DeviceConnection, demand: Demand) {
+pub(super) fn obey(step: &mut Step<'_>, connection: &mut DeviceConnection, demand: Demand) {
     match demand {
         // Requests that are in hand were ordered before this, so they can't meet it.
         Demand::Probe { unit } | Demand::ProbeListener { unit } => {
@@ -125,6 +125,10 @@ pub(super) fn obey(step: &mut Step<'_>, connection: &DeviceConnection, demand: D
             let is_here = connection.has_unanswered_write();
             let reads = if is_here { 1 } else { step.device.backlog_max() };
             step.device.probe.demand_drain(Some(unit), reads);
+            // Without ids, the unit's debt has it probed.
+            if step.settings().has_ids() && step.device.can_vet_connections() {
+                connection.unanswered.plan_probe(unit);
+            }
         }
         Demand::ProbeAny => step.device.probe.suggest_drain(step.device.backlog_max()),
         Demand::Reconnect => step.device.must_reconnect = true,

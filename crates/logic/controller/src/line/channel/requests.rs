@@ -88,6 +88,12 @@ impl Channel {
                 .take()
                 .map(|it| Job::Probe(it, step.device.probe_pdu(it)));
         }
+        if !step.device.holds_writes()
+            && connection.unanswered.wants_probe()
+            && let Some(unit) = connection.unanswered.take_probe(step.backlog().written_unit)
+        {
+            return Some(Job::Probe(unit, step.device.probe_pdu(unit)));
+        }
         loop {
             let (accepts, wants_read) = match self.is_clear(step.device) {
                 true => (offered, false),

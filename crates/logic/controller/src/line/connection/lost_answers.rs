@@ -243,6 +243,7 @@ impl DeviceConnection {
         }
         self.repeats.rounds += u8::from(self.repeats.fresh > repeated);
         self.input.clear();
+        self.unanswered = Default::default();
         (self.padding, self.short_reply_at, self.active_at) = (0, Instant::NEVER, step.now);
         step.device.shapes.forget_replies();
         let (acknowledged, void) = (self.stream.acknowledged, self.stream.make_void(end));

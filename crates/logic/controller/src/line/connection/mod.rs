@@ -8,6 +8,7 @@
 //! | `shifts` | Whether the device may have left part of a request unread |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
+//! | `unanswered` | Whether the device never answered a write that has timed out |
 //! | `inquiry`, `lost_answers` | Repairing lost packets |
 //! | `datagrams` | What differs by UDP |
 //! | `closing` | Ending all the requests at once |
@@ -25,6 +26,7 @@ mod sequels;
 mod shifts;
 mod timeouts;
 mod timers;
+mod unanswered;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -42,6 +44,7 @@ use self::lost_answers::{HELD_BACK_MAX, Repeats};
 use self::overdue::Overdue;
 use self::sequels::Sequels;
 pub(crate) use self::shifts::Shift;
+use self::unanswered::Unanswered;
 use crate::line::codec::Codec;
 use crate::line::device::{BROADCASTS_MAX, Device};
 use crate::line::flight::{Flight, Job};
@@ -107,6 +110,7 @@ pub(crate) struct DeviceConnection {
     /// The unit and the end in the stream of the last write that was given up, until a later
     /// request is answered.
     unanswered_write: Option<(u8, u64)>,
+    pub(crate) unanswered: Unanswered,
     /// A write whose only reply may be a copy of the one before. A probe is to show whether
     /// another is coming.
     doubted: Option<Box<Flight>>,
@@ -155,6 +159,7 @@ impl DeviceConnection {
             stray_transaction: None,
             abandoned: VecDeque::new(),
             unanswered_write: None,
+            unanswered: Unanswered::default(),
             doubted: None,
             echo_check: None,
             shift: Shift::No,
@@ -200,6 +205,7 @@ impl DeviceConnection {
             && self.overdue().is_none()
             && self.inquiry.is_none()
             && self.repeats.is_empty()
+            && !self.unanswered.wants_probe()
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -102,6 +102,7 @@ impl DeviceConnection {
             flight.finish_arrived(step, Some(reply.pdu));
             return true;
         }
+        self.unanswered.note_stray_reply(reply.pdu);
         match debtor {
             Some(other) if other != asked => device.note_lost(&flight.job),
             _ => device.debts.enter(asked, flight.job.pdu()),

@@ -185,6 +185,9 @@ impl DeviceConnection {
             Codec::Ids => self.take_by_id(step, reply),
             Codec::Order(_) | Codec::Rtu => self.take_in_order(step, reply),
         };
+        if !is_taken {
+            self.unanswered.note_stray_reply(reply.pdu);
+        }
         if !is_taken && !self.sequels.take(step, reply) {
             self.discard(step, bytes);
         }
@@ -288,6 +291,9 @@ impl DeviceConnection {
             }
             return;
         }
+        if Exception::of_reply(pdu) != Some(Exception::GATEWAY_NO_PATH) {
+            self.unanswered.take_ignored(flight).for_each(|it| step.queue.handle_ignored(it));
+        }
         device.units.note_answer(job.unit(), job.pdu());
         if job.is_probe() {
             device.units.last_probed = Some(job.unit());
@@ -343,8 +349,9 @@ impl DeviceConnection {
         device.link.note_oddity();
         device.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
-        if let Some((unit, reply)) = device.note_stray(bytes, step.now) {
-            self.end_doubt(step, unit, Verdict::Better(&reply));
+        for (debtor, reply) in device.note_stray(bytes, step.now) {
+            self.unanswered.note_stray_reply(&reply);
+            debtor.inspect(|&unit| self.end_doubt(step, unit, Verdict::Better(&reply)));
         }
         bytes.len()
     }

@@ -25,8 +25,8 @@ impl DeviceConnection {
         self.silences += 1;
         let flight = &self.flights[0];
         let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
-        // Without ids, the first silence ends the connection.
         let has_stopped = self.codec != Codec::Ids
+            && self.silences == 1
             && self.answers == 1
             && step.device.units.last_heard == Some(flight.job.unit())
             && step.device.reuse.note_stop();
@@ -34,6 +34,16 @@ impl DeviceConnection {
             return Err(Trouble::SingleUse);
         }
         let (now, unit, timeout) = (step.now, flight.job.unit(), step.settings().timeout);
+        match &flight.job {
+            Job::Write(permit, _) if self.is_shown_ignored(flight) => {
+                step.queue.handle_ignored(permit.write());
+            }
+            Job::Write(permit, _) => {
+                let seemed_alive = !step.device.units.is_failing(unit);
+                self.unanswered.push(permit, self.stream.written, seemed_alive);
+            }
+            _ => {}
+        }
         let backs_off = Self::note_unit_failure(step, flight);
         let is_ignored = matches!(flight.job, Job::Poll(_))
             && step.settings().back_off_dead_units
@@ -53,13 +63,20 @@ impl DeviceConnection {
         let is_owed = !flight.job.is_probe() && step.device.units.last_heard == Some(unit);
         step.device.health.note_timeout(is_owed && !is_ignored);
         // Without ids, most devices then send the late answer to nobody.
-        if self.codec != Codec::Ids || !self.input.is_empty() || self.silences >= SILENCES_MAX {
+        let is_spoilt = self.codec != Codec::Ids
+            && (self.unanswered.is_empty()
+                || step.device.is_single_use()
+                || !step.settings().answers_reads);
+        if is_spoilt || !self.input.is_empty() || self.silences >= SILENCES_MAX {
             return Err(trouble);
         }
         if step.device.speaks_udp() {
             let is_of_a_unit =
                 matches!(trouble, Trouble::UnitDown(_) | Trouble::PollIgnored { .. });
             return Err(if is_of_a_unit { trouble } else { Trouble::NoDatagram(unit) });
+        }
+        if self.codec != Codec::Ids {
+            step.device.note_lost(&flight.job);
         }
         step.note(trouble);
         self.abandon(step, 0);

@@ -217,8 +217,9 @@ impl Device {
         self.debts.strike_off(senders, |unit, pdu| shapes.fit(dialect, unit, pdu, reply) > Fit::Odd)
     }
 
-    /// Notes bytes that went to no request. Returns the first owed reply in them, with its unit.
-    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Option<(u8, Vec<u8>)> {
+    /// Notes bytes that went to no request. Returns the replies in them, each with the unit that
+    /// surely owed it.
+    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Vec<(Option<u8>, Vec<u8>)> {
         let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
         self.adapter.note_stray(bytes);
         // A gateway may keep the test for an echo until its unit has answered.
@@ -236,10 +237,10 @@ impl Device {
         self.debts.note_stray(bytes, now, timeout);
         if !self.debts.awaits_any() {
             self.strays = Strays::default();
-            return None;
+            return Vec::new();
         }
         self.strays.push(bytes);
-        let mut first = None;
+        let mut replies = Vec::new();
         while let Some((signed, reply)) = self.strays.pop(is_rtu, |it| self.debts.awaits(it)) {
             let is_unsure = self.debts.is_unsure(signed);
             let debtor = if is_unsure { None } else { self.strike_off([signed; 2], &reply) };
@@ -248,9 +249,9 @@ impl Device {
                 None => self.note_unexplained(signed, &reply, now),
             }
             self.debts.note_stray_reply(signed, debtor, now, timeout);
-            first = first.or(debtor.map(|unit| (unit, reply)));
+            replies.push((debtor, reply));
         }
-        first
+        replies
     }
 
     /// Notes a stray reply that may be an earlier leader's, unless it's a copy.

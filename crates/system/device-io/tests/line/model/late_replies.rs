@@ -184,6 +184,7 @@ fn a_device_that_ignores_every_read_is_served_after_a_takeover() {
 fn so_it_is_after_a_lost_answer() {
     let mut rig = display().in_step();
     assert_eq!([rig.write(1), rig.write_pdu(&[6, 0, 1, 0, 0])], [Fate::Answered, Fate::Delivered]);
+    rig.queue.waiting.push_back(Dispatch::Demand(Demand::Probe { unit: 1 }));
     assert!(rig.outage(false, TIMEOUT, 50 * TIMEOUT) <= 50 * TIMEOUT, "it stays shut");
 }
 

@@ -1,0 +1,76 @@
+//! Shows that a device never answered a write, so that its station's resend may run.
+//!
+//! A timeout doesn't show that, since the network may have taken the time or the answer. But a unit
+//! answers in order, and TCP delivers in order. So once the unit has answered a request that left
+//! after the timeout, with no byte missing in between, no answer to the write was ever sent.
+
+use qgate_chain::WriteRef;
+use qgate_modbus::function::EXCEPTION_BIT;
+
+use crate::Permit;
+use crate::line::flight::Flight;
+
+/// A dead unit never proves anything, so the oldest make room.
+const WRITES_MAX: usize = 64;
+
+/// The writes that have timed out on one connection, oldest first.
+#[derive(Default)]
+pub(crate) struct Unanswered {
+    writes: Vec<TimedOut>,
+    /// The unit to probe for their sake, unless it answers something else first.
+    probe_due: Option<u8>,
+}
+
+struct TimedOut {
+    write: WriteRef,
+    unit: u8,
+    function: u8,
+    /// How much had been written to the connection by its timeout.
+    written: u64,
+    /// Its unit had seemed alive until then, and so is likely to answer a probe.
+    is_worth_a_probe: bool,
+}
+
+impl Unanswered {
+    pub(super) fn push(&mut self, permit: &Permit, written: u64, seemed_alive: bool) {
+        let (write, unit, function) = (permit.write(), permit.unit(), permit.pdu()[0]);
+        let is_worth_a_probe = seemed_alive && self.writes.iter().all(|it| it.unit != unit);
+        self.writes.drain(..(self.writes.len() + 1).saturating_sub(WRITES_MAX));
+        self.writes.push(TimedOut { write, unit, function, written, is_worth_a_probe });
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    /// Takes the writes that the unit's own answer to `flight` shows to have had none.
+    pub(super) fn take_ignored(&mut self, flight: &Flight) -> impl Iterator<Item = WriteRef> {
+        let (unit, start) = (flight.job.unit(), flight.bytes.start);
+        self.probe_due.take_if(|due| *due == unit);
+        self.writes
+            .extract_if(.., move |it| it.unit == unit && it.written <= start)
+            .map(|it| it.write)
+    }
+
+    /// Forgets those that `reply`, which went to nobody, may have answered.
+    pub(crate) fn note_stray_reply(&mut self, reply: &[u8]) {
+        self.writes.retain(|it| it.function != reply[0] & !EXCEPTION_BIT);
+    }
+
+    /// Has `unit` probed, if that is likely to show anything.
+    pub(crate) fn plan_probe(&mut self, unit: u8) {
+        let mut own = self.writes.iter_mut().filter(|it| it.unit == unit);
+        if own.any(|it| std::mem::take(&mut it.is_worth_a_probe)) {
+            self.probe_due = Some(unit);
+        }
+    }
+
+    pub(crate) fn wants_probe(&self) -> bool {
+        self.probe_due.is_some()
+    }
+
+    /// The unit to probe, unless that would keep another unit's write waiting.
+    pub(crate) fn take_probe(&mut self, written_unit: Option<u8>) -> Option<u8> {
+        self.probe_due.take_if(|due| written_unit.is_none_or(|it| it == *due))
+    }
+}
