@@ -308,10 +308,9 @@ pub struct Controller {
     /// Set it if the device needs this pause between an answer and the next request.
     #[serde(rename = "gap_ms", with = "millis")]
     pub gap: Duration,
-    /// It keeps a connection open on a device that closes idle ones. Don't set it if that has a
-    /// watchdog. The node reads `probe`
-    /// after this much idleness, unless it has ended the connection because the writers have left.
-    /// 0 means never.
+    /// It keeps a connection open on a device that closes idle ones. The node reads `probe` after
+    /// this much idleness, and shows the device no station's loss, so don't set it if that has a
+    /// watchdog. 0 means never.
     #[serde(rename = "keep_alive_ms", with = "millis")]
     pub keep_alive: Duration,
     /// Set it if the device needs its connection back after this much idleness. It excludes
@@ -333,7 +332,7 @@ pub struct Controller {
     /// exception gets no more requests of the same function.
     pub after_exception_5: Option<AfterException5>,
     /// The stations whose loss ends the device's connection for writes, so that its watchdog trips.
-    /// Without it, that is every station that has written.
+    /// Without it, that is every station that has written. Set `[]` if the device has no watchdog.
     pub commanded_by: Option<Vec<String>>,
     /// If the device serves only one request on each connection, turning it off saves the requests
     /// by which the node would learn that.

@@ -55,6 +55,7 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("6002", "502\nfloating_address = \"10.0.3.1\"", 35, "already listens on port 502"),
         ("= 50", "= 50\ntransit_max_ms = 0", 2, "use a number from 1 to"),
         ("6002", "6002\ndeadline_ms = 4", 35, "use a number from 5 to 10000"),
+        ("6002", "6002\ncommanded_by = [\"bach\"]", 35, "no station is named \"bach\""),
         ("6002", "6002\nkeep_alive_ms = 9\nidle_close_ms = 5", 36, "remove one"),
         ("hall = \"h1\"", "source_address = \"10.0.2.2\"", 23, "not free"),
         ("hall = \"h1\"", "source_address = \"10.0.1.1\"", 23, "not free"),

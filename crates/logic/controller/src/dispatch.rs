@@ -48,6 +48,8 @@ pub struct Backlog {
     pub polls: usize,
     /// Whether the next of them is one that [`Accepts::Commands`] has refused.
     pub has_onlooker: bool,
+    /// Whether a station that may be in command has written, and is still there.
+    pub has_writers: bool,
     /// How many writes have ever run out of time behind other requests.
     pub expired_writes: u64,
     /// The unit of the last that waited in vain.
@@ -119,7 +121,7 @@ pub enum Demand {
     /// Another node's write may still be in transit. If a new handshake would prove that node's
     /// connection dead, make one and report it with [`handle_handshake`](crate::RequestSource::handle_handshake).
     Reconnect,
-    /// A station that may have been in command has gone. End the connection for writes, as its own has.
+    /// A station that may have been in command has gone or hangs. End the connection for writes.
     HangUp {
         /// How long that station stayed after its first write.
         stayed: Duration,

@@ -48,7 +48,7 @@ pub use line::sockets::{
 };
 pub use line::source::RequestSource;
 pub use line::stream::Void;
-pub use queue::{Queue, QueuedWrite, Readiness, SentWrite};
+pub use queue::{Presence, Queue, QueuedWrite, Readiness, SentWrite};
 pub use reach::Reach;
 pub use station_key::StationKey;
 pub use work::{Clock, FIRST_REPEAT};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// Every relayed poll has one, so the address is folded into three bytes. Hosts whose numbers are
 /// under 16 million apart all differ in those.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StationKey {
     host: [u8; 3],
     port: [u8; 2],

@@ -255,6 +255,7 @@ fn config(cell: usize, controllers: usize) -> CellConfig {
         broadcast_unit_0: false,
         repeats: Default::default(),
         watch: Vec::new(),
+        commanders: None,
     };
     CellConfig {
         name: format!("c{cell}"),

@@ -351,6 +351,7 @@ fn is_same_line(old: &Controller, new: &Controller) -> bool {
             run_once: old.run_once,
             station_timeout: old.station_timeout,
             watch: old.watch,
+            commanded_by: old.commanded_by,
             on_drop: old.on_drop,
             pass: old.pass,
             may_reach: old.may_reach,

@@ -18,6 +18,7 @@ use qgate_types::Pdu;
 use self::in_flight::InFlight;
 pub use self::in_flight::SentWrite;
 use self::polls::{Returning, WaitingPoll};
+pub use self::writers::Presence;
 use self::writers::Writers;
 use crate::barriers::Barrier;
 use crate::dispatch::{Accepts, Backlog, Dispatch, Permit, Requester};
@@ -100,6 +101,8 @@ pub struct QueuedWrite {
     pub station: StationKey,
     /// Whether its station gave it an id of its own.
     pub has_own_id: bool,
+    /// Whether the plant file lets its station be in command.
+    pub may_command: bool,
     /// Its station has left since.
     pub is_farewell: bool,
     /// The links whose leases it needs.
@@ -154,6 +157,7 @@ impl Queue {
             writes,
             polls,
             has_onlooker: self.has_onlooker && polls > 0,
+            has_writers: self.writers.stations().next().is_some(),
             expired_writes,
             expired_unit,
             last_unit,
@@ -241,6 +245,7 @@ impl Queue {
             return Err(DropReason::Overload);
         }
         (self.last_unit, self.last_deadline) = (Some(write.unit), write.deadline);
+        self.writers.note_request(write.station);
         self.writes.push_back(write);
         Ok(())
     }
@@ -325,7 +330,6 @@ impl Queue {
     /// Takes the next request. The caller has removed expired writes.
     pub fn next(&mut self, at: &Readiness, accepts: Accepts) -> Option<Dispatch> {
         if accepts.connection() == 0
-            && !self.has_writes()
             && let Some(hang_up) = self.take_hang_up(at.now)
         {
             return Some(Dispatch::Demand(hang_up));
@@ -337,11 +341,15 @@ impl Queue {
             _ => {}
         }
         let is_write_free = self.has_writes() && at.barrier.is_none();
-        Some(match self.choose_poll(at, accepts, is_write_free) {
+        let request = match self.choose_poll(at, accepts, is_write_free) {
             Some(place) => Dispatch::Poll(self.take_poll(place, at.now, accepts)),
             None if is_write_free && accepts.writes() => Dispatch::Write(self.take_write(at)?),
             None => return None,
-        })
+        };
+        if accepts.connection() == 0 {
+            self.writers.note_use();
+        }
+        Some(request)
     }
 
     /// The place of the poll to send, if one should go now.
@@ -382,10 +390,13 @@ impl Queue {
             pdu,
             requester,
             station,
+            may_command,
             is_farewell,
             ..
         } = self.writes.pop_front()?;
-        self.writers.note_write(at.now, station);
+        if may_command {
+            self.writers.note_write(at.now, station);
+        }
         if is_farewell {
             self.handle_station_left(at.now, station);
         }

@@ -72,6 +72,7 @@ impl Queue {
         let round = own.map_or(0, |it| it.round).max(self.round) + 1;
         self.last_unit = Some(poll.unit);
         self.returning.handle_poll(&asker);
+        self.writers.note_request(asker.station);
         let place = self.polls.partition_point(|it| it.round <= round);
         self.polls.insert(place, WaitingPoll { poll, asker, expires, round });
         let is_full = self.polls.len() > POLLS_MAX;
@@ -175,7 +176,7 @@ impl Queue {
             unit: it.poll.unit,
             pdu: ReadPdu::from_slice(&it.poll.pdu),
         };
-        self.writers.note_request(at, first.asker.station);
+        self.writers.note_poll(at, first.asker.station);
         self.in_flight.push_poll(part(&first));
         let mut next = place;
         while let Some(twin) = (next..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
@@ -183,7 +184,7 @@ impl Queue {
                 && self.is_in_order(other, connection)
                 && (!is_aside || self.writers.is_onlooker(at, self.polls[other].station()))
         }) {
-            self.writers.note_request(at, self.polls[twin].station());
+            self.writers.note_poll(at, self.polls[twin].station());
             self.in_flight.push_poll(part(&self.polls.take(twin)));
             next = twin;
         }

@@ -1,11 +1,12 @@
 use qgate_chain::Origin;
 
-use super::writers::{CALLS_MAX, GRACE, STEADY};
+use super::writers::{CALLS_MAX, GRACE};
 use super::*;
 use crate::acknowledged::SEQUEL_WAIT;
 use crate::dispatch::{Asker, Demand, Poll, RequestId};
 
 const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
 const OTHER_BLOCK: [u8; 5] = [3, 0, 50, 0, 10];
 
@@ -28,6 +29,7 @@ fn write_of(station: u8, index: u64) -> QueuedWrite {
         requester: Requester { peer: None, origin: Origin { incarnation: 1, sequence: index } },
         station: address_of(station),
         has_own_id: true,
+        may_command: true,
         is_farewell: false,
         leases: None,
     }
@@ -39,6 +41,8 @@ struct Rig {
     queue: Queue,
     now: Instant,
     requests: u64,
+    /// The stations that `commanded_by` leaves out.
+    screens: Vec<u8>,
 }
 
 impl Rig {
@@ -67,7 +71,9 @@ impl Rig {
 
     fn write(&mut self, station: u8) {
         self.requests += 1;
-        self.queue.push_write(write_of(station, self.requests)).unwrap();
+        let (arrival, may_command) = (self.now, !self.screens.contains(&station));
+        let write = QueuedWrite { arrival, may_command, ..write_of(station, self.requests) };
+        self.queue.push_write(write).unwrap();
     }
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
@@ -90,9 +96,9 @@ impl Rig {
         RequestId::Write(permit.write)
     }
 
-    /// Has these stations write in turn, until that counts as steady.
+    /// Has these stations write in turn for six seconds.
     fn keep_writing(&mut self, stations: &[u8], pause: Duration) {
-        let end = self.now + 2 * STEADY;
+        let end = self.now + 6 * SECOND;
         while self.now < end {
             for &station in stations {
                 self.now = self.now + pause;
@@ -110,7 +116,23 @@ impl Rig {
     }
 
     fn leave(&mut self, station: u8) {
-        self.queue.handle_station_left(self.now, address_of(station));
+        self.name(station, true);
+    }
+
+    fn name(&mut self, station: u8, has_left: bool) {
+        let (may_command, station) = (!self.screens.contains(&station), address_of(station));
+        self.queue.handle_presence(self.now, Presence { station, may_command, has_left });
+    }
+
+    /// Lets a second pass, in which the `present` stations are named, and one of them polls.
+    fn call_roll(&mut self, present: &[u8], polling: Option<(u8, Accepts)>) {
+        self.now = self.now + SECOND;
+        if let Some((station, accepts)) = polling {
+            self.poll(station, &BLOCK);
+            self.serve(accepts, MS);
+        }
+        present.iter().for_each(|&station| self.name(station, false));
+        self.queue.call_roll(self.now);
     }
 
     fn hangs_up_after(&mut self, wait: Duration) -> bool {
@@ -286,12 +308,12 @@ fn other_stations_polls_leave_the_connection_for_writes_while_the_last_writer_is
 }
 
 #[test]
-fn the_line_hangs_up_once_for_the_last_writer_unless_another_has_taken_over() {
+fn the_line_hangs_up_once_for_the_last_visitor_unless_another_station_has_written() {
     let hang_ups = |steps: &[(&str, u8)]| {
         let mut rig = Rig::new(Duration::ZERO);
         for &(step, station) in steps {
             match step {
-                "leaves" => rig.queue.handle_station_left(rig.now, address_of(station)),
+                "leaves" => rig.leave(station),
                 _ => rig.write(station),
             }
             while step != "queues"
@@ -314,15 +336,15 @@ fn the_line_hangs_up_once_for_the_last_writer_unless_another_has_taken_over() {
 #[test]
 fn stations_that_write_once_take_nothing_from_one_that_feeds_the_watchdog_by_polls() {
     let mut rig = Rig::new(Duration::ZERO);
-    let is_fed = |rig: &mut Rig| {
-        assert!(!rig.hangs_up_after(4 * GRACE));
+    let is_fed = |rig: &mut Rig, pause| {
+        assert!(!rig.hangs_up_after(pause));
         rig.poll(1, &BLOCK);
         rig.serve(Accepts::Commands, MS) == [rig.requests]
     };
     (1..20).for_each(|station| _ = rig.send_write(station));
-    assert!(is_fed(&mut rig));
+    assert!(is_fed(&mut rig, GRACE / 2));
     (2..20).for_each(|station| rig.leave(station));
-    assert!(is_fed(&mut rig));
+    assert!(is_fed(&mut rig, 4 * GRACE));
     rig.leave(1);
     assert!(rig.hangs_up_after(GRACE));
 }
@@ -387,7 +409,7 @@ fn a_writer_is_there_only_while_its_node_says_so() {
     rig.send_write(1);
     for _ in 0..3 * CALLS_MAX {
         (1..CALLS_MAX).for_each(|_| rig.queue.call_roll(rig.now));
-        rig.queue.handle_station_stays(address_of(1));
+        rig.name(1, false);
         assert!(!rig.hangs_up_after(100 * GRACE));
     }
     (0..CALLS_MAX).for_each(|_| rig.queue.call_roll(rig.now));
@@ -414,145 +436,82 @@ fn closing_a_screen_that_wrote_first_stops_no_drive_whose_station_only_polls() {
     assert!(!rig.hangs_up_after(GRACE), "the drive stops");
 }
 
-fn hangs_up_beside_a_steady_writer(lost: u8, other: u8) -> bool {
-    let mut rig = Rig::new(Duration::ZERO);
-    rig.keep_writing(&[1, 2], 50 * MS);
-    rig.leave(lost);
-    rig.send_write(other);
-    rig.hangs_up_after(GRACE)
-}
-
 #[test]
-fn so_it_is_while_a_later_station_writes_on() {
-    assert!(hangs_up_beside_a_steady_writer(1, 2));
-}
-
-#[test]
-fn so_it_is_while_an_earlier_one_does() {
-    assert!(hangs_up_beside_a_steady_writer(2, 1), "the drive runs on");
-}
-
-#[test]
-fn a_commander_s_pause_does_not_hide_its_loss() {
-    // The loss of its power is known only after a silence.
-    for (writes_after, silence) in [(2, Duration::ZERO), (0, 2 * STEADY)] {
-        for pause in [STEADY / 3, 3 * STEADY] {
-            let mut rig = Rig::new(Duration::ZERO);
-            let screen_writes_for = |rig: &mut Rig, span: Duration| {
-                for _ in 0..span.as_millis() / 500 {
-                    rig.now = rig.now + 500 * MS;
-                    rig.send_write(12);
-                }
-            };
-            rig.keep_writing(&[1, 1, 1, 12], 150 * MS);
-            screen_writes_for(&mut rig, pause);
-            (0..writes_after).for_each(|_| _ = rig.send_write(1));
-            screen_writes_for(&mut rig, silence);
-            rig.leave(1);
-            // One more connects just then.
-            [12, 13].into_iter().for_each(|screen| _ = rig.send_write(screen));
-            assert!(rig.hangs_up_after(GRACE), "{pause:?}, {silence:?}");
-        }
-    }
-}
-
-#[test]
-fn a_commander_that_connects_again_stops_no_drive() {
-    for is_known_at_once in [true, false] {
+fn commanded_by_spares_that_drive_and_still_shows_its_station_s_loss() {
+    let (screen, station) = (2, 1);
+    // The screen may have written before the plant file named the station.
+    for is_named_first in [true, false] {
         let mut rig = Rig::new(Duration::ZERO);
-        rig.keep_writing(&[1], 100 * MS);
-        if !is_known_at_once {
-            rig.keep_writing(&[2], 100 * MS);
+        rig.screens.extend(is_named_first.then_some(screen));
+        [screen, station].into_iter().for_each(|it| rig.write_and_stay(it));
+        rig.screens.push(screen);
+        for _ in 0..2 * CALLS_MAX {
+            rig.call_roll(&[screen, station], Some((station, Accepts::Commands)));
         }
-        rig.leave(1);
-        if is_known_at_once {
-            rig.send_write(2);
+        rig.keep_writing(&[screen], SECOND);
+        // Its node is lost, and can say nothing.
+        for _ in 0..2 * CALLS_MAX {
+            rig.call_roll(&[station], Some((station, Accepts::Commands)));
         }
         assert!(!rig.hangs_up_after(GRACE));
+        rig.leave(station);
+        assert!(rig.hangs_up_after(GRACE));
     }
 }
 
 #[test]
-fn nor_does_a_screen_that_wrote_for_a_while_and_has_since_only_polled() {
-    let mut rig = Rig::new(Duration::ZERO);
-    rig.keep_writing(&[12, 1], 100 * MS);
-    rig.keep_writing(&[1], 100 * MS);
-    rig.poll(12, &BLOCK);
-    rig.serve(Accepts::Anything, MS);
-    rig.send_write(1);
-    rig.leave(12);
-    assert!(!rig.hangs_up_after(GRACE));
+fn the_loss_of_any_of_twelve_steady_writers_is_shown_while_the_others_write_on() {
+    for lost in 1..=12 {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.keep_writing(&Vec::from_iter(1..=12), 20 * MS);
+        rig.leave(lost);
+        // One more connects just then, from the same host.
+        [lost % 12 + 1, lost / 10 * 19].into_iter().for_each(|it| _ = rig.send_write(it));
+        assert!(rig.hangs_up_after(GRACE), "the drive runs on");
+    }
 }
 
 #[test]
-// Open bug 1311.
-#[should_panic(expected = "the drive runs on")]
 fn the_loss_of_a_station_that_wrote_once_is_shown_while_a_screen_writes_steadily() {
     let mut rig = Rig::new(Duration::ZERO);
     rig.write_and_stay(1);
-    rig.keep_writing(&[12], 1000 * MS);
+    rig.keep_writing(&[12], SECOND);
     rig.leave(1);
     assert!(rig.hangs_up_after(GRACE), "the drive runs on");
 }
 
 #[test]
-// Open bug 1311.
-#[should_panic(expected = "the drive runs on")]
-fn the_loss_of_one_of_twelve_steady_writers_is_shown() {
+fn a_station_that_connects_again_does_not_hide_the_loss_of_one_that_left_with_it() {
     let mut rig = Rig::new(Duration::ZERO);
-    rig.keep_writing(&[1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12], 20 * MS);
-    rig.leave(6);
-    rig.send_write(1);
-    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
-}
-
-#[test]
-fn a_recipe_s_download_does_not_hide_a_later_loss_of_the_commander() {
-    let mut rig = Rig::new(Duration::ZERO);
-    rig.send_write(1);
-    for _ in 0..500 {
-        rig.now = rig.now + MS;
-        rig.send_write(2);
-    }
-    rig.keep_writing(&[2, 1, 1, 1, 1, 1], 150 * MS);
-    rig.leave(1);
+    rig.keep_writing(&[1, 12], 100 * MS);
+    [1, 12].into_iter().for_each(|station| rig.leave(station));
     rig.send_write(2);
-    assert!(rig.hangs_up_after(GRACE));
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
 }
 
 #[test]
-fn a_screen_s_leaving_stops_no_drive_whose_station_writes_steadily() {
-    for (writes_before, writes_amid) in [(true, false), (false, true), (true, true)] {
-        let mut rig = Rig::new(Duration::ZERO);
-        for writes in [writes_before, writes_amid] {
-            if writes {
-                rig.write_and_stay(2);
-            }
-            rig.keep_writing(&[1], 1000 * MS);
-        }
-        rig.leave(2);
-        assert!(!rig.hangs_up_after(GRACE));
-    }
-}
-
-fn hangs_up_beside_a_sign_of_life(lost: u8) -> bool {
+fn no_stream_of_visitors_or_of_waiting_writes_puts_a_hang_up_off() {
     let mut rig = Rig::new(Duration::ZERO);
-    rig.keep_writing(&[2, 1, 1, 1, 1, 1], 150 * MS);
-    rig.leave(lost);
-    rig.send_write(3 - lost);
-    rig.hangs_up_after(GRACE)
+    rig.write_and_stay(1);
+    rig.leave(1);
+    for visitor in 2..6 {
+        rig.now = rig.now + GRACE / 5;
+        rig.send_write(visitor);
+        rig.leave(visitor);
+    }
+    rig.write(12);
+    assert!(rig.hangs_up_after(GRACE / 5), "the drive runs on");
 }
 
 #[test]
-// Open bug 1780.
-#[should_panic(expected = "the drive stops")]
-fn nor_does_that_of_a_screen_that_came_first_and_wrote_a_sign_of_life() {
-    assert!(!hangs_up_beside_a_sign_of_life(2), "the drive stops");
-}
-
-#[test]
-fn such_a_screen_does_not_hide_the_commander_s_loss() {
-    assert!(hangs_up_beside_a_sign_of_life(1));
+fn a_last_write_that_comes_after_the_hang_up_gets_another() {
+    let mut rig = Rig::new(Duration::ZERO);
+    [1, 12].into_iter().for_each(|station| rig.write_and_stay(station));
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE));
+    rig.send_write(1);
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
 }
 
 #[test]
@@ -561,13 +520,10 @@ fn a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last() {
         let mut rig = Rig::new(Duration::ZERO);
         rig.queue.handle_takeover();
         for _ in 0..CALLS_MAX {
-            rig.now = rig.now + 1000 * MS;
-            if !is_lost_with_the_leader {
-                rig.poll(1, &BLOCK);
-                rig.serve(Accepts::Commands, MS);
-                rig.queue.handle_station_stays(address_of(1));
+            match is_lost_with_the_leader {
+                true => rig.call_roll(&[], None),
+                false => rig.call_roll(&[1], Some((1, Accepts::Commands))),
             }
-            rig.queue.call_roll(rig.now);
         }
         rig.leave(1);
         assert_eq!(rig.hangs_up_after(GRACE), !is_lost_with_the_leader);
@@ -577,12 +533,63 @@ fn a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last() {
 }
 
 #[test]
-// Open bug 1311.
-#[should_panic(expected = "the screen feeds the watchdog")]
+fn so_it_does_in_its_first_moment_and_beside_another_writer() {
+    for writers in [&[12][..], &[12, 1], &[1, 12]] {
+        let mut rig = Rig { now: Instant::default() + SECOND, ..Rig::default() };
+        rig.queue.handle_takeover();
+        writers.iter().for_each(|&station| _ = rig.send_write(station));
+        rig.leave(1);
+        rig.send_write(12);
+        assert!(rig.hangs_up_after(GRACE), "the drive runs on: {writers:?}");
+    }
+}
+
+#[test]
 fn a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later() {
     let mut rig = Rig::new(Duration::ZERO);
     [1, 2].into_iter().for_each(|station| rig.write_and_stay(station));
-    rig.now = rig.now + STEADY;
+    (0..CALLS_MAX).for_each(|_| rig.call_roll(&[1, 2], Some((2, Accepts::Commands))));
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
+    // The screen's polls then keep off the address that wrote, and one hang-up is enough.
     rig.poll(2, &BLOCK);
     assert!(rig.next(Accepts::Commands).is_none(), "the screen feeds the watchdog");
+    rig.serve(Accepts::Onlookers(1), MS);
+    for _ in 0..2 * CALLS_MAX {
+        rig.call_roll(&[1, 2], Some((2, Accepts::Anything)));
+        assert!(!rig.hangs_up_after(GRACE));
+    }
+}
+
+#[test]
+fn a_silence_that_the_device_can_see_for_itself_ends_no_connection() {
+    for screen in [None, Some((2, Accepts::Onlookers(1)))] {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.send_write(1);
+        for _ in 0..2 * CALLS_MAX {
+            rig.call_roll(&[1], screen);
+            assert!(!rig.hangs_up_after(GRACE));
+        }
+    }
+}
+
+#[test]
+fn nor_does_that_of_a_station_that_awaits_the_answer_after_exception_5() {
+    let mut rig = Rig::new(Duration::ZERO);
+    let slow = rig.send_write(1);
+    rig.queue.expect_sequel(rig.now, (slow, address_of(1)), &[0x86, 5]);
+    (0..2 * CALLS_MAX).for_each(|_| rig.call_roll(&[1], Some((2, Accepts::Anything))));
+    rig.queue.handle_sequel(slow, &[6, 0, 0, 0, 0]);
+    assert!(!rig.hangs_up_after(GRACE));
+}
+
+#[test]
+// Open bug 1311.
+#[should_panic(expected = "it comes from the same address")]
+fn a_second_host_s_writes_do_not_feed_a_watchdog_that_goes_by_the_address() {
+    let mut rig = Rig::new(Duration::ZERO);
+    [1, 12].into_iter().for_each(|station| rig.write_and_stay(station));
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE));
+    rig.write(12);
+    assert!(rig.next(Accepts::Commands).is_none(), "it comes from the same address");
 }

@@ -34,6 +34,7 @@ fn some_controller() -> ControllerId {
         broadcast_unit_0: false,
         repeats: Default::default(),
         watch: Vec::new(),
+        commanders: None,
     }];
     let members = ["a", "b", "c"].map(str::to_owned);
     let config = CellConfig { name: "cell".to_owned(), members, controllers };

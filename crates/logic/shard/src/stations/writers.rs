@@ -1,16 +1,19 @@
 //! Tells the engine which stations that have written are still there, for the drives' watchdogs.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Instant, Journal};
+use qgate_config::Caller;
+use qgate_controller::Presence;
+use qgate_session::Socket;
 
+use super::connection::Connection;
 use super::{Network, Stations};
 
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 
-type Writer = (ControllerId, SocketAddr);
+type Writer = (ControllerId, Presence);
 
 #[derive(Default)]
 pub(super) struct Writers {
@@ -48,17 +51,33 @@ impl<N: Network> Stations<N> {
                 self.writers.gone.push(writer);
             }
         }
-        for (controller, station) in self.writers.gone.drain(..) {
-            engine.handle_station_left(self.network.now(), controller, station);
+        for (controller, presence) in self.writers.gone.drain(..) {
+            let presence = Presence { has_left: true, ..presence };
+            engine.handle_writer(self.network.now(), controller, presence);
         }
         if self.now >= self.writers.roll_call_at {
             self.writers.roll_call_at = self.now + ROLL_CALL_GAP;
-            engine.call_roll(self.network.now(), self.present_writers());
+            let now = self.network.now();
+            for (controller, presence) in self.present_writers() {
+                engine.handle_writer(now, controller, presence);
+            }
+            engine.call_roll(now);
         }
+    }
+
+    pub(super) fn writer_of(&self, connection: &Connection<N>) -> Writer {
+        let (plan, station) = (&self.ports[connection.port].plan, connection.station);
+        let caller = Caller::new(station.ip(), connection.socket.carrier().certificate());
+        let is_listed = plan
+            .plant
+            .commanders(&plan.settings)
+            .is_none_or(|mut all| all.any(|it| it.has(caller)));
+        let may_command = is_listed && connection.identity.as_ref().is_none_or(|it| it.may_write());
+        (plan.controller, Presence { station: station.into(), may_command, has_left: false })
     }
 
     fn present_writers(&self) -> impl Iterator<Item = Writer> {
         let writing = self.connections.iter().filter(|(_, it)| it.session.has_written());
-        writing.map(|(_, it)| (self.ports[it.port].plan.controller, it.station))
+        writing.map(|(_, it)| self.writer_of(it))
     }
 }

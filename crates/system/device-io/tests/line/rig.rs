@@ -370,6 +370,7 @@ impl Order {
             requester: Requester { peer: None, origin: Origin { incarnation: 0, sequence: 0 } },
             station: std::net::SocketAddr::from(([10, 0, 0, 1], 1)).into(),
             has_own_id: self.unit != FIXED_ID_UNIT,
+            may_command: true,
             is_farewell: false,
             leases: None,
         };

@@ -258,6 +258,7 @@ fn engine_controller(
             tells_of_drops: controller.on_drop == qgate_config::OnDrop::Exception,
         },
         watch: controller.watch.clone(),
+        commanders: plant.commanders(controller).map(|all| all.cloned().collect()),
     }
 }
 

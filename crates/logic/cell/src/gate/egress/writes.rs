@@ -9,9 +9,7 @@ use std::time::Duration;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Transport, Write, WriteRef};
 use qgate_commands::{Kept, Policy, Try};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros, wire};
-use qgate_controller::{
-    Accepts, Dispatch, Permit, QueuedWrite, Requester, StationKey, WriteResult,
-};
+use qgate_controller::{Accepts, Dispatch, Permit, Presence, QueuedWrite, Requester, WriteResult};
 use qgate_types::{DATAGRAM_AGE_MAX, Pdu};
 
 use super::{DeferredReply, Egress};
@@ -75,18 +73,8 @@ impl Egress {
         self.settle_after(host, consensus, permit.write(), sent.requester, outcome, worked);
     }
 
-    pub(in crate::gate) fn handle_writer(
-        &mut self,
-        now: Instant,
-        slot: usize,
-        station: StationKey,
-        has_left: bool,
-    ) {
-        let queue = &mut self.controllers[slot].queue;
-        match has_left {
-            true => queue.handle_station_left(now, station),
-            false => queue.handle_station_stays(station),
-        }
+    pub(in crate::gate) fn handle_writer(&mut self, now: Instant, slot: usize, presence: Presence) {
+        self.controllers[slot].queue.handle_presence(now, presence);
     }
 
     /// Appends the outcomes and receipts that the leader knows and its log lacks.
@@ -259,6 +247,7 @@ impl Egress {
                     requester,
                     station: record.station.into(),
                     has_own_id: record.session.is_some_and(|it| it.ids.has_ids()),
+                    may_command: self.controllers[slot].config.is_commanded_by(&record),
                     is_farewell: false,
                     leases: is_leased.then_some(links),
                 },

@@ -254,6 +254,7 @@ mod tests {
             broadcast_unit_0: false,
             repeats: Default::default(),
             watch: Vec::new(),
+            commanders: None,
         };
         entries.iter().map(config).collect()
     }

@@ -54,6 +54,7 @@ impl Rig {
                 broadcast_unit_0: false,
                 repeats: Default::default(),
                 watch: Vec::new(),
+                commanders: None,
             },
             turn: 0,
             sequence: 100,
