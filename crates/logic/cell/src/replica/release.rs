@@ -68,16 +68,17 @@ impl Replica {
         self.release == Release::Closed
     }
 
-    /// How a request is taken, if at all. A node that is leaving or closing the cell must get rid of
-    /// those that it has.
+    /// How a request is taken. A node that is leaving or closing the cell must get rid of those that
+    /// it has, and so starts no more.
     pub(crate) fn admits(&self, access: Access, request: &Request<'_>) -> Option<Access> {
-        match (self.release, access) {
-            // A floating address is served until its connections have been handed over.
-            _ if self.consensus.is_leaving() && request.epoch.is_none() => None,
-            (Release::Closing | Release::Closed, Access::Poll) => None,
-            (Release::Closing | Release::Closed, Access::Write) => Some(Access::Unwanted),
-            _ => Some(access),
-        }
+        // A floating address is served until its connections have been handed over.
+        let is_ending = self.consensus.is_leaving() && request.epoch.is_none()
+            || matches!(self.release, Release::Closing | Release::Closed);
+        Some(match access {
+            Access::Poll if is_ending => Access::UnwantedPoll,
+            Access::Write if is_ending => Access::Unwanted,
+            _ => access,
+        })
     }
 
     /// Takes this node's own word on when it released the cell, if it has.

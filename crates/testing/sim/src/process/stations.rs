@@ -76,10 +76,7 @@ impl System<'_> {
         request.process = self.caller.process;
         match fate {
             Fate::Taken { time, epoch } => {
-                // An engine that is leaving the cell ignores it.
-                (request.taken, request.dated) =
-                    (!self.host.is_leaving_cell || epoch.is_some(), Some(time));
-                request.epoch = epoch;
+                (request.taken, request.dated, request.epoch) = (true, Some(time), epoch);
                 self.work(Work::Admit);
             }
             Fate::Refused { is_in_time } => {
