@@ -24,11 +24,22 @@ def holder(plant: Plant, address: str) -> str:
 
 
 def apply_past(plant: Plant, node: str, port: int, old: str, new: str) -> socket.socket:
-    """Applies revision 2 while another program on `node` has `port`. Keep the result."""
+    """Applies revision 2 while another program on `node` has the UDP `port`. Keep the result."""
     with inside(node):
-        taken = socket.create_server(("0.0.0.0", port))
+        taken = socket.socket(type=socket.SOCK_DGRAM)
+        taken.bind(("0.0.0.0", port))
     require(plant.edit(old, new), "the plant file was refused")
     plant.qgate("apply", FILE, "--reason", "the second", "--force")
     logged = within(30, lambda: any(it.get("revision") == 2 for it in plant.log("--events")))
     require(logged, "the chain lacks the revision")
     return taken
+
+
+def is_refused_past(plant: Plant, node: str, port: int, old: str, new: str) -> bool:
+    """Whether `apply --force` changes nothing while another program on `node` has the TCP `port`."""
+    with inside(node):
+        taken = socket.create_server(("0.0.0.0", port))
+    with taken:
+        require(plant.edit(old, new), "the plant file was refused")
+        code = plant.qgate("apply", FILE, "--reason", "the second", "--force").returncode
+        return code == 2 and all(it.get("revision") != 2 for it in plant.log("--events"))

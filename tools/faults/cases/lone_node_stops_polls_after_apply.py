@@ -3,7 +3,7 @@
 b and c are down, and a serves polls. A revision gives the oven a `tls_port` (control: another
 timeout). Its `port` and its device stay as they are.
 
-Right: a goes on answering polls at that port, which means the same in both revisions.
+Right: `apply` refuses the new port and takes the timeout, and a goes on answering polls.
 """
 
 from ..case import Expect, require, shell, verdict, within
@@ -27,6 +27,6 @@ def run(trigger: bool) -> None:
     plant.edit(
         "port = 6001", f"port = 6001\n{'tls_port = 6802' if trigger else 'timeout_ms = 1500'}"
     )
-    require("1 of 3" in plant.qgate("apply", FILE, "--reason", "more").stdout, "a didn't take it")
+    is_taken = "1 of 3" in plant.qgate("apply", FILE, "--reason", "more").stdout
     served = bool(within(20, lambda: plant.station().ask(read(), 2)))
-    verdict(not served, f"polls are answered: {served}")
+    verdict(not served or is_taken == trigger, f"taken: {is_taken}; polls are answered: {served}")

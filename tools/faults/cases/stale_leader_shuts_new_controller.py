@@ -2,14 +2,14 @@
 
 Another program on the leader's machine has the new controller's port (control: another port).
 
-Right: the two nodes that run the chain's revision serve the new controller.
+Right: `apply` changes nothing while that is so, and once it succeeds the new controller is served.
 """
 
 from ..case import Expect, verdict, within
 from ..modbus import Device, read
 from ..network import plug
 from ..plant import FILE, NETWORK_DEVICE, NODES, Plant, controller
-from ..stale import apply_past, ask
+from ..stale import ask, is_refused_past
 
 BUG = 1339
 EXPECT = Expect.SOUND
@@ -24,6 +24,8 @@ def run(trigger: bool) -> None:
     plant.start_all().succeed("apply", FILE, "--reason", "the first")
     stale = plant.leader()
     sound = plant.address(min(set(NODES) - {stale}))
-    with apply_past(plant, stale, 6004 + (not trigger), oven, oven + controller("fan", FAN, 6004)):
-        served = bool(within(45, lambda: ask((sound, 6004), read())))
-        verdict(not served, f"the fan is served: {served}; led by {stale}, then {plant.leader()}")
+    fan = controller("fan", FAN, 6004)
+    is_refused = is_refused_past(plant, stale, 6004 + (not trigger), oven, oven + fan)
+    plant.succeed("apply", FILE, "--reason", "again")
+    served = bool(within(45, lambda: ask((sound, 6004), read())))
+    verdict(not served or is_refused != trigger, f"refused: {is_refused}; then served: {served}")

@@ -1,7 +1,7 @@
 """A node that missed a revision keeps a floating address at which it may serve nothing.
 
-A revision changes only the oven's `port`. The holder of its floating address can't take it, since
-another program has that port (control: it can). The address and the device are as before.
+A revision only lets the oven take UDP. The holder of its floating address can't take it, since
+another program has that UDP port (control: it can). The address and the device are as before.
 
 Right: stations at the floating address are served, by that node or by another.
 """
@@ -26,7 +26,8 @@ def run(trigger: bool) -> None:
     pdus = map(write, range(1, 9999))
     require(within(60, lambda: ask(GATE, next(pdus))), "no first write")
     stale = holder(plant, GATE[0])
-    with apply_past(plant, stale, 6004 if trigger else 6005, "port = 6001", "port = 6004"):
+    with_udp = "port = 6001\nudp_stations = true"
+    with apply_past(plant, stale, 6001 if trigger else 6005, "port = 6001", with_udp):
         writes = bool(within(45, lambda: ask(GATE, next(pdus))))
         polls = bool(ask(GATE, read()))
         figure = (

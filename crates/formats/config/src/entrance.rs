@@ -1,8 +1,8 @@
 //! Where stations reach a controller, and by which transports.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
-use crate::{Controller, FLOATING_PORT, Node, Port};
+use crate::{Address, Cell, Controller, FLOATING_PORT, Node, Port};
 
 /// Where stations reach a floating address by Modbus/TCP Security.
 pub(crate) const FLOATING_TLS_PORT: u16 = 802;
@@ -31,7 +31,23 @@ impl Entrance {
     }
 }
 
+impl Cell {
+    /// Those of all its controllers.
+    pub fn meanings(&self) -> impl Iterator<Item = (Option<IpAddr>, u16, Address)> {
+        self.controllers.iter().flat_map(Controller::meanings)
+    }
+}
+
 impl Controller {
+    /// Each number of a port that leads to it, at its floating address or else at the nodes' own,
+    /// with its device. UDP is never open without TCP, so it adds none.
+    pub fn meanings(&self) -> impl Iterator<Item = (Option<IpAddr>, u16, Address)> {
+        let own = [self.port].into_iter().chain(self.tls_port).map(|port| (None, port));
+        let floating =
+            self.floating_ports().into_iter().map(|it| (self.floating_address, it.number));
+        own.chain(floating).map(|(host, port)| (host, port, self.address.canonical()))
+    }
+
     /// That of the node's own address, and then that of the floating one.
     pub fn entrances(&self, node: &Node) -> impl Iterator<Item = Entrance> {
         let (address, takes_udp) = (node.listen_address(self.port), self.takes_udp());

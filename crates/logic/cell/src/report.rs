@@ -48,6 +48,9 @@ pub struct CellStatus {
     /// One whose rules this node lacks, and would need in order to lead.
     #[serde(default)]
     pub wanted_revision: Option<RevisionRef>,
+    /// Whether a revision that changes its ports waits for the last of its nodes.
+    #[serde(default)]
+    pub awaits_third_node: bool,
     /// What has happened here since the process started.
     pub counters: Counters,
 }

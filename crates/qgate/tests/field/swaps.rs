@@ -1,6 +1,6 @@
 //! Revisions that give an address, a port or a name to another device.
 
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use crate::addresses::{FLOATING, GATE, addressed, holder};
 use crate::recorder::Recorder;
@@ -11,7 +11,7 @@ const OTHER_FLOATING: [u8; 4] = [10, 0, 0, 51];
 
 #[test]
 #[ignore = "needs root"]
-fn a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up() {
+fn a_node_that_cannot_run_a_revision_stops_a_swap_of_addresses_and_gives_them_up_in_one_of_names() {
     let lan = Lan::new();
     let devices =
         [5020, 5021].map(|port| lan.floor.run(|| Recorder::on(SocketAddr::new(Lan::FLOOR, port))));
@@ -23,11 +23,17 @@ fn a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up() {
     rig.succeed(&["apply", PLANT_FILE, "--reason", "first"]);
 
     let stale = holder(&rig, FLOATING);
-    let _occupant =
-        rig.lan().nodes[stale].run(|| TcpListener::bind(("0.0.0.0", PORT + 2)).unwrap());
+    let _occupant = rig.lan().nodes[stale].run(|| UdpSocket::bind(("0.0.0.0", PORT + 1)).unwrap());
     let [oven, belt] = &mut rig.plant.cells[0].controllers[..] else { unreachable!() };
     std::mem::swap(&mut oven.floating_address, &mut belt.floating_address);
-    belt.port = PORT + 2;
+    belt.udp_stations = Some(true);
+    rig.init();
+    let done = rig.qgate(&["apply", PLANT_FILE, "--reason", "swap", "--force"]);
+    assert_eq!(done.status.code(), Some(2), "{done:?}");
+
+    let [oven, belt] = &mut rig.plant.cells[0].controllers[..] else { unreachable!() };
+    std::mem::swap(&mut oven.floating_address, &mut belt.floating_address);
+    std::mem::swap(&mut oven.name, &mut belt.name);
     rig.init();
     let done = rig.qgate(&["apply", PLANT_FILE, "--reason", "swap", "--force"]);
     assert!(String::from_utf8_lossy(&done.stdout).contains("2 of 3"), "{done:?}");

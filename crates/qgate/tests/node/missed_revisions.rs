@@ -1,15 +1,15 @@
 //! What a node does when it may have missed a revision, or can't run one.
 
 use std::io::Read;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
 
 use qgate_admin::Client;
 use qgate_config::Plant;
 use qgate_plant::Signal;
 
-use crate::office::{Office, Ran};
-use crate::rig::{QGATE, eventually, read};
+use crate::office::Office;
+use crate::rig::{QGATE, Station, eventually, read};
 
 /// A plant with one revision, whose devices each give their own number from register 7.
 fn start() -> Office {
@@ -21,7 +21,11 @@ fn start() -> Office {
 
 /// The device that answers within a second at the first controller's port on the last node.
 fn polled_device(office: &Office) -> Option<u8> {
-    let (mut station, mut answer) = (office.rig.station(2, 0), [0; 11]);
+    polled_at(office, 2, office.rig.plant.cells[0].controllers[0].port)
+}
+
+fn polled_at(office: &Office, node: usize, port: u16) -> Option<u8> {
+    let (mut station, mut answer) = (Station::connect(office.rig.address(node, port)), [0; 11]);
     station.socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
     station.send(&read(7));
     station.socket.read_exact(&mut answer).ok().map(|()| answer[10])
@@ -43,70 +47,122 @@ fn swap_ports(office: &mut Office) {
     std::mem::swap(&mut one.port, &mut other.port);
 }
 
-/// Pauses the last node, applies a swap with these `options`, and then lets that node run alone.
-fn swap_behind_its_back(options: &str) -> Ran {
+const REFUSED: &str = "only once all three nodes of its cell have that";
+
+#[test]
+fn no_port_gets_a_new_meaning_behind_a_paused_or_stopped_node_or_a_silent_cell() {
     let mut office = start();
-    office.rig.cluster.nodes[2].signal(Signal::STOP);
-    // Their old connections would keep the news for it.
-    office.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
-    office.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
-    (0..2).for_each(|node| office.await_health(node));
     swap_ports(&mut office);
-    let ran = office.apply(&format!("swap {options}"));
-    if ran.code == 2 {
-        office.await_revisions(&[1, 1]);
-        return ran;
+    office.rig.cluster.nodes[2].pause();
+    for running in [None, Some(0..2), Some(0..0)] {
+        running.into_iter().for_each(|nodes| office.run_only(nodes));
+        for options in ["swap", "swap --force"] {
+            office.apply(options).ends(2, REFUSED).ends(2, &office.name(2));
+        }
     }
-    office.rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill());
-    office.rig.cluster.nodes[2].signal(Signal::CONT);
-    (0..20).for_each(|_| assert_ne!(polled_device(&office), Some(1), "the wrong device answers"));
-    ran
+    office.run_only(0..3);
+    office.await_revisions(&[1; 3]);
+    office.apply("swap").ends(0, "3 of 3 nodes run revision 2");
 }
 
 #[test]
-fn a_running_node_that_a_revision_never_reached_polls_no_wrong_device() {
-    swap_behind_its_back("").ends(2, "could go on polling");
+fn nor_does_it_if_a_node_cannot_open_it() {
+    let mut office = start();
+    let port = office.rig.plant.cells[0].controllers[1].port + 100;
+    office.rig.plant.cells[0].controllers[1].port = port;
+    let _occupant = TcpListener::bind(office.rig.address(2, port)).unwrap();
+    office.apply("moved --force").ends(2, REFUSED).ends(2, "can't listen");
+    office.await_revisions(&[1; 3]);
 }
 
 #[test]
-// Open bug 1339.
-#[should_panic(expected = "the wrong device answers")]
-fn nor_does_it_if_the_revision_was_forced() {
-    swap_behind_its_back("--force");
-}
-
-#[test]
-fn a_silent_node_holds_up_no_other_change_and_a_stopped_one_no_swap() {
+fn a_silent_node_holds_up_no_other_change_and_no_port_changes_hands_in_two_steps() {
     let mut office = start();
     office.rig.cluster.nodes[2].signal(Signal::STOP);
-    let [one, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
-    (one.name, other.port) = ("renamed".into(), other.port + 100);
+    let controllers = &mut office.rig.plant.cells[0].controllers;
+    let (mut removed, port) = (controllers.pop().unwrap(), controllers[0].port);
+    controllers[0].name = "renamed".into();
     office.apply("tidied").ends(1, "2 of 3");
-    office.run_only(0..2);
-    swap_ports(&mut office);
-    office.apply("swap").ends(1, "2 of 3");
+    office.await_events("tidied", 1);
+    removed.port = port;
+    office.rig.plant.cells[0].controllers = vec![removed];
+    office.apply("given --force").ends(2, REFUSED);
 }
 
 #[test]
-fn a_first_revision_swaps_no_ports_while_a_node_is_stopped() {
+fn a_first_revision_swaps_no_ports_while_a_node_is_stopped_and_nor_does_a_second() {
     let mut office = Office::start(|_| {});
     office.run_only(0..2);
     swap_ports(&mut office);
-    office.apply("swap").ends(2, "could go on polling");
-}
-
-#[test]
-// Open bug 1339.
-#[should_panic(expected = "the wrong device answers")]
-fn a_node_that_has_missed_every_revision_and_starts_alone_polls_no_wrong_device() {
-    let mut office = Office::start(|_| {});
-    office.rig.devices[1].set_register(7, 1);
-    office.run_only(0..2);
+    office.apply("swap --force").ends(2, REFUSED);
+    swap_ports(&mut office);
     office.apply("first").ends(1, "2 of 3");
+    office.await_events("first", 1);
     swap_ports(&mut office);
-    office.apply("swap").ends(1, "2 of 3");
+    office.apply("swap --force").ends(2, REFUSED);
+}
+
+#[test]
+fn the_ports_of_a_cell_can_change_before_its_nodes_have_ever_run() {
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
+    office.apply("first --force").ends(1, "0 of 3");
+    swap_ports(&mut office);
+    office.apply("swap --force").ends(1, "0 of 3");
+}
+
+#[test]
+fn a_swap_that_misses_a_node_after_its_rehearsal_holds_only_once_that_node_has_it() {
+    let mut office = start();
+    let port = office.rig.plant.cells[0].controllers[0].port;
+    office.run_only(0..2);
+    swap_ports(&mut office);
+    office.apply_only_to(&[0, 1]);
+    office.await_status(0, |it| it["problems"].to_string().contains("waits for its third node"));
+    assert_eq!([0, 1].map(|node| polled_at(&office, node, port)), [None; 2]);
+
+    swap_ports(&mut office);
+    office.apply("back").ends(1, "2 of 3");
+    office.await_events("back", 1);
+    assert_eq!(polled_at(&office, 0, port), Some(0));
+    swap_ports(&mut office);
+    office.apply_only_to(&[0, 1]);
+    office.run_only(0..3);
+    for node in 0..3 {
+        let polled = || polled_at(&office, node, port).ok_or("silence".into());
+        eventually(|| polled().and_then(|it| (it == 1).then_some(()).ok_or("not yet".into())));
+    }
+}
+
+#[test]
+fn nodes_on_empty_disks_and_their_first_bundles_poll_nothing_without_the_third() {
+    let mut office = start();
+    swap_ports(&mut office);
+    office.apply("swap").succeeds();
+    office.run_only(0..0);
+    office.shell(&format!("rm -r data/{} data/{}", office.name(1), office.name(2)));
+    for nodes in [2..3, 1..3] {
+        office.run_only(nodes);
+        (0..4).for_each(|_| assert_eq!(polled_device(&office), None));
+    }
+    office.run_only(0..3);
+    office.await_status(1, |it| it["cells"][0]["incomplete_disks"][1].is_string());
+    office.qgate("accept-loss plant.toml --all").succeeds();
+    eventually(|| polled_device(&office).map(|it| assert_eq!(it, 0)).ok_or("silence".into()));
+}
+
+#[test]
+fn a_plant_without_revisions_polls_before_it_has_begun_and_from_a_node_that_starts_alone() {
+    let mut office = Office::plan("--cells 1 --controllers 2", |_| {});
+    let await_poll =
+        |office: &Office| eventually(|| polled_device(office).map(drop).ok_or("silence".into()));
+    office.run_only(0..3);
+    await_poll(&office);
+    office.qgate("status plant.toml");
+    office.rig.cluster.wait_until_ready().unwrap();
+    office.rig.station(2, 0).set(1);
+    office.run_only(0..0);
     office.run_only(2..3);
-    (0..20).for_each(|_| assert_ne!(polled_device(&office), Some(1), "the wrong device answers"));
+    await_poll(&office);
 }
 
 #[test]
@@ -183,7 +239,7 @@ fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {
 }
 
 /// Applies the end of `read.token` in a revision that no node can run, while the ports live.
-fn revoke_in_vain(office: &mut Office) -> (Client, Vec<TcpListener>) {
+fn revoke_in_vain(office: &mut Office) -> (Client, Vec<UdpSocket>) {
     let old = Client::new(&office.rig.plant).unwrap();
     office.qgate("key replace-read plant.toml").succeeds();
     let occupants = office.block(&[0, 1, 2]);

@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpStream, UdpSocket};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::Command;
 
-use qgate_config::{Plant, Station as Listed};
+use qgate_admin::{Client, Intent, Offer};
+use qgate_config::keys::{Bundle, TokenSecret};
+use qgate_config::revision::Revision;
+use qgate_config::{Plant, PlantId, Station as Listed};
 use qgate_plant::Signal;
 use serde_json::Value;
 
@@ -71,12 +74,32 @@ impl Office {
         fs::write(self.folder.join("tags.csv"), list).unwrap();
     }
 
-    /// Gives the second controller a port that only these `nodes` can't have, while the result lives.
-    pub(crate) fn block(&mut self, nodes: &[usize]) -> Vec<TcpListener> {
-        // If the kernel chose it, another node's outgoing connection might have it too.
-        let port = self.rig.plant.cells[0].controllers[1].port + 100;
-        self.rig.plant.cells[0].controllers[1].port = port;
-        nodes.iter().map(|&node| TcpListener::bind(self.rig.address(node, port)).unwrap()).collect()
+    /// Has one controller take UDP in the place of the other, which only these `nodes` can't do while
+    /// the result lives. No port gets a new meaning by that.
+    pub(crate) fn block(&mut self, nodes: &[usize]) -> Vec<UdpSocket> {
+        let controllers = &mut self.rig.plant.cells[0].controllers;
+        let next = usize::from(!controllers[1].takes_udp());
+        controllers.iter_mut().zip(0..).for_each(|(it, n)| it.udp_stations = Some(n == next));
+        let port = controllers[next].port;
+        nodes.iter().map(|&node| UdpSocket::bind(self.rig.address(node, port)).unwrap()).collect()
+    }
+
+    /// Brings the next revision only to these `nodes`, as `apply` does if the others fail just after
+    /// they have rehearsed it.
+    pub(crate) fn apply_only_to(&self, nodes: &[usize]) {
+        self.save();
+        self.qgate("init plant.toml").succeeds();
+        let plant = &self.rig.plant;
+        let earlier = Vec::from_iter(Revision::of_key_folder(plant).unwrap());
+        let key = TokenSecret::signers(plant).unwrap()[0].signing_key().unwrap();
+        let (id, files) = (PlantId::load(plant).unwrap(), Bundle::gather(&self.rig.plant_file()));
+        let signed =
+            Revision::sign(id, (&earlier, &[]), files.unwrap().files(), ("admin", &key), "test");
+        let revision = signed.unwrap();
+        fs::write(plant.keys.join("revision"), revision.packed()).unwrap();
+        let offer = Offer { revision: revision.into(), steps: Vec::new(), intent: Intent::Run };
+        let names = Vec::from_iter(nodes.iter().map(|&node| &*plant.nodes[node].name));
+        Client::signer(plant).unwrap().offer(&names, &offer, |_, answer| _ = answer.unwrap());
     }
 
     pub(crate) fn name(&self, node: usize) -> String {

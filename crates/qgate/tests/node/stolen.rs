@@ -86,7 +86,7 @@ fn a_removed_nodes_key_does_not_come_back_with_its_name() {
     };
     add(&mut office);
     office.rig.plant.nodes.pop();
-    office.apply("scrapped").succeeds();
+    office.apply("scrapped").ends(1, "have left the plant");
     assert!(!PublicKeys::load(&office.rig.plant).unwrap().of("spare")[0].retired, "proofs need it");
     office.shell("rm keys/spare.*");
     add(&mut office);

@@ -256,7 +256,7 @@ fn a_name_means_the_device_that_the_chains_revision_gives_it() {
     let _taken = office.block(&[(leader + 1) % 3, (leader + 2) % 3]);
     let [one, _, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
     std::mem::swap(&mut one.address, &mut other.address);
-    office.apply("swap --force").ends(1, "1 of 3");
+    office.apply_only_to(&[leader]);
     assert_eq!(office.rig.station_at(HOSTS[0], leader, 0).ask(&write(9))[0], 0x86);
     assert!(office.rig.devices.iter().all(|device| device.values().is_empty()));
 }

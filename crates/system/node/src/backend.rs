@@ -278,7 +278,9 @@ impl Backend for AdminBackend {
 
     fn confirm_revision(&self) -> Result<(), BackendError> {
         let setup = self.surroundings.setup.current();
-        for cell in setup.plant.cells_of(&setup.name).map(|cell| &cell.name) {
+        let cells = setup.plant.cells_of(&setup.name).map(|cell| &cell.name);
+        // `apply` doesn't wait for the other nodes of a cell that has yet to run.
+        for cell in cells.filter(|cell| setup.roster.has_run(cell)) {
             let id = CellId::of(cell);
             self.loops.of(cell).with_engine(move |engine, now| engine.confirm_revision(now, id));
         }

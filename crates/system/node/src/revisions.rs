@@ -21,6 +21,7 @@ struct ForCell<Origin> {
     trust: Arc<Pedigrees>,
     /// The place of each of the cell's controllers.
     places: BTreeMap<Meaning, usize>,
+    open_ports: Vec<Meaning>,
 }
 
 struct Signed {
@@ -149,7 +150,9 @@ impl<Origin> ForCell<Origin> {
                 meanings(it).into_iter().flatten().map(move |it| (it, place))
             });
         let places = places.collect();
-        Self { origin, rules, trust, places }
+        let open_ports = rules.controllers().iter().flat_map(Controller::meanings);
+        let open_ports = open_ports.map(|it| Hash::ZERO.link(format!("{it:?}").as_bytes()).tag());
+        Self { origin, open_ports: open_ports.collect(), rules, trust, places }
     }
 }
 
@@ -172,6 +175,10 @@ impl<Origin: Send> Rulebook for ForCell<Origin> {
 
     fn controllers(&self) -> usize {
         self.rules.controllers().len()
+    }
+
+    fn open_ports(&self) -> &[Meaning] {
+        &self.open_ports
     }
 
     fn lists(&self, meaning: Meaning, controller: &str) -> bool {

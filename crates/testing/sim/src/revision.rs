@@ -39,7 +39,8 @@ impl CellRevision for Revision {
     }
 }
 
-/// No revision changes a controller, or has an authority for certificates.
+/// Every fourth revision opens one more port, at which no station comes. None changes a controller,
+/// or has an authority for certificates.
 impl Rulebook for Revision {
     fn admits(&self, _pedigree: &[u8]) -> bool {
         false
@@ -47,6 +48,10 @@ impl Rulebook for Revision {
 
     fn controllers(&self) -> usize {
         1
+    }
+
+    fn open_ports(&self) -> &[Meaning] {
+        &[0, 1, 2, 3][..=self.0 as usize / 4]
     }
 
     fn lists(&self, _: Meaning, _controller: &str) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use qgate_cell::Verdict;
+use qgate_cell::{Rulebook, Verdict};
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::{Fault, History, Moment, NODES, Revision, Settings, World, ms};
 use rayon::prelude::*;
@@ -66,7 +66,9 @@ fn check(history: &History, ran: &BTreeSet<(u64, usize)>) -> Result<usize, Strin
         let is_right = match record {
             Record::Revision(next) => {
                 let holders = ran.iter().filter(|&&(number, _)| number == next.number).count();
-                std::mem::replace(&mut present, next.number) < next.number && holders > 1
+                let opens = Revision(next.number).open_ports() != Revision(present).open_ports();
+                std::mem::replace(&mut present, next.number) < next.number
+                    && holders > 1 + usize::from(opens)
             }
             Record::Write(write) if present > 0 => {
                 let (name, verdict) = Revision(present).ruling(&write);
@@ -95,7 +97,7 @@ fn check(history: &History, ran: &BTreeSet<(u64, usize)>) -> Result<usize, Strin
 }
 
 #[test]
-fn each_write_is_judged_by_the_revision_before_it_which_two_nodes_have() {
+fn each_write_is_judged_by_the_revision_before_it_which_enough_nodes_have() {
     let try_seed = |seed| {
         let checked = run(seed).and_then(|(history, ran)| check(&history, &ran));
         checked.map_err(|error| format!("seed {seed}: {error}"))

@@ -22,7 +22,9 @@ impl<J: Journal> Engine<J> {
 
     /// Whether a cell serves no poll here, because this node may have missed a revision.
     pub fn may_have_missed_revision(&self, cell: CellId) -> bool {
-        self.cells.find(cell).is_some_and(|replica| replica.gate.revisions.awaits_peers())
+        self.cells
+            .find(cell)
+            .is_some_and(|it| it.gate.revisions.awaits_peers(&self.host, &it.consensus))
     }
 
     /// Takes an administrator's word that the revision which this node runs is the newest.

@@ -2,7 +2,8 @@
 //!
 //! A node judges a request as it arrives, by the revision that it runs. The three nodes change over
 //! at different moments, so the leader judges each write again as it appends it. It logs a revision
-//! once two nodes run it, so that the loss of any one leaves a node that has its rules.
+//! once two nodes run it, so that the loss of any one leaves a node that has its rules. One that gives
+//! a port a new meaning needs all three, since a node that is alone goes on polling by what it has.
 //! Each request also carries its [`Meaning`] on the node that took it, and goes no further unless the
 //! chain's revision has the same.
 //! From when any node runs the first one until that is logged, the leader's plant file stands in for
@@ -23,6 +24,8 @@ pub trait Rulebook: Send {
     fn admits(&self, pedigree: &[u8]) -> bool;
     /// How many controllers it gives the cell.
     fn controllers(&self) -> usize;
+    /// The meaning of each port that it opens.
+    fn open_ports(&self) -> &[Meaning];
     /// Whether its controller of this name has this meaning.
     fn lists(&self, meaning: Meaning, controller: &str) -> bool;
     /// Whether it has a controller of this meaning, for which this read isn't logged.
@@ -102,17 +105,32 @@ impl Revisions {
         self.held.push((id, new));
     }
 
-    /// As the leader, changes the cell to a later revision that two nodes run.
+    /// As the leader, changes the cell to a later revision that enough nodes run.
     pub(crate) fn advance(&mut self, host: &mut Host, consensus: &mut Consensus) {
         // A peer's first status follows any word of its revision.
-        self.is_briefed |= PEERS.into_iter().any(|it| consensus.known(it).is_some());
+        let is_briefed_by = |peer| {
+            consensus.known(peer).is_some()
+                && [None, Some(peer)].into_iter().any(|it| consensus.has_original_disk(it))
+        };
+        self.is_briefed = self.is_briefed || PEERS.into_iter().any(is_briefed_by);
         if let Some(next) = self.agreed().and_then(|id| self.get(id))
             && consensus.is_open_in(consensus.term())
             && in_force(consensus).is_none_or(|present| next.follows(present))
+            && !self.awaits_third(consensus)
         {
             let record = Record::Revision(next.record(host.now.wall));
             consensus.propose_record(host, &record);
         }
+    }
+
+    /// Whether two nodes run a revision that has a port which the chain's isn't known to have, and
+    /// the third runs another.
+    pub(crate) fn awaits_third(&self, consensus: &Consensus) -> bool {
+        let known = self.rulebook(in_force(consensus)).map_or(&[][..], |it| it.open_ports());
+        let next = self.agreed().and_then(|id| self.get(id));
+        self.peers != [self.own; 2]
+            && self.agreed().map(|it| it.number) > in_force(consensus).map(|it| it.number)
+            && next.is_some_and(|it| it.open_ports().iter().any(|port| !known.contains(port)))
     }
 
     /// A revision whose rules this node would need in order to lead.
@@ -131,7 +149,8 @@ impl Revisions {
     /// Whether `peer` is sure to be able to, if it takes the lead.
     pub(crate) fn has_rules(&self, consensus: &Consensus, peer: PeerIndex) -> bool {
         let Some(present) = in_force(consensus) else {
-            return self.peers[peer].is_none() || self.peers[peer] == self.agreed();
+            return self.peers[peer].is_none()
+                || self.peers[peer] == self.agreed() && !self.awaits_third(consensus);
         };
         let is_next =
             |runs: RevisionRef| runs.number > present.number && self.agreed() == Some(runs);
@@ -218,9 +237,13 @@ impl Revisions {
         })
     }
 
-    /// Whether the revision that it runs may have been replaced while the node was down.
-    pub(crate) fn awaits_peers(&self) -> bool {
-        self.own.is_some() && !self.is_briefed
+    /// Whether a revision may have replaced what it runs while the node was down. Nodes on empty or
+    /// copied disks may all have old files, and so tell each other nothing until all three are there.
+    pub(crate) fn awaits_peers(&self, host: &Host, consensus: &Consensus) -> bool {
+        let hears = |peer| consensus.known(peer).is_some() && consensus.is_alive(host, peer);
+        !self.is_briefed
+            && (self.own.is_some() || !consensus.has_original_disk(None))
+            && !PEERS.into_iter().all(hears)
     }
 
     fn go_by_files(&self, present: Option<RevisionRef>) -> bool {

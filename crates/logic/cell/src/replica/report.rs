@@ -47,6 +47,7 @@ impl Replica {
             restart_wait: consensus.restart_wait(host),
             revision: revisions::last_in(self.consensus.log().applied()),
             wanted_revision: self.gate.revisions.wanted(&self.consensus),
+            awaits_third_node: self.gate.revisions.awaits_third(&self.consensus),
             unreached: self.gate.controllers().unreached_names(host.instant()),
             counters: Counters { terms_led, handovers, ..self.gate.counters() },
         }

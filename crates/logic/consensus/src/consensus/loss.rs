@@ -85,6 +85,12 @@ impl Consensus {
         }
     }
 
+    /// Whether this node's disk, or that of a `peer` which it has heard, is whole and no copy.
+    pub fn has_original_disk(&self, peer: Option<PeerIndex>) -> bool {
+        let theirs = |peer| self.known(peer).map(|it| it.disk);
+        peer.map_or(Some(self.disk_state()), theirs) == Some(DiskState::Whole)
+    }
+
     /// Whether this disk has lost nothing, and holds the cell's chain, as far as anyone can tell.
     pub fn is_whole(&self) -> bool {
         self.storage.ballot().flags.is_whole && self.phase() != Phase::Halted

@@ -1,64 +1,61 @@
-//! Finds the nodes that would poll the wrong device, because a revision can't reach them.
+//! Finds the nodes without which a revision can't take effect, because it gives their ports a new meaning.
 
-use std::collections::{BTreeSet, HashMap};
-use std::io::ErrorKind;
-use std::net::IpAddr;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use qgate_admin::ClientError;
-use qgate_config::revision::Shelf;
-use qgate_config::{Address, Controller, Plant, Port};
+use qgate_config::keys::Roster;
+use qgate_config::revision::{RevisionId, Shelf};
+use qgate_config::{Cell, Plant};
 
 use super::lineage::Outlook;
 
-/// A port, at a floating address or else at the node's own.
-type Door = (Option<IpAddr>, Port);
-
 impl Outlook {
-    /// Each node that can't be asked, with a controller whose port the draft gives to another device
-    /// there. Such a node is taken to run what the others of that cell do.
-    pub(super) fn misled_nodes(&self, shelf: &Shelf) -> Vec<(String, String)> {
-        let mut misled = Vec::new();
-        if self.standings.values().all(Result::is_ok) {
-            return misled;
-        }
-        for runs in BTreeSet::from_iter(self.standings.values().flatten().map(|it| it.revision)) {
-            let signed = |id| shelf.get(id).ok()??.plant().ok();
-            let Some(old) = runs.map_or_else(|| self.unsigned_plant(), signed) else { continue };
-            let runs_it = |node: &String| matches!(self.standings.get(node), Some(Ok(it)) if it.revision == runs);
-            // A stopped node that has a revision polls nothing until it hears a peer.
-            let may_poll = |node: &&String| match self.standings.get(*node) {
-                Some(Err(ClientError::Unreachable(cause))) if runs.is_some() => {
-                    cause.kind() != ErrorKind::ConnectionRefused
-                }
-                standing => standing.is_some_and(Result::is_err),
-            };
-            for cell in old.cells.iter().filter(|it| it.nodes.iter().any(runs_it)) {
-                for node in cell.nodes.iter().filter(may_poll) {
-                    let new = devices(&self.draft.plant, node);
-                    let loses_a_door = |it: &&Controller| {
-                        let device = it.address.canonical();
-                        doors(&old, node, it).any(|it| new.get(&it).is_some_and(|it| *it != device))
-                    };
-                    let name = |it: &Controller| format!("{}/{}", cell.name, it.name);
-                    let controller = cell.controllers.iter().find(loses_a_door).map(name);
-                    misled.extend(controller.map(|it| (node.clone(), it)));
-                }
+    /// Each such node, with a controller that gets a port or a floating address there. Only cells
+    /// with a node among the `targets` count.
+    pub(super) fn needed_nodes(
+        &self,
+        shelf: &Shelf,
+        targets: &BTreeSet<&str>,
+    ) -> anyhow::Result<BTreeMap<String, String>> {
+        let roster = Roster::load(&self.draft.plant.keys)?.unwrap_or_default();
+        // Any other node has no records, and so polls only while it hears both of its peers.
+        let with_records = roster.cells().filter(|(cell, _)| roster.has_run(cell));
+        let with_records = HashSet::<_>::from_iter(with_records.flat_map(|(_, it)| &it.nodes));
+        let (mut plants, mut needed) = (HashMap::new(), BTreeMap::new());
+        for cell in &self.draft.plant.cells {
+            let nodes = roster.members(&cell.name).unwrap_or(&cell.nodes);
+            if !nodes.iter().any(|node| targets.contains(&**node)) {
+                continue;
+            }
+            let mut known = HashSet::new();
+            for id in self.revisions_of(&cell.name, nodes) {
+                let read = || match id {
+                    Some(id) => shelf.get(id).ok()??.plant().ok(),
+                    None => self.unsigned_plant(nodes),
+                };
+                // Before the first revision, each cell's nodes may have other files.
+                let plant: &Option<Plant> =
+                    plants.entry((id, id.is_none().then_some(nodes))).or_insert_with(read);
+                let before = plant.as_ref().and_then(|it| it.cell(&cell.name));
+                known.extend(before.into_iter().flat_map(Cell::meanings));
+            }
+            let opened =
+                cell.controllers.iter().find(|it| it.meanings().any(|it| !known.contains(&it)));
+            let Some(controller) = opened else { continue };
+            for node in nodes.iter().filter(|node| with_records.contains(node)) {
+                needed.insert(node.clone(), format!("{}/{}", cell.name, controller.name));
             }
         }
-        misled
+        Ok(needed)
     }
-}
 
-fn devices(plant: &Plant, node: &str) -> HashMap<Door, Address> {
-    let controllers = plant.cells_of(node).flat_map(|cell| &cell.controllers);
-    controllers
-        .flat_map(|it| doors(plant, node, it).map(|door| (door, it.address.canonical())))
-        .collect()
-}
-
-fn doors(plant: &Plant, node: &str, controller: &Controller) -> impl Iterator<Item = Door> {
-    plant.node(node).into_iter().flat_map(|node| controller.entrances(node)).flat_map(|entrance| {
-        let floating = entrance.is_floating.then_some(entrance.address.ip());
-        entrance.ports().map(move |port| (floating, port))
-    })
+    /// What the `nodes` of a cell run, and what its chain goes by. `None` stands for a plant file.
+    fn revisions_of(&self, cell: &str, nodes: &[String]) -> BTreeSet<Option<RevisionId>> {
+        let answers = nodes.iter().filter_map(|node| self.standings.get(node)?.as_ref().ok());
+        let logged = answers.clone().filter_map(|it| *it.chains.get(cell)?).map(Some);
+        let ids = BTreeSet::from_iter(answers.map(|it| it.revision).chain(logged));
+        match ids.is_empty() {
+            true => self.lineage.heads.iter().map(|(head, _)| Some(head.id())).collect(),
+            false => ids,
+        }
+    }
 }

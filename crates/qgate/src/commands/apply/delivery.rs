@@ -46,11 +46,6 @@ impl<'a> Delivery<'a> {
         Ok(Self { client, revision, steps, own_keys, targets, standings, answers: BTreeMap::new() })
     }
 
-    /// Whether some node that can be given the revision lacks it.
-    pub(super) fn has_work(&self) -> bool {
-        self.awaited().into_iter().any(|node| !self.runs_it(node))
-    }
-
     /// Has one node take the revision. All administrators start with the same node, so of two who
     /// apply at once, that node turns one away. If this fails, no node has taken it.
     pub(super) fn begin(&mut self) -> anyhow::Result<()> {
@@ -83,24 +78,48 @@ impl<'a> Delivery<'a> {
         if self.report() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
 
-    /// Fails if some node would refuse the revision, or be shut out by it.
-    pub(super) fn rehearse(&self) -> anyhow::Result<()> {
-        let nodes = self.awaited();
+    /// Fails unless each `needed` node says that it could run the revision. Without `force`, it also
+    /// fails if any other would refuse it, or be shut out by it.
+    pub(super) fn rehearse(
+        &self,
+        needed: &BTreeMap<String, String>,
+        force: bool,
+    ) -> anyhow::Result<()> {
+        let asks_all = !force && self.awaited().into_iter().any(|node| !self.runs_it(node));
+        let mut nodes = BTreeSet::from_iter(self.awaited().into_iter().filter(|_| asks_all));
+        let mut missing = Vec::new();
+        let lack = |node: &str, error: &ClientError| format!("{error}, for {}", needed[node]);
+        for node in needed.keys() {
+            match self.standings.get(node) {
+                Some(Err(error)) => missing.push((&**node, lack(node, error))),
+                _ => _ = nodes.insert(node),
+            }
+        }
+        let nodes = Vec::from_iter(nodes);
         let is_shut_out = |node: &&str| {
             let error = self.standings.get(*node).and_then(|it| it.as_ref().err());
             matches!(error, Some(ClientError::Distrust(_)))
         };
-        let shut_out = self.targets.iter().copied().filter(is_shut_out);
+        let shut_out = self.targets.iter().copied().filter(is_shut_out).filter(|_| asks_all);
         let cause = "it runs with a key that the revision doesn't accept; give it its new secret";
         let mut refusals = Vec::from_iter(shut_out.map(|node| (node, cause.to_owned())));
         let bar = progress("Checking", nodes.len());
         self.offer(&nodes, Intent::Rehearse, |node, answer| {
             bar.inc(1);
-            if let Err(ClientError::Refused(cause)) = answer {
-                refusals.push((node, cause));
+            match answer {
+                Err(error) if needed.contains_key(node) => missing.push((node, lack(node, &error))),
+                Err(ClientError::Refused(cause)) => refusals.push((node, cause)),
+                _ => {}
             }
         });
         bar.finish_and_clear();
+        ensure!(
+            missing.is_empty(),
+            "a port or a floating address can be opened, or lead to another device, only once all \
+             three nodes of its cell have that, and these can't take it{}\nBring them back or replace \
+             them first. The rest of your change can be applied without them",
+            by_cause(missing)
+        );
         ensure!(refusals.is_empty(), "some nodes can't run it{}", by_cause(refusals));
         Ok(())
     }
@@ -138,11 +157,11 @@ impl<'a> Delivery<'a> {
     }
 
     /// A node that doesn't know the signer gets the steps too.
-    fn offer(
+    fn offer<'n>(
         &self,
-        nodes: &[&'a str],
+        nodes: &[&'n str],
         intent: Intent,
-        mut hear: impl FnMut(&'a str, Result<Taken, ClientError>),
+        mut hear: impl FnMut(&'n str, Result<Taken, ClientError>),
     ) {
         let knows =
             |node: &&str| self.revision.signers().any(|it| self.signers_of(node).contains(&it));
@@ -213,7 +232,8 @@ impl<'a> Delivery<'a> {
                     .into_iter()
                     .map(|it| (it.0, "the chain lacks it".into()))
                     .collect(),
-                "A cell does so before its next write. `qgate status` says what it is waiting for.",
+                "A cell does so before its next write, or for a new port once all three nodes run \
+                 the revision. `qgate status` says what it is waiting for.",
             ),
             (
                 "Another administrator has changed these nodes meanwhile",

@@ -1,6 +1,6 @@
 //! Finds the revisions whose place a new one must take, so that it undoes nobody's change unseen.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt::Write;
 
 use anyhow::{Context, bail};
@@ -67,33 +67,36 @@ impl Outlook {
     }
 
     /// Fails if the draft drops a node that still runs a cell, since no revision would reach it again.
-    pub(super) fn check_none_is_orphaned(&self) -> anyhow::Result<()> {
-        let new = &self.draft.plant;
+    /// Otherwise it gives the dropped nodes that can't be asked, each with the cause.
+    pub(super) fn check_none_is_orphaned(&self) -> anyhow::Result<BTreeMap<String, String>> {
+        let (new, mut silent) = (&self.draft.plant, BTreeMap::new());
         let signed = self.lineage.heads.iter().filter_map(|(head, _)| head.plant().ok());
-        for old in signed.chain(self.unsigned_plant()) {
+        for old in signed.chain(self.unsigned_plant(self.standings.keys())) {
             let nodes = old.nodes.into_iter().filter(|it| new.node(&it.name).is_none()).collect();
             let dropped =
                 keys::with_keyed_nodes(&Plant { nodes, cells: Vec::new(), ..new.clone() });
-            for report in Client::signer(&dropped)?.reports().into_values().flatten() {
-                if let Some(cell) =
-                    report.snapshot.cells.iter().find(|it| new.cell(&it.name).is_none())
-                {
+            for (node, report) in Client::signer(&dropped)?.reports() {
+                let report = report.map_err(|cause| silent.insert(node.clone(), cause.to_string()));
+                let mut cells = report.iter().flat_map(|it| &it.snapshot.cells);
+                if let Some(cell) = cells.find(|it| new.cell(&it.name).is_none()) {
                     bail!(
-                        "nothing changed: {} still runs cell {}, and would never hear of its removal; \
+                        "nothing changed: {node} still runs cell {}, and would never hear of its removal; \
                          keep the [[node]] sections until that is applied, or stop those nodes for good",
-                        report.snapshot.name,
                         cell.name
                     );
                 }
             }
         }
-        Ok(())
+        Ok(silent)
     }
 
-    /// The plant file of some node that runs no revision yet.
-    pub(super) fn unsigned_plant(&self) -> Option<Plant> {
-        let (node, _) =
-            self.standings.iter().find(|it| it.1.as_ref().is_ok_and(|it| it.revision.is_none()))?;
+    /// The plant file of one of these `nodes` that runs no revision yet.
+    pub(super) fn unsigned_plant<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a String>,
+    ) -> Option<Plant> {
+        let runs_files = |node: &&String| matches!(self.standings.get(*node), Some(Ok(it)) if it.revision.is_none());
+        let node = nodes.into_iter().find(runs_files)?;
         let client = Client::signer(&keys::with_keyed_nodes(&self.draft.plant)).ok()?;
         client.honoured(node).ok()?.plant().ok()
     }

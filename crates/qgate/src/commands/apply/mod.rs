@@ -25,7 +25,7 @@ type Standings = BTreeMap<String, Result<Standing, ClientError>>;
 ///
 /// A revision holds the plant file, the tags, station_ca, the public keys, the tokens' hashes and
 /// the roster. Once a node runs one, it ignores edits of its own files. Exits with 0 once all nodes
-/// run it, with 1 if it names some that don't yet, and with 2 if it is refused. If it is
+/// run it, with 1 if it names some that don't yet or that it drops unheard, and with 2 if it is refused. If it is
 /// interrupted, run it again.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -40,7 +40,8 @@ pub(crate) struct Args {
     /// Take the place of this revision of another administrator's, whose changes you have seen
     #[arg(long, value_name = "REVISION")]
     after: Vec<String>,
-    /// Go on even if some node refuses the revision, would poll the wrong device, or none answers
+    /// Go on even if some node refuses the revision, or none answers. A new or changed port, floating
+    /// address or device still needs all three nodes of its cell
     #[arg(long)]
     force: bool,
 }
@@ -50,19 +51,19 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     let keys = signing_keys(&plant)?;
     super::consent::withdraw_doubtful(&plant)?;
-    let outlook = Outlook::fetch(&plant)?;
+    let mut outlook = Outlook::fetch(&plant)?;
     outlook.require_seen(&plant, &args.after)?;
     outlook.check_certificates(&plant)?;
-    outlook.check_none_is_orphaned()?;
+    let dropped = outlook.check_none_is_orphaned()?;
     let changes = outlook.changes_of_access();
-    let mut misled = outlook.misled_nodes(&Shelf::of(&plant.keys));
-    let Outlook { standings, lineage, mut draft } = outlook;
-    let earlier = Vec::from_iter(lineage.heads.iter().map(|(head, _)| head.clone()));
-    let lost = lineage::lost(&standings, &earlier, &args.after)?;
+    let earlier = Vec::from_iter(outlook.lineage.heads.iter().map(|(head, _)| head.clone()));
+    let lost = lineage::lost(&outlook.standings, &earlier, &args.after)?;
 
-    super::init::update_roster(&draft.plant, &args.plant)?;
-    let (files, shelf) = (draft.files(&args.plant)?, Shelf::of(&plant.keys));
-    let targets = nodes_of(&draft.plant, args.hall.as_deref(), &shelf, &standings)?;
+    super::init::update_roster(&outlook.draft.plant, &args.plant)?;
+    let (files, shelf) = (outlook.draft.files(&args.plant)?, Shelf::of(&plant.keys));
+    let targets = nodes_of(&outlook.draft.plant, args.hall.as_deref(), &shelf, &outlook.standings)?;
+    let needed = outlook.needed_nodes(&shelf, &targets)?;
+    let Outlook { standings, lineage, ref draft } = outlook;
     let goes_as_far = |it: &Revision| {
         it.is_plant_wide()
             || args.hall.is_some() && !targets.iter().any(|node| it.is_trial_without(node))
@@ -87,20 +88,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     };
     let is_new = earlier.iter().all(|it| it.id() != revision.id());
-    // Once the revision may be in force, the sooner it reaches the rest the better.
-    misled.retain(|(node, _)| is_new && !args.force && targets.contains(&**node));
-    let misled = Vec::from_iter(misled.iter().map(|(node, it)| (&**node, it.clone())));
-    ensure!(
-        misled.is_empty(),
-        "nothing changed: these nodes don't answer, and could go on polling the old device at a port \
-         of these controllers{}\nMake sure that they are off, and run this again with --force",
-        by_cause(misled)
-    );
     let steps = shelf.steps_to(&revision)?;
     let mut delivery = Delivery::new(&draft.plant, (revision.clone(), steps), &targets, standings)?;
-    if !args.force && delivery.has_work() {
-        delivery.rehearse().context("nothing changed")?;
-    }
+    // Once the revision may be in force, the sooner it reaches the rest the better.
+    let needed = if is_new { needed } else { BTreeMap::new() };
+    delivery.rehearse(&needed, args.force).context("nothing changed")?;
     // Should the command be interrupted from here on, the next one knows what may be in force.
     shelf.keep(&revision).context("nothing changed")?;
     if !args.force
@@ -116,7 +108,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     delivery.deliver();
     super::consent::give(&plant);
-    let code = delivery.finish();
+    let mut code = delivery.finish();
+    if !dropped.is_empty() {
+        println!(
+            "These nodes have left the plant, and couldn't be asked whether they still run a cell{}\n\
+             No revision will reach them. Make sure that they stay off.",
+            by_cause(dropped.iter().map(|(node, cause)| (&**node, cause.clone())).collect())
+        );
+        code = ExitCode::FAILURE;
+    }
     if let Err(error) = adopted {
         println!("The key folder lacks the revision: {error}\nPut that right, and run this again.");
         return Ok(ExitCode::FAILURE);

@@ -156,6 +156,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             restart_wait: None,
             revision: None,
             wanted_revision: None,
+            awaits_third_node: false,
             unreached: Vec::new(),
             counters: Counters::default(),
         },

@@ -82,7 +82,9 @@ impl Egress {
         pdu: impl AsRef<[u8]>,
         asker: Asker,
     ) {
-        if revisions.awaits_peers() || !revisions.passes_poll(consensus, meaning, pdu.as_ref()) {
+        if revisions.awaits_peers(host, consensus)
+            || !revisions.passes_poll(consensus, meaning, pdu.as_ref())
+        {
             return reply_to_poll(host, self.cell, asker, None);
         }
         let poll = Poll { turn: host.next_turn(), unit, pdu: ReadPdu::from_slice(pdu.as_ref()) };

@@ -25,7 +25,8 @@ impl Overview {
         for node in running {
             for cell in &node.unbriefed {
                 let title = "No poll passes, because the node may have missed a revision";
-                let advice = "It has heard no peer since its start. Start one, or run `qgate apply \
+                let advice = "Since its start, it has heard no peer that would know. Start the cell's \
+                              other nodes. If the cell has run, you can instead run `qgate apply \
                               PLANT --reason TEXT` where the newest files are.";
                 found.add(Critical, title, advice).node(&node.name).cell(cell);
             }
@@ -49,6 +50,12 @@ impl Overview {
                     "No write or poll passes, because the leader lacks the chain's revision";
                 found.add(Critical, title, APPLY).cell(&cell.name);
                 (cell.writable, cell.health) = (false, Critical);
+            } else if status.is_some_and(|it| it.awaits_third_node) {
+                let title = "A revision changes the cell's ports, and waits for its third node";
+                let advice = "Until that node runs it, the former rules hold too, and the changed \
+                              ports pass nothing. Bring it back, or apply the former ports.";
+                found.add(Critical, title, advice).cell(&cell.name);
+                cell.health = Critical;
             }
         }
         if number(own) < newest {
