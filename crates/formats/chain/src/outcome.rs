@@ -71,6 +71,9 @@ pub enum DropReason {
     /// Its node judged it under another revision than the chain's, or the leader lacked the
     /// chain's.
     Revised = 14,
+    /// Its device has no ids, and the plant file lacks `echoes` or `after_exception_5`, without which
+    /// its answer could be mistaken.
+    Undeclared = 15,
 }
 
 const IN_DOUBT: u8 = 0;
@@ -190,7 +193,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -206,6 +209,7 @@ impl DropReason {
         Self::IdInUse,
         Self::Replayed,
         Self::Revised,
+        Self::Undeclared,
     ];
 
     /// The word in logs and metrics.
@@ -226,6 +230,7 @@ impl DropReason {
             Self::IdInUse => "id_in_use",
             Self::Replayed => "replayed",
             Self::Revised => "revised",
+            Self::Undeclared => "undeclared",
         }
     }
 
@@ -235,6 +240,7 @@ impl DropReason {
             Self::Denied | Self::AddressMoved | Self::Duplicate => 2,
             Self::ControllerSilent => 4,
             Self::OutOfRange | Self::IdInUse | Self::Replayed | Self::Revised => 5,
+            Self::Undeclared => 7,
             _ => 1,
         }
     }

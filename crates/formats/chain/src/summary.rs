@@ -14,6 +14,7 @@ use crate::fields::{Origin, WallTime};
 use crate::gap::Gap;
 use crate::leaf::SaltPool;
 use crate::link::{Hash, WriteRef};
+use crate::owed::{Owed, PutOff};
 use crate::passage::Passage;
 use crate::people::RevisionMark;
 use crate::record::Record;
@@ -83,6 +84,9 @@ pub struct Summary {
     /// Present from the chain's genesis or first break of format 7 on.
     #[serde(skip)]
     records_breaks_from: Option<u64>,
+    /// Empty until then.
+    #[serde(skip)]
+    owed: Box<Owed>,
 }
 
 impl Summary {
@@ -99,7 +103,10 @@ impl Summary {
             Record::Outcomes(outcomes) => {
                 let (mut in_unread, mut in_open) = Default::default();
                 outcomes.for_each(|(index, outcome)| {
-                    self.unread.settle(&mut in_unread, index, &outcome);
+                    let ended = self.unread.settle(&mut in_unread, index, &outcome);
+                    if let Some(ended) = ended.filter(|_| self.records_breaks_from.is_some()) {
+                        self.owed.settle(ended, &outcome);
+                    }
                     self.settle(&mut in_open, index, outcome.is_final());
                 });
                 self.unread.close(in_unread);
@@ -122,6 +129,9 @@ impl Summary {
             }
             Record::Genesis { .. } if record.version() > 3 => self.enter_format_4(true),
             Record::Note { .. } => {
+                if self.records_breaks_from.is_some() {
+                    self.owed.apply(record);
+                }
                 self.releases.iter_mut().for_each(|it| it.apply(record, self.len))
             }
             _ => {}
@@ -297,7 +307,7 @@ impl Summary {
             put(facts, out);
         }
         if let Some(index) = &self.records_breaks_from {
-            put(index, out);
+            put(&(index, &self.owed), out);
         }
     }
 
@@ -331,8 +341,8 @@ impl Summary {
             (summary.facts, rest) = (Some(facts), after);
         }
         if version > 6 {
-            let (index, after) = postcard::take_from_bytes(rest).ok()?;
-            (summary.records_breaks_from, rest) = (Some(index), after);
+            let ((index, owed), after) = postcard::take_from_bytes(rest).ok()?;
+            (summary.records_breaks_from, summary.owed, rest) = (Some(index), owed, after);
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)
@@ -371,6 +381,17 @@ impl Summary {
     /// controller's newest without an answer, unless it has answered a later one.
     pub fn unread(&self) -> impl Iterator<Item = Unread> {
         self.unread.iter()
+    }
+
+    /// The writes whose replies may yet come: the [unread](Self::unread) ones, and from format 7 on
+    /// each unit's newest without an answer, unless that unit has answered a later one.
+    pub fn owed_writes(&self) -> impl Iterator<Item = Unread> {
+        self.owed.writes.iter().copied().chain(self.unread())
+    }
+
+    /// The functions that are refused since a unit has given exception 5.
+    pub fn put_off(&self) -> &[PutOff] {
+        &self.owed.put_off
     }
 
     /// Whether the controller of this name may also have one from before format 4, which listed none.

@@ -42,11 +42,13 @@ pub enum Topic {
     Upgraded = 17,
     /// The cell was running, and had logged nothing for a while.
     Idle = 18,
+    /// A unit without ids gave exception 5, or that is over. [`PutOffNews`](crate::PutOffNews) has the text.
+    Exception5 = 19,
 }
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -66,6 +68,7 @@ impl Topic {
         Self::Guarded,
         Self::Upgraded,
         Self::Idle,
+        Self::Exception5,
     ];
 
     /// The word in logs.
@@ -90,13 +93,14 @@ impl Topic {
             Self::Guarded => "guarded",
             Self::Upgraded => "upgraded",
             Self::Idle => "idle",
+            Self::Exception5 => "exception_5",
         }
     }
 
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
-            Self::Idle => 7,
+            Self::Idle | Self::Exception5 => 7,
             Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,

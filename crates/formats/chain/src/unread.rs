@@ -43,6 +43,10 @@ impl Unread {
     pub fn is_for(&self, controller: &str) -> bool {
         self.controller == digest(controller)
     }
+
+    pub(crate) fn shares_unit(&self, other: &Self) -> bool {
+        (self.controller, self.unit) == (other.controller, other.unit)
+    }
 }
 
 impl UnreadWrites {
@@ -60,8 +64,14 @@ impl UnreadWrites {
         gap.close(&mut self.open);
     }
 
-    pub(crate) fn settle(&mut self, gap: &mut Gap, index: u64, outcome: &Outcome<&[u8]>) {
-        let Some(ended) = gap.take(&mut self.open, index, |it| it.write.index) else { return };
+    /// Returns the write, if it was open.
+    pub(crate) fn settle(
+        &mut self,
+        gap: &mut Gap,
+        index: u64,
+        outcome: &Outcome<&[u8]>,
+    ) -> Option<Unread> {
+        let ended = gap.take(&mut self.open, index, |it| it.write.index)?;
         let is_rival = |it: &Unread| it.controller == ended.controller;
         if !matches!(outcome, Outcome::Dropped(_)) {
             self.unanswered.retain(|it| !is_rival(it) || it.write.index > index);
@@ -77,6 +87,7 @@ impl UnreadWrites {
             self.unanswered.drain(..(self.unanswered.len() + 1).saturating_sub(UNANSWERED_MAX));
             self.unanswered.push(ended);
         }
+        Some(ended)
     }
 
     /// Notes that any controller may have an unread write from before this list.

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use qgate_chain::{
     Answer, CloseCause, Closed, DropReason, Hash, Leaf, Names, Opened, Origin, Outcome, Outcomes,
-    Receipt, Receipts, Record, Renewed, Revision, Statement, Summary, Transport, WallTime, Write,
-    WriteRef, WriteVersion,
+    PutOffNews, Receipt, Receipts, Record, Renewed, Revision, Statement, Summary, Topic, Transport,
+    WallTime, Write, WriteRef, WriteVersion,
 };
 
 fn apply(summary: &mut Summary, record: &Record<'_>) -> WriteRef {
@@ -15,6 +15,10 @@ fn apply(summary: &mut Summary, record: &Record<'_>) -> WriteRef {
 }
 
 fn write(summary: &mut Summary, incarnation: u64, sequence: u64) -> WriteRef {
+    write_to(summary, 1, incarnation, sequence)
+}
+
+fn write_to(summary: &mut Summary, unit: u8, incarnation: u64, sequence: u64) -> WriteRef {
     let write = Write {
         origin: Origin { incarnation, sequence },
         time: WallTime(0),
@@ -23,7 +27,7 @@ fn write(summary: &mut Summary, incarnation: u64, sequence: u64) -> WriteRef {
         station_name: "",
         station: "127.0.0.1:1".parse().unwrap(),
         controller: "oven",
-        unit: 1,
+        unit,
         transaction: 1,
         pdu: &[6, 0, 1, 0, 3],
     };
@@ -246,5 +250,52 @@ fn a_stored_summary_says_from_where_its_chain_records_its_breaks() {
         summary.encode(&mut bytes);
         let stored = Summary::decode(summary.version(), &mut &bytes[..]).unwrap();
         assert_eq!((stored.records_breaks_from(), &stored), (Some(after), &*summary));
+    }
+}
+
+fn stored(summary: &Summary) -> Summary {
+    let mut bytes = Vec::new();
+    summary.encode(&mut bytes);
+    Summary::decode(summary.version(), &mut &bytes[..]).unwrap()
+}
+
+#[test]
+fn a_unit_owes_a_write_s_reply_until_that_very_unit_answers_a_later_one() {
+    let (summary, time) = (&mut Summary::default(), WallTime(0));
+    apply(summary, &Record::Genesis { version: 7, cell: "oven" });
+    apply(summary, &Record::Layout { time, digest: 1, deadline_us: 1, names: Names::Kept });
+    let mut owing_after = |unit, answer| {
+        let write = write_to(summary, unit, 1, summary.len());
+        settle(summary, write, Outcome::Forwarded { waited_us: 0, answer });
+        HashSet::<_>::from_iter(stored(summary).owed_writes().map(|it| it.unit))
+    };
+    assert_eq!(owing_after(2, Answer::Unknown), [2].into());
+    assert_eq!(owing_after(1, Answer::Echo), [2].into());
+    assert_eq!(owing_after(2, Answer::Echo), [].into());
+}
+
+#[test]
+fn exception_5_stands_until_each_is_answered_or_the_device_is_declared() {
+    use PutOffNews::*;
+    let cases: [(&[_], _); 5] = [
+        (&[Began], true),
+        (&[Began, Answered], false),
+        (&[Began, Began, Answered], true),
+        (&[Lasts, Answered], true),
+        (&[Lasts, Began, Declared], false),
+    ];
+    for (notes, stands) in cases {
+        let summary = &mut Summary::default();
+        apply(summary, &Record::Genesis { version: 7, cell: "oven" });
+        for news in notes {
+            let origin = Origin { incarnation: 1, sequence: summary.len() };
+            let (time, topic, text) =
+                (WallTime(0), Topic::Exception5, &news.text("[::1]:502", 2, 3));
+            apply(summary, &Record::Note { origin, time, topic, node: "a", text });
+        }
+        let kept = stored(summary);
+        let kept =
+            Vec::from_iter(kept.put_off().iter().map(|it| (&*it.device, it.unit, it.function)));
+        assert_eq!(kept, Vec::from_iter(stands.then_some(("[::1]:502", 2, 3))), "{notes:?}");
     }
 }

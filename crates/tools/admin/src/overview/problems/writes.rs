@@ -199,6 +199,10 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "an unanswered request had its transaction id",
             "The station gave up a request and used its id again. Give the station a longer timeout.",
         ),
+        DropReason::Undeclared => (
+            "its device's answer could be mistaken",
+            "Add the setting that the controller's own problem here names, and apply the plant file.",
+        ),
         DropReason::Revised => (
             "the plant's revision changed under it",
             "If it goes on, look for a node that lacks the newest revision.",
