@@ -43,7 +43,7 @@ mod ways;
 pub use blocked::{Attempt, Blocked, BlockedCounts, Obstacle};
 pub use blocks::restore_blocks;
 pub use forwarding::{ForwardingError, block_forwarding, check_forwarding};
-pub use repair::{Position, bind_beside_listeners, sequence_after_syn, silence};
+pub use repair::{Position, bind_beside_listeners, can_probe, sequence_after_syn, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;
 pub use tap::Tap;

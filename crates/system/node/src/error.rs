@@ -37,6 +37,13 @@ pub enum Error {
     BindsElsewhere { bind: std::net::IpAddr, host: std::net::IpAddr },
     #[error("{0} {1}")]
     Address(std::net::Ipv4Addr, qgate_address::Trouble),
+    #[error(
+        "without CAP_NET_ADMIN and CAP_NET_RAW, this node can't tell how old a write from another \
+         machine is, and would drop it. Grant both, or run as root. To let such writes run however \
+         old they are, list their hosts at the top of the plant file, like unprobed_hosts = \
+         [\"10.0.3.0/24\"]"
+    )]
+    CannotProbe,
     #[error("two controllers would both take their stations at {0}; give one another port")]
     SharedPort(SocketAddr),
     #[error("a change to {0} takes effect only with a restart")]

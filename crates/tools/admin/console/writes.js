@@ -12,7 +12,7 @@ import { millis, whole } from "./format.js";
  *   address: ?number, values: number[], old_values?: (number | null)[], tags?: Tag[],
  *   and_mask?: number, or_mask?: number, reason?: string, waited_us?: number, answer?: string,
  *   exception?: number, late_us?: number, maybe_late_us?: number, overtaken?: boolean,
- *   early_ms?: number, rejected?: boolean, odd_answer?: string, reads?: string,
+ *   early_ms?: number, undated?: boolean, rejected?: boolean, odd_answer?: string, reads?: string,
  *   denied?: boolean, limit?: string }} Write
  * @typedef {Entry & { event: string, node: ?string, details: string }} CellEvent
  */
@@ -93,6 +93,7 @@ function outcome(write) {
     write.overtaken && "perhaps after a later write",
     retry_of !== null && `retry of ${whole(retry_of)}`,
     early_ms !== undefined && `came up to ${whole(early_ms)} ms earlier`,
+    write.undated && "undated",
   ];
   return [verdict(write), ...details.flatMap((text) => (text ? h("small", {}, text) : []))];
 }

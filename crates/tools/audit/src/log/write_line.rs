@@ -56,6 +56,8 @@ pub(crate) struct WriteLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     denied: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    undated: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'static str>,
     /// The limit that it broke, in words.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -86,7 +88,7 @@ impl<'a> WriteLine<'a> {
     pub(super) const COLUMNS: &'static str = "cell,index,time,station,controller,unit,transaction,\
         function,table,address,values,outcome,reason,exception,waited_us,retry_of,pdu,answer,hash,\
         station_name,old_values,tags,early_ms,late_us,overtaken,denied,maybe_late_us,limit,\
-        transport,certificate,role";
+        transport,certificate,role,undated";
 
     pub(super) fn new(entry: &'a Entry, write: &Write<'a>, day: &'a Day) -> Self {
         let (resolution, old_values) = (&entry.resolution, entry.old_values.as_deref());
@@ -133,6 +135,7 @@ impl<'a> WriteLine<'a> {
             role: certificate.map(|it| it.role),
             early_ms: Some(write.version.early_ms()).filter(|&early| early > 0),
             denied: write.version.is_denied().then_some(true),
+            undated: write.session.is_some_and(|it| it.undated).then_some(true),
             reason,
             limit: day.breach(entry, write).map(Into::into),
             waited_us,
@@ -226,6 +229,7 @@ impl<'a> WriteLine<'a> {
                     self.transport,
                     self.certificate.map(spreadsheet_text),
                     self.role.map(spreadsheet_text),
+                    self.undated,
                 ),
             ),
         )
@@ -249,7 +253,8 @@ impl<'a> WriteLine<'a> {
         let early = self.early_ms.map(|early| format!("arrived up to {early} ms earlier"));
         let denied = self.denied.map(|_| "against the rules".to_owned());
         let certificate = self.certificate.map(|name| format!("certificate {}", printable(name)));
-        [certificate, self.odd_answer.clone(), denied, retry, late, order, early]
+        let undated = self.undated.map(|_| "undated".to_owned());
+        [certificate, self.odd_answer.clone(), denied, retry, late, order, early, undated]
             .into_iter()
             .flatten()
     }

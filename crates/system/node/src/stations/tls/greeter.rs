@@ -198,7 +198,7 @@ impl Worker {
             tls: tls.clone(),
             accepted_at: now.instant,
             empty_at: now,
-            vigil: Vigil::new(now.instant),
+            vigil: Vigil::default(),
             is_readable: false,
             is_refused: false,
         });
@@ -246,7 +246,7 @@ impl Worker {
         }
         peers.push(Arc::downgrade(&peer));
         to.hand_in(
-            TlsStation::new(records, peer, port, empty_at, vigil.seen_until).into(),
+            TlsStation::new(records, peer, port, empty_at, vigil.seen_until()).into(),
             station,
             stops,
         );

@@ -1,0 +1,99 @@
+use std::collections::VecDeque;
+
+use super::*;
+
+const START_MS: u64 = 1000;
+
+fn at(ms: u64) -> Instant {
+    Instant(ms * 1_000_000)
+}
+
+/// Runs until `end_ms`. The station changes the stream each millisecond, given how many probes it
+/// has been sent since. Returns the proof, and how many probes it took.
+fn run(end_ms: u64, mut station: impl FnMut(u64, u32, &mut Stream, &mut Age)) -> (Age, u32) {
+    let mut age = Age::new(at(START_MS), Duration::ZERO, STATION_TIMEOUT);
+    let (mut stream, mut look_at, mut probes, mut new) = (Stream::default(), age.due_at(), 0, 0);
+    for ms in START_MS..end_ms {
+        station(ms, std::mem::take(&mut new), &mut stream, &mut age);
+        if at(ms) >= look_at {
+            let step = age.look(at(ms), stream, || true);
+            (look_at, new) = (step.look_at, step.probes.into());
+            probes += new;
+        }
+    }
+    (age, probes)
+}
+
+#[test]
+fn the_first_repeat_of_a_lost_write_runs_and_none_past_the_limit() {
+    for lost_at in 2000..2200 {
+        let (age, _) = run(lost_at + 400, |ms, probes, stream, _| {
+            stream.bare_segments += probes;
+            stream.announced = if probes > 0 && ms >= lost_at { 12 } else { stream.announced };
+        });
+        assert!(at(lost_at + 215) < age.doubt_at() && age.doubt_at() <= at(lost_at + 400));
+    }
+}
+
+#[test]
+fn lost_probes_are_made_up_for() {
+    let mut count = 0;
+    let (_, probes) = run(11_000, |ms, probes, stream, age| {
+        count += probes;
+        stream.bare_segments += probes * u32::from(count % 5 > 1);
+        assert!(at(ms) < age.doubt_at());
+    });
+    assert!(probes < 150, "{probes}");
+}
+
+#[test]
+fn a_cut_is_soon_over() {
+    for healed_at in (2000..4500).step_by(37) {
+        let (_, probes) = run(11_000, |ms, probes, stream, age| {
+            stream.bare_segments += probes * u32::from(!(2000..healed_at).contains(&ms));
+            assert!(ms < healed_at + 400 || at(ms) < age.doubt_at(), "{healed_at} {ms}");
+        });
+        assert!(probes < 200, "{probes}");
+    }
+}
+
+#[test]
+fn a_queue_is_never_proved_shorter_than_it_is() {
+    for slowness in [1, 2, 6, 20, 50] {
+        let mut answers = VecDeque::new();
+        run(START_MS + 4000 * slowness, |ms, probes, stream, age| {
+            answers.extend((probes > 0).then_some(ms + (ms - START_MS) / slowness));
+            while answers.pop_front_if(|it| *it <= ms).is_some() {
+                stream.bare_segments += 1;
+            }
+            // A byte that comes now was sent then.
+            let sent = START_MS + (ms - START_MS) * slowness / (slowness + 1);
+            assert!(age.clear_at() <= at(sent + 1), "{slowness} {ms}");
+        });
+    }
+}
+
+#[test]
+fn a_station_that_polls_needs_no_probe() {
+    let (_, probes) = run(11_000, |ms, _, stream, age| {
+        if ms % 50 == 0 {
+            age.handle_read(at(ms), stream.sent);
+            (stream.acknowledged, stream.sent) = (stream.sent, stream.sent + 11);
+        }
+        assert!(at(ms) < age.doubt_at());
+    });
+    assert_eq!(probes, 0);
+}
+
+#[test]
+fn bytes_that_lay_unread_through_a_renewal_keep_their_own_date() {
+    let mut came = None;
+    run(3000, |ms, probes, stream, age| {
+        stream.bare_segments += probes;
+        if probes > 0 {
+            came = Some((at(ms), age.clear_at()));
+        }
+        assert!(came.is_none_or(|(came, clear_at)| age.earliest_sending(came) == clear_at));
+    });
+    assert!(came.is_some());
+}
