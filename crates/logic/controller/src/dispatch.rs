@@ -23,19 +23,25 @@ pub enum Accepts {
     Commands,
     /// Only those polls, on the connection with this number, and only in their turn.
     Onlookers(usize),
+    /// Writes, and the polls of the stations that have written.
+    Writers,
+    /// Only the other stations' polls, on the connection with this number.
+    Readers(usize),
 }
 
 impl Accepts {
     pub(crate) fn connection(self) -> usize {
         match self {
-            Self::Polls(connection) | Self::Onlookers(connection) => connection,
-            Self::Anything | Self::Writes | Self::Commands => 0,
+            Self::Polls(connection) | Self::Onlookers(connection) | Self::Readers(connection) => {
+                connection
+            }
+            Self::Anything | Self::Writes | Self::Commands | Self::Writers => 0,
         }
     }
 
     /// Whether it takes writes.
     pub fn writes(self) -> bool {
-        !matches!(self, Self::Polls(_) | Self::Onlookers(_))
+        !matches!(self, Self::Polls(_) | Self::Onlookers(_) | Self::Readers(_))
     }
 }
 
@@ -50,6 +56,8 @@ pub struct Backlog {
     pub has_onlooker: bool,
     /// Whether a station that may be in command has written, and is still there.
     pub has_writers: bool,
+    /// How many stations, up to three, are known to be connected to a slow controller just now.
+    pub stations: usize,
     /// How many writes have ever run out of time behind other requests.
     pub expired_writes: u64,
     /// The unit of the last that waited in vain.

@@ -38,6 +38,8 @@ pub struct Report {
     pub failing_for: Option<Duration>,
     /// Whether the latest writes were all answered with a gateway's word that its device is gone.
     pub gateway_fails: bool,
+    /// Whether its connection was lately ended for one station's loss, perhaps at another's cost.
+    pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
     /// Whether the diagnosis rests on that time alone.
@@ -75,6 +77,11 @@ pub(crate) enum Trouble {
     TurnedAway,
     #[error("it serves no more than {served} connections; set max_connections = {served}")]
     TooFewConnections { served: usize },
+    #[error(
+        "it closed its connection to make room for a further one; set max_connections = 1, or to \
+         one less than it takes"
+    )]
+    Evicts,
     #[error("it serves only one request on each connection; set reuse_connections = false")]
     SingleUse,
     #[error("it closed the connection while idle; set idle_close_ms = {}", idle.as_millis() / 2)]
@@ -200,6 +207,8 @@ pub(crate) struct Diagnostics {
     /// How many writes in a row have had exception 4, and since when.
     failed_writes: u32,
     failing_since: Instant,
+    /// When its connection was last ended for one station's loss, perhaps at another's cost.
+    pub(crate) hung_up_at: Option<Instant>,
     /// When this node took the device over from another.
     pub(crate) taken_over_at: Option<Instant>,
     quiet_until: Instant,
@@ -295,6 +304,11 @@ impl Diagnostics {
         }
     }
 
+    /// Forgets that, since polls no longer keep writes waiting.
+    pub(crate) fn forget_slowness(&mut self) {
+        self.too_slow = None;
+    }
+
     /// Logs an outage once, however often the line gives up and tries again.
     pub(crate) fn note_reach(&mut self, reached: bool, controller: &Controller) {
         if reached {
@@ -353,6 +367,7 @@ impl Diagnostics {
             silent_for,
             answered_ago,
             failing_for: None,
+            has_hung_up: self.hung_up_at.is_some_and(|at| now < at + SHOWN_FOR),
             is_slow: false,
             is_only_slow: too_slow.is_some() && trouble.is_none(),
             gateway_fails: recent(&self.gateway_failures, now)

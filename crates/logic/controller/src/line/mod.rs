@@ -9,6 +9,7 @@
 //! | `review` | Which connections should exist, and whether the controller is in reach |
 //! | `destination` | The address that a host name stands for |
 //! | `pollers` | The further connections that carry a slow controller's polls |
+//! | `readers` | The one that such a controller gets by default, once it has passed a trial |
 //! | `onlookers` | The second connection, which keeps other stations' polls from feeding a watchdog |
 //! | `channel` | One place for a connection: opening it, filling it and replacing it |
 //! | `dialer` | Handshakes: their pace, and the port that they come from |
@@ -28,6 +29,7 @@ mod flight;
 pub(crate) mod health;
 mod onlookers;
 pub(crate) mod pollers;
+mod readers;
 mod review;
 pub(crate) mod sockets;
 pub(crate) mod source;
@@ -47,6 +49,7 @@ use self::dialer::Dialer;
 use self::health::{LineState, Report, Trouble};
 use self::onlookers::Onlookers;
 use self::pollers::Pollers;
+use self::readers::Readers;
 use self::sockets::{SocketId, Sockets};
 use self::source::RequestSource;
 use self::step::Step;
@@ -70,6 +73,7 @@ pub struct Line {
 struct Connections {
     writes: Channel,
     polls: Pollers,
+    readers: Readers,
     onlookers: Onlookers,
     ping: Dialer,
     source: WriteSource,
@@ -99,6 +103,7 @@ impl Line {
         let connections = Connections {
             writes: Channel::new(SocketId::WRITES),
             polls: Pollers::new(),
+            readers: Readers::new(),
             onlookers: Onlookers::new(),
             ping: Dialer::new(SocketId::PING),
             source: WriteSource::Own,
@@ -178,6 +183,9 @@ impl Line {
 
     /// Changes the settings. If that concerns the line, it finishes its requests and connects anew.
     pub fn reconfigure(&mut self, settings: Controller) {
+        if settings.commanded_by != self.device.settings.commanded_by {
+            self.device.health.hung_up_at = None;
+        }
         // A new connection can trip the device's watchdog.
         if is_same_line(&self.device.settings, &settings) {
             self.device.settings.clone_from(&settings);
@@ -252,6 +260,7 @@ impl Connections {
             && self.reached == Some((true, device.health.connects))
             && self.writes.connection.as_ref().is_some_and(|it| it.is_sound())
             && self.writes.is_clear(device)
+            && self.readers.is_at_rest(step)
             && !(device.must_reconnect || device.hangs_up.is_some() || device.is_single_use());
         self.steady.take_if(|_| !is_steady);
         debug_assert!(
@@ -306,7 +315,10 @@ impl Connections {
         let service = Service {
             each: step.device.speed.answer_time() + settings.gap,
             at_once: settings.max_in_flight as u32,
-            waits_out_polls: !matches!(mode, ChannelMode::Serve(Accepts::Writes, _)),
+            waits_out_polls: !matches!(
+                mode,
+                ChannelMode::Serve(Accepts::Writes | Accepts::Writers, _)
+            ),
             may_connect: settings.max_connections.is_none()
                 && step.device.takes_further_connections(),
         };
@@ -320,7 +332,7 @@ impl Connections {
 
     fn open(&self) -> impl Iterator<Item = &DeviceConnection> {
         let polls = self.polls.pollers.iter().map(|poller| &poller.channel);
-        [&self.writes, &self.onlookers.channel]
+        [&self.writes, &self.onlookers.channel, &self.readers.channel, &self.readers.spare]
             .into_iter()
             .chain(polls)
             .filter_map(|channel| channel.connection.as_deref())
@@ -328,7 +340,8 @@ impl Connections {
 
     fn open_mut(&mut self) -> impl Iterator<Item = &mut DeviceConnection> {
         let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
-        [&mut self.writes, &mut self.onlookers.channel]
+        let Readers { channel, spare, .. } = &mut self.readers;
+        [&mut self.writes, &mut self.onlookers.channel, channel, spare]
             .into_iter()
             .chain(polls)
             .filter_map(|it| it.connection.as_deref_mut())

@@ -15,7 +15,7 @@ use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, RETEST_AFTER};
 
 /// How often the pause after a failure may grow fourfold, which makes it about an hour.
-const FAILURES_MAX: u32 = 6;
+pub(super) const FAILURES_MAX: u32 = 6;
 const SERVE: ChannelMode = ChannelMode::Serve(Accepts::Onlookers(SocketId::ONLOOKERS.0), None);
 
 pub(crate) struct Onlookers {

@@ -155,7 +155,7 @@ impl Poller {
     }
 }
 
-fn has_poll(channel: &Channel) -> bool {
+pub(super) fn has_poll(channel: &Channel) -> bool {
     let mut flights = channel.connection.iter().flat_map(|it| it.flights());
     flights.any(|it| !it.job.is_probe() && !it.job.is_write())
 }

@@ -12,6 +12,7 @@ use super::destination::Aim;
 use super::device::Device;
 use super::dialer::Goal;
 use super::health::Trouble;
+use super::readers::Readers;
 use super::step::Step;
 use super::timing::{REACTION_MAX, UNREACHABLE_AFTER};
 use crate::{Accepts, Barrier, Legacy, Succession};
@@ -25,16 +26,19 @@ impl Connections {
             self.watch_for_takeover(step);
             let mode = self.mode(step);
             let aside = self.onlookers.in_flight();
-            step.device.in_flight_elsewhere = aside;
+            let is_held = self.readers.holds_first(step.now);
+            step.device.in_flight_elsewhere = if is_held { usize::MAX } else { aside };
             self.writes.drive(step, mode);
             let asked = (step.device.probe.turn(), step.device.must_reconnect);
             let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
             self.onlookers.drive(step, is_serving, &self.writes);
             step.device.in_flight_elsewhere = 0;
+            self.readers.drive(step, (is_serving, self.source), &mut self.writes);
             self.polls.drive(step, is_serving, &self.writes);
             // Each part may have learnt something that changes another's work.
             let is_settled = !self.finish_hanging_up(step)
                 && asked == (step.device.probe.turn(), step.device.must_reconnect)
+                && is_held == self.readers.holds_first(step.now)
                 && aside <= self.onlookers.in_flight();
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
                 break mode;
@@ -58,6 +62,7 @@ impl Connections {
         own_at
             .min(release_at)
             .min(self.polls.wake_at(now, device))
+            .min(self.readers.wake_at(now, device))
             .min(self.onlookers.wake_at(now, device))
     }
 
@@ -117,7 +122,7 @@ impl Connections {
         } else if self.onlookers.take_polls(step) {
             Accepts::Commands
         } else {
-            Accepts::Anything
+            self.readers.leaves(step, &self.writes).unwrap_or(Accepts::Anything)
         };
         // The end that closes first may not use its port again for a minute, so it's not the shared one.
         let is_pending = step.device.probe.wants_close() || self.aim.holds_writes;
@@ -170,6 +175,7 @@ impl Connections {
         let settings = self.new_settings.take().map_or_else(|| device.settings.clone(), |it| *it);
         if settings.address != device.settings.address || self.aim.is_outdated() {
             (device.familiar, device.read_whole) = Default::default();
+            self.readers = Readers::new();
         }
         if settings.address != device.settings.address {
             self.aim = Aim::default();
@@ -252,6 +258,7 @@ impl Connections {
 
     pub(super) fn close_all(&mut self, step: &mut Step<'_>) {
         self.writes.close(step);
+        self.readers.close(step);
         self.onlookers.channel.close(step);
         self.polls.pollers.iter_mut().for_each(|poller| poller.channel.close(step));
         self.ping.reset(step.sockets);

@@ -158,6 +158,7 @@ impl Queue {
             polls,
             has_onlooker: self.has_onlooker && polls > 0,
             has_writers: self.writers.stations().next().is_some(),
+            stations: self.answer_time.map_or(0, |_| self.count_stations()),
             expired_writes,
             expired_unit,
             last_unit,
@@ -165,6 +166,16 @@ impl Queue {
             written_unit: self.first_write().map(|it| it.unit),
             due_at,
         }
+    }
+
+    /// Up to three, among the writers and the first polls.
+    fn count_stations(&self) -> usize {
+        let waiting = self.polls.iter().map(WaitingPoll::station);
+        let polling = self.in_flight.askers().map(|it| it.station).chain(waiting);
+        let mut others = self.writers.stations().chain(polling).take(LOOKAHEAD);
+        let Some(first) = others.next() else { return 0 };
+        let Some(second) = others.find(|&it| it != first) else { return 1 };
+        2 + usize::from(others.any(|it| it != first && it != second))
     }
 
     /// How many polls wait, and writes among the first `committed` records.
@@ -361,15 +372,18 @@ impl Queue {
     ) -> Option<usize> {
         let writes_have_the_turn = match accepts {
             Accepts::Writes => return None,
-            Accepts::Polls(_) => false,
+            Accepts::Polls(_) | Accepts::Readers(_) => false,
             _ if is_write_free => self.write_streak < WRITE_STREAK_MAX,
             _ => self.saves_turn_for_write(at),
         };
         let place = match writes_have_the_turn {
             true if is_write_free && accepts.writes() => self.gathered_before_write(at.now)?,
             true => return None,
-            false => self.first_ready_poll(at.now, accepts.connection())?,
+            false => self.first_ready_poll(at.now, accepts)?,
         };
+        if matches!(accepts, Accepts::Readers(_)) {
+            return Some(place);
+        }
         self.has_onlooker = self.writers.is_onlooker(at.now, self.polls[place].station());
         let is_its_own = match accepts {
             Accepts::Commands => !self.has_onlooker,

@@ -147,8 +147,8 @@ impl Queue {
         self.is_in_order(place, 0).then_some(place)
     }
 
-    /// The first poll that may go on `connection` now.
-    pub(super) fn first_ready_poll(&mut self, now: Instant, connection: usize) -> Option<usize> {
+    /// The first poll that may go on a connection now.
+    pub(super) fn first_ready_poll(&mut self, now: Instant, accepts: Accepts) -> Option<usize> {
         if self.polls.is_empty()
             || !self.has_come(now, self.polls_gather_until)
             || !self.returning.stations.is_empty()
@@ -157,7 +157,10 @@ impl Queue {
             return None;
         }
         (0..self.polls.len()).find(|&place| {
-            self.is_in_order(place, connection) && self.has_waited_for_twin(place, now)
+            self.belongs_to(accepts, place)
+                && self.is_in_order(place, accepts.connection())
+                // The readers may always have its twin in flight.
+                && (accepts == Accepts::Writers || self.has_waited_for_twin(place, now))
         })
     }
 
@@ -182,6 +185,7 @@ impl Queue {
         while let Some(twin) = (next..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
             self.polls[other].poll.is_twin_of(&first.poll)
                 && self.is_in_order(other, connection)
+                && (accepts == Accepts::Writers || self.belongs_to(accepts, other))
                 && (!is_aside || self.writers.is_onlooker(at, self.polls[other].station()))
         }) {
             self.writers.note_poll(at, self.polls[twin].station());
@@ -189,6 +193,15 @@ impl Queue {
             next = twin;
         }
         first.poll
+    }
+
+    /// Whether the poll at `place` is for this connection, where readers have one of their own.
+    fn belongs_to(&self, accepts: Accepts, place: usize) -> bool {
+        match accepts {
+            Accepts::Writers => !self.writers.is_reader(self.polls[place].station()),
+            Accepts::Readers(_) => self.writers.is_reader(self.polls[place].station()),
+            _ => true,
+        }
     }
 
     /// Whether all the polls that its station sent before the one at `place` are over, or ahead of

@@ -109,6 +109,11 @@ impl Writers {
         self.heard_at.is_some_and(|at| now >= at + GRACE) && !self.may_feed(station)
     }
 
+    /// Whether `station` is known to feed no watchdog. A new leader first needs a whole roll call.
+    pub(super) fn is_reader(&self, station: StationKey) -> bool {
+        self.calls_to_enrol < CALLS_MAX - 2 && !self.may_feed(station)
+    }
+
     pub(super) fn have_left(&self) -> bool {
         self.loss.is_some()
     }

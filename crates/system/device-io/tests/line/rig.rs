@@ -18,7 +18,7 @@ use crate::requests::answer_to;
 pub(crate) const MS: Duration = Duration::from_millis(1);
 /// Stands for "never" in a test that is not about time.
 pub(crate) const AMPLE: Duration = Duration::from_secs(15);
-/// Polls of this unit stand for a screen's, while the station that wrote last is silent.
+/// Polls of this unit stand for those of a screen that hasn't written.
 pub(crate) const WATCHED: u8 = 177;
 
 /// The writes to this unit come from a station that always sends the same id.
@@ -53,6 +53,8 @@ pub(crate) struct Script {
     pub(crate) wanted: bool,
     pub(crate) is_follower: bool,
     pub(crate) has_predecessor: bool,
+    pub(crate) has_writers: bool,
+    pub(crate) stations: usize,
     pub(crate) is_deposed: bool,
     pub(crate) lease_ends_at: Option<Instant>,
     pub(crate) waiting: VecDeque<Dispatch>,
@@ -254,6 +256,8 @@ impl RequestSource for Script {
             writes,
             polls,
             has_onlooker: matches!(self.waiting.front(), Some(Dispatch::Poll(it)) if it.unit == WATCHED),
+            has_writers: self.has_writers,
+            stations: self.stations,
             last_unit,
             expired_writes: self.expired.len() as u64,
             expired_unit: self.expired.last().copied(),
@@ -278,8 +282,8 @@ impl RequestSource for Script {
         let allowed = |dispatch: &Dispatch| match dispatch {
             Dispatch::Write(_) => accepts.writes(),
             Dispatch::Poll(order) => match accepts {
-                Accepts::Commands => order.unit != WATCHED,
-                Accepts::Onlookers(_) => order.unit == WATCHED,
+                Accepts::Commands | Accepts::Writers => order.unit != WATCHED,
+                Accepts::Onlookers(_) | Accepts::Readers(_) => order.unit == WATCHED,
                 _ => accepts != Accepts::Writes,
             },
             _ => true,

@@ -7,6 +7,7 @@ use super::{Channel, has_worked, is_on_trial};
 use crate::Supersedes;
 use crate::line::connection::DeviceConnection;
 use crate::line::health::Trouble;
+use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 
@@ -130,7 +131,8 @@ fn explain_close(step: &mut Step<'_>, connection: &DeviceConnection, how: Troubl
     let now = step.now;
     let idle = now.since(connection.active_at);
     let newest_at = step.device.connected_at;
-    let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL;
+    let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL
+        || step.device.has_newcomer && connection.stream.socket == SocketId::WRITES;
     // A close that comes with the answer leaves no time for the trial, and settles it.
     let is_spent = step.device.is_single_use() && !is_on_trial(connection, now, step.device);
     Ending::Failed(match connection.first_answer_at {

@@ -95,6 +95,16 @@ impl Channel {
         self.connection.is_some()
     }
 
+    /// Sends a probe now, if the connection has room.
+    pub(crate) fn send_probe(&mut self, step: &mut Step<'_>) {
+        let Some(mut connection) = self.connection.take() else { return };
+        self.send_own_read(step, &connection, |step| probe(step));
+        match connection.send(step, &mut self.batch) {
+            Ok(()) => self.connection = Some(connection),
+            Err(trouble) => self.end(step, *connection, Ending::Failed(trouble)),
+        }
+    }
+
     /// Resets the connection at once, and gives back every request in flight.
     pub(crate) fn close(&mut self, step: &mut Step<'_>) {
         if let Some(connection) = self.connection.take() {

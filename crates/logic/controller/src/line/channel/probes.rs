@@ -132,25 +132,27 @@ pub(super) fn obey(step: &mut Step<'_>, connection: &mut DeviceConnection, deman
         }
         Demand::ProbeAny => step.device.probe.suggest_drain(step.device.backlog_max()),
         Demand::Reconnect => step.device.must_reconnect = true,
-        Demand::HangUp { stayed } if !is_worth_a_hang_up(step, stayed) => {}
-        Demand::HangUp { stayed } => {
-            (step.device.hangs_up, step.device.is_deserted) = (Some(stayed), true);
-        }
+        Demand::HangUp { stayed } => hang_up(step, stayed),
     }
 }
 
 /// A write that comes just as the connection ends may expire before the next is ready. That price
-/// isn't paid for a station that only called in, or a device that `keep_alive_ms` says has no watchdog.
-fn is_worth_a_hang_up(step: &Step<'_>, stayed: Duration) -> bool {
-    let (device, timing) = (&*step.device, step.timing());
+/// isn't paid for a station that only called in.
+fn hang_up(step: &mut Step<'_>, stayed: Duration) {
+    let (timing, has_writers, device) =
+        (step.timing(), step.backlog().has_writers, &mut *step.device);
     let mut wait = device.round_trips.least().unwrap_or_default() + device.settings.settle;
     if device.must_answer_first() {
         wait += device.speed.answer_time() + device.settings.gap;
     }
-    wait <= timing.cutoff() - timing.wire_margin()
-        || stayed >= wait + REACTION_MAX
-            && device.settings.keep_alive.is_zero()
-            && !device.speaks_udp()
+    let is_costly = wait > timing.cutoff() - timing.wire_margin();
+    if is_costly && (stayed < wait + REACTION_MAX || device.speaks_udp()) {
+        return;
+    }
+    device.hangs_up = Some(stayed);
+    if is_costly || has_writers {
+        device.health.hung_up_at = Some(step.now);
+    }
 }
 
 pub(super) fn probe(step: &Step<'_>) -> Option<Job> {

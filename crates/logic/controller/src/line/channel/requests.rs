@@ -134,7 +134,6 @@ pub(super) fn accept(
 ) -> Option<Job> {
     match dispatch {
         Dispatch::Write(permit) => {
-            step.device.is_deserted = false;
             let timing = step.timing();
             let send_by = permit.send_by() - connection.stream.head_start(step.sockets, &timing);
             Some(Job::Write(permit, send_by))
@@ -149,9 +148,5 @@ pub(super) fn accept(
 
 pub(super) fn keep_alive_at(connection: &DeviceConnection, device: &Device) -> Instant {
     let interval = device.settings.keep_alive;
-    if interval.is_zero() || device.is_deserted {
-        Instant::NEVER
-    } else {
-        connection.idle_since() + interval
-    }
+    if interval.is_zero() { Instant::NEVER } else { connection.idle_since() + interval }
 }

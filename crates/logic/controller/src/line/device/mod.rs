@@ -60,12 +60,14 @@ pub(crate) struct Device {
     pub(crate) round_trips: RoundTrips,
     /// It has closed one connection to make room for another.
     pub(crate) has_evicted: bool,
+    /// A further connection is on trial, for which it may do so at any moment.
+    pub(crate) has_newcomer: bool,
+    /// The line holds two connections, and nothing has shown that it takes a third.
+    pub(crate) may_be_full: bool,
     /// The queue has asked for a new handshake on the write connection.
     pub(crate) must_reconnect: bool,
     /// The write connection is to end, since the last of its stations has left after so long.
     pub(crate) hangs_up: Option<Duration>,
-    /// Nothing has been written since then, so a watchdog may be waiting for silence.
-    pub(crate) is_deserted: bool,
     /// The requests in flight on a connection that takes turns with the one being driven.
     pub(crate) in_flight_elsewhere: usize,
     /// A broadcast may lie unread on the write connection, and no poll may pass it on another.
@@ -96,7 +98,7 @@ impl Device {
     /// Such a device may accept a connection that it won't read, or will close, while it still
     /// holds another: a former leader's, or one that we have just reset.
     pub(crate) fn is_short_of_connections(&self) -> bool {
-        self.settings.max_connections.is_some_and(|limit| limit < 3)
+        self.settings.max_connections.map_or(self.may_be_full, |limit| limit < 3)
     }
 
     /// Whether a new connection shows nothing until the device has answered on it.

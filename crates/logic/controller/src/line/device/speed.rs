@@ -86,6 +86,11 @@ impl Speed {
         self.slowness.is_slow
     }
 
+    /// Whether its latest answers took `time` or more, and it has given few quick ones of late.
+    pub(crate) fn keeps_taking(&self, time: Duration) -> bool {
+        self.quickness.0 == 0 && self.answer_time() >= time
+    }
+
     /// What an answer takes at present, leaving out a single hiccup.
     pub(crate) fn answer_time(&self) -> Duration {
         self.latest[0].min(self.latest[1])

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use qgate_config::{Controller, MatchReplies, Protocol};
-use qgate_controller::Demand;
+use qgate_controller::{Demand, SHOWN_FOR};
 
 use super::clock::{now, sleep, until};
 use super::device::{Device, Peer};
@@ -171,14 +171,24 @@ fn the_line_hangs_up_for_a_visitor_only_if_a_write_could_wait_for_the_next_conne
 
 #[test]
 fn a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed() {
-    for (keep_alive, connects) in [(0, 2), (100, 1)] {
+    let mut rig = Rig::new(Device::on_connection(Peer::behave).address, |it| it.settle = 500 * MS);
+    assert_eq!(rig.write(1), Fate::Answered);
+    hang_up(&mut rig, 1000 * MS);
+    let write = rig.queue_write(1, 45 * MS);
+    assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, 2));
+}
+
+#[test]
+fn a_hang_up_is_reported_if_it_may_stop_another_station_s_drive_or_cost_a_write() {
+    for (has_writers, settle) in [(false, 0), (true, 0), (false, 500)] {
         let device = Device::on_connection(Peer::behave);
-        let mut rig =
-            Rig::new(device.address, |it| (it.settle, it.keep_alive) = (500 * MS, keep_alive * MS));
+        let mut rig = Rig::new(device.address, |it| it.settle = settle * MS);
         assert_eq!(rig.write(1), Fate::Answered);
-        hang_up(&mut rig, 1000 * MS);
-        let write = rig.queue_write(1, 45 * MS);
-        assert_eq!((rig.fate(&write), rig.report().connects), (Fate::Answered, connects));
+        rig.queue.has_writers = has_writers;
+        hang_up(&mut rig, AMPLE);
+        assert_eq!(rig.report().has_hung_up, has_writers || settle > 0);
+        rig.run_for(SHOWN_FOR);
+        assert!(!rig.report().has_hung_up);
     }
 }
 
@@ -214,18 +224,6 @@ fn a_drive_keeps_its_connection_when_it_is_renamed() {
         rig.line.reconfigure(Controller { name, address, timeout, ..Controller::default() });
         assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, connects));
     }
-}
-
-#[test]
-fn keep_alive_reads_stop_from_a_station_s_leaving_until_the_next_write() {
-    let device = Device::on_connection(Peer::behave);
-    let mut rig = Rig::new(device.address, |it| it.keep_alive = 50 * MS);
-    assert_eq!(rig.write(1), Fate::Answered);
-    hang_up(&mut rig, MS);
-    assert_eq!(device.log.all().len(), 1);
-    assert_eq!(rig.write(1), Fate::Answered);
-    rig.run_for(TIMEOUT);
-    assert!(device.log.all().len() > 5);
 }
 
 #[test]
