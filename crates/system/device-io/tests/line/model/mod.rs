@@ -13,6 +13,7 @@ mod loss;
 mod network;
 mod odd_replies;
 mod quirks;
+mod readers;
 mod recovery;
 mod rtu;
 mod scans;

@@ -1,0 +1,215 @@
+//! The second connection that a slow controller gets with default settings, and the trial before it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qgate_cell::{Instant, WriteSource};
+use qgate_controller::Demand;
+
+use super::Rig;
+use super::clock::{now, sleep, until};
+use super::device::{Device, Peer};
+use super::network::Stream;
+use crate::rig::{AMPLE, Dispatch, Fate, MS, WATCHED};
+
+const SCAN: Duration = Duration::from_millis(60);
+
+/// What a device does with a connection beyond its slots.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum WhenFull {
+    Refuses,
+    Ignores,
+    Evicts,
+}
+
+struct Plc {
+    device: Device,
+    served: Rc<RefCell<VecDeque<Stream>>>,
+}
+
+async fn next_scan() {
+    sleep(SCAN - Duration::from_nanos(now().0 % SCAN.as_nanos() as u64)).await;
+}
+
+impl Plc {
+    /// In each scan it takes connections, and answers one request on each, or one `in_turn`.
+    fn new(slots: usize, when_full: WhenFull, in_turn: bool) -> Self {
+        let served = Rc::new(RefCell::new(VecDeque::new()));
+        let (all, is_busy) = (Rc::clone(&served), Cell::new(false));
+        let device = Device::on_connection(async move |mut peer| {
+            let is_full = || {
+                all.borrow_mut().retain(Stream::is_open);
+                all.borrow().len() == slots
+            };
+            next_scan().await;
+            match when_full {
+                _ if !is_full() => {}
+                WhenFull::Refuses => return peer.stream.reset(),
+                WhenFull::Ignores => until(|| !is_full()).await,
+                WhenFull::Evicts => all.borrow_mut().pop_front().unwrap().hang_up(),
+            }
+            all.borrow_mut().push_back(peer.stream.clone());
+            while let Some(request) = peer.request().await {
+                until(|| !is_busy.get()).await;
+                is_busy.set(in_turn);
+                next_scan().await;
+                is_busy.set(false);
+                peer.answer(&request);
+            }
+        });
+        Self { device, served }
+    }
+
+    /// A line with default settings, for so many stations.
+    fn line(&self, stations: usize, has_source_address: bool) -> Rig {
+        let mut rig = Rig::new(self.device.address, |it| it.timeout = 1000 * MS);
+        rig.queue.stations = stations;
+        if has_source_address {
+            let source = SocketAddr::from(([10, 0, 2, 100], 40_000));
+            rig.line.set_write_source(WriteSource::Shared(source));
+        }
+        rig
+    }
+
+    fn connections(&self) -> usize {
+        self.served.borrow().iter().filter(|it| it.is_open()).count()
+    }
+
+    fn has_kept_first_connection(&self, rig: &mut Rig) -> bool {
+        let write = rig.queue_write(1, AMPLE);
+        rig.fate(&write) == Fate::Answered && self.device.log.receipts(&write)[0].connection == 0
+    }
+}
+
+/// A screen polls without a pause until `end`, and gets every answer.
+fn poll_until(rig: &mut Rig, end: Instant) {
+    while now() < end {
+        assert_eq!(rig.read(WATCHED), Fate::Answered);
+    }
+}
+
+/// What becomes of a write that comes just after a screen's poll.
+fn write_behind_a_poll(rig: &mut Rig) -> Fate {
+    assert_eq!(rig.read(WATCHED), Fate::Answered);
+    let poll = rig.queue_poll(WATCHED, 1);
+    rig.run_for(MS);
+    let write = rig.queue_write(1, 45 * MS);
+    assert_eq!(rig.fate(&poll), Fate::Answered);
+    rig.fate(&write)
+}
+
+#[test]
+fn a_write_waits_for_no_screen_s_poll_and_a_successor_keeps_its_way_in() {
+    for when_full in [WhenFull::Refuses, WhenFull::Ignores, WhenFull::Evicts] {
+        for (slots, has_source_address) in [(2, true), (3, false)] {
+            let plc = Plc::new(slots, when_full, false);
+            let mut rig = plc.line(3, has_source_address);
+            rig.queue.has_writers = true;
+            poll_until(&mut rig, now() + 15 * SCAN);
+            assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered, "{when_full:?}, {slots}");
+            assert_eq!((plc.connections(), rig.report().diagnosis), (2, None));
+            assert!(plc.has_kept_first_connection(&mut rig));
+        }
+    }
+}
+
+#[test]
+fn a_device_that_is_short_of_slots_keeps_one_connection_and_loses_no_request() {
+    for when_full in [WhenFull::Refuses, WhenFull::Ignores] {
+        for (slots, has_source_address) in [(1, true), (1, false), (2, false)] {
+            let plc = Plc::new(slots, when_full, false);
+            let mut rig = plc.line(3, has_source_address);
+            poll_until(&mut rig, now() + 4 * AMPLE);
+            let report = rig.report();
+            assert!(report.connects <= 9 && report.timeouts == 0, "{report:?}");
+            assert!(plc.connections() == 1 && plc.has_kept_first_connection(&mut rig));
+            rig.assert_advice("deadline_ms");
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_serves_its_connections_in_turn() {
+    let plc = Plc::new(8, WhenFull::Refuses, true);
+    let mut rig = plc.line(3, true);
+    poll_until(&mut rig, now() + AMPLE);
+    assert!(plc.connections() == 1 && plc.has_kept_first_connection(&mut rig));
+    assert!(matches!(write_behind_a_poll(&mut rig), Fate::NotSent(_)), "it ran late");
+}
+
+#[test]
+fn a_device_that_evicts_loses_no_request_to_the_trial_and_gets_no_other() {
+    for (slots, has_source_address) in [(1, true), (1, false), (2, false)] {
+        // The write comes at each moment of the trial in turn.
+        for delay in (0..8).map(|it| it * SCAN / 2) {
+            let plc = Plc::new(slots, WhenFull::Evicts, false);
+            let mut rig = plc.line(1, has_source_address);
+            assert_eq!([rig.read(WATCHED), rig.read(WATCHED)], [Fate::Answered, Fate::Answered]);
+            let polls = [(); 3].map(|()| rig.queue_poll(WATCHED, 1));
+            rig.run_for(delay);
+            assert_eq!(rig.write(1), Fate::Answered, "{slots}, {delay:?}");
+            assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+            poll_until(&mut rig, now() + 5 * SCAN);
+            rig.assert_advice("max_connections = 1");
+            let connects = rig.report().connects;
+            poll_until(&mut rig, now() + AMPLE);
+            assert_eq!(rig.report().connects, connects);
+        }
+    }
+}
+
+/// Whether a drive that evicts keeps the connection that commands it.
+fn drive_runs_on(slots: usize, stations: usize, has_source_address: bool) -> bool {
+    let plc = Plc::new(slots, WhenFull::Evicts, false);
+    let mut rig = plc.line(stations, has_source_address);
+    rig.queue.has_writers = true;
+    poll_until(&mut rig, now() + AMPLE);
+    plc.has_kept_first_connection(&mut rig)
+}
+
+#[test]
+fn a_commanded_drive_gets_no_more_connections_than_it_has_stations() {
+    for (slots, has_source_address) in [(1, true), (1, false), (2, true), (2, false)] {
+        assert!(drive_runs_on(slots, slots, has_source_address), "{slots}, {has_source_address}");
+    }
+}
+
+#[test]
+// Open bug 2060.
+#[should_panic(expected = "the drive stops")]
+fn nor_does_the_trial_stop_one_that_has_more_stations_than_it_takes() {
+    assert!(drive_runs_on(1, 2, true), "the drive stops");
+}
+
+#[test]
+fn a_quick_device_keeps_one_connection_through_a_hiccup() {
+    let answer_time = Rc::new(Cell::new(Duration::ZERO));
+    let time = answer_time.clone();
+    let device = Device::on_request(async move |peer: &mut Peer, request| {
+        sleep(time.get()).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.stations = 3;
+    for (ms, count) in [(0, 20), (100, 5), (0, 20), (20, 50)] {
+        answer_time.set(ms * MS);
+        assert!((0..count).all(|_| rig.read(WATCHED) == Fate::Answered));
+    }
+    assert_eq!(rig.report().connects, 1);
+}
+
+#[test]
+fn a_hang_up_leaves_an_unwatched_device_without_a_client_and_needs_no_new_trial() {
+    let plc = Plc::new(2, WhenFull::Refuses, false);
+    let mut rig = plc.line(2, true);
+    poll_until(&mut rig, now() + 15 * SCAN);
+    assert_eq!(plc.connections(), 2);
+    rig.queue.waiting.push_back(Dispatch::Demand(Demand::HangUp { stayed: AMPLE }));
+    rig.run_for(2 * SCAN);
+    assert!(plc.connections() <= 1);
+    poll_until(&mut rig, now() + 4 * SCAN);
+    assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered);
+}
