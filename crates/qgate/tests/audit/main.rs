@@ -7,6 +7,7 @@ mod bucket;
 mod changes;
 mod clocks;
 mod cold_storage;
+mod damage;
 mod edits;
 mod export;
 mod feed;

@@ -49,6 +49,8 @@ pub struct Chain {
     decoded: Arc<RunCache<Records>>,
     /// The first read that its storage failed.
     unread: Arc<OnceLock<String>>,
+    /// The first damage that a read has met, even if its reader went on.
+    met: Arc<OnceLock<Damage>>,
 }
 
 const OPEN_SEGMENTS_MAX: usize = 4;
@@ -86,6 +88,7 @@ impl Chain {
             snapshot: Arc::new(snapshot),
             open_segments: Arc::default(),
             unread: Arc::default(),
+            met: Arc::default(),
             decoded: Arc::new(RunCache::new(0)),
         }
     }
@@ -513,8 +516,9 @@ impl Chain {
         }
     }
 
-    /// Says which copy of which chain has this damage.
+    /// Says which copy of which chain has this damage, and remembers it.
     pub(crate) fn damaged(&self, damage: Damage) -> Error {
+        self.met.get_or_init(|| damage.clone());
         Error::Damaged { cell: self.cell.clone(), place: self.place.clone(), damage }
     }
 
@@ -545,6 +549,17 @@ impl Chain {
             cause: io::Error::other(why.clone()),
         };
         self.unread.get().map(failure).map_or(Ok(()), Err)
+    }
+
+    /// What an answer must say if its reader has passed over damage, where any note may lie.
+    pub(crate) fn passed_damage(&self) -> Option<Gap> {
+        self.met.get().map(|it| Gap::Damaged { from: it.records.start })
+    }
+
+    /// Fails if any read has, or has met damage. It ends an answer that can't bear such a note.
+    pub(crate) fn check_whole(&self) -> Result<(), Error> {
+        self.check_reads()?;
+        self.met.get().map_or(Ok(()), |it| Err(self.damaged(it.clone())))
     }
 
     fn cuts(&self, range: Range<u64>, size: u64) -> impl Iterator<Item = u64> + use<> {

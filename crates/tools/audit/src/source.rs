@@ -11,7 +11,7 @@ use std::{fmt, fs, thread};
 
 use qgate_cell::CellId;
 use qgate_config::{Plant, PlantId, PublicKeys};
-use qgate_history::{FileName, SignedHead, Snapshot};
+use qgate_history::{FileName, Flaw, SignedHead, Snapshot};
 use qgate_store::{Owner, Store, Tail};
 
 use crate::chain::Chain;
@@ -235,10 +235,16 @@ impl Source {
         };
         let folder = self.location.path().filter(|_| self.is_node_folder());
         // A node doesn't start on a damaged file, and that is no reason to withhold its records.
-        let releases = folder.and_then(|folder| ReleaseFile::load(folder).ok());
+        let releases = folder.map(ReleaseFile::load);
         let chain = |snapshot| {
             let mut chain = Chain::new(cell, self.to_string(), snapshot);
-            chain.released_since = releases.as_ref().and_then(|it| it.open_since(cell));
+            match &releases {
+                Some(Ok(releases)) => chain.released_since = releases.open_since(cell),
+                Some(Err(_)) => {
+                    chain.damaged(Flaw::Corrupt("list of releases").at(chain.range().end));
+                }
+                None => {}
+            }
             chain
         };
         Ok(match &self.contents {

@@ -131,6 +131,7 @@ impl Context {
         let (first, holes) = (records.start, search::holes_in(chain, &records, window.times())?);
         let [released, lost, passed, unguarded] = HOLES.map(|hole| holes.contains(&hole));
         let revision = Timeline::of(chain, first..first + 1).at(first).revision();
+        chain.check_whole()?;
         Ok(Self {
             first,
             asked: window.clone(),

@@ -17,12 +17,13 @@ pub(crate) struct Exposure {
     lapses: BTreeMap<String, Vec<(WallTime, u64)>>,
     /// The records between each accepted loss and its note.
     losses: Vec<Range<u64>>,
+    /// Damage may hide any other.
+    is_blind: bool,
 }
 
 impl Exposure {
     /// That of the writes before `end`, by the notes from index `first` on.
     pub(crate) fn of(chain: &Chain, first: u64, end: WallTime) -> Self {
-        // Damage is an error only for a search that covers it.
         let scopes = |segment| chain.scopes(segment).unwrap_or_default();
         let later = chain.segments(first..u64::MAX).flat_map(scopes);
         let runs = later.filter(|it| it.0 >= first && it.1.earliest < end);
@@ -55,7 +56,7 @@ impl Exposure {
             let noted_at = own.min().unwrap_or(u64::MAX);
             lapses.entry(name).or_default().push((since, noted_at));
         }
-        Self { lapses, losses }
+        Self { lapses, losses, is_blind: chain.passed_damage().is_some() }
     }
 
     /// Whether the write of this `time` and `index` may follow one that the chain lacks.
@@ -63,6 +64,7 @@ impl Exposure {
         let mut lapses = self.lapses.get(controller).into_iter().flatten();
         lapses.any(|&(since, noted_at)| since <= time && index < noted_at)
             || self.losses.iter().any(|it| it.contains(&index))
+            || self.is_blind
     }
 }
 

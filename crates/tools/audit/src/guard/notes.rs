@@ -41,12 +41,15 @@ impl<'a> GuardNote<'a> {
     }
 }
 
-/// Shows `visit` at least the events in `runs`, with their indexes.
+/// Shows `visit` at least the events in `runs`. It passes over damage, which the chain remembers.
 pub(super) fn visit_events(chain: &Chain, runs: &[u64], mut visit: impl FnMut(u64, &Record<'_>)) {
     for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
-        let end = chain.range().end.min(runs[runs.len() - 1] + BLOCK_RECORDS);
-        // Damage out here is an error only for a search that covers it.
-        _ = chain.skim_events(runs[0].max(chain.range().start)..end, &mut visit);
+        let records = runs[0].max(chain.range().start)..runs[runs.len() - 1] + BLOCK_RECORDS;
+        for (run, contents) in chain.runs_with_contents(records.clone()) {
+            if contents.is_none_or(|it| it.events.has(run)) {
+                _ = chain.skim(run.max(records.start)..run + BLOCK_RECORDS, &mut visit);
+            }
+        }
     }
 }
 

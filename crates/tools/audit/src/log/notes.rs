@@ -38,6 +38,8 @@ const FORGOTTEN: &str = "addresses that were last written before this copy's fir
     To find them, read a whole copy with its archive";
 const UNREADABLE: &str = "the archive is damaged, as `qgate verify` will show, so nothing was sent of \
     the records from";
+const DAMAGED: &str = "damage in this copy may hide that a controller was not guarded, or that records \
+    of this time were lost. Run `qgate verify`, and read another node's copy";
 const EXTRAS: &str = "nobody has signed the tags and old values in this export, so they are ignored. For \
     tags, add --tags or --plant";
 const PASSED: &str = "connections in other protocols were passed during this time, and the log doesn't \
@@ -154,6 +156,10 @@ impl fmt::Display for Note {
             }
             Gap::Pruned { .. } => write!(f, "older records were pruned from the archive"),
             Gap::Unreadable { from, before } => write!(f, "{UNREADABLE} {from} to before {before}"),
+            Gap::Damaged { from } if self.cells.len() == 1 => {
+                write!(f, "{DAMAGED}. The damage is near record {from}")
+            }
+            Gap::Damaged { .. } => f.write_str(DAMAGED),
             Gap::Counted { count, from, until } => write!(
                 f,
                 "the gate refused {} more between {} and {}, and only counted them. None was \

@@ -143,7 +143,7 @@ impl Question {
         if inquiry.chain.range().start > 0 && self.from.is_none() {
             survey.gaps.push(inquiry.chain.gap_at_start());
         }
-        inquiry.chain.check_reads()?;
+        inquiry.chain.check_whole()?;
         let (cell, copy) = (inquiry.chain.cell(), inquiry.chain.place());
         Ok(Page {
             cell,

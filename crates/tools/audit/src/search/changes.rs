@@ -100,6 +100,7 @@ impl Changes {
         self.exposure.take_if(|it| it.0 != chain.range().end);
         let (_, exposure) = self.exposure.get_or_insert_with(|| {
             let end = pages.request.times.as_ref().map_or(WallTime(i64::MAX), |it| it.end);
+            self.releases.get_or_insert_with(|| releases_from(chain, 0));
             (chain.range().end, Exposure::of(chain, block_of(records.start), end))
         });
         let (mut entries, mut apart) = (page.entries.iter_mut().peekable(), BTreeMap::new());

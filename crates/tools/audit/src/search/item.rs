@@ -96,6 +96,8 @@ pub enum Gap {
     Pruned { pruned_before: u64 },
     /// These records are damaged or missing in the archive.
     Unreadable { from: u64, before: u64 },
+    /// The copy is damaged from this index on, where a lapse of this time may have been noted.
+    Damaged { from: u64 },
     /// Writes were refused in this time, and the chain has only their count.
     Counted { count: u64, from: WallTime, until: WallTime },
     /// Writes passed the other filters, and their functions don't say which addresses they touch.

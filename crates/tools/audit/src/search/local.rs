@@ -202,7 +202,7 @@ fn scan(source: &Source, pages: Pages, request: &Request, bounds: &Bounds) -> Re
     let exported =
         (source.export().is_some() && request.kinds == Kinds::Writes).then_some(Gap::Exported);
     excerpt.into_iter().chain(behind).chain(exported).for_each(|gap| scan.begin_with(gap));
-    Ok(scan)
+    Ok(if bounds.may_decline { scan.declined_if_damaged() } else { scan })
 }
 
 /// Says where a folder ends, if a search names a later time.

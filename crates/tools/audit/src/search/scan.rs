@@ -34,6 +34,8 @@ pub(super) struct Scan {
     /// The damaged runs of an archive that a feed has been taken past, and has yet to hear of.
     unreadable: Option<Range<u64>>,
     ready: VecDeque<Result<Item, Error>>,
+    /// It has said that it passed over damage, or has no need to.
+    has_told_damage: bool,
     /// The last item, until it is ready.
     end: Option<Result<Item, Error>>,
 }
@@ -85,7 +87,9 @@ impl Scan {
         });
         let archived = archived.filter(|_| seek.is_none());
         let end = damage.map_or(Ok(Item::Position(position)), Err);
-        let mut scan = Self { records, pass: Pass::of(runs), seek, ..Self::empty(pages, end) };
+        let (pass, has_told_damage) =
+            (Pass::of(runs), !matches!(pages.request.kinds, Kinds::Writes | Kinds::Events));
+        let mut scan = Self { records, pass, seek, has_told_damage, ..Self::empty(pages, end) };
         archived.into_iter().chain(holes).for_each(|gap| scan.begin_with(gap));
         Ok(scan)
     }
@@ -110,6 +114,18 @@ impl Scan {
         Self::empty(pages, Ok(Item::Declined(cell, gap)))
     }
 
+    /// The same in place of all that it would find, if it has passed over damage.
+    pub(super) fn declined_if_damaged(self) -> Self {
+        match self.untold_damage() {
+            Some(gap) => Self::declined(self.pages, gap),
+            None => self,
+        }
+    }
+
+    fn untold_damage(&self) -> Option<Gap> {
+        self.pages.resolver.chain.passed_damage().filter(|_| !self.has_told_damage)
+    }
+
     fn empty(pages: Pages, end: Result<Item, Error>) -> Self {
         let (pages_read, records, pass, seek, reached, ready) = Default::default();
         Self {
@@ -120,6 +136,7 @@ impl Scan {
             seek,
             reached,
             unreadable: None,
+            has_told_damage: true,
             ready,
             end: Some(end),
         }
@@ -229,6 +246,10 @@ impl Iterator for Scan {
     type Item = Result<Item, Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        if let Some(gap) = self.untold_damage() {
+            self.has_told_damage = true;
+            self.begin_with(gap);
+        }
         if self.ready.is_empty() {
             let step = match self.seek.take() {
                 Some(seek) => self.step_back(seek),
@@ -242,7 +263,7 @@ impl Iterator for Scan {
             };
             if let Err(error) = step {
                 self.pass = Pass::default();
-                self.end = None;
+                (self.end, self.has_told_damage) = (None, true);
                 self.ready.push_back(Err(error));
             }
         }
@@ -314,7 +335,7 @@ pub(crate) fn lapse_at(chain: &Chain, time: WallTime, told: &Range<u64>) -> Opti
 fn planned(chain: &Chain, times: Range<WallTime>) -> Pages {
     let request = Arc::new(Request { times: Some(times), ..Request::default() });
     let mut pages = Pages::new(chain.clone(), request, None, 1);
-    // Damage is an error only for an export that covers it.
+    // The chain remembers any damage.
     _ = pages.plan(&chain.range());
     pages
 }

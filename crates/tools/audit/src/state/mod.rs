@@ -298,7 +298,7 @@ impl Question {
                 lines.extend(points.iter().map(|it| Line::of(cell, &sight, it)));
             }
         }
-        inquiry.chain.check_reads()?;
+        inquiry.chain.check_whole()?;
         Ok(Answer { lines, gaps, room })
     }
 
