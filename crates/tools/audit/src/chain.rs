@@ -29,6 +29,8 @@ pub struct Chain {
     packed: Vec<Arc<Block>>,
     /// What an export says of releases and losses in its time, whose notes may lie outside it.
     stated_holes: Vec<Gap>,
+    /// An export says that its records are of a time in which each break was recorded.
+    pub(crate) states_breaks: bool,
     /// What an export says is in force at its first record.
     pub(crate) stated_revision: Option<InForce>,
     /// Since when the node whose copy this is has released the cell, if it has.
@@ -78,6 +80,7 @@ impl Chain {
             recent: recent.map(Arc::new).into_iter().collect(),
             packed: Vec::new(),
             stated_holes: Vec::new(),
+            states_breaks: false,
             stated_revision: None,
             released_since: None,
             outliners: None,

@@ -53,7 +53,7 @@ impl Export {
         let seal = seal.map(|both| both.map(SignedHead::from));
         let end = heads.iter().min_by_key(|it| it.len).map(|it| (it.len, context.digest(it.hash)));
         let holes = context.holes();
-        let Context { first, asked, revision, .. } = context;
+        let Context { first, asked, revision, records_breaks, .. } = context;
         let (may_have_extras, mut has_extras) =
             (FORMATS[2..4].contains(&&*format), !extras.is_empty());
         let is_well_formed = heads.len() <= SIGNERS_MIN
@@ -104,6 +104,7 @@ impl Export {
         heads.iter().for_each(|head| chain.add_head(head.clone()));
         let mut signed = signed.unwrap_or_else(|| chain.clone());
         signed.state_holes(holes);
+        signed.states_breaks = records_breaks;
         signed.stated_revision = Some(revision.map(InForce::Revision).unwrap_or_default());
         let fits_heads = fitting == SIGNERS_MIN;
         Ok(Self {

@@ -18,8 +18,9 @@ use crate::search::{self, Gap, Remote, Timeline};
 use crate::signers::{HeadLine, Signers};
 use crate::source::Source;
 
-/// What `released`, `lost`, `passed` and `unguarded` stand for.
-pub(super) const HOLES: [Gap; 4] = [Gap::Released, Gap::Lost, Gap::Passed, Gap::Unguarded];
+/// What `released`, `lost`, `passed`, `unguarded` and `break` stand for.
+pub(super) const HOLES: [Gap; 5] =
+    [Gap::Released, Gap::Lost, Gap::Passed, Gap::Unguarded, Gap::Break];
 /// Far more than a node's answer takes.
 const BYTES_MAX: u64 = 1 << 16;
 
@@ -45,6 +46,12 @@ pub(super) struct Context {
     /// A controller was bypassed or absent as that time began.
     #[serde(default, skip_serializing_if = "Not::not")]
     unguarded: bool,
+    /// No two nodes ran through some of that time.
+    #[serde(default, rename = "break", skip_serializing_if = "Not::not")]
+    has_break: bool,
+    /// Each break from its first record on has a record.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(super) records_breaks: bool,
     /// The revision whose tags its first record is read with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) revision: Option<RevisionId>,
@@ -129,7 +136,8 @@ impl Context {
         left_out: u64,
     ) -> Result<Self, Error> {
         let (first, holes) = (records.start, search::holes_in(chain, &records, window.times())?);
-        let [released, lost, passed, unguarded] = HOLES.map(|hole| holes.contains(&hole));
+        let [released, lost, passed, unguarded, has_break] = HOLES.map(|hole| holes.contains(&hole));
+        let records_breaks = !chain.predates_breaks(first)?;
         let revision = Timeline::of(chain, first..first + 1).at(first).revision();
         chain.check_whole()?;
         Ok(Self {
@@ -140,25 +148,32 @@ impl Context {
             lost,
             passed,
             unguarded,
+            has_break,
+            records_breaks,
             revision,
         })
     }
 
     pub(super) fn holes(&self) -> Vec<Gap> {
-        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed, self.unguarded]);
+        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed, self.unguarded, self.has_break]);
         stated.filter_map(|(hole, is_stated)| is_stated.then_some(hole)).collect()
     }
 
     /// What is signed for an export whose signed records end in `head`.
     pub(super) fn digest(&self, head: Hash) -> Hash {
-        let Self { first, asked, left_out, released, lost, passed, unguarded, revision } = self;
+        let Self { first, asked, left_out, released, lost, passed, unguarded, revision, .. } = self;
         let Window { from, to, start, before } = asked;
         let (number, hash) = revision.map(|it| (it.number, hex::encode(it.hash))).unzip();
         let all = (
             first, from, to, start, before, left_out, released, lost, passed, unguarded, number,
             hash,
         );
-        head.link(&serde_json::to_vec(&all).expect("it has no map"))
+        let digest = head.link(&serde_json::to_vec(&all).expect("it has no map"));
+        // Earlier formats have neither of these.
+        match [self.has_break, self.records_breaks] {
+            [false, false] => digest,
+            flags => digest.link(&flags.map(u8::from)),
+        }
     }
 }
 

@@ -1,8 +1,10 @@
 //! The one account of when a cell's devices were guarded.
 //!
 //! Time is guarded only where the copy shows it: from the chain's first record to its last, or to the
-//! present if a quorum vouches, and outside every release, loss, removal, bypass and passed connection.
+//! present if a quorum vouches, and outside every break, release, loss, removal, bypass and passed
+//! connection.
 
+mod breaks;
 mod exposure;
 mod notes;
 mod passages;
@@ -11,6 +13,7 @@ mod removals;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub(crate) use breaks::is_break;
 pub(crate) use exposure::Exposure;
 pub use notes::ABSENT;
 pub(crate) use notes::{GuardNote, is_unguarded_at};
@@ -40,7 +43,7 @@ pub(crate) struct Period {
     pub(crate) times: Range<WallTime>,
 }
 
-/// A time in which a controller could be changed without a record.
+/// A time in which a controller could be changed without a record, or of which that can't be ruled out.
 #[derive(Clone, Debug)]
 pub(crate) struct Lapse {
     pub(crate) doubt: Doubt,
@@ -59,6 +62,8 @@ pub(crate) struct Guard {
     releases: Releases,
     /// When each noted lapse of a controller ended. Its notes may lie any distance later.
     ended: Vec<(String, WallTime)>,
+    /// Some of the period is from before breaks had records.
+    pub(crate) is_older: bool,
 }
 
 impl Lapse {
@@ -80,7 +85,12 @@ impl Guard {
         period: Period,
     ) -> Result<Self, Error> {
         let releases = releases_from(&inquiry.chain, 0);
-        let mut guard = Self { period, lapses: Vec::new(), releases, ended: Vec::new() };
+        let is_older = inquiry.chain.predates_breaks(period.records.start)?;
+        let mut guard = Self { period, lapses: Vec::new(), releases, ended: Vec::new(), is_older };
+        guard.add_breaks(calendar)?;
+        if is_older {
+            guard.add_older_breaks(calendar, ledger)?;
+        }
         guard.add_ends(inquiry, calendar, ledger)?;
         guard.add_logged(calendar, ledger)?;
         guard.add_noted(inquiry, calendar, ledger)?;
@@ -144,12 +154,10 @@ impl Guard {
             let mut ends = self.ended.iter().filter(|it| (basis.time..=time).contains(&it.1));
             ends.any(|it| has_name(&it.0)).then_some(Doubt::Returned)
         };
-        self.lapses
-            .iter()
-            .find(lies_between)
-            .map(|it| it.doubt)
-            .or_else(was_released)
-            .or_else(has_returned)
+        let doubts = || self.lapses.iter().filter(lies_between).map(|it| it.doubt);
+        // A lapse that is known says more than one that can't be ruled out.
+        let known = doubts().find(|&it| it != Doubt::Unvouched);
+        known.or_else(was_released).or_else(has_returned).or_else(|| doubts().next())
     }
 
     /// Adds the time before the chain's first record, and that after its last unless a quorum vouches.

@@ -156,7 +156,14 @@ impl Guard {
             let is_open =
                 || !gone.contains(&start.0) && times.start.since(start.1) <= REMINDER_GAP_MAX;
             if end.map_or_else(is_open, |it| it.1 >= times.start) {
-                starts.entry(start).or_insert(cause);
+                starts.insert(start, cause);
+            }
+        }
+        // The nodes that noted an absence may be gone by its end.
+        for (start @ (name, since), _) in starts.iter().filter(|it| it.1.ends_with(ABSENT)) {
+            if !gone.contains(name) && ends.range(start..).next().is_none_or(|it| it.0 != *name) {
+                let sent = calendar.first_sent_to(name, *since..=times.end)?;
+                ends.extend(sent.map(|time| (name.clone(), WallTime(time.0 - 1))));
             }
         }
         let mut last = None;

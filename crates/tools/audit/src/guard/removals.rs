@@ -1,15 +1,14 @@
 //! The times in which a cell, or one of its controllers, was not in the plant file.
 
 use qgate_chain::{Names, Record};
-use qgate_history::segment_of;
 
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
-use crate::chain::Chain;
 use crate::error::Error;
 use crate::inquiry::Inquiry;
 use crate::state::{Calendar, Doubt, Ledger, Wiring};
 
-const EDITED: &str = "a controller was out of the plant file";
+const EDITED: &str =
+    "the plant file's controllers changed, and without a revision nothing shows if one was left out";
 
 impl Guard {
     pub(super) fn add_removals(
@@ -26,14 +25,10 @@ impl Guard {
         // Only a layout shows a removal where the nodes run their own files, and before format 6
         // only a revision does.
         let mut layouts = vec![(renamed.unwrap_or(0), ledger.is_removed())];
-        let mut additions = Vec::new();
+        let mut edits = Vec::from_iter(renamed.filter(|_| !ledger.is_removed()));
         inquiry.chain.skim_events(records.clone(), |index, record| {
-            if let Record::Layout { digest, deadline_us, names, .. } = *record {
-                if let [_, .., (last, false)] = layouts[..]
-                    && names == Names::Kept
-                {
-                    additions.push((last, index, digest >> 32));
-                }
+            if let Record::Layout { deadline_us, names, .. } = *record {
+                edits.extend((names == Names::Changed && deadline_us > 0).then_some(index));
                 layouts.push((index, deadline_us == 0));
             }
         })?;
@@ -48,15 +43,8 @@ impl Guard {
             return Ok(());
         }
 
-        // Before format 6 no node noted an absence, but a list that an addition restores had one.
-        for (first, last, list) in additions {
-            if !inquiry.has_revision_before(last)
-                && !self.lapses.iter().any(|it| it.doubt == Doubt::Unguarded)
-                && list_before(&inquiry.chain, first)? == Some(list)
-                && list_before(&inquiry.chain, last)? != Some(list)
-            {
-                self.add_absence(calendar, (first, last), None, EDITED.into())?;
-            }
+        if !inquiry.has_revision_before(records.start) {
+            self.add_edit(inquiry, calendar, &edits)?;
         }
 
         // A controller that has left for good was no part of the cell in a later period.
@@ -75,6 +63,38 @@ impl Guard {
                 let cause = format!("{name} was not among the cell's controllers");
                 self.add_absence(calendar, span, Some(name.into()), cause)?;
             }
+        }
+        Ok(())
+    }
+
+    /// A layout doesn't say whether a controller was renamed or removed, and any later one may have
+    /// brought it back. `edits` are the layouts that may have changed names.
+    fn add_edit(
+        &mut self,
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        edits: &[u64],
+    ) -> Result<(), Error> {
+        let chain = &inquiry.chain;
+        for &first in edits.iter().filter(|&&it| !inquiry.has_revision_before(it)) {
+            let mut is_first_layout = false;
+            chain.skim(first..first + 1, |_, record| {
+                is_first_layout = matches!(record, Record::Layout { names: Names::Unknown, .. });
+            })?;
+            if is_first_layout {
+                continue;
+            }
+            let summary = chain.last_summary()?;
+            let mut newest = summary.layout_at(u64::MAX).map_or(0, |it| it.since);
+            chain.skim_events(summary.len().max(first)..u64::MAX, |index, record| {
+                newest = if let Record::Layout { .. } = record { index } else { newest };
+            })?;
+            if newest > first {
+                let times = calendar.time_before(first + 1)?..calendar.time_before(newest + 1)?;
+                // It doubts no later value, since a controller that takes a write is listed.
+                self.add_placed(Doubt::Unvouched, times, first..first + 1, EDITED);
+            }
+            break;
         }
         Ok(())
     }
@@ -100,17 +120,4 @@ fn spans(steps: &[(u64, bool)]) -> Vec<(u64, u64)> {
     turns.dedup_by_key(|it| it.1);
     let ends = turns.iter().skip(1).map(|it| it.0).chain([u64::MAX]);
     turns.iter().zip(ends).filter(|(it, _)| it.1).map(|(it, end)| (it.0, end)).collect()
-}
-
-/// The part of the last digest before the record at `len` that stands for names and addresses.
-fn list_before(chain: &Chain, len: u64) -> Result<Option<u64>, Error> {
-    let start = segment_of(len.saturating_sub(1));
-    let summary = chain.snapshot().summary_at(start).ok();
-    let mut last = summary.and_then(|it| it.layout_at(start)).map(|it| it.digest);
-    chain.skim_events(start.max(chain.range().start)..len, |_, record| {
-        if let Record::Layout { digest, .. } = *record {
-            last = Some(digest);
-        }
-    })?;
-    Ok(last.map(|it| it >> 32))
 }

@@ -117,7 +117,10 @@ pub(crate) fn event_in_words(record: &Record<'_>) -> String {
 fn describe<'a>(record: &Record<'a>, amended: &[u64]) -> (Option<&'a str>, String) {
     match *record {
         Record::Genesis { version, .. } => (None, format!("record format {version}")),
-        Record::Term { term, leader, .. } => (Some(leader), format!("leads in term {term}")),
+        Record::Term { term, leader, after_break, .. } => {
+            let after = if after_break { ", after a break through which no two nodes ran" } else { "" };
+            (Some(leader), format!("leads in term {term}{after}"))
+        }
         Record::Note { node, text, .. } => (Some(node), text.to_owned()),
         Record::Resend { station, of, .. } => {
             (None, format!("{station} sent write {of} again, and got its first answer"))

@@ -50,6 +50,8 @@ const CLOCKS: &str = "the nodes' clocks showed this time more than once, so all 
     is uncertain. To choose a place in the chain, use --before";
 const LOST: &str = "the cell accepted a loss of records, so writes of this time may be \
     missing. Its events say when";
+const BREAK: &str = "no two nodes ran through some of this time, so the log can't show that the \
+    controllers had no other writes. The event `term` says when each such break ended";
 const RELEASED: &str = "the cell was released for some of this time, so writes may have passed \
     the gate unlogged. Its events say when, once it has a quorum";
 const EXPORTED: &str = "an export can't show that the cell was never released in its time, and that no \
@@ -239,6 +241,7 @@ impl fmt::Display for Note {
             }
             Gap::Removed => f.write_str(REMOVED),
             Gap::Added => f.write_str(ADDED),
+            Gap::Break => f.write_str(BREAK),
             Gap::Lost => f.write_str(LOST),
             Gap::Released => f.write_str(RELEASED),
             Gap::Unanswered => f.write_str(UNANSWERED),

@@ -134,6 +134,7 @@ impl EventRow {
             Record::Remark(_)
                 | Record::Revision(_)
                 | Record::Act(_)
+                | Record::Term { after_break: true, .. }
                 | Record::Refused { .. }
                 | Record::Layout { names: qgate_chain::Names::Changed, .. }
                 | Record::Note {

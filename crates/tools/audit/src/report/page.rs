@@ -115,13 +115,7 @@ impl Page<'_> {
         html! {
             dl #findings {
                 dt { "Guard" }
-                @if survey.openings.count == 0 && survey.gaps.contains(&Gap::Exported) {
-                    dd { b { "Guarded as far as this export shows." } " It has no sign of a release, a loss of records or a passed connection that could set a value." }
-                } @else if survey.openings.count == 0 {
-                    dd { b.good { "Guarded throughout." } " The log shows no release, loss of records or passed connection that could set a value." }
-                } @else {
-                    dd { b.warn { "Not guarded throughout." } " A controller could be changed without a record at " (count(survey.openings.count, "time")) "." }
-                }
+                dd { (self.guard()) }
                 dt { "Changes" }
                 dd {
                     @if changes == 0 && shared + unsure > 0 { b { "No change is certain." } }
@@ -142,6 +136,24 @@ impl Page<'_> {
                 dt { "Records" }
                 dd { b.good[is_proved].warn[!is_proved] { (verdict) } " " (proof) }
             }
+        }
+    }
+
+    fn guard(&self) -> Html {
+        let Survey { openings, known_openings, is_older, gaps, .. } = self.survey;
+        let unvouched = openings.count - known_openings;
+        html! {
+            @if *known_openings > 0 {
+                b.warn { "Not guarded throughout." } " A controller could be changed without a record at " (count(*known_openings, "time")) "."
+            } @else if unvouched > 0 || *is_older {
+                b.warn { "Can't be shown." }
+            } @else if gaps.contains(&Gap::Exported) {
+                b { "Guarded as far as this export shows." } " It has no sign of a break, a release, a loss of records or a passed connection that could set a value."
+            } @else {
+                b.good { "The gate ran throughout, and saw no bypass." } " The log shows no release, loss of records or passed connection that could set a value."
+            }
+            @if unvouched > 0 { " The log can't vouch for " (count(unvouched, "time")) " in this period." }
+            @if *is_older { " Versions before 0.7.0 did not record whether two nodes ran throughout." }
         }
     }
 
@@ -180,7 +192,7 @@ impl Page<'_> {
         };
         section(
             "openings",
-            "Times without the guard",
+            "Times that were not guarded, or can't be shown to be",
             &["From", "To", "Cause"],
             rows,
             left_out(openings),
@@ -262,7 +274,7 @@ impl Page<'_> {
                 }
                 p.rest {
                     "Each line shows the last confirmed value. "
-                    @if survey.openings.count > 0 { "Shading marks the times without the guard. " }
+                    @if survey.openings.count > 0 { "Shading marks the times that were not guarded, or can't be shown to be. " }
                     @if tracks.len() > PLOTS_MAX { (tracks.len() - PLOTS_MAX) " more values have no plot." }
                 }
             }

@@ -16,7 +16,7 @@ use crate::error::Error;
 use crate::guard::{self, Guard, Lapse};
 use crate::inquiry::{Inquiry, List};
 use crate::search::{Gap, Resolution, ends_old_values};
-use crate::state::{Calendar, Deed, Ledger, Moment, Verdict};
+use crate::state::{Calendar, Deed, Doubt, Ledger, Moment, Verdict};
 
 const ROWS_LISTED: usize = 300;
 
@@ -33,6 +33,10 @@ pub(super) struct Survey<'a> {
     pub(super) doubtful: Rows<WriteRow>,
     pub(super) events: Rows<EventRow>,
     pub(super) openings: Rows<Lapse>,
+    /// Those among them that are known, and not merely possible.
+    pub(super) known_openings: u64,
+    /// Some of the period is from before breaks had records.
+    pub(super) is_older: bool,
     /// How many changes polls showed that no write had made.
     pub(super) observed: u64,
     /// Something in the period may have changed any value.
@@ -69,11 +73,10 @@ impl<'a> Survey<'a> {
         };
         let guarded = guard::Period { records: records.clone(), times: times.clone() };
         let guard = Guard::of(inquiry, calendar, &ledger, guarded)?;
-        let mut openings = Rows::with_room(ROWS_LISTED);
-        openings.extend(guard.lapses().collect());
+        let (lapses, is_older) = (Vec::from_iter(guard.lapses()), guard.is_older);
         let first_tags = tags_at(records.start.saturating_sub(1));
         let day = (first_tags, inquiry.wiring_before(records.start)?);
-        let survey = Self::new(Changes::new(chain, times, guard, day, &ledger)?, openings);
+        let survey = Self::new(Changes::new(chain, times, guard, day, &ledger)?, lapses, is_older);
         let mut reader = Reader { survey, period, ledger };
 
         calendar.forget_runs();
@@ -116,7 +119,10 @@ impl<'a> Survey<'a> {
         Ok(survey)
     }
 
-    fn new(changes: Changes<'a>, openings: Rows<Lapse>) -> Self {
+    fn new(changes: Changes<'a>, lapses: Vec<Lapse>, is_older: bool) -> Self {
+        let known_openings = lapses.iter().filter(|it| it.doubt != Doubt::Unvouched).count() as u64;
+        let mut openings = Rows::with_room(ROWS_LISTED);
+        openings.extend(lapses);
         Self {
             values: Rows::with_room(0),
             changes,
@@ -128,6 +134,8 @@ impl<'a> Survey<'a> {
             events: Rows::with_room(ROWS_LISTED),
             has_break: openings.count > 0,
             openings,
+            known_openings,
+            is_older,
             observed: 0,
             heads: Vec::new(),
             gaps: Vec::new(),

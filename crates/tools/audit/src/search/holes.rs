@@ -1,5 +1,5 @@
-//! The times in which the controllers may have had writes that the chain lacks: a release, or an
-//! accepted loss. The note that says so is logged when it can be, which may be after that time.
+//! The times in which the controllers may have had writes that the chain lacks: a release, a break
+//! or an accepted loss. The record that says so is logged when it can be, which may be after that time.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,11 +15,12 @@ use crate::chain::Chain;
 pub(crate) const REMINDER_GAP_MAX: Duration =
     Duration::from_secs(2 * RELEASE_REMINDER_SECONDS as u64);
 
-/// The gap that a record speaks of, if it is such a note.
+/// The gap that a record speaks of, if any.
 pub(super) fn hole_in(record: &Record<'_>) -> Option<Gap> {
     match record {
         Record::Note { topic: Topic::Released | Topic::Resumed, .. } => Some(Gap::Released),
         Record::Note { topic: Topic::LossAccepted, .. } => Some(Gap::Lost),
+        Record::Term { after_break: true, .. } => Some(Gap::Break),
         _ => None,
     }
 }
@@ -91,11 +92,14 @@ pub(super) fn noted_after(
     end: WallTime,
 ) -> Vec<Gap> {
     let (mut gaps, mut later_writes) = (Vec::new(), BTreeSet::new());
+    let mut has_reached_end = false;
     for run in runs.iter().map_while(|&index| chain.run(index).ok()) {
         for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
             let record = linked.record();
             let is_later = record.time().is_some_and(|time| time >= end);
+            let is_next = is_later && !std::mem::replace(&mut has_reached_end, true);
             match record {
+                Record::Term { after_break: true, .. } if is_next => gaps.push(Gap::Break),
                 Record::Write(_) if is_later => _ = later_writes.insert(linked.index),
                 Record::Outcomes(mut outcomes) => {
                     let is_sent = |outcome| matches!(outcome, Outcome::Forwarded { .. });

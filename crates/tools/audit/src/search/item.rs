@@ -152,6 +152,8 @@ pub enum Gap {
     Released,
     /// An operator accepted that committed records were lost, and some may have been of this time.
     Lost,
+    /// No two nodes ran through some of this time, so the chain can't show that it lacks nothing.
+    Break,
     /// No quorum could say how long the chain is, so the copy may lack the newest records.
     NoQuorum,
     /// The same, and a node has halted since the cell has two chains. The copy may be of either.
@@ -207,6 +209,7 @@ impl Gap {
                 | Exported
                 | Passed
                 | Self::Unguarded
+                | Self::Break
                 | TagsMissing
                 | StatedRevision { .. }
         )

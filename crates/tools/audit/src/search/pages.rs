@@ -141,6 +141,8 @@ impl Pages {
         let chain = &self.resolver.chain;
         let mut gaps = chain.stated_holes().to_vec();
         let end = self.request.times.as_ref().map(|times| times.end);
+        // An export's records show any break but one in which they end.
+        gaps.retain(|&it| it != Gap::Break || self.lead_out.is_empty());
         let is_concerned = matches!(self.request.kinds, Kinds::Writes | Kinds::Events);
         let reaches_now = is_concerned && records.end >= chain.range().end;
         gaps.extend((reaches_now && holes::is_still_released(chain, end)).then_some(Gap::Released));
@@ -292,7 +294,7 @@ impl Pages {
                     );
                     false
                 }
-                Record::Note { .. } if *kinds == Kinds::Writes => {
+                Record::Note { .. } | Record::Term { .. } if *kinds == Kinds::Writes => {
                     gaps.extend(
                         hole_in(&record).or(GuardNote::of(&record).map(|_| Gap::Unguarded)),
                     );

@@ -14,7 +14,7 @@ use super::request::{Kinds, Request};
 use super::retries::RUNS_BEFORE_MAX;
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::guard::Passages;
+use crate::guard::{Passages, is_break};
 use crate::signers::Hex;
 
 /// The most runs that a search for the newest matches reads in one pass.
@@ -299,7 +299,8 @@ pub(crate) fn first_try(chain: &Chain, records: Range<u64>) -> Result<u64, Error
     })
 }
 
-/// The holes in `times`, or else in the time of `records`, of which those records may have no note.
+/// The holes in `times`, or else in the time of `records`, of which those records may have no note,
+/// and any break.
 pub(crate) fn holes_in(
     chain: &Chain,
     records: &Range<u64>,
@@ -318,6 +319,9 @@ pub(crate) fn holes_in(
     at_start.retain(|&hole| hole == Gap::Released);
     at_start.extend((!Passages::before(chain, records.start)?.is_empty()).then_some(Gap::Passed));
     at_start.extend(lapse_at(chain, times.start, records));
+    chain.skim_events(records.clone(), |_, record| {
+        at_start.extend(is_break(record).then_some(Gap::Break));
+    })?;
     Ok([at_start, holes_noted(chain, times, &(records.end..chain.range().end))].concat())
 }
 

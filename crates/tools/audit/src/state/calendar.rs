@@ -22,7 +22,7 @@ const NEAR: [Duration; 3] =
     [Duration::from_hours(24), Duration::from_hours(24 * 32), Duration::MAX];
 
 /// Sound clocks differ by less than this.
-const SKEW_US: i64 = 1_000_000;
+pub(crate) const SKEW_US: i64 = 1_000_000;
 
 /// A chain, with the scopes of all its runs.
 pub(crate) struct Calendar {
@@ -159,12 +159,28 @@ impl Calendar {
 
     /// A time by which the copy had all that was logged. Its last record may have been logged late.
     pub(crate) fn last_time(&self) -> Result<WallTime, Error> {
-        let end = self.chain().range().end;
-        let mark = self.last_mark_in(WallTime(i64::MIN)..=WallTime(i64::MAX))?;
-        let mut latest = None;
-        self.chain()
-            .skim(mark.unwrap_or(0)..end, |_, record| latest = latest.max(record.time()))?;
+        self.time_reached(self.chain().range().end)
+    }
+
+    /// The same for its first `len` records.
+    pub(crate) fn time_reached(&self, len: u64) -> Result<WallTime, Error> {
+        let (mut mark, mut latest) = (None, None);
+        let mut runs = self.scopes.iter().rev().filter(|it| it.0 < len);
+        while let (None, Some(&(run, _))) = (mark, runs.next()) {
+            mark = self.undropped(run, |it| mark_of(it).is_some())?.into_iter().rfind(|&it| it < len);
+        }
+        self.chain().skim(mark.unwrap_or(0)..len, |_, record| latest = latest.max(record.time()))?;
         Ok(latest.unwrap_or_default())
+    }
+
+    /// The time of the first write of these `times` to a controller that wasn't dropped.
+    pub(crate) fn first_sent_to(
+        &self,
+        controller: &str,
+        times: RangeInclusive<WallTime>,
+    ) -> Result<Option<WallTime>, Error> {
+        let is_to = |it: &Record<'_>| matches!(it, Record::Write(it) if it.controller == controller);
+        self.first_in(0, times, is_to)?.map(|index| self.time_before(index + 1)).transpose()
     }
 
     /// Whether a node noted a step of its clock among `records`.
@@ -239,7 +255,7 @@ impl Calendar {
         &self,
         from: u64,
         times: RangeInclusive<WallTime>,
-        counts: fn(&Record<'_>) -> bool,
+        counts: impl Fn(&Record<'_>) -> bool,
     ) -> Result<Option<u64>, Error> {
         let is_wanted =
             |it: &Record<'_>| it.time().is_some_and(|at| times.contains(&at)) && counts(it);

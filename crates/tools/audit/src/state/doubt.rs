@@ -56,7 +56,7 @@ impl Doubt {
             Self::Unguarded => "the controller could be written to past the gate",
             Self::Returned => "the controller was not guarded for a time",
             Self::Straggler => "an earlier write got no answer, and may have run after this one",
-            Self::Unvouched => "no quorum confirms that this copy has the newest records",
+            Self::Unvouched => "no two nodes vouch for all the time since its last write",
         }
     }
 }

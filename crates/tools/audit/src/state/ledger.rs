@@ -204,6 +204,7 @@ impl Ledger {
         match *record {
             Record::Note { topic: Topic::Released | Topic::Resumed, .. } => cut(Doubt::Released),
             Record::Note { topic: Topic::LossAccepted, .. } => cut(Doubt::Lost),
+            Record::Term { after_break: true, .. } => cut(Doubt::Unvouched),
             Record::Layout { deadline_us, names, .. } => {
                 self.deadline_us = Some(deadline_us);
                 if names != Names::Kept {

@@ -233,9 +233,13 @@ impl Watch {
                 }
             }
             // What the last leader logged has been folded in by now, or is lost.
-            Record::Term { .. } => {
+            Record::Term { after_break, .. } => {
                 let all = self.addresses.iter_mut().flat_map(|it| &mut it.units);
                 all.for_each(|it| it.logged = None);
+                // The chain may lack writes, so only a new poll can give each value.
+                if after_break {
+                    self.lose_track(now);
+                }
             }
             Record::Opened(it) if self.is_reached_by(&it) => {
                 self.passages.insert(index);

@@ -10,17 +10,18 @@ use crate::guard::{Guard, Lapse, Period};
 use crate::state::Doubt;
 
 impl Search<'_> {
-    /// Where a loss begins that may have taken a lot's first note, if the next is at `index`.
+    /// Where a loss or a break begins that may have taken a lot's first note, if the next is at `index`.
     pub(super) fn loss_just_before(&self, index: u64) -> Result<Option<Mark>, Error> {
         let (calendar, ledger) = (self.calendar, self.calendar.ledger_before(index)?);
-        let Some(loss) = ledger.breaks.iter().find(|it| it.doubt == Doubt::Lost) else {
-            return Ok(None);
-        };
+        let losses =
+            ledger.breaks.iter().filter(|it| matches!(it.doubt, Doubt::Lost | Doubt::Unvouched));
+        let Some(loss) = losses.max_by_key(|it| it.index) else { return Ok(None) };
         let mut has_other_lot = false;
         calendar.chain().skim_events(loss.index..index, |_, record| {
             has_other_lot |= matches!(record, Record::Remark(it) if it.purpose != Purpose::Comment);
         })?;
         let start = match calendar.last_sent_before(calendar.chain().loss_at(loss.index)?)? {
+            _ if loss.doubt == Doubt::Unvouched => (loss.index, calendar.time_reached(loss.index)?),
             Some((last, time)) => (last + 1, time),
             None => (loss.index, calendar.first_time()?.unwrap_or(loss.time)),
         };
