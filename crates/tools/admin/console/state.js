@@ -10,7 +10,8 @@ import { Notes } from "./notes.js";
 /**
  * @typedef {{ cell: string, controller: string, unit: number, table: string, address: number,
  *   count: number, bit?: number, tag?: string, text?: string, since?: string, index?: number,
- *   by?: string, observed?: boolean, why?: string, why_time?: string }} Value
+ *   by?: string, observed?: boolean, why?: string, why_time?: string,
+ *   missed?: string, missed_time?: string }} Value
  */
 
 const PAGE_ROWS = 500;
@@ -83,7 +84,7 @@ function row(value, zone) {
   return [
     [controller, h("small", {}, `unit ${unit}`)],
     [h("a", { href: `#/audit?${writes}` }, tag ?? place), !!tag && h("small", {}, place)],
-    h("div", { class: "values" }, reading(value, zone)),
+    h("div", { class: "values" }, reading(value, zone), miss(value, zone)),
     since && index !== undefined ? [zone.show(since), h("small", {}, `record ${whole(index)}`)] : "",
     value.observed ? badge("warning", by ?? "") : (by ?? ""),
   ];
@@ -97,4 +98,13 @@ function reading({ text, why, why_time }, zone) {
   if (!why) return [h("mark", {}, text ?? "")];
   const cause = why_time ? `${why}, by a record of ${zone.show(why_time)}` : why;
   return [badge("warning", "uncertain"), h("small", {}, cause), !!text && h("small", {}, `last confirmed ${text}`)];
+}
+
+/**
+ * @param {Value} value
+ * @param {Zone} zone
+ */
+function miss({ missed, missed_time }, zone) {
+  if (!missed || !missed_time) return [];
+  return [badge("warning", "not carried out"), h("small", {}, `${missed} at ${zone.show(missed_time)}`)];
 }

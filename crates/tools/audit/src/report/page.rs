@@ -111,6 +111,8 @@ impl Page<'_> {
         let new_lots =
             tracks(|it| it.changes > it.possible && it.point.tag.is_some_and(|tag| tag.is_lot));
         let undone = survey.undone.count + survey.counted;
+        let opened = survey.values.first.iter().filter_map(|it| it.opening.as_ref());
+        let missed = opened.filter(|it| it.missed.is_some()).count() as u64;
         let (is_proved, verdict, proof) = self.verdict();
         html! {
             dl #findings {
@@ -129,8 +131,9 @@ impl Page<'_> {
                 dt { "Writes" }
                 dd {
                     (grouped(survey.writes + survey.counted)) " in all. "
-                    @if undone + survey.doubtful.count == 0 { b.good { "None was dropped or is doubtful." } }
+                    @if undone + survey.doubtful.count == 0 { b.good[missed == 0] { "None was dropped or is doubtful." } }
                     @else { b.warn { "Not carried out: " (grouped(undone)) ". Doubtful: " (grouped(survey.doubtful.count)) "." } }
+                    @if missed > 0 { " " b.warn { "At the start, the latest write to " (count(missed, "value")) " had not been carried out." } }
                     @if survey.of_other_times > 0 { " That leaves out " (count(survey.of_other_times, "drop")) " logged among these records, but dated outside this period." }
                 }
                 dt { "Records" }
@@ -251,6 +254,7 @@ impl Page<'_> {
                     small { "since " (self.time(WallTime(since.as_microsecond()))) ", " (printable(by)) }
                 }
             }
+            @if let Some(warning) = line.warning() { small.warn { (printable(&warning)) } }
         }
     }
 

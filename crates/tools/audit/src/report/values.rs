@@ -5,7 +5,7 @@ use qgate_tags::Tags;
 use super::changes::Changes;
 use super::line::Rows;
 use crate::error::Error;
-use crate::state::{Line, Moment, Point};
+use crate::state::{Device, Line, Moment, Point};
 
 /// Every tag has a row, and this many of the other addresses.
 const UNTAGGED_MAX: usize = 300;
@@ -21,7 +21,7 @@ pub(super) struct ValueRow {
 type Subject<'a> = (usize, [Point<'a>; 2]);
 
 impl ValueRow {
-    /// Tags come first, and then the addresses that changed. A tag that only one of the two lists
+    /// Tags come first, and then the addresses that changed or were meant to. A tag that only one of the two lists
     /// has is read at both ends.
     pub(super) fn all<'a>(
         changes: &mut Changes<'a>,
@@ -31,6 +31,7 @@ impl ValueRow {
         let (cell, mut count) = (changes.cell, 0);
         let [mut tagged, mut changed, mut others]: [Vec<Subject<'_>>; 3] = Default::default();
         for (place, device) in closing.ledger.by_name() {
+            let earlier = opening.ledger.devices.iter().find(|it| it.name == device.name);
             let mut points = Vec::from_iter(
                 Point::all(changes.tags, cell, device).into_iter().map(|it| [it; 2]),
             );
@@ -44,8 +45,10 @@ impl ValueRow {
             count += points.len() as u64;
             for both @ [_, point] in points {
                 let track = changes.number_of(place, &point).map(|it| &changes.tracks[it]);
-                let kind =
-                    if track.is_some_and(|it| it.changes > 0) { &mut changed } else { &mut others };
+                let has_miss = |it: &Device| point.addresses().any(|at| it.misses.at(at).is_some());
+                let is_changed = track.is_some_and(|it| it.changes > 0)
+                    || earlier.into_iter().chain([device]).any(has_miss);
+                let kind = if is_changed { &mut changed } else { &mut others };
                 match point.tag {
                     Some(_) => tagged.push((place, both)),
                     None => kind.extend((kind.len() < UNTAGGED_MAX).then_some((place, both))),
@@ -59,7 +62,8 @@ impl ValueRow {
             let name = &closing.ledger.devices[place].name;
             let earlier = opening.ledger.devices.iter().position(|it| it.name == *name);
             let sight = earlier.map(|place| opening.view().sight(place, first.unit));
-            let sight = sight.filter(|it| first.addresses().any(|at| it.device.slot(at).is_some()));
+            let has = |it: &Device, at| it.slot(at).is_some() || it.misses.at(at).is_some();
+            let sight = sight.filter(|it| first.addresses().any(|at| has(it.device, at)));
             Self {
                 opening: sight.map(|it| Line::of(cell, &it, &first)),
                 closing: Line::of(cell, &closing.view().sight(place, last.unit), &last),

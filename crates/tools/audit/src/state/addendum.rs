@@ -1,5 +1,5 @@
 //! What a ledger keeps beyond what the outlines of 0.5.0 store: who set each bit, the logged reads,
-//! and the stragglers.
+//! the stragglers, and from 0.7.0 on the writes that didn't run.
 //!
 //! An outline has this behind its ledger. The first values of a pruned archive can't be worked out
 //! again, so a ledger without it stays in use, and knows that it lacks these facts.
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::device::{Address, Device};
 use super::ledger::Ledger;
+use super::misses::Misses;
 use super::slot::Cause;
 use super::stragglers::Stragglers;
 
@@ -114,18 +115,23 @@ impl Ledger {
                 .filter_map(|(_, it)| Some((&it.held.as_ref()?.older, &it.stragglers)));
             (&device.reads, held.collect())
         }
-        OutlineEntry::new(self.len, head, &(self, Vec::from_iter(self.devices.iter().map(part))))
+        let parts = Vec::from_iter(self.devices.iter().map(part));
+        let misses = Vec::from_iter(self.devices.iter().map(|it| &it.misses));
+        OutlineEntry::new(self.len, head, &(self, parts, misses))
     }
 
     pub(crate) fn from_entry(entry: &OutlineEntry) -> Option<Self> {
-        let (mut ledger, addendum): (Self, Addendum) =
-            entry.value().or_else(|| Some((entry.value()?, Vec::new())))?;
-        let (len, mut parts) = (ledger.len, addendum.into_iter());
+        let (mut ledger, addendum, misses): (Self, Addendum, Vec<Misses>) = entry
+            .value()
+            .or_else(|| entry.value().map(|(ledger, addendum)| (ledger, addendum, Vec::new())))
+            .or_else(|| Some((entry.value()?, Vec::new(), Vec::new())))?;
+        let (len, mut parts, mut misses) = (ledger.len, addendum.into_iter(), misses.into_iter());
         for device in &mut ledger.devices {
             let lacking = || (Reads { known_from: len, ..Reads::default() }, Vec::new());
             let (reads, older) = parts.next().unwrap_or_else(lacking);
             let mut older = older.into_iter();
             device.reads = reads;
+            device.misses = misses.next().unwrap_or(Misses::unknown_before(len));
             for slot in device.slots_mut() {
                 let Some(held) = &mut slot.held else { continue };
                 (held.older, slot.stragglers) = older.next().unwrap_or_else(|| {

@@ -173,6 +173,12 @@ impl Calendar {
         Ok(latest.unwrap_or_default())
     }
 
+    /// How many records had surely been logged by `time`.
+    pub(super) fn len_by(&self, time: WallTime) -> Result<u64, Error> {
+        let mark = self.last_mark_in(WallTime(i64::MIN)..=time)?;
+        Ok(mark.map_or(self.chain().range().start, |it| it + 1))
+    }
+
     /// The time of the first write of these `times` to a controller that wasn't dropped.
     pub(crate) fn first_sent_to(
         &self,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::addendum::Reads;
 use super::doubt::Doubt;
+use super::misses::Misses;
 use super::slot::{Cause, Held, Rival, Slot};
 
 /// Stations write neighbouring addresses together, so one look-up serves this many.
@@ -37,6 +38,8 @@ pub(crate) struct Device {
     pub(crate) passages: BTreeMap<u64, WallTime>,
     #[serde(skip)]
     pub(super) reads: Reads,
+    #[serde(skip)]
+    pub(crate) misses: Misses,
 }
 
 /// A record after which the earlier writes no longer say what an address holds.
@@ -102,7 +105,7 @@ impl Device {
 
     /// How many addresses it has made room for.
     pub(super) fn addresses(&self) -> usize {
-        self.pages.len() * usize::from(PAGE_LEN)
+        self.pages.len() * usize::from(PAGE_LEN) + self.misses.len()
     }
 
     /// The unit ids that have been written to, in order.

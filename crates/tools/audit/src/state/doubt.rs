@@ -29,6 +29,7 @@ pub enum Doubt {
     Unguarded,
     Returned,
     Straggler,
+    Unwritten,
 }
 
 impl Doubt {
@@ -56,6 +57,7 @@ impl Doubt {
             Self::Unguarded => "the controller could be written to past the gate",
             Self::Returned => "the controller was not guarded for a time",
             Self::Straggler => "an earlier write got no answer, and may have run after this one",
+            Self::Unwritten => "no write to it has run",
             Self::Unvouched => "no two nodes vouch for all the time since its last write",
         }
     }

@@ -180,12 +180,15 @@ impl Ledger {
         }
     }
 
-    fn add_write(&mut self, write: &Write<'_>) {
+    pub(super) fn cause_of(&mut self, index: u64, write: &Write<'_>) -> Rc<Cause> {
         let is_wide = qgate_modbus::Write::decode(write.pdu).is_some_and(|it| it.is_wide());
         let (author, transit_us) =
             (Author::Station(self.stations.of(write)), self.deadline_us.unwrap_or(0));
-        let cause =
-            Rc::new(Cause { index: self.len, time: write.time, transit_us, author, is_wide });
+        Rc::new(Cause { index, time: write.time, transit_us, author, is_wide })
+    }
+
+    fn add_write(&mut self, write: &Write<'_>) {
+        let cause = self.cause_of(self.len, write);
         let (controller, deed) =
             (self.place_of(write.controller), Deed::Write(write.pdu.into(), None));
         self.waiting.push_back(Command { cause, controller, unit: write.unit, deed });
@@ -348,8 +351,11 @@ impl Ledger {
                 }
             });
         }
+        if let (Some((span, bits_at)), Deed::Write(..), Verdict::Done) = (&effect, deed, verdict) {
+            device.misses.overwrite((*unit, *span), cause.index, bits_at);
+        }
         match deed.read() {
-            _ if !has_run => {}
+            _ if !has_run => device.miss(*unit, deed, cause),
             Some(span) => device.note_read(*unit, span, cause),
             None if effect.is_none() => {
                 let (index, time, unit) = (cause.index, cause.time, Some(*unit));

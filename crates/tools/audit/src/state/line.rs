@@ -43,16 +43,20 @@ pub(crate) struct Line {
     pub(crate) why: Option<String>,
     why_index: Option<u64>,
     why_time: Option<String>,
+    /// Says that its latest write didn't run.
+    pub(crate) missed: Option<String>,
+    missed_index: Option<u64>,
+    missed_time: Option<String>,
 }
 
 impl Line {
-    pub(super) const COLUMNS: &'static str = "cell,controller,unit,table,address,tag,value,units,since,index,by,uncertain,last_confirmed";
+    pub(super) const COLUMNS: &'static str = "cell,controller,unit,table,address,tag,value,units,since,index,by,uncertain,last_confirmed,missed";
 
     /// About how much memory one takes, with its texts.
     pub(crate) const BYTES: usize = size_of::<Self>() + 384;
 
     pub(crate) fn of(cell: &str, sight: &Sight<'_>, point: &Point<'_>) -> Self {
-        let sight::Value { reading, since, last, reason } = sight.value(point);
+        let sight::Value { reading, since, last, reason, miss } = sight.value(point);
         let (station, record) = (since.and_then(Cause::station), reason.and_then(|it| it.1));
         let text = |text: &String| Some(text.clone()).filter(|text| !text.is_empty());
         let certain = reading.as_ref().filter(|_| reason.is_none());
@@ -81,6 +85,13 @@ impl Line {
             why: reason.map(|it| it.0.words().to_owned()),
             why_index: record.map(|it| it.0),
             why_time: record.map(|it| Utc(it.1).to_string()),
+            missed_index: miss.as_ref().map(|it| it.0.cause.index),
+            missed_time: miss.as_ref().map(|it| Utc(it.0.cause.time).to_string()),
+            missed: miss.map(|(miss, asked)| {
+                let asked = asked.map(|it| format!(", of {},", point.words(&it)));
+                let fate = if miss.is_rejected { "rejected" } else { "dropped" };
+                format!("its latest write{} was {fate}", asked.unwrap_or_default())
+            }),
         }
     }
 
@@ -100,6 +111,11 @@ impl Line {
         let last =
             self.text.as_ref().map(|it| format!("; last confirmed {it}")).unwrap_or_default();
         Some(format!("{}{record}{last}", self.why.as_ref()?))
+    }
+
+    /// Says that its latest write didn't run, with that record.
+    pub(crate) fn warning(&self) -> Option<String> {
+        Some(format!("{} (record {})", self.missed.as_ref()?, self.missed_index?))
     }
 
     pub(super) fn table(lines: &[Self], names_cells: bool, out: &mut dyn Write) -> io::Result<()> {
@@ -127,7 +143,7 @@ impl Line {
             if self.uncertain.is_some() { "uncertain".into() } else { text(&self.text) },
             text(&self.since),
             text(&self.by),
-            text(&self.remark()),
+            printable(&Vec::from_iter(self.remark().into_iter().chain(self.warning())).join("; ")),
         ]
     }
 
@@ -140,7 +156,7 @@ impl Line {
             _ => text(&self.text).filter(|_| self.uncertain.is_none()),
         };
         let what = (&self.table, self.address, text(&self.tag), value, text(&self.units));
-        let doubt = (&self.why, self.uncertain.and(text(&self.text)));
+        let doubt = (&self.why, self.uncertain.and(text(&self.text)), text(&self.missed));
         csv_row(out, &(place, what, (&self.since, self.index, text(&self.by)), doubt))
     }
 }

@@ -10,6 +10,7 @@ mod device;
 mod doubt;
 mod ledger;
 mod line;
+mod misses;
 mod moment;
 mod point;
 mod polls;
@@ -323,7 +324,7 @@ impl Moment {
         let (from, until) = (stretch.start, stretch.end);
         let gaps = [
             (*known_from > 0).then_some(Gap::Forgotten { unread_before: *known_from }),
-            devices.iter().any(|device| device.has_overflowed).then_some(Gap::Crowded),
+            devices.iter().any(|it| it.has_overflowed || it.misses.has_overflowed).then_some(Gap::Crowded),
             (until - from >= CLOCKS_NOTED_FROM).then_some(Gap::Clocks { from, until }),
         ];
         gaps.into_iter().flatten().collect()

@@ -78,7 +78,8 @@ impl Moment {
         ledger: Ledger,
         time: WallTime,
     ) -> Result<Self, Error> {
-        let ledger = calendar.concluded(ledger)?;
+        let mut ledger = calendar.concluded(ledger)?;
+        calendar.date_misses(&mut ledger, time)?;
         let period = Period { records: ledger.len..ledger.len, times: time..time };
         let guard = Guard::of(inquiry, calendar, &ledger, period)?;
         let (wiring, changing) =

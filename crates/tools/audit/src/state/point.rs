@@ -39,7 +39,7 @@ impl<'a> Point<'a> {
         points
     }
 
-    /// Those that a command may have set, in order.
+    /// Those that a command may have set, and the tags that one was meant to set, in order.
     pub(crate) fn all(tags: &'a Tags, cell: &str, device: &Device) -> Vec<Self> {
         let points = device.slots().flat_map(|(Address { unit, table, number }, slot)| {
             let are_wide = slot.held.as_ref().is_some_and(|it| it.last.is_wide);
@@ -49,7 +49,13 @@ impl<'a> Point<'a> {
                 false => vec![Self { unit, span, tag: None }],
             }
         });
-        let mut points = Vec::from_iter(points);
+        // A scanner's refused writes must not fill a state, so only tags show without a value.
+        let unwritten = device.misses.iter().filter(|it| device.slot(it.0).is_none());
+        let missed = unwritten.flat_map(|(Address { unit, table, number }, miss)| {
+            let span = Span::new(table, number, 1);
+            Self::within(tags, (cell, &device.name, unit), span, miss.cause.is_wide)
+        });
+        let mut points = Vec::from_iter(points.chain(missed.filter(|it| it.tag.is_some())));
         points.sort_by_key(Self::key);
         points.dedup_by_key(|point| point.key());
         points

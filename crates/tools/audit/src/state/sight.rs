@@ -8,6 +8,7 @@ use qgate_tags::Reading;
 use super::device::{Address, Break, Device};
 use super::doubt::Doubt;
 use super::ledger::Ledger;
+use super::misses::Miss;
 use super::point::Point;
 use super::polls::Place;
 use super::slot::{Bits, Cause, Slot};
@@ -66,6 +67,8 @@ pub(crate) struct Value<'a> {
     pub(crate) since: Option<&'a Cause>,
     pub(crate) last: Option<&'a Cause>,
     pub(crate) reason: Option<Reason>,
+    /// Its latest write, if that didn't run and may have made a difference, and what that asked for.
+    pub(crate) miss: Option<(&'a Miss, Option<Reading>)>,
 }
 
 /// A doubt, and the record behind it if there is a single one.
@@ -123,8 +126,21 @@ impl<'a> Sight<'a> {
         let since = held().filter_map(|it| it.since).max_by_key(|it| it.rank());
         let last = held().map(|it| it.last).max_by_key(|it| it.index);
         let reason = found.iter().find_map(|it| it.as_ref()?.reason);
-        let reason = reason.or(reading.is_none().then_some(Reason(Doubt::Partial, None)));
-        Value { reading, since, last, reason }
+        let lack = if found.iter().any(Option::is_some) { Doubt::Partial } else { Doubt::Unwritten };
+        let reason = reason.or(reading.is_none().then_some(Reason(lack, None)));
+        let miss = self.miss(point).filter(|it| reason.is_some() || it.1 != reading);
+        Value { reading, since, last, reason, miss }
+    }
+
+    fn miss(&self, point: &Point<'_>) -> Option<(&'a Miss, Option<Reading>)> {
+        let miss_at = |at| self.device.misses.at(at).filter(|it| it.bits.mask & point.mask() != 0);
+        let latest = point.addresses().filter_map(miss_at).max_by_key(|it| it.cause.time)?;
+        let asked = point.read(|number| {
+            let at = Address { unit: point.unit, table: point.span.table, number };
+            let held = self.device.held(at).map(|it| it.bits);
+            miss_at(at).map(|it| it.bits.over(held.unwrap_or_default())).or(held)
+        });
+        Some((latest, asked))
     }
 
     /// What is known of the bits in `mask` at an address, unless no command may have set it.

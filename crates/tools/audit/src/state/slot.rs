@@ -120,7 +120,7 @@ impl Bits {
         self.kept_by(other).mask & mask != self.mask & mask
     }
 
-    fn over(self, old: Self) -> Self {
+    pub(super) fn over(self, old: Self) -> Self {
         Self { value: self.value | old.value & !self.mask, mask: self.mask | old.mask }
     }
 }
