@@ -9,29 +9,31 @@ use foldhash::HashMap;
 use qgate_config::Plant;
 use qgate_modbus::Span;
 
-use crate::search::{Budget, Entry, Filter, Values, is_repeat, outdates_writes, span_of};
+use crate::search::{Budget, Entry, Filter, Unanswered, Values, is_repeat, outdates_writes, span_of};
 use crate::state::Wiring;
 
 /// The addresses remembered for one cell. A station that sweeps through more starts it afresh.
 const ADDRESSES_MAX: usize = 1 << 16;
 
-/// The values that each cell's writes have left, and how many addresses have one.
 #[derive(Default)]
-pub(super) struct LastValues(HashMap<Arc<str>, (Values, usize)>);
+pub(super) struct LastValues {
+    /// The values that each cell's writes have left, and how many addresses have one.
+    values: HashMap<Arc<str>, (Values, usize)>,
+    /// These outlast a gap, since they may still run after it.
+    unanswered: HashMap<Arc<str>, Unanswered>,
+}
 
 impl LastValues {
     /// Takes in a cell's next entry, and gives a write its old values. Says whether it is a mere
     /// repeat, which the rules allow and its controller confirmed in time.
     pub(super) fn is_unchanged(&mut self, entry: &mut Entry, plant: Option<&Plant>) -> bool {
         if outdates_writes(&entry.record())
-            || self.0.get(&entry.cell).is_some_and(|it| it.1 > ADDRESSES_MAX)
+            || self.values.get(&entry.cell).is_some_and(|it| it.1 > ADDRESSES_MAX)
         {
             self.forget(&entry.cell);
         }
-        let (values, addresses) = self.0.entry(entry.cell.clone()).or_insert_with(|| {
-            let wiring =
-                plant.and_then(|it| it.cell(&entry.cell)).map(Wiring::of).unwrap_or_default();
-            (Values::within(Budget::default(), &wiring), 0)
+        let (values, addresses) = self.values.entry(entry.cell.clone()).or_insert_with(|| {
+            (Values::within(Budget::default(), &Wiring::of(plant, &entry.cell)), 0)
         });
         let Some(write) = entry.write() else { return false };
         let Some(span) = span_of(&write) else {
@@ -44,6 +46,8 @@ impl LastValues {
         let read = Span::read_after_write(write.pdu).filter(|&read| !values.covers(&write, read));
         *addresses += read.map_or(0, |read| read.count() as usize);
         values.add_later(&write, &entry.resolution);
+        let unanswered = self.unanswered.entry(entry.cell.clone()).or_default();
+        values.blur(&write, &unanswered.follow(&write, &entry.resolution, values.wiring()));
         if values.covers(&write, span) {
             *addresses += old.iter().filter(|value| value.is_none()).count();
         }
@@ -55,6 +59,6 @@ impl LastValues {
 
     /// Forgets a cell's values, after a gap in what has been seen of it.
     pub(super) fn forget(&mut self, cell: &str) {
-        self.0.remove(cell);
+        self.values.remove(cell);
     }
 }

@@ -67,6 +67,11 @@ pub(crate) struct Guard {
 }
 
 impl Lapse {
+    /// Whether the log shows it, and doesn't merely fail to rule it out.
+    pub(crate) fn is_known(&self) -> bool {
+        !matches!(self.doubt, Doubt::Unvouched | Doubt::OtherCell)
+    }
+
     /// `next` begins no earlier.
     fn is_told_again_by(&self, next: &Self) -> bool {
         let controllers = self.controller.as_ref().zip(next.controller.as_ref());
@@ -95,6 +100,7 @@ impl Guard {
         guard.add_logged(calendar, ledger)?;
         guard.add_noted(inquiry, calendar, ledger)?;
         guard.add_removals(inquiry, calendar, ledger)?;
+        guard.add_shared(inquiry, calendar, ledger)?;
         guard.lapses.sort_by_key(|it| it.times.start);
         Ok(guard)
     }
@@ -142,8 +148,8 @@ impl Guard {
     ) -> Option<Doubt> {
         let lies_between = |it: &&Lapse| match &it.records {
             // A ledger holds these.
-            Some(_) if it.controller.is_some() => false,
-            None if !it.controller.as_deref().is_none_or(&has_name) => false,
+            Some(_) if it.controller.is_some() && it.doubt != Doubt::OtherCell => false,
+            _ if !it.controller.as_deref().is_none_or(&has_name) => false,
             Some(records) => records.start < len && basis.index < records.end,
             None => it.times.start <= time && time <= it.times.end,
         };

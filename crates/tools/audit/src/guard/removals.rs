@@ -1,4 +1,7 @@
-//! The times in which a cell, or one of its controllers, was not in the plant file.
+//! The times in which a cell, or one of its controllers, was not in the plant file, or a device
+//! was there for two cells.
+
+use std::collections::BTreeSet;
 
 use qgate_chain::{Names, Record};
 
@@ -37,7 +40,7 @@ impl Guard {
         all.sort_by_key(|it| it.0);
         all.dedup_by(|next, it| (next.0 <= it.1).then(|| it.1 = it.1.max(next.1)).is_some());
         for span in all {
-            self.add_absence(calendar, span, None, REMOVED.into())?;
+            self.add_absence(calendar, span, (Doubt::Removed, None), REMOVED.into())?;
         }
         if self.period.times.is_empty() && records.is_empty() {
             return Ok(());
@@ -61,7 +64,27 @@ impl Guard {
             for span in spans(&Vec::from_iter(wirings.iter().map(|(from, it)| (*from, lacks(it)))))
             {
                 let cause = format!("{name} was not among the cell's controllers");
-                self.add_absence(calendar, span, Some(name.into()), cause)?;
+                self.add_absence(calendar, span, (Doubt::Removed, Some(name.into())), cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the times in which another cell listed one of its devices, back to the oldest value.
+    pub(super) fn add_shared(
+        &mut self,
+        inquiry: &Inquiry<'_>,
+        calendar: &Calendar,
+        ledger: &Ledger,
+    ) -> Result<(), Error> {
+        let records = self.period.records.clone();
+        let oldest = ledger.oldest_basis().unwrap_or(records.start.saturating_sub(1));
+        let wirings = inquiry.wirings_in(oldest..records.end)?;
+        for name in BTreeSet::from_iter(wirings.iter().flat_map(|it| it.1.shared())) {
+            let steps = wirings.iter().map(|(from, it)| (*from, it.is_shared(name)));
+            for span in spans(&Vec::from_iter(steps)) {
+                let cause = format!("another cell listed the device of {name} too, and has its own log");
+                self.add_absence(calendar, span, (Doubt::OtherCell, Some(name.into())), cause)?;
             }
         }
         Ok(())
@@ -103,13 +126,13 @@ impl Guard {
         &mut self,
         calendar: &Calendar,
         (first, last): (u64, u64),
-        controller: Option<String>,
+        (doubt, controller): (Doubt, Option<String>),
         cause: String,
     ) -> Result<(), Error> {
         let until = last.checked_add(1).map_or(Ok(FOR_EVER), |len| calendar.time_before(len))?;
         let (times, records) =
             (calendar.time_before(first + 1)?..until, Some(first..last.saturating_add(1)));
-        self.lapses.push(Lapse { doubt: Doubt::Removed, times, records, controller, cause });
+        self.lapses.push(Lapse { doubt, times, records, controller, cause });
         Ok(())
     }
 }

@@ -73,7 +73,7 @@ impl<'a> Labels<'a> {
 
     /// Today's files stand in for a revision that can't be had.
     pub(crate) fn wiring_under(&self, cell: &str, in_force: InForce) -> Result<Wiring, Error> {
-        let today = self.plant.and_then(|it| it.cell(cell)).map(Wiring::of).unwrap_or_default();
+        let today = Wiring::of(self.plant, cell);
         let Some(day) = self.day(cell, in_force)? else { return Ok(today.guessed()) };
         Ok(day.wirings().get(cell).map(|it| it.clone().with_gateways_of(&today)).unwrap_or(today))
     }
@@ -103,8 +103,8 @@ impl Day {
     /// Those of its revision, by cell.
     fn wirings(&self) -> &HashMap<String, Wiring> {
         self.wirings.get_or_init(|| {
-            let cells = self.revision.iter().flat_map(Revision::plant).flat_map(|it| it.cells);
-            cells.map(|cell| (cell.name.clone(), Wiring::of(&cell))).collect()
+            let plant = self.revision.as_ref().and_then(|it| it.plant().ok());
+            plant.iter().flat_map(Wiring::all).collect()
         })
     }
 

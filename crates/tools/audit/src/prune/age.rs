@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use qgate_chain::{Record, Topic, WallTime};
-use qgate_history::BLOCK_RECORDS;
 
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::guard::is_break;
 use crate::log::Utc;
 use crate::signers::SIGNERS_MIN;
+use crate::state::Calendar;
 
 const DAY_US: i64 = 86_400_000_000;
 /// A smaller step doesn't matter to an age in days.
@@ -38,9 +39,16 @@ pub(super) fn check_clocks(
     }
 }
 
-/// The large steps of the nodes' clocks that a chain has noted, in its order.
+/// Where a chain's times may have moved on further than true time did.
 #[derive(Default)]
-pub(super) struct Steps(Vec<Step>);
+pub(super) struct Steps {
+    /// The large steps that it has noted, in its order.
+    noted: Vec<Step>,
+    /// The index and length of each break. No node would notice a clock that is set during one.
+    breaks: Vec<(u64, i64)>,
+    /// The latest time before the next record.
+    reached: WallTime,
+}
 
 struct Step {
     index: u64,
@@ -52,16 +60,23 @@ struct Step {
 
 impl Steps {
     pub(super) fn of(chain: &Chain) -> Result<Self, Error> {
-        let mut steps = Self::default();
-        for (run, contents) in chain.runs_with_contents(chain.range()) {
-            if contents.is_none_or(|it| it.events.has(run)) {
-                chain.skim(run..run + BLOCK_RECORDS, |index, record| steps.add(index, record))?;
-            }
+        let (calendar, mut steps) = (Calendar::of(chain)?, Self::default());
+        let mut terms = Vec::new();
+        chain.skim_events(chain.range(), |index, record| match record.time() {
+            Some(time) if is_break(record) => terms.push((index, time)),
+            _ => steps.add(index, record),
+        })?;
+        for (index, time) in terms.into_iter().filter(|it| it.0 > chain.range().start) {
+            steps.breaks.push((index, time.0.saturating_sub(calendar.time_reached(index)?.0)));
         }
-        Ok(steps)
+        Ok(Self { reached: calendar.last_time()?, ..steps })
     }
 
+    /// Takes in the next event.
     pub(super) fn add(&mut self, index: u64, record: &Record<'_>) {
+        let time = record.time().unwrap_or(self.reached);
+        self.breaks.extend(is_break(record).then(|| (index, time.0.saturating_sub(self.reached.0))));
+        self.reached = self.reached.max(time);
         let Record::Note { topic: Topic::ClockStep, time, node, text, .. } = *record else {
             return;
         };
@@ -69,21 +84,22 @@ impl Steps {
         let size_us = (seconds.unwrap_or(0.0) * 1e6) as i64;
         if size_us.saturating_abs() >= STEP_US_MIN {
             let from = WallTime(time.0.saturating_sub(size_us));
-            self.0.push(Step { index, node: node.to_owned(), from, size_us });
+            self.noted.push(Step { index, node: node.to_owned(), from, size_us });
         }
     }
 
     /// The latest that `time` may really have been, for a record before index `end`.
     pub(super) fn latest(&self, time: WallTime, end: u64) -> WallTime {
         let mut by_node = BTreeMap::new();
-        for step in self.0.iter().filter(|step| step.index >= end) {
+        for step in self.noted.iter().filter(|step| step.index >= end) {
             let time = by_node.entry(&step.node).or_insert(time);
             // A clock that had yet to reach this time, as after a boot in 1970, didn't give it.
             if *time <= step.from {
                 time.0 = time.0.saturating_add(step.size_us);
             }
         }
-        by_node.into_values().fold(time, WallTime::max)
+        let breaks = self.breaks.iter().filter(|it| it.0 >= end).map(|it| it.1.max(0));
+        WallTime(breaks.fold(by_node.into_values().fold(time, WallTime::max).0, i64::saturating_add))
     }
 }
 
@@ -114,7 +130,7 @@ mod tests {
                 from: day(from),
                 size_us: days * DAY_US,
             };
-            Steps(steps.iter().map(step).collect()).latest(day(100), 10)
+            Steps { noted: steps.iter().map(step).collect(), ..Steps::default() }.latest(day(100), 10)
         };
         assert_eq!(dated(&[(10, 101, 700)]), day(800));
         assert_eq!(dated(&[(9, 101, 700)]), day(100));

@@ -144,7 +144,7 @@ impl<'a> Changes<'a> {
             let is_certain = match cause.author {
                 // The first sight of a value is no change of it.
                 Author::Unknown if before.was_blank => None,
-                Author::Unknown | Author::Stranger if !differs => None,
+                Author::Unknown | Author::Stranger | Author::Unclear if !differs => None,
                 _ if differs => Some(is_own),
                 _ => (!was_sure || before.was_torn && !is_torn).then_some(false),
             };

@@ -65,6 +65,8 @@ struct Period {
     times: Range<WallTime>,
     /// It is a lot that hasn't ended.
     is_open: bool,
+    /// That may only be because the log no longer follows its tag.
+    is_end_hidden: bool,
     /// Why a lot may have begun at another time than its first.
     beginning: Option<&'static str>,
     /// A note that would have moved the lot's end was passed over for its time.
@@ -185,12 +187,13 @@ impl Question {
         };
         let (records, times) =
             (start..end.max(start), from.map_or(WallTime(i64::MIN), |it| it.min(to))..to);
-        let ((is_open, beginning, has_late_note), starts_at_time) =
+        let ((is_open, is_end_hidden, beginning, has_late_note), starts_at_time) =
             (Default::default(), from.is_some());
         Ok(Period {
             records,
             times,
             is_open,
+            is_end_hidden,
             beginning,
             has_late_note,
             starts_at_time,

@@ -70,7 +70,8 @@ impl Page<'_> {
                     p #period {
                         "From " b { (self.full(times.start)) } " to " b { (self.full(times.end)) } ". "
                         @if let Some(words) = self.period.beginning { b.warn { (words) } " " }
-                        @if self.period.is_open { b.warn { "The lot had not ended by then." } }
+                        @if self.period.is_end_hidden { b.warn { "The lot's end can't be shown, since the controller that held its id has left the plant file, or has a new name and address." } }
+                        @else if self.period.is_open { b.warn { "The lot had not ended by then." } }
                     }
                     (self.findings())
                     @for &gap in &survey.gaps { p.note { (Note::new(self.cell, gap)) "." } }
@@ -127,6 +128,7 @@ impl Page<'_> {
                     @if unsure > 0 { " " b.warn { "Confirmed writes may have changed " (count(unsure, "value")) " that had been uncertain." } }
                     @if shared > 0 { " " b.warn { "Writes under another unit id or controller name may have changed " (count(shared, "value")) "." } }
                     @if survey.observed > 0 { " " b.warn { "Polls showed " (count(survey.observed, "change")) " that did not come through the gate." } }
+                    @if survey.unclear > 0 { " " b.warn { "At " (count(survey.unclear, "time")) ", a controller held another value than was written." } }
                 }
                 dt { "Writes" }
                 dd {

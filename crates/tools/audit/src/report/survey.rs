@@ -16,7 +16,7 @@ use crate::error::Error;
 use crate::guard::{self, Guard, Lapse};
 use crate::inquiry::{Inquiry, List};
 use crate::search::{Gap, Resolution, ends_old_values};
-use crate::state::{Calendar, Deed, Doubt, Ledger, Moment, Verdict};
+use crate::state::{Calendar, Deed, Ledger, Moment, Verdict};
 
 const ROWS_LISTED: usize = 300;
 
@@ -39,6 +39,8 @@ pub(super) struct Survey<'a> {
     pub(super) is_older: bool,
     /// How many changes polls showed that no write had made.
     pub(super) observed: u64,
+    /// How often one showed another value than was written, and none had shown that one.
+    pub(super) unclear: u64,
     /// Something in the period may have changed any value.
     pub(super) has_break: bool,
     /// The two nodes' heads that cover most of the records, shortest first, or none.
@@ -120,7 +122,7 @@ impl<'a> Survey<'a> {
     }
 
     fn new(changes: Changes<'a>, lapses: Vec<Lapse>, is_older: bool) -> Self {
-        let known_openings = lapses.iter().filter(|it| it.doubt != Doubt::Unvouched).count() as u64;
+        let known_openings = lapses.iter().filter(|it| it.is_known()).count() as u64;
         let mut openings = Rows::with_room(ROWS_LISTED);
         openings.extend(lapses);
         Self {
@@ -137,6 +139,7 @@ impl<'a> Survey<'a> {
             known_openings,
             is_older,
             observed: 0,
+            unclear: 0,
             heads: Vec::new(),
             gaps: Vec::new(),
         }
@@ -240,8 +243,9 @@ impl Reader<'_> {
     }
 
     fn read_poll(&mut self, seen: &Observed<'_>) -> Result<(), Error> {
-        let expected = &self.ledger.expected_by(seen);
-        self.survey.observed += Observed { expected, ..*seen }.changes().count() as u64;
+        let [unclear, observed] = self.ledger.changes_in(seen);
+        self.survey.unclear += unclear;
+        self.survey.observed += observed;
         let (deed, to) = (Deed::seen(seen), (seen.controller, seen.unit));
         let apply = |ledger: &mut Ledger| ledger.apply(&Record::Observed(*seen));
         self.survey.changes.follow(&mut self.ledger, (&deed, seen.time), to, apply)

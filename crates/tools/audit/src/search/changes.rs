@@ -14,6 +14,7 @@ use super::pages::{Page, Pages};
 use super::request::{Filter, Kinds};
 use super::room::{Room, no_room};
 use super::twins;
+use super::unanswered::Unanswered;
 use super::values::{Value, Values, outdates_writes, span_of};
 use crate::error::Error;
 use crate::guard::{Exposure, Passages};
@@ -28,6 +29,8 @@ pub(super) struct Changes {
     earlier: Earlier,
     /// and the values that they have set.
     since: Values,
+    /// Those that may undo the next write. They are looked for once a write needs them.
+    unanswered: Option<Unanswered>,
     /// A record in those pages ends all old values, so only those after it count.
     has_met_end: bool,
     /// The index of the record after them.
@@ -142,6 +145,10 @@ impl Changes {
             self.earlier = Earlier::after(0..records.start, &resolver.chain, (*budget, wiring));
             self.has_met_end = false;
             self.since = Values::within(*budget, wiring);
+            self.unanswered = None;
+        }
+        if self.unanswered.is_none() && resolved.writes().any(|it| !it.2.had_no_effect(it.1.pdu)) {
+            self.unanswered = Some(Unanswered::before(resolver, resolved));
         }
         let spans = entries.iter().filter_map(|entry| span_of(&entry.write()?));
         let addresses: usize = spans.map(|span| span.count() as usize).sum();
@@ -173,19 +180,27 @@ impl Changes {
                 entry.old_values = Some((span.start..=span.last).map(old_value).collect());
             }
             if request.filter.needs_values_of(&write, wiring) {
-                self.since.add_later(&write, resolved.of(linked.index));
+                let resolution = resolved.of(linked.index);
+                self.since.add_later(&write, resolution);
+                if let Some(unanswered) = &mut self.unanswered {
+                    self.since.blur(&write, &unanswered.follow(&write, resolution, wiring));
+                }
             }
         }
         Ok(())
     }
 }
 
-/// Marks the writes to a device that then had a name which the search doesn't know as its own.
+/// Marks the writes to a device that then had a name which the search doesn't know as its own,
+/// or that another cell listed.
 fn mark_former_twins(pages: &Pages, entries: &mut [Entry]) -> Result<(), Error> {
     for entries in entries.chunk_by_mut(|one, other| one.in_force == other.in_force) {
-        let Some(id) = entries[0].in_force.revision() else { continue };
-        let (past, today) = (twins::wiring_in(&pages.revisions, id, &pages.cell)?, &pages.wiring);
-        let has_twins = today.has_twins();
+        let today = &pages.wiring;
+        let past = match entries[0].in_force.revision() {
+            Some(id) => twins::wiring_in(&pages.revisions, id, &pages.cell)?,
+            None => Some(today.clone()),
+        };
+        let (past, has_twins) = (past.map(|it| it.with_gateways_of(today)), today.has_twins());
         let differs = |Write { controller, .. }: Write<'_>| match past
             .as_ref()
             .map(|it| it.twins(controller))
@@ -193,7 +208,9 @@ fn mark_former_twins(pages: &Pages, entries: &mut [Entry]) -> Result<(), Error> 
             Some(twins) => !twins.is_empty() && twins != today.twins(controller),
             None => has_twins && today.lacks(controller) || !today.twins(controller).is_empty(),
         };
-        entries.iter_mut().for_each(|it| it.is_exposed |= it.write().is_some_and(differs));
+        let is_exposed =
+            |it: Write<'_>| differs(it) || past.as_ref().unwrap_or(today).is_shared(it.controller);
+        entries.iter_mut().for_each(|it| it.is_exposed |= it.write().is_some_and(is_exposed));
     }
     Ok(())
 }

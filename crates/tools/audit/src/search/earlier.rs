@@ -4,6 +4,7 @@
 //! at work. A run that writes only addresses whose values are already known is passed over by
 //! its outline, or else just skimmed.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use qgate_chain::{Record, Write};
@@ -14,6 +15,7 @@ use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
 use super::request::Filter;
 use super::room::Budget;
+use super::unanswered::Unanswered;
 use super::values::{Value, Values, outdates_writes};
 use crate::chain::Chain;
 use crate::error::Error;
@@ -121,7 +123,7 @@ impl Earlier {
             resolver.forget_runs();
             let read = map(batch, |run| self.read_if_needed(resolver, filter, run));
             for (&run, resolved) in batch.iter().zip(read).rev() {
-                resolved?.into_iter().for_each(|resolved| self.take_in(filter, &resolved));
+                resolved?.into_iter().for_each(|resolved| self.take_in(resolver, filter, &resolved));
                 if self.has_met_end || self.has_overflowed() {
                     self.unread = 0..0;
                     return Ok(());
@@ -169,7 +171,12 @@ impl Earlier {
         !may_have_poll && !contents.breaks.has(run) && !contents.writers_in(run).any(adds)
     }
 
-    fn take_in(&mut self, filter: &Filter, resolved: &Resolved) {
+    fn take_in(&mut self, resolver: &Resolver, filter: &Filter, resolved: &Resolved) {
+        let (mut unanswered, mut undone) = (Unanswered::before(resolver, resolved), BTreeMap::new());
+        for (index, write, resolution) in resolved.writes() {
+            let spans = unanswered.follow(&write, resolution, self.values.wiring());
+            undone.extend((!spans.is_empty()).then_some((index, spans)));
+        }
         let indexes = resolved.run.range().rev().filter(|index| self.unread.contains(index));
         for linked in indexes.filter_map(|index| resolved.run.get(index)) {
             let record = linked.record();
@@ -179,6 +186,9 @@ impl Earlier {
             if let Record::Write(write) = record
                 && filter.needs_values_of(&write, self.values.wiring())
             {
+                for &span in undone.get(&linked.index).into_iter().flatten() {
+                    self.values.fill(&write, span, |_| None);
+                }
                 self.values.add_earlier(&write, resolved.of(linked.index));
             }
         }

@@ -89,8 +89,7 @@ impl<'a> Local<'a> {
     ) -> impl FnOnce() -> Result<Scan, Error> + Send + use<> {
         let signers = self.plant.zip(self.keys.as_ref());
         let signers = signers.map(|(plant, keys)| Signers::of(plant, keys, cell));
-        let wiring =
-            self.plant.and_then(|plant| plant.cell(cell)).map(Wiring::of).unwrap_or_default();
+        let wiring = Wiring::of(self.plant, cell);
         let threads = if self.uses_all_cores() { rayon::current_num_threads() } else { 0 };
         let batch_len = (4 * threads / request.cells.len()).max(1);
         let (budget, is_on_node) = (self.budget(request), self.is_on_node);

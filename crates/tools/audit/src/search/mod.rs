@@ -27,6 +27,7 @@ mod standing;
 mod tally;
 mod timeline;
 mod twins;
+mod unanswered;
 mod unsigned;
 mod values;
 
@@ -45,6 +46,7 @@ pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};
 pub use timeline::{InForce, Timeline};
+pub(crate) use unanswered::Unanswered;
 pub(crate) use values::{Values, ends_old_values, outdates_writes, span_of};
 
 use crate::error::Error;

@@ -9,15 +9,20 @@ use qgate_history::{BLOCK_RECORDS, Records, Scope, block_of};
 
 use super::item::{Entry, Late, Resolution};
 use super::retries::{Attempts, RUNS_BEFORE_MAX};
+use super::unanswered::Unanswered;
 use crate::cache::RunCache;
 use crate::chain::Chain;
 use crate::error::Error;
+
+/// A minute of a flooded cell has fewer runs.
+const UNANSWERED_RUNS: usize = 256;
 
 /// Reads a chain, and what its records say about earlier writes.
 pub(crate) struct Resolver {
     pub(crate) chain: Chain,
     statements: RunCache<Statements>,
     attempts: RunCache<Attempts>,
+    unanswered: RunCache<Unanswered>,
     /// The few runs that speak of writes further back than the run before, and how far back.
     amending: Vec<(u64, u64)>,
 }
@@ -49,6 +54,7 @@ impl Resolver {
             chain: chain.keeping_runs(runs),
             statements: RunCache::new(runs),
             attempts: RunCache::new(runs + RUNS_BEFORE_MAX),
+            unanswered: RunCache::new(UNANSWERED_RUNS),
             amending: Vec::new(),
         }
     }
@@ -84,6 +90,11 @@ impl Resolver {
     /// The attempts in the run that holds record `index`.
     pub(super) fn attempts(&self, index: u64) -> Result<Arc<Attempts>, Error> {
         self.attempts.get(block_of(index), || Ok(Attempts::of(&*self.chain.run(index)?)))
+    }
+
+    /// The unanswered writes of the run that begins at `run`.
+    pub(super) fn unanswered(&self, run: u64) -> Result<Arc<Unanswered>, Error> {
+        self.unanswered.get(run, || Ok(Unanswered::of(&self.resolve(self.chain.run(run)?)?)))
     }
 
     /// Reads every run that may speak of the writes in `run`.

@@ -9,10 +9,10 @@ use crate::error::Error;
 use crate::revisions::StoredRevisions;
 use crate::state::Wiring;
 
-/// The few cells of each revision that list a device twice. A feed asks in each round.
+/// The few cells of each revision with a device that is listed twice. A feed asks in each round.
 static KNOWN: Mutex<BTreeMap<RevisionId, HashMap<String, Wiring>>> = Mutex::new(BTreeMap::new());
 
-/// A cell's wiring in a revision, if that is at hand. It is empty unless it lists a device twice.
+/// A cell's wiring in a revision, if that is at hand. It is empty unless a device is listed twice.
 pub(super) fn wiring_in(
     stored: &StoredRevisions,
     id: RevisionId,
@@ -23,7 +23,7 @@ pub(super) fn wiring_in(
         return Ok(Some(cells.get(cell).cloned().unwrap_or_default()));
     }
     let Some(plant) = stored.read(id)?.and_then(|it| it.plant().ok()) else { return Ok(None) };
-    let cells = plant.cells.iter().map(|it| (it.name.clone(), Wiring::of(it)));
-    let cells = cells.filter(|it| it.1.has_twins()).collect();
+    let cells = Wiring::all(&plant).filter(|it| it.1.has_twins() || it.1.shared().next().is_some());
+    let cells = cells.collect();
     Ok(Some(known().entry(id).or_insert(cells).get(cell).cloned().unwrap_or_default()))
 }

@@ -73,7 +73,7 @@ impl Values {
         Way { name, unit, is_wildcard }
     }
 
-    pub(super) fn wiring(&self) -> &Wiring {
+    pub(crate) fn wiring(&self) -> &Wiring {
         &self.wiring
     }
 
@@ -198,6 +198,11 @@ impl Values {
             Some(span) => self.fill(write, span, left_by(write, resolution)),
             None => self.unsettle(write),
         }
+    }
+
+    /// Makes the addresses in `spans` uncertain, just after `write` has been taken in.
+    pub(crate) fn blur(&mut self, write: &Write<'_>, spans: &[Span]) {
+        spans.iter().for_each(|&span| self.update(write, span, true, |_| None));
     }
 
     /// Sets those addresses in `span` that aren't set yet.

@@ -120,6 +120,11 @@ impl Ledger {
         OutlineEntry::new(self.len, head, &(self, parts, misses))
     }
 
+    /// Whether it goes on from an outline that had no stragglers.
+    pub(super) fn presumes_stragglers(&self) -> bool {
+        self.devices.iter().flat_map(Device::slots).any(|it| it.1.stragglers.is_partial())
+    }
+
     pub(crate) fn from_entry(entry: &OutlineEntry) -> Option<Self> {
         let (mut ledger, addendum, misses): (Self, Addendum, Vec<Misses>) = entry
             .value()
@@ -130,6 +135,7 @@ impl Ledger {
             let lacking = || (Reads { known_from: len, ..Reads::default() }, Vec::new());
             let (reads, older) = parts.next().unwrap_or_else(lacking);
             let mut older = older.into_iter();
+            let known_from = reads.known_from;
             device.reads = reads;
             device.misses = misses.next().unwrap_or(Misses::unknown_before(len));
             for slot in device.slots_mut() {
@@ -137,6 +143,9 @@ impl Ledger {
                 (held.older, slot.stragglers) = older.next().unwrap_or_else(|| {
                     (OlderBits { causes: Vec::new(), unknown: u16::MAX }, Stragglers::unknown())
                 });
+                if held.last.index < known_from {
+                    slot.stragglers.presume_before(&held.last);
+                }
             }
         }
         (len == entry.len).then_some(ledger)
@@ -150,8 +159,6 @@ mod tests {
     use super::*;
 
     #[test]
-    // Open bug 1366.
-    #[should_panic(expected = "the straggler is forgotten")]
     fn an_outline_without_an_addendum_still_gives_its_stragglers() {
         let mut ledger = Ledger::default();
         for (value, answer) in [(9, Answer::Unknown), (5, Answer::Echo)] {

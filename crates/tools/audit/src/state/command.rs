@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use qgate_chain::{Observed, Outcome};
+use qgate_chain::{Observed, Outcome, WallTime};
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,18 @@ pub(crate) struct Poll {
     pub(super) expected: Vec<u16>,
     /// Its leader didn't know what the chain gives.
     pub(super) is_first: bool,
+    #[serde(skip)]
+    pub(super) since: Since,
+}
+
+/// When its addresses were last known to hold what the chain gives. No outline stores or compares it.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub(super) struct Since(pub(super) Option<WallTime>);
+
+impl PartialEq for Since {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// What a command did to its addresses.
@@ -65,7 +77,8 @@ impl Poll {
         let [seen, expected] = [it.seen, it.expected]
             .map(|all| Vec::from_iter(all.iter().copied().map(u16::from_be_bytes)));
         let is_first = it.since == Observed::NEVER;
-        Self { are_coils: it.are_coils, start: it.address, seen, expected, is_first }
+        let since = Since((!is_first).then_some(it.since));
+        Self { are_coils: it.are_coils, start: it.address, seen, expected, is_first, since }
     }
 
     pub(crate) fn span(&self) -> Span {

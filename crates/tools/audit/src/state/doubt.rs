@@ -30,6 +30,7 @@ pub enum Doubt {
     Returned,
     Straggler,
     Unwritten,
+    OtherCell,
 }
 
 impl Doubt {
@@ -57,6 +58,7 @@ impl Doubt {
             Self::Unguarded => "the controller could be written to past the gate",
             Self::Returned => "the controller was not guarded for a time",
             Self::Straggler => "an earlier write got no answer, and may have run after this one",
+            Self::OtherCell => "another cell lists its device too, and logs its own writes to it",
             Self::Unwritten => "no write to it has run",
             Self::Unvouched => "no two nodes vouch for all the time since its last write",
         }

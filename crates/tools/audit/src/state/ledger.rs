@@ -66,7 +66,11 @@ impl Ledger {
         if len < chain.range().start {
             return Err(chain.archived());
         }
-        let stored = chain.ledger_within(len);
+        let mut stored = chain.ledger_within(len);
+        // A later break doubts the same values, and the records say more only about earlier times.
+        if stored.presumes_stragglers() && chain.range().start == 0 && chain.predates_breaks(len)? {
+            stored = Self::default();
+        }
         let mut ledger =
             earlier.filter(|it| (stored.len..=len).contains(&it.len)).unwrap_or(stored);
         let missing = ledger.len..len;
@@ -302,22 +306,25 @@ impl Ledger {
         }
     }
 
-    /// If a command is a poll, the cause of the changes that nothing explains, and their addresses.
-    fn stranger_in(&self, command: &Command) -> Option<(Rc<Cause>, BTreeSet<u16>)> {
+    /// If a command is a poll, the cause of each change that nothing explains, by its address.
+    fn strangers_in(&self, command: &Command) -> Option<BTreeMap<u16, Rc<Cause>>> {
         let Command { cause, controller, unit, deed: Deed::Seen(poll) } = command else {
             return None;
         };
+        let [stranger, unclear] =
+            [Author::Stranger, Author::Unclear].map(|author| Rc::new(Cause { author, ..**cause }));
+        let cause_at =
+            |at| Rc::clone(if self.is_unshown((*controller, at), poll) { &unclear } else { &stranger });
         let all = poll.values(*unit).zip(self.expected(*controller, *unit, poll));
-        let changed =
-            all.filter_map(|((at, seen), expected)| (seen != expected).then_some(at.number));
-        Some((Rc::new(Cause { author: Author::Stranger, ..**cause }), changed.collect()))
+        let changed = all.filter(|((_, seen), expected)| seen != expected);
+        Some(changed.map(|((at, _), _)| (at.number, cause_at(at))).collect())
     }
 
     /// An amendment counts only at the addresses that no later write has settled.
     fn take_in(&mut self, command: Command, is_amendment: bool) {
         let (Command { cause, controller, unit, deed }, verdict) =
             (&command, command.deed.verdict());
-        let stranger = self.stranger_in(&command);
+        let strangers = self.strangers_in(&command);
         // A forged outline may name any place.
         let Some(device) = self.devices.get_mut(*controller) else { return };
         let (has_run, effect) = (verdict != Verdict::Nothing, deed.effect());
@@ -336,9 +343,9 @@ impl Ledger {
                     (Verdict::Done, Some(bits)) => {
                         let is_stale =
                             slot.held.as_ref().is_some_and(|it| it.basis().index < stale_before);
-                        let stranger = stranger.as_ref().filter(|it| it.1.contains(&address));
+                        let stranger = strangers.as_ref().and_then(|it| it.get(&address));
                         slot.confirm(
-                            stranger.map_or(cause, |it| &it.0),
+                            stranger.unwrap_or(cause),
                             (bits, span.table),
                             is_stale,
                         );

@@ -77,7 +77,7 @@ impl Line {
             station: station.map(|it| it.address),
             station_name: station.and_then(|it| text(&it.name)),
             certificate: station.and_then(|it| text(&it.certificate)),
-            observed: since.is_some_and(|it| it.author == Author::Stranger).then_some(true),
+            observed: since.is_some_and(|it| matches!(it.author, Author::Stranger)).then_some(true),
             by: since.map(author),
             last_time: last.map(|it| Utc(it.time).to_string()),
             last_index: last.map(|it| it.index),
@@ -166,6 +166,7 @@ pub(crate) fn author(cause: &Cause) -> String {
     match &cause.author {
         Author::Station(it) => station_in_words(&it.certificate, &it.name, it.address),
         Author::Stranger => "not through the gate".into(),
+        Author::Unclear => "holds another value than was written".into(),
         Author::Unknown => "seen in a poll".into(),
     }
 }

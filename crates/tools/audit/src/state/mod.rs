@@ -39,6 +39,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 pub(crate) use sight::{Sight, View};
 pub(crate) use slot::{Author, Bits, Cause, Held};
+pub(crate) use stragglers::DELAY_MAX;
 pub(crate) use wiring::Wiring;
 
 use crate::error::{Error, unknown_name};

@@ -69,6 +69,24 @@ impl Ledger {
         }
     }
 
+    /// Whether no poll before this one has shown the value that was written to an address.
+    pub(super) fn is_unshown(&self, place: Place, poll: &Poll) -> bool {
+        let written = self.held(place).map(|it| &it.since).filter(|it| it.station().is_some());
+        written.zip(poll.since.0).is_some_and(|(write, since)| since <= write.time)
+    }
+
+    /// How many of the changes in a record that comes next are of such values, and how many aren't.
+    pub(crate) fn changes_in(&self, seen: &Observed<'_>) -> [u64; 2] {
+        let place = self.devices.iter().position(|it| it.name == seen.controller);
+        let (expected, poll, mut counts) = (&self.expected_by(seen), Poll::of(seen), [0; 2]);
+        for places in (Observed { expected, ..*seen }).changes() {
+            let mut all = poll.values(seen.unit).skip(places.start).take(places.len());
+            let is_unshown = all.all(|(at, _)| place.is_some_and(|it| self.is_unshown((it, at), &poll)));
+            counts[usize::from(!is_unshown)] += 1;
+        }
+        counts
+    }
+
     /// What each address of a poll should have held, or else what it did hold.
     pub(super) fn expected(&self, controller: usize, unit: u8, poll: &Poll) -> Vec<u16> {
         let judge = |((at, seen), &expected): ((Address, u16), &u16)| {

@@ -27,13 +27,27 @@ pub(crate) struct Cause {
     pub(crate) is_wide: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub(crate) enum Author {
     /// A poll showed a change that nothing in the log explains.
     Stranger,
     Station(Rc<Station>),
     /// A poll showed the value, which contradicts nothing in the log.
     Unknown,
+    /// A poll showed another value than was written, and none had shown that one. The device may have
+    /// rounded it, or a panel changed it at once.
+    Unclear,
+}
+
+/// The outlines of earlier versions have a stranger wherever it is unclear.
+impl PartialEq for Author {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Station(one), Self::Station(other)) => one == other,
+            (Self::Stranger | Self::Unclear, Self::Stranger | Self::Unclear) => true,
+            (one, other) => matches!((one, other), (Self::Unknown, Self::Unknown)),
+        }
+    }
 }
 
 /// Where a write came from.
@@ -90,8 +104,9 @@ impl Cause {
     }
 
     /// The highest among those of a value's registers stands for the value.
-    pub(crate) fn rank(&self) -> (u64, bool) {
-        (self.index, matches!(self.author, Author::Stranger))
+    pub(crate) fn rank(&self) -> (u64, bool, bool) {
+        let author = &self.author;
+        (self.index, matches!(author, Author::Stranger), matches!(author, Author::Unclear))
     }
 
     pub(crate) fn arrived_by(&self) -> WallTime {

@@ -3,6 +3,7 @@
 //! A device with a thread for each connection keeps no order between them, and no record says when
 //! such a write can no longer run.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use super::doubt::Doubt;
 use super::slot::{Bits, Cause, RIVALS_MAX, Rival};
 
 /// No device keeps a write for longer. A leader's watch on polls allows as much.
-const DELAY_MAX: Duration = Duration::from_secs(60);
+pub(crate) const DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// Nearly every address has none, and then this takes no more room than a pointer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +30,20 @@ impl Stragglers {
     /// Those of an outline that has no list of them.
     pub(super) fn unknown() -> Self {
         Self(Some(Box::new(List { is_partial: true, writes: Vec::new() })))
+    }
+
+    /// If it goes on from such an outline, any write may have come just before the `last` of those.
+    pub(super) fn presume_before(&mut self, last: &Rc<Cause>) {
+        if let Some(List { is_partial: true, writes }) = self.0.as_deref_mut()
+            && writes.is_empty()
+            && last.station().is_some()
+        {
+            writes.push(Rival { cause: Rc::clone(last), doubt: Doubt::NoAnswer, bits: None });
+        }
+    }
+
+    pub(super) fn is_partial(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.is_partial)
     }
 
     /// Takes in a confirmed write or a poll that left `bits`, and the `rivals` which it follows.
@@ -69,7 +84,6 @@ impl Stragglers {
 /// A partial list may lack any write, so it contradicts no other.
 impl PartialEq for Stragglers {
     fn eq(&self, other: &Self) -> bool {
-        let is_partial = |it: &Self| it.0.as_ref().is_some_and(|it| it.is_partial);
-        is_partial(self) || is_partial(other) || self.writes() == other.writes()
+        self.is_partial() || other.is_partial() || self.writes() == other.writes()
     }
 }

@@ -1,9 +1,9 @@
 //! Which of a cell's controllers and unit ids reach one device. Records have only their names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use qgate_config::{Address, Cell, Protocol};
+use qgate_config::{Address, Cell, Plant, Protocol};
 use qgate_modbus::may_be_one_unit;
 
 /// The controllers of one cell, by name.
@@ -19,24 +19,64 @@ struct Wire {
     address: Address,
     /// Its unit ids name separate devices.
     is_gateway: bool,
-    /// The other controllers that have its address.
+    /// The other controllers that may be its device.
     twins: Vec<String>,
+    /// Another cell lists its address too, and logs its own writes to it.
+    is_shared: bool,
 }
 
 impl Wiring {
-    pub(crate) fn of(cell: &Cell) -> Self {
-        let mut names = BTreeMap::<_, Vec<_>>::new();
-        for it in &cell.controllers {
-            names.entry(it.address.canonical().to_string()).or_default().push(&it.name);
+    /// That of one of a plant's cells. It is empty if there is no such cell.
+    pub(crate) fn of(plant: Option<&Plant>, cell: &str) -> Self {
+        let Some((plant, own)) = plant.and_then(|it| Some((it, it.cell(cell)?))) else {
+            return Self::default();
+        };
+        // Only a host name or an IPv6 address has several spellings, and those take long to compare.
+        let hosts = HashSet::<_>::from_iter(own.controllers.iter().map(|it| it.address.canonical().host));
+        let may_be_own = |it: &&Address| {
+            it.host.bytes().any(|it| !matches!(it, b'.' | b'0'..=b'9')) || hosts.contains(&it.host)
+        };
+        let others = plant.cells.iter().filter(|it| it.name != cell).flat_map(|it| &it.controllers);
+        let shared = others.map(|it| &it.address).filter(may_be_own).map(Address::canonical);
+        Self::of_cell(own, &shared.collect())
+    }
+
+    /// Those of all of a plant's cells, by name.
+    pub(crate) fn all(plant: &Plant) -> impl Iterator<Item = (String, Self)> {
+        let (mut cells, mut shared) = (HashMap::new(), HashSet::new());
+        for cell in &plant.cells {
+            for address in cell.controllers.iter().map(|it| it.address.canonical()) {
+                if *cells.entry(address.clone()).or_insert(&cell.name) != &cell.name {
+                    shared.insert(address);
+                }
+            }
         }
+        plant.cells.iter().map(move |it| (it.name.clone(), Self::of_cell(it, &shared)))
+    }
+
+    fn of_cell(cell: &Cell, shared: &HashSet<Address>) -> Self {
         let wires = cell.controllers.iter().map(|it| {
             let address = it.address.canonical();
-            let twins = names[&address.to_string()].iter().filter(|&&name| *name != it.name);
-            let twins = twins.map(|&name| name.clone()).collect();
             let is_gateway = it.gateway || it.protocol == Protocol::RtuOverTcp;
-            (it.name.clone(), Wire { address, is_gateway, twins })
+            let is_shared = shared.contains(&address);
+            (it.name.clone(), Wire { address, is_gateway, twins: Vec::new(), is_shared })
         });
-        Self { wires: Arc::new(wires.collect()), is_guess: false }
+        Self { wires: Arc::new(wires.collect()), is_guess: false }.paired()
+    }
+
+    /// Finds the twins. All the ports of a host may lead to one device, but for a gateway's.
+    fn paired(mut self) -> Self {
+        let gateways = self.wires.values().filter(|it| it.is_gateway).map(|it| it.address.clone());
+        let gateways = HashSet::<_>::from_iter(gateways);
+        let device = |Wire { address, .. }: &Wire| {
+            (address.host.clone(), gateways.contains(address).then_some(address.port))
+        };
+        let mut names = HashMap::<_, Vec<_>>::new();
+        self.wires.iter().for_each(|it| names.entry(device(it.1)).or_default().push(it.0.clone()));
+        for (name, wire) in Arc::make_mut(&mut self.wires) {
+            wire.twins = names[&device(wire)].iter().filter(|&it| it != name).cloned().collect();
+        }
+        self
     }
 
     pub(crate) fn guessed(self) -> Self {
@@ -45,14 +85,16 @@ impl Wiring {
 
     /// A device that the plant file calls a gateway `today` was one before the file said so.
     pub(crate) fn with_gateways_of(mut self, today: &Self) -> Self {
+        let mut is_changed = false;
         for (name, new) in today.wires.iter().filter(|it| it.1.is_gateway) {
             if self.wires.get(name).is_some_and(|it| !it.is_gateway && it.address == new.address) {
                 Arc::make_mut(&mut self.wires)
                     .entry(name.clone())
                     .and_modify(|it| it.is_gateway = true);
+                is_changed = true;
             }
         }
-        self
+        if is_changed { self.paired() } else { self }
     }
 
     /// Whether two controllers may be one device for all that it can say.
@@ -62,6 +104,17 @@ impl Wiring {
 
     pub(crate) fn has_twins(&self) -> bool {
         self.wires.values().any(|it| !it.twins.is_empty())
+    }
+
+    /// The controllers whose addresses another cell lists too.
+    pub(crate) fn shared(&self) -> impl Iterator<Item = &str> {
+        self.wires.iter().filter(|it| it.1.is_shared).map(|it| &**it.0)
+    }
+
+    /// Whether another cell may write to a controller's device.
+    pub(crate) fn is_shared(&self, controller: &str) -> bool {
+        let mut names = self.twins(controller).iter().map(|it| &**it).chain([controller]);
+        names.any(|it| self.wires.get(it).is_some_and(|it| it.is_shared))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -88,7 +141,7 @@ impl Wiring {
         self.devices().find(|it| it.0.eq_ignore_ascii_case(controller))
     }
 
-    /// The other controllers whose writes reach the same registers.
+    /// The other controllers whose writes may reach the same registers.
     pub(crate) fn twins(&self, controller: &str) -> &[String] {
         self.wires.get(controller).map_or(&[], |it| &it.twins)
     }

@@ -69,6 +69,8 @@ struct Watch {
     doubts: Vec<(Instant, Command)>,
     /// The indexes that opened the connections which are being passed to its host.
     passages: BTreeSet<u64>,
+    /// Its controller's last write has no answer.
+    has_unanswered_write: bool,
 }
 
 struct Address {
@@ -123,10 +125,11 @@ impl Gate {
             || consensus.must_note_loss()
             // A write that is earlier in the chain could still undo what the record says.
             || controller.is_held()
-            || watch.is_blind(now.instant, log.applied(), has_unanswered_write)
+            || watch.is_blind(log.applied())
         {
             return false;
         }
+        watch.has_unanswered_write = has_unanswered_write;
         let len_before = log.len();
         let unfolded = (*len..len_before).filter_map(|index| log.get(index)).map(|it| it.record());
         let sightings = watch.compare(now, sent_at, (poll, answer), unfolded);
@@ -195,7 +198,7 @@ impl Watch {
         let address = |at| Address { at, calm_from: Instant::default(), units: Vec::new() };
         let addresses = BTreeSet::from_iter(all).into_iter().map(address).collect();
         let (slot, elsewhere, known_from, open, confirmed, doubts, passages) = Default::default();
-        Self { slot, config, elsewhere, addresses, known_from, open, confirmed, doubts, passages }
+        Self { slot, config, elsewhere, addresses, known_from, open, confirmed, doubts, passages, has_unanswered_write: false }
     }
 
     /// Goes on at the record `from`, without those before it.
@@ -336,15 +339,20 @@ impl Watch {
     }
 
     /// Whether a passed connection, or a write that it has missed, may change anything just now.
-    fn is_blind(&self, now: Instant, chain: &Summary, has_unanswered_write: bool) -> bool {
-        let Some((from, began_at)) = self.known_from else { return true };
+    fn is_blind(&self, chain: &Summary) -> bool {
+        let Some((from, _)) = self.known_from else { return true };
         !self.passages.is_empty()
             || chain
                 .passages()
                 .iter()
                 .any(|it| it.index < from && it.reaches_beyond(&self.elsewhere))
             || chain.open().next().is_some_and(|it| it.index < from)
-            || from > 0 && has_unanswered_write && now < began_at + self.config.transit_max + DOUBT
+    }
+
+    /// Whether an unanswered write that it has missed may yet run, and so explains any value.
+    fn awaits_missed_write(&self, now: Instant) -> bool {
+        let is_recent = |(from, at)| from > 0 && now < at + self.config.transit_max + DOUBT;
+        self.has_unanswered_write && self.known_from.is_some_and(is_recent)
     }
 
     /// What a poll shows at the addresses that no write is changing. It's empty if nothing is new.
@@ -392,7 +400,7 @@ impl Watch {
         let doubts = self.doubts.iter().map(|it| &it.1);
         let mut doubts = doubts.filter(|it| may_touch(it.span, Span::new(at.0, at.1, 1)));
         let may_leave_it = |it: &Command| it.values()(at.1).is_none_or(|it| it == seen);
-        let is_explained = || held.rival == Some(seen) || doubts.clone().any(may_leave_it);
+        let is_explained = || held.rival == Some(seen) || self.awaits_missed_write(sent_at) || doubts.clone().any(may_leave_it);
         let since = is_new.then_some(held.known_at);
         if let Some(expected) = value.filter(|_| is_new && !is_explained()) {
             return Some(Sighting {
@@ -474,8 +482,11 @@ impl Address {
     fn set(&mut self, unit: u8, value: Option<u16>, time: WallTime) -> bool {
         self.unsettle_aliases(unit, value);
         let Some(held) = self.under(unit) else { return false };
-        (held.known_at, held.rival, held.logged) = (time, None, None);
-        std::mem::replace(&mut held.value, value) == value && value.is_some()
+        let is_repeat = std::mem::replace(&mut held.value, value) == value && value.is_some();
+        // Readers tell by this time whether any poll has shown the value.
+        held.known_at = if is_repeat { held.known_at } else { time };
+        (held.rival, held.logged) = (None, None);
+        is_repeat
     }
 
     /// A unit has got `value`, so the ids that may be other names for it may have that too.

@@ -48,6 +48,8 @@ struct Search<'a> {
     /// The ids that it has met.
     known: BTreeSet<String>,
     notes: Vec<EventRow>,
+    /// A controller that held the lot has left the plant file, or has a new name and address.
+    has_lost_holder: bool,
 }
 
 impl Search<'_> {
@@ -77,8 +79,8 @@ pub(super) fn find(
     if is_offloaded && window.times.start == WallTime(i64::MIN) {
         return Err(chain.archived());
     }
-    let (known, notes) = Default::default();
-    let mut search = Search { inquiry, calendar, lot: lot.to_lowercase(), known, notes };
+    let (known, notes, has_lost_holder) = Default::default();
+    let mut search = Search { inquiry, calendar, lot: lot.to_lowercase(), known, notes, has_lost_holder };
     let mut extents = search.by_tags(records)?;
     // Where a tag holds the lot, its notes count only if one ends it.
     let noted = search.by_notes(window)?.filter(|it| it.end.is_some() || extents.is_empty());
@@ -130,6 +132,7 @@ pub(super) fn find(
         records: start..end.max(start),
         times: from..until.max(from),
         is_open,
+        is_end_hidden: is_open && search.has_lost_holder,
         beginning,
         has_late_note: noted.is_some_and(|it| it.has_late_note),
         starts_at_time: is_cut,

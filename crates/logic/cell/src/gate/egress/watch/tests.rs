@@ -286,10 +286,10 @@ fn a_passed_connection_explains_any_change_of_its_own_controller_unless_it_only_
         };
         [term, opened].iter().for_each(|it| chain.apply(it, Hash::ZERO));
         later.watch.begin(later.now, 2);
-        assert_eq!(later.watch.is_blind(later.now, &chain, false), explains);
+        assert_eq!(later.watch.is_blind(&chain), explains);
 
         let of = oven.apply(&opened);
-        assert_eq!(oven.watch.is_blind(oven.now, &Summary::default(), false), explains);
+        assert_eq!(oven.watch.is_blind(&Summary::default()), explains);
         oven.apply(&Record::Closed(Closed {
             origin: ORIGIN,
             time,
@@ -300,21 +300,19 @@ fn a_passed_connection_explains_any_change_of_its_own_controller_unless_it_only_
             bytes_from_controller: 1,
         }));
         oven.now = oven.now + 2 * SECOND;
-        assert!(!oven.watch.is_blind(oven.now, &Summary::default(), false));
+        assert!(!oven.watch.is_blind(&Summary::default()));
         assert_eq!([8, 9].map(|value| oven.alarms(value)), [!explains, true]);
     }
 }
 
 #[test]
 fn after_a_gap_in_its_records_it_waits_for_the_writes_that_it_has_missed() {
-    let (mut oven, chain) = (Oven::new(), Summary::default());
+    let mut oven = Oven::new();
     oven.watch.begin(oven.now, 100);
-    assert_eq!([true, false].map(|it| oven.watch.is_blind(oven.now, &chain, it)), [true, false]);
     oven.now = oven.now + 2 * SECOND;
     assert!(!oven.alarms(8));
     oven.end(99, CONFIRMED);
     assert!(!oven.alarms(9) && oven.alarms(8));
-    assert!(!oven.watch.is_blind(oven.now + 2 * DOUBT, &chain, true));
 }
 
 #[test]
@@ -346,21 +344,37 @@ fn a_coil_that_was_never_written_is_held_to_its_first_poll() {
 }
 
 #[test]
-// Open bug 1371.
-#[should_panic(expected = "it blames a panel")]
-fn a_value_that_the_device_rounded_accuses_nobody() {
-    let mut oven = Oven::new();
-    oven.write(1, 23, CONFIRMED);
-    assert!(!oven.alarms(20), "it blames a panel");
+fn a_record_says_whether_any_poll_had_shown_the_written_value() {
+    for (is_shown, repeats) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut oven = Oven::new();
+        oven.write(1, 23, CONFIRMED);
+        assert!(!is_shown || !oven.alarms(23));
+        (0..repeats).for_each(|_| oven.write(1, 23, CONFIRMED));
+        let runs = oven.poll(&[3, 0, 40, 0, 1], &[3, 2, 0, 20]);
+        // Each write is dated 0.
+        assert_eq!((runs[0].has_changes(), runs[0].since > Some(WallTime(0))), (true, is_shown));
+    }
 }
 
 #[test]
-// Open bug 1371.
-#[should_panic(expected = "it is blind")]
-fn an_unanswered_write_elsewhere_leaves_a_restarted_watch_its_sight() {
+fn while_a_write_that_it_has_missed_may_run_it_logs_each_value_and_blames_nobody() {
     let mut oven = Oven::new();
-    let index = oven.send(1, &[6, 0, 99, 0, 8]);
-    oven.end(index, Outcome::Forwarded { waited_us: 0, answer: Answer::Unknown });
-    oven.watch.begin(oven.now, oven.len);
-    assert!(!oven.watch.is_blind(oven.now + 2 * SECOND, &Summary::default(), true), "it is blind");
+    oven.watch.begin(oven.now, 100);
+    (oven.watch.has_unanswered_write, oven.now) = (true, oven.now + 2 * SECOND);
+    assert!(!oven.watch.is_blind(&Summary::default()));
+    for value in [7, 8] {
+        let runs = oven.poll(&[3, 0, 40, 0, 1], &[3, 2, 0, value]);
+        assert!(matches!(&runs[..], [run] if run.seen == [[0, value]] && !run.has_changes()));
+    }
+    oven.now = oven.now + 2 * DOUBT;
+    assert!(oven.alarms(9));
+}
+
+#[test]
+fn after_a_break_the_next_poll_gives_the_value() {
+    let (mut oven, seed) = (Oven::new(), Some(Default::default()));
+    oven.apply(&Record::Term { term: 2, time: NOON, leader: "a", seed, after_break: true });
+    oven.now = oven.now + 2 * SECOND;
+    let runs = oven.poll(&[3, 0, 40, 0, 1], &[3, 2, 0, 7]);
+    assert!(matches!(&runs[..], [run] if run.since == Some(Observed::NEVER)));
 }
