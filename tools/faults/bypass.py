@@ -40,4 +40,4 @@ def report(plant: Plant, start: str) -> str:
 
 
 def is_guarded_since(plant: Plant, start: str) -> bool:
-    return "Guarded throughout" in report(plant, start)
+    return "The gate ran throughout" in report(plant, start)

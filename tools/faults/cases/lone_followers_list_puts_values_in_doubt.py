@@ -50,5 +50,5 @@ def run(trigger: bool) -> None:
     require(plant.takes(write(2, 41)), "no last write")
     state = plant.succeed("state", FILE, "--cell", CELL, "--format", "jsonl").splitlines()
     report = plant.succeed("report", FILE, "--cell", CELL, "--from", began)
-    value, is_guarded = json.loads(state[0])["value"], "Guarded throughout" in report
+    value, is_guarded = json.loads(state[0])["value"], "The gate ran throughout" in report
     verdict(value != 1800 or not is_guarded, f"the value is {value}; guarded: {is_guarded}")

@@ -1,4 +1,4 @@
-"""A lot that began in an accepted loss is reported as "Guarded throughout", with no changes.
+"""A lot that began in an accepted loss is reported as "The gate ran throughout", with no changes.
 
 The cell is archived. A note begins a lot, and a station sets 2600 and then 1800. All disks are lost,
 and the cell is restored from the archive by the manual. A note ends the lot.
@@ -46,6 +46,6 @@ def run(trigger: bool) -> None:
     plant.await_health()
     plant.succeed("note", *lot, "--end", "racks out")
     page = plant.qgate("report", *lot).stdout
-    claims = ("Guarded throughout", "No confirmed write changed a value", "may be lost")
+    claims = ("The gate ran throughout", "No confirmed write changed a value", "may be lost")
     said = [claim for claim in claims if claim in page]
     verdict(claims[0] in said, f"the report says {said}")

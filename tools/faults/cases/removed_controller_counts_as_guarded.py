@@ -1,4 +1,4 @@
-"""Where nodes run their own files, a report inside one controller's absence says "Guarded throughout".
+"""Where nodes run their own files, a report inside one controller's absence says "The gate ran throughout".
 
 The oven leaves the plant file by a reload, a station writes straight to it, and it returns.
 
@@ -44,5 +44,5 @@ def run(trigger: bool) -> None:
     plant.succeed("export", FILE, "--cell", CELL)  # Waits for the outcome.
     start, end = (start, end) if trigger else (began, now())
     report = plant.succeed("report", FILE, "--cell", CELL, "--from", start, "--to", end)
-    is_guarded = "Guarded throughout" in report
+    is_guarded = "The gate ran throughout" in report
     verdict(is_guarded, f"the report calls that time guarded: {is_guarded}")

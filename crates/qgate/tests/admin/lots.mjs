@@ -93,7 +93,7 @@ async function aLotsReportCanBeReadAndSaved(page) {
   const report = page.frameLocator("iframe");
   assert.equal(await report.locator("h1").innerText(), `Lot ${MARKUP} in ${cell}`);
   assert.match(await report.locator("#period").innerText(), /JST/);
-  assert.match(await report.locator("#findings").innerText(), /Guarded throughout[^]*2 changes to 2 values/);
+  assert.match(await report.locator("#findings").innerText(), /The gate ran throughout[^]*2 changes to 2 values/);
   assert.match(await report.locator("#changes").innerText(), /180\.0 °C → 182\.5 °C/);
   assert.ok((await report.locator("#events").innerText()).includes(`mes for ann on lot ${MARKUP}: </td>${MARKUP}`));
   assert.doesNotMatch(await report.locator("body").innerText(), /99\.9/);

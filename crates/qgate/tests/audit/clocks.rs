@@ -6,7 +6,7 @@ use qgate_chain::{Record, Topic};
 use crate::guard::at;
 use crate::modelled::{closed, opened};
 use crate::records::SECOND;
-use crate::report::{assert_says, between, event, remark, site_with, words};
+use crate::report::{GUARDED, assert_says, between, event, remark, site_with, words};
 use crate::revised::begun;
 use crate::site::Site;
 use crate::state::set;
@@ -62,7 +62,7 @@ fn a_release_under_a_fast_clock_leaves_the_time_that_it_claimed_guarded() {
             set(&mut bodies, second, 41, 3);
         }
         let report = between(&site_with(&bodies), [620, 630]);
-        assert!(report.contains("Guarded throughout"), "with a release that is dated {dated}");
+        assert!(report.contains(GUARDED), "with a release that is dated {dated}");
     }
 }
 
@@ -130,6 +130,6 @@ fn a_release_that_one_clock_dates_years_back_leaves_the_time_before_it_guarded()
     bodies.push(note(Topic::Released, -60_000_000, -60_000_000));
     bodies.extend([note(Topic::Released, 41, 40), note(Topic::Resumed, 50, 40)]);
     let site = site_with(&bodies);
-    assert_says(&between(&site, [5, 25]), &["Guarded throughout."]);
+    assert_says(&between(&site, [5, 25]), &[GUARDED]);
     assert_eq!(site.qgate("log a --cell paint --changes --format jsonl").json().len(), 1);
 }

@@ -76,7 +76,9 @@ fn no_old_value_rests_on_a_damaged_note() {
     let site = Site::honest(&["a"], &bodies);
     site.damage_block("a", noted_at);
     let (start, before) = (3 * BLOCK_RECORDS, 3 * BLOCK_RECORDS + 2);
-    let log = site.qgate(&format!("log a --changes --format jsonl --start {start} --before {before}"));
+    let log = site.qgate(&format!(
+        "log a --cell paint --changes --format jsonl --start {start} --before {before}"
+    ));
     assert_eq!(log.expect(0, NOTE).json().len(), 1, "the write after the lapse is hidden");
 }
 

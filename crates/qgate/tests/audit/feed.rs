@@ -165,7 +165,9 @@ fn a_feed_of_changes_leaves_out_only_confirmed_repeats_even_after_a_failure() {
     // The second pass follows a release, in which anything may have been written.
     for _ in 0..2 {
         for (controller, value, end, old) in steps {
-            let index = settle(&mut bodies, command(controller, 0, &[6, 0, 1, 0, value]), end);
+            // A write in doubt can't run a minute later.
+            let (time, pdu) = (bodies.len() as i64 * 30_000_000, [6, 0, 1, 0, value]);
+            let index = settle(&mut bodies, command(controller, time, &pdu), end);
             expected.extend(old.map(|old: Option<u8>| json!([index, [old]])));
         }
         expected.push(json!([bodies.len(), null]));

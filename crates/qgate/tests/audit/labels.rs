@@ -160,6 +160,7 @@ fn dropped_writes_are_found_by_their_reason() {
 fn changes_are_those_that_a_scan_from_the_start_finds() {
     let (mut bodies, mut rng) = (traffic(0), fastrand::Rng::with_seed(1));
     let (mut values, mut expected) = (HashMap::new(), Vec::new());
+    let mut doubted_at = HashMap::new();
     for time in 0..9_000 {
         // The higher registers are written so rarely that their old values lie blocks back.
         let register = if rng.u8(..) == 0 { rng.u8(4..20) } else { rng.u8(..4) };
@@ -167,15 +168,21 @@ fn changes_are_those_that_a_scan_from_the_start_finds() {
         let rejected = Outcome::Forwarded { waited_us: 1, answer: Answer::Pdu(&[0x86, 2][..]) };
         let end = [DROPPED, rejected, Outcome::InDoubt].get(rng.usize(..20)).copied();
         let (pdu, station) = ([6, 0, register, 0, value], ([10, 0, 0, host], 1).into());
-        let write = Write { unit, station, ..command("oven", time * 1000, &pdu) };
+        let write = Write { unit, station, ..command("oven", time * 1_000_000, &pdu) };
         let index = settle(&mut bodies, write, end.unwrap_or(CONFIRMED));
         let old = values.entry((unit, register)).or_insert(None);
         if *old != Some(value) {
             expected.push((host, index, json!([index, [*old]])));
         }
         match end {
-            None => *old = Some(value),
-            Some(Outcome::InDoubt) => *old = None,
+            None => {
+                let other = doubted_at.get(&(unit, register, 1 - value));
+                *old = other.is_none_or(|at| time - at >= 60).then_some(value);
+            }
+            Some(Outcome::InDoubt) => {
+                doubted_at.insert((unit, register, value), time);
+                *old = None;
+            }
             Some(_) => {}
         }
     }
@@ -189,7 +196,7 @@ fn changes_are_those_that_a_scan_from_the_start_finds() {
     };
     check("", &|_, _| true);
     check(" --station 10.0.0.8", &|host, _| host == 8);
-    check(" --from 2027-01-01T00:00:07Z", &|_, index| index >= 14_002);
+    check(" --from 2027-01-01T01:56:40Z", &|_, index| index >= 14_002);
     check(" --last 2000", &|_, index| index >= expected[expected.len() - 2000].1);
 }
 

@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use qgate_audit::feed::{Destination, Format};
 use qgate_chain::{Answer, DropReason, Observed, Outcome, Record, Write};
 
 use crate::bucket::Bucket;
+use crate::feed::{folders, open, round};
 use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, outcome, pad, settle};
 use crate::report::{TAGS, assert_says, between, site_with};
 use crate::revised::{Revised, begun};
@@ -220,15 +222,29 @@ fn an_unanswered_write_may_run_after_any_that_is_confirmed_within_a_minute() {
 }
 
 #[test]
-// Open bug 1366.
-#[should_panic(expected = "the repeat is hidden")]
 fn a_repeat_may_undo_an_unanswered_write_that_ran_after_a_later_one() {
     let mut bodies = begun();
     settle(&mut bodies, command("oven", SECOND, &[6, 0, 41, 0, 9]), UNANSWERED);
     set(&mut bodies, 2, 41, 5);
-    set(&mut bodies, 3, 41, 5);
-    let lines = Site::honest(&["a"], &bodies).qgate("log a --changes --format jsonl").json();
-    assert_eq!(lines.len(), 3, "the repeat is hidden");
+    let first = set(&mut bodies, 3, 41, 5);
+    for second in [30, 70, 80] {
+        pad(&mut bodies, 4096 * (second / 10) as usize);
+        set(&mut bodies, second, 41, 5);
+    }
+    let site = Site::honest(&["a"], &bodies);
+    // Only the write of second 70 surely ran after it, so only the last repeats a known value.
+    for (start, count) in [(0, 5), (first, 3), (3 * 4096, 2), (7 * 4096, 1), (8 * 4096, 0)] {
+        let lines = site
+            .qgate(&format!("log a --cell paint --changes --format jsonl --start {start}"))
+            .json();
+        assert_eq!(lines.len(), count, "from record {start}");
+    }
+    let folders = folders(&bodies);
+    let out = folders.site.path("out");
+    let mut feed = open(&folders, Destination::File(out.clone()), Format::Jsonl);
+    feed.keep_to_changes();
+    round(&mut feed, &folders).unwrap();
+    assert_eq!(fs::read_to_string(out).unwrap().matches("\"controller\":\"oven\"").count(), 5);
 }
 
 #[test]
@@ -247,14 +263,31 @@ fn a_panels_change_of_one_bit_is_no_change_of_its_neighbour() {
 }
 
 #[test]
-// Open bug 1367.
-#[should_panic(expected = "the overwritten value is certain")]
 fn a_device_that_is_listed_under_two_addresses_is_one_device() {
     let mut bodies = begun();
     set(&mut bodies, 1, 41, 5);
-    settle(&mut bodies, command("port2", 2 * SECOND, &[6, 0, 41, 0, 9]), CONFIRMED);
+    settle(&mut bodies, command("port2", 5 * SECOND, &[6, 0, 41, 0, 9]), CONFIRMED);
     let site = Site::honest(&["a"], &bodies).with_controller("port2", "127.0.0.9:5021");
-    assert!(crate::state::values(&site, 10) != "5 9", "the overwritten value is certain");
+    assert_eq!(crate::state::values(&site, 10), "other_unit 9");
+    assert_eq!(crate::state::values(&site.with_gateway(), 10), "5 9");
+}
+
+#[test]
+fn a_device_that_another_cell_lists_has_no_certain_value() {
+    let mut chain = Revised::new();
+    let wash = "[[cell]]\nname='wash'\nnodes=['a','b','c']\n\
+                [[cell.controller]]\nname='dryer'\naddress='127.0.0.9:5020'\nport=6002\n";
+    let plants = [chain.plant.clone(), chain.plant.clone() + wash, chain.plant.clone()];
+    for (second, plant) in [0, 20, 40].into_iter().zip(plants) {
+        chain.apply(second, &plant, TAGS);
+        [5, 10].into_iter().for_each(|later| _ = set(&mut chain.bodies, second + later, 41, 5));
+    }
+    let site = chain.site();
+    let values = [15, 35, 42, 47].map(|second| crate::state::values(&site, second));
+    assert_eq!(values, ["5", "other_cell", "other_cell", "5"]);
+    assert_says(&between(&site, [1, 48]), &["Can't be shown.", "09:00:20 09:00:40 another cell"]);
+    let lines = site.qgate("log a --plant plant --changes --format jsonl").json();
+    assert_eq!(lines.len(), 4, "a repeat may undo the other cell's write");
 }
 
 #[test]

@@ -46,7 +46,10 @@ fn a_lot_may_have_begun_in_any_lapse_since_its_tag_last_held_another_id() {
         }
         let site = site_with(&bodies);
         assert_says(&assert_runs(&site, "B-4711", [start, 50]), &["may have begun", "Not guarded"]);
-        assert_says(&assert_runs(&site, "B-4712", [50, 55]), &["JST . Guard Guarded throughout."]);
+        assert_says(
+            &assert_runs(&site, "B-4712", [50, 55]),
+            &["JST . Guard The gate ran throughout"],
+        );
     }
 }
 

@@ -3,6 +3,7 @@
 mod abandoned;
 mod answers;
 mod archive;
+mod breaks;
 mod bucket;
 mod changes;
 mod clocks;
@@ -20,6 +21,7 @@ mod live_copies;
 mod log;
 mod lots;
 mod many_cells;
+mod misses;
 mod modelled;
 mod nodes;
 mod old_values;

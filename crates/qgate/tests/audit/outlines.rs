@@ -93,7 +93,7 @@ fn a_search_for_changes_or_doubts_reads_only_near_its_matches() {
     fill(&mut bodies, 20);
     bodies.push(outcome(amended, DROPPED));
     fill(&mut bodies, 60);
-    [1, 2].into_iter().for_each(|value| _ = set(&mut bodies, 30, 40, value));
+    [1, 2].into_iter().for_each(|value| _ = set(&mut bodies, 300, 40, value));
     fill(&mut bodies, 72);
     let site = Site::honest(&["a"], &bodies);
     site.outline("a");
@@ -226,7 +226,7 @@ fn values_outlive_the_segment_of_their_writes() {
 
 /// Register 40 is written in the first of two offloaded segments, and 41 long after them.
 fn offloaded(has_outlines: bool) -> Site {
-    let mut bodies = traffic(0);
+    let mut bodies = crate::revised::begun();
     set(&mut bodies, 10, 40, 1800);
     pad(&mut bodies, 2 * SEGMENT_RECORDS as usize + 100_000);
     set(&mut bodies, 100, 41, 5);

@@ -127,3 +127,31 @@ fn a_changed_register_is_joined_only_to_those_that_its_poll_or_a_later_record_ga
     let page = report(&site);
     assert!(page.contains("131079") && !page.contains("131073"), "{page}");
 }
+
+/// Bug 1371.
+#[test]
+fn a_value_that_the_device_may_have_rounded_accuses_nobody() {
+    for (known_until, by, finding) in [
+        (20, "holds another value than was written", "a controller held another value"),
+        (25, "not through the gate", "did not come through the gate"),
+    ] {
+        let mut bodies = traffic(0);
+        set(&mut bodies, 20, 40, 23);
+        poll(&mut bodies, (Some(known_until), 30), 40, &[[23, 20]]);
+        let site = Site::honest(&["a"], &bodies);
+        assert_eq!(state(&site, 40), format!("20 {by}"));
+        let page = report(&site);
+        assert!(page.contains(finding) && page.contains("through the gate") == (known_until == 25));
+    }
+}
+
+#[test]
+fn a_change_across_a_break_is_an_alarm_that_accuses_nobody() {
+    let mut bodies = crate::revised::begun();
+    set(&mut bodies, 20, 40, 23);
+    bodies.push(crate::breaks::term(25, true));
+    poll(&mut bodies, (None, 30), 40, &[[20, 20]]);
+    let site = Site::honest(&["a"], &bodies);
+    assert_eq!(state(&site, 40), "20 holds another value than was written");
+    assert_eq!(alarms(&site), ["oven unit 1 holding 40 held [20] in place of [23]"]);
+}

@@ -10,11 +10,14 @@ use qgate_config::revision::{Files, Revision, Shelf};
 
 use crate::modelled::{Modelled, closed, opened};
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, pad, settle};
-use crate::site::{Bodies, Site, traffic};
+use crate::revised::{Revised, begun};
+use crate::site::{Bodies, Site};
 use crate::state::set;
 
 pub(crate) const TAGS: &str = "Name,Controller,Address,Type,Scale,Units,Lot\n\
                     lot,oven,0,string(6),,,yes\nsetpoint,oven,40,int16,0.1,°C\nspeed,oven,41\n";
+
+pub(crate) const GUARDED: &str = "The gate ran throughout, and saw no bypass.";
 
 pub(crate) fn site_with(bodies: &Bodies) -> Site {
     let mut site = Site::honest(&["a"], bodies);
@@ -55,7 +58,7 @@ pub(crate) fn assert_says(words: &str, all: &[&str]) {
 
 #[test]
 fn a_lots_tag_gives_its_period_with_each_change_and_each_failed_write() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     set(&mut bodies, 10, 40, 1800);
     set(&mut bodies, 10, 41, 7);
     set_lot(&mut bodies, 20, b"B-4711", DROPPED);
@@ -82,7 +85,7 @@ fn a_lots_tag_gives_its_period_with_each_change_and_each_failed_write() {
             &page,
             &[
                 "From 2027-01-01 09:01:00 JST to 2027-01-01 09:02:00 JST",
-                "Guarded throughout.",
+                GUARDED,
                 "2 changes to 1 value.",
                 "8 in all. Not carried out: 2. Doubtful: 1.",
                 "Intact.",
@@ -103,7 +106,7 @@ fn a_lots_tag_gives_its_period_with_each_change_and_each_failed_write() {
 
 #[test]
 fn a_lot_of_notes_ends_with_its_end_or_with_the_next_new_lot() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let notes = [
         (10, "A", Comment),
         (20, "B", Begin),
@@ -133,7 +136,7 @@ fn a_lot_of_notes_ends_with_its_end_or_with_the_next_new_lot() {
 
 #[test]
 fn a_comment_on_an_older_lot_ends_no_lot() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let notes = [(10, "A", Begin), (17, "B", Comment), (20, "B", Begin), (30, "A", Comment)];
     // The first try of a note is logged late.
     let later = [(9, "A", Begin), (35, "a", Comment), (40, "C", Begin)];
@@ -153,7 +156,7 @@ fn a_comment_on_an_older_lot_ends_no_lot() {
 
 #[test]
 fn a_comment_on_a_lot_from_before_an_export_ends_no_lot_and_begins_none() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let notes = [(10, "OLD", Begin), (30, "B", Begin), (40, "OLD", Comment), (50, "C", Begin)];
     for (second, lot, purpose) in notes {
         set(&mut bodies, second - 1, 41, second as u16);
@@ -169,7 +172,7 @@ fn a_comment_on_a_lot_from_before_an_export_ends_no_lot_and_begins_none() {
 
 #[test]
 fn times_choose_among_the_runs_of_a_lot_that_begins_twice() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let notes = [(10, "A", Begin), (20, "B", Begin), (30, "A", Comment), (40, "A", Begin)];
     for (second, lot, purpose) in notes.into_iter().chain([(50, "A", End), (60, "A", Comment)]) {
         bodies.push(remark(second, lot, purpose, "text"));
@@ -186,7 +189,7 @@ fn times_choose_among_the_runs_of_a_lot_that_begins_twice() {
 
 #[test]
 fn a_note_that_is_logged_late_leaves_a_lot_the_writes_of_its_period() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     set(&mut bodies, 5, 40, 1800);
     set(&mut bodies, 12, 40, 2600);
     set(&mut bodies, 14, 40, 1800);
@@ -204,7 +207,7 @@ fn a_note_that_is_logged_late_leaves_a_lot_the_writes_of_its_period() {
 
 #[test]
 fn each_unit_of_a_gateway_has_a_lot_of_its_own() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     for (second, unit, id) in [(10, 1, b"B-4711"), (20, 2, b"B-4712"), (30, 1, b"B-4713")] {
         let pdu = [&[16, 0, 0, 0, 3, 6][..], id].concat();
         settle(&mut bodies, Write { unit, ..command("oven", second * SECOND, &pdu) }, CONFIRMED);
@@ -216,7 +219,7 @@ fn each_unit_of_a_gateway_has_a_lot_of_its_own() {
 
 #[test]
 fn a_lot_is_followed_through_its_controllers_new_name_but_not_past_a_missing_list() {
-    let (mut bodies, mut revisions) = (traffic(0), Vec::new());
+    let (mut bodies, mut revisions) = (begun(), Vec::new());
     let plant = fs::read_to_string(site_with(&bodies).path("plant")).unwrap();
     let whole = [&[16, 0, 0, 0, 3, 6][..], b"B-4711"].concat();
     let parts: [&[u8]; 2] = [&[6, 0, 2, b'1', b'1'], &[6, 0, 2, b'1', b'2']];
@@ -242,9 +245,23 @@ fn a_lot_is_followed_through_its_controllers_new_name_but_not_past_a_missing_lis
     assert_says(&words(&site, "--lot B-4711"), &["09:00:11 JST to 2027-01-01 09:00:22 JST"]);
 }
 
+/// Bug 1211.
+#[test]
+fn a_lot_whose_controller_gets_a_new_name_and_address_has_no_end_that_can_be_shown() {
+    let mut chain = Revised::new();
+    chain.apply_tags(1, TAGS);
+    set_lot(&mut chain.bodies, 10, b"B-4711", CONFIRMED);
+    assert_says(&words(&chain.site(), "--lot B-4711"), &["The lot had not ended"]);
+    let moved = chain.plant.replace("oven", "kiln").replace("9:5020", "8:5020");
+    // Two tags may each be the former one.
+    chain.apply(20, &moved, "name,controller,address,lot\none,kiln,10,yes\ntwo,kiln,20,yes\n");
+    settle(&mut chain.bodies, command("kiln", 30 * SECOND, &[6, 0, 10, 0, 5]), CONFIRMED);
+    assert_says(&words(&chain.site(), "--lot B-4711"), &["end can't be shown"]);
+}
+
 #[test]
 fn a_doubtful_write_of_the_lots_tag_belongs_to_both_lots() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
     set_lot(&mut bodies, 20, b"B-4712", Outcome::InDoubt);
     set_lot(&mut bodies, 30, b"B-4712", CONFIRMED);
@@ -256,7 +273,7 @@ fn a_doubtful_write_of_the_lots_tag_belongs_to_both_lots() {
 
 #[test]
 fn a_lot_is_found_among_others_even_if_only_a_part_of_its_id_was_written() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let ids = [(b"A-4711", CONFIRMED), (b"B-4711", CONFIRMED), (b"C-4711", DROPPED)];
     for (number, (id, end)) in (1..).zip(ids) {
         set_lot(&mut bodies, 10 * number, id, end);
@@ -273,7 +290,7 @@ fn a_lot_is_found_among_others_even_if_only_a_part_of_its_id_was_written() {
 
 #[test]
 fn a_lot_keeps_its_period_once_older_notes_are_offloaded() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     bodies.extend([remark(10, "OLD", Begin, ""), remark(20, "A", Begin, "")]);
     bodies.resize(qgate_history::SEGMENT_RECORDS as usize + 5000, event(25, Topic::Archived, ""));
     set(&mut bodies, 26, 40, 1);
@@ -305,7 +322,7 @@ fn a_lot_keeps_its_period_once_older_notes_are_offloaded() {
 
 #[test]
 fn an_id_that_a_poll_shows_begins_a_lot_and_ends_the_last() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
     pad(&mut bodies, 40_000);
     // A station saw the new id before the poll that was logged.
@@ -339,7 +356,7 @@ fn an_id_that_a_poll_shows_begins_a_lot_and_ends_the_last() {
 
 #[test]
 fn a_lot_has_the_drops_that_were_logged_after_its_end() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     set_lot(&mut bodies, 10, b"B-4711", CONFIRMED);
     set_lot(&mut bodies, 30, b"B-4712", CONFIRMED);
     for second in [20, 35] {
@@ -355,7 +372,7 @@ fn a_lot_has_the_drops_that_were_logged_after_its_end() {
 
 #[test]
 fn drops_and_notes_belong_to_the_period_of_their_time() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let drop = |bodies: &mut Bodies, second| {
         settle(bodies, command("oven", second * SECOND, &[6, 0, 40, 9, 196]), DROPPED);
     };
@@ -378,7 +395,7 @@ fn drops_and_notes_belong_to_the_period_of_their_time() {
 
 #[test]
 fn a_tags_row_has_the_writes_under_another_unit_id() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let as_255 = |bodies: &mut Bodies, second, pdu: &[u8]| {
         settle(bodies, Write { unit: 255, ..command("oven", second * SECOND, pdu) }, CONFIRMED);
     };
@@ -411,7 +428,7 @@ fn a_tags_row_has_the_writes_under_another_unit_id() {
 
 #[test]
 fn each_time_without_the_guard_is_named_wherever_its_records_lie() {
-    let mut bodies = traffic(0);
+    let mut bodies = begun();
     let of = set(&mut bodies, 5, 40, 1) + 2;
     bodies.push(opened(10 * SECOND).to_body());
     set(&mut bodies, 20, 40, 1);
@@ -437,7 +454,7 @@ fn each_time_without_the_guard_is_named_wherever_its_records_lie() {
             &["Not guarded throughout.", "at 1 time.", opening, "or more"],
         );
     }
-    assert_says(&between(&site, [105, 150]), &["Guarded throughout.", "10.0.0.7 0 Plots"]);
+    assert_says(&between(&site, [105, 150]), &[GUARDED, "10.0.0.7 0 Plots"]);
 }
 
 #[test]
@@ -451,12 +468,12 @@ fn a_controller_that_only_asks_for_the_time_stays_guarded() {
     for (is_outbound, transport, port, is_guarded) in cases {
         let Record::Opened(usual) = opened(10 * SECOND) else { unreachable!() };
         let own = Opened { is_outbound, transport, remote: ([10, 0, 0, 9], port).into(), ..usual };
-        let mut bodies = traffic(0);
+        let mut bodies = begun();
         let of = set(&mut bodies, 5, 40, 1) + 2;
         bodies.extend([Record::Opened(own), closed(of, 12 * SECOND)].map(|it| it.to_body()));
         let page = between(&site_with(&bodies), [8, 20]);
         assert_eq!(
-            [page.contains("Guarded throughout."), !page.contains("uncertain")],
+            [page.contains(GUARDED), !page.contains("uncertain")],
             [is_guarded; 2],
             "{page}"
         );
@@ -466,7 +483,7 @@ fn a_controller_that_only_asks_for_the_time_stays_guarded() {
 #[test]
 fn a_report_says_if_its_records_are_unsigned_and_refuses_rewritten_ones() {
     let chain = |value| {
-        let mut bodies = traffic(0);
+        let mut bodies = begun();
         set(&mut bodies, 10, 40, value);
         set(&mut bodies, 100, 40, 5);
         bodies

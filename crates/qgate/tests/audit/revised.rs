@@ -17,10 +17,14 @@ pub(crate) struct Revised {
     revisions: Vec<Revision>,
 }
 
-/// The first records of a chain whose summaries know of releases and passed connections.
+/// The first records of a chain that records its breaks.
 pub(crate) fn begun() -> Bodies {
+    begun_in(7)
+}
+
+pub(crate) fn begun_in(version: u16) -> Bodies {
     let mut bodies = traffic(0);
-    bodies[0] = Record::Genesis { version: 5, cell: "paint" }.to_body();
+    bodies[0] = Record::Genesis { version, cell: "paint" }.to_body();
     bodies
 }
 

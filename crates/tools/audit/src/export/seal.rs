@@ -136,7 +136,8 @@ impl Context {
         left_out: u64,
     ) -> Result<Self, Error> {
         let (first, holes) = (records.start, search::holes_in(chain, &records, window.times())?);
-        let [released, lost, passed, unguarded, has_break] = HOLES.map(|hole| holes.contains(&hole));
+        let [released, lost, passed, unguarded, has_break] =
+            HOLES.map(|hole| holes.contains(&hole));
         let records_breaks = !chain.predates_breaks(first)?;
         let revision = Timeline::of(chain, first..first + 1).at(first).revision();
         chain.check_whole()?;
@@ -155,7 +156,13 @@ impl Context {
     }
 
     pub(super) fn holes(&self) -> Vec<Gap> {
-        let stated = HOLES.into_iter().zip([self.released, self.lost, self.passed, self.unguarded, self.has_break]);
+        let stated = HOLES.into_iter().zip([
+            self.released,
+            self.lost,
+            self.passed,
+            self.unguarded,
+            self.has_break,
+        ]);
         stated.filter_map(|(hole, is_stated)| is_stated.then_some(hole)).collect()
     }
 

@@ -9,7 +9,9 @@ use foldhash::HashMap;
 use qgate_config::Plant;
 use qgate_modbus::Span;
 
-use crate::search::{Budget, Entry, Filter, Unanswered, Values, is_repeat, outdates_writes, span_of};
+use crate::search::{
+    Budget, Entry, Filter, Unanswered, Values, is_repeat, outdates_writes, span_of,
+};
 use crate::state::Wiring;
 
 /// The addresses remembered for one cell. A station that sweeps through more starts it afresh.

@@ -10,8 +10,7 @@ use crate::error::Error;
 use crate::inquiry::Inquiry;
 use crate::state::{Calendar, Doubt, Ledger, Wiring};
 
-const EDITED: &str =
-    "the plant file's controllers changed, and without a revision nothing shows if one was left out";
+const EDITED: &str = "the plant file's controllers changed, and without a revision nothing shows if one was left out";
 
 impl Guard {
     pub(super) fn add_removals(
@@ -83,7 +82,8 @@ impl Guard {
         for name in BTreeSet::from_iter(wirings.iter().flat_map(|it| it.1.shared())) {
             let steps = wirings.iter().map(|(from, it)| (*from, it.is_shared(name)));
             for span in spans(&Vec::from_iter(steps)) {
-                let cause = format!("another cell listed the device of {name} too, and has its own log");
+                let cause =
+                    format!("another cell listed the device of {name} too, and has its own log");
                 self.add_absence(calendar, span, (Doubt::OtherCell, Some(name.into())), cause)?;
             }
         }

@@ -118,7 +118,8 @@ fn describe<'a>(record: &Record<'a>, amended: &[u64]) -> (Option<&'a str>, Strin
     match *record {
         Record::Genesis { version, .. } => (None, format!("record format {version}")),
         Record::Term { term, leader, after_break, .. } => {
-            let after = if after_break { ", after a break through which no two nodes ran" } else { "" };
+            let after =
+                if after_break { ", after a break through which no two nodes ran" } else { "" };
             (Some(leader), format!("leads in term {term}{after}"))
         }
         Record::Note { node, text, .. } => (Some(node), text.to_owned()),

@@ -75,7 +75,8 @@ impl Steps {
     /// Takes in the next event.
     pub(super) fn add(&mut self, index: u64, record: &Record<'_>) {
         let time = record.time().unwrap_or(self.reached);
-        self.breaks.extend(is_break(record).then(|| (index, time.0.saturating_sub(self.reached.0))));
+        self.breaks
+            .extend(is_break(record).then(|| (index, time.0.saturating_sub(self.reached.0))));
         self.reached = self.reached.max(time);
         let Record::Note { topic: Topic::ClockStep, time, node, text, .. } = *record else {
             return;
@@ -99,7 +100,9 @@ impl Steps {
             }
         }
         let breaks = self.breaks.iter().filter(|it| it.0 >= end).map(|it| it.1.max(0));
-        WallTime(breaks.fold(by_node.into_values().fold(time, WallTime::max).0, i64::saturating_add))
+        WallTime(
+            breaks.fold(by_node.into_values().fold(time, WallTime::max).0, i64::saturating_add),
+        )
     }
 }
 
@@ -130,7 +133,8 @@ mod tests {
                 from: day(from),
                 size_us: days * DAY_US,
             };
-            Steps { noted: steps.iter().map(step).collect(), ..Steps::default() }.latest(day(100), 10)
+            Steps { noted: steps.iter().map(step).collect(), ..Steps::default() }
+                .latest(day(100), 10)
         };
         assert_eq!(dated(&[(10, 101, 700)]), day(800));
         assert_eq!(dated(&[(9, 101, 700)]), day(100));

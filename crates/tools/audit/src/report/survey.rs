@@ -39,7 +39,7 @@ pub(super) struct Survey<'a> {
     pub(super) is_older: bool,
     /// How many changes polls showed that no write had made.
     pub(super) observed: u64,
-    /// How often one showed another value than was written, and none had shown that one.
+    /// How often one showed another value than was written, which may be nobody's doing.
     pub(super) unclear: u64,
     /// Something in the period may have changed any value.
     pub(super) has_break: bool,

@@ -123,7 +123,9 @@ impl Earlier {
             resolver.forget_runs();
             let read = map(batch, |run| self.read_if_needed(resolver, filter, run));
             for (&run, resolved) in batch.iter().zip(read).rev() {
-                resolved?.into_iter().for_each(|resolved| self.take_in(resolver, filter, &resolved));
+                resolved?
+                    .into_iter()
+                    .for_each(|resolved| self.take_in(resolver, filter, &resolved));
                 if self.has_met_end || self.has_overflowed() {
                     self.unread = 0..0;
                     return Ok(());
@@ -172,7 +174,8 @@ impl Earlier {
     }
 
     fn take_in(&mut self, resolver: &Resolver, filter: &Filter, resolved: &Resolved) {
-        let (mut unanswered, mut undone) = (Unanswered::before(resolver, resolved), BTreeMap::new());
+        let (mut unanswered, mut undone) =
+            (Unanswered::before(resolver, resolved), BTreeMap::new());
         for (index, write, resolution) in resolved.writes() {
             let spans = unanswered.follow(&write, resolution, self.values.wiring());
             undone.extend((!spans.is_empty()).then_some((index, spans)));

@@ -94,11 +94,12 @@ pub(super) fn noted_after(
     let (mut gaps, mut later_writes) = (Vec::new(), BTreeSet::new());
     let mut has_reached_end = false;
     for run in runs.iter().map_while(|&index| chain.run(index).ok()) {
-        for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
+        for linked in run.iter().filter(|linked| linked.index < records.end) {
             let record = linked.record();
             let is_later = record.time().is_some_and(|time| time >= end);
             let is_next = is_later && !std::mem::replace(&mut has_reached_end, true);
             match record {
+                _ if linked.index < records.start => {}
                 Record::Term { after_break: true, .. } if is_next => gaps.push(Gap::Break),
                 Record::Write(_) if is_later => _ = later_writes.insert(linked.index),
                 Record::Outcomes(mut outcomes) => {

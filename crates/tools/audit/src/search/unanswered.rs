@@ -40,7 +40,9 @@ impl Unanswered {
     fn read_before(resolver: &Resolver, end: u64, time: WallTime) -> Result<Self, Error> {
         let mut all = Self::default();
         for first in Vec::from_iter(resolver.chain.segments(0..end)).into_iter().rev() {
-            for (run, scope) in resolver.chain.scopes(first)?.into_iter().rev().filter(|it| it.0 < end) {
+            for (run, scope) in
+                resolver.chain.scopes(first)?.into_iter().rev().filter(|it| it.0 < end)
+            {
                 if time.since(scope.latest) >= DELAY_MAX {
                     return Ok(all);
                 }

@@ -167,9 +167,11 @@ impl Calendar {
         let (mut mark, mut latest) = (None, None);
         let mut runs = self.scopes.iter().rev().filter(|it| it.0 < len);
         while let (None, Some(&(run, _))) = (mark, runs.next()) {
-            mark = self.undropped(run, |it| mark_of(it).is_some())?.into_iter().rfind(|&it| it < len);
+            mark =
+                self.undropped(run, |it| mark_of(it).is_some())?.into_iter().rfind(|&it| it < len);
         }
-        self.chain().skim(mark.unwrap_or(0)..len, |_, record| latest = latest.max(record.time()))?;
+        self.chain()
+            .skim(mark.unwrap_or(0)..len, |_, record| latest = latest.max(record.time()))?;
         Ok(latest.unwrap_or_default())
     }
 
@@ -185,7 +187,8 @@ impl Calendar {
         controller: &str,
         times: RangeInclusive<WallTime>,
     ) -> Result<Option<WallTime>, Error> {
-        let is_to = |it: &Record<'_>| matches!(it, Record::Write(it) if it.controller == controller);
+        let is_to =
+            |it: &Record<'_>| matches!(it, Record::Write(it) if it.controller == controller);
         self.first_in(0, times, is_to)?.map(|index| self.time_before(index + 1)).transpose()
     }
 

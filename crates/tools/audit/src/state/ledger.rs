@@ -313,8 +313,9 @@ impl Ledger {
         };
         let [stranger, unclear] =
             [Author::Stranger, Author::Unclear].map(|author| Rc::new(Cause { author, ..**cause }));
-        let cause_at =
-            |at| Rc::clone(if self.is_unshown((*controller, at), poll) { &unclear } else { &stranger });
+        let cause_at = |at| {
+            Rc::clone(if self.is_unclear((*controller, at), poll) { &unclear } else { &stranger })
+        };
         let all = poll.values(*unit).zip(self.expected(*controller, *unit, poll));
         let changed = all.filter(|((_, seen), expected)| seen != expected);
         Some(changed.map(|((at, _), _)| (at.number, cause_at(at))).collect())
@@ -344,11 +345,7 @@ impl Ledger {
                         let is_stale =
                             slot.held.as_ref().is_some_and(|it| it.basis().index < stale_before);
                         let stranger = strangers.as_ref().and_then(|it| it.get(&address));
-                        slot.confirm(
-                            stranger.unwrap_or(cause),
-                            (bits, span.table),
-                            is_stale,
-                        );
+                        slot.confirm(stranger.unwrap_or(cause), (bits, span.table), is_stale);
                     }
                     (Verdict::Done, None) => slot.add_rival(rival(Doubt::UnknownEffect, None)),
                     (Verdict::Perhaps(Doubt::OddAnswer), _) => {

@@ -70,7 +70,7 @@ impl Misses {
         bits_at: impl Fn(u16) -> Option<Bits>,
     ) {
         let [start, last] = [start, last].map(|number| key(Address { unit, table, number }));
-        let is_outdated = |&(.., number): &_, miss: &mut Miss| {
+        let is_outdated = |&(_, _, number): &(u8, bool, u16), miss: &mut Miss| {
             if miss.cause.index < index {
                 let mask = miss.bits.mask & !bits_at(number).map_or(u32::MAX, |it| it.mask);
                 miss.bits = Bits { value: miss.bits.value & mask, mask };
@@ -104,8 +104,8 @@ impl Device {
         let is_later = |it: &Cause| it.index > miss.cause.index || it.time > miss.cause.time;
         let written = self.held(at).into_iter().flat_map(|it| [&it.since, &it.last]);
         let known = self.misses.at(at);
-        let mut others = written.filter(|it| it.station().is_some());
-        if others.any(|it| is_later(it)) || known.is_some_and(|it| it.cause.time > miss.cause.time) {
+        let is_overwritten = written.filter(|it| it.station().is_some()).any(|it| is_later(it));
+        if is_overwritten || known.is_some_and(|it| it.cause.time > miss.cause.time) {
             return;
         }
         if let Some(known) = known {
@@ -131,7 +131,9 @@ impl Calendar {
                 device.misses.iter().for_each(|(at, miss)| own.miss_at(at, miss.clone()));
             }
         }
-        for (run, _) in self.scopes.iter().filter(|it| it.0 + BLOCK_RECORDS > from && it.1.earliest <= time) {
+        for (run, _) in
+            self.scopes.iter().filter(|it| it.0 + BLOCK_RECORDS > from && it.1.earliest <= time)
+        {
             let (run, resolved) = self.resolved(*run)?;
             for linked in run.iter().filter(|it| it.index >= from) {
                 let resolution = resolved.of(linked.index);

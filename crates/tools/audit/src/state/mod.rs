@@ -325,7 +325,10 @@ impl Moment {
         let (from, until) = (stretch.start, stretch.end);
         let gaps = [
             (*known_from > 0).then_some(Gap::Forgotten { unread_before: *known_from }),
-            devices.iter().any(|it| it.has_overflowed || it.misses.has_overflowed).then_some(Gap::Crowded),
+            devices
+                .iter()
+                .any(|it| it.has_overflowed || it.misses.has_overflowed)
+                .then_some(Gap::Crowded),
             (until - from >= CLOCKS_NOTED_FROM).then_some(Gap::Clocks { from, until }),
         ];
         gaps.into_iter().flatten().collect()

@@ -10,7 +10,7 @@ use qgate_chain::{Observed, Record, WallTime};
 use qgate_history::BLOCK_RECORDS;
 
 use super::command::Poll;
-use super::device::Address;
+use super::device::{Address, Break};
 use super::doubt::Doubt;
 use super::ledger::Ledger;
 use super::sight::Reason;
@@ -69,10 +69,13 @@ impl Ledger {
         }
     }
 
-    /// Whether no poll before this one has shown the value that was written to an address.
-    pub(super) fn is_unshown(&self, place: Place, poll: &Poll) -> bool {
-        let written = self.held(place).map(|it| &it.since).filter(|it| it.station().is_some());
-        written.zip(poll.since.0).is_some_and(|(write, since)| since <= write.time)
+    /// Whether a change at an address may be nobody's doing: no earlier poll has shown the value that
+    /// was written, or a break since then may hide another write.
+    pub(super) fn is_unclear(&self, place: Place, poll: &Poll) -> bool {
+        let Some(held) = self.held(place) else { return false };
+        let hides = |it: &Break| it.doubt == Doubt::Unvouched && it.index > held.basis().index;
+        held.since.station().and(poll.since.0).is_some_and(|since| since <= held.since.time)
+            || self.breaks.iter().any(hides)
     }
 
     /// How many of the changes in a record that comes next are of such values, and how many aren't.
@@ -81,8 +84,9 @@ impl Ledger {
         let (expected, poll, mut counts) = (&self.expected_by(seen), Poll::of(seen), [0; 2]);
         for places in (Observed { expected, ..*seen }).changes() {
             let mut all = poll.values(seen.unit).skip(places.start).take(places.len());
-            let is_unshown = all.all(|(at, _)| place.is_some_and(|it| self.is_unshown((it, at), &poll)));
-            counts[usize::from(!is_unshown)] += 1;
+            let is_unclear =
+                all.all(|(at, _)| place.is_some_and(|it| self.is_unclear((it, at), &poll)));
+            counts[usize::from(!is_unclear)] += 1;
         }
         counts
     }
@@ -111,7 +115,7 @@ impl Ledger {
         let passed = self.devices.iter().flat_map(|it| &it.breaks);
         let passed = passed.filter(|it| it.doubt == Doubt::Passed);
         let is_explained = held.last.is_wide
-            || self.breaks.iter().chain(&device.breaks).chain(passed).any(|it| is_later(it.index))
+            || self.known_breaks().chain(&device.breaks).chain(passed).any(|it| is_later(it.index))
             || device.units().filter_map(|unit| device.slot(Address { unit, ..at })).any(explains);
         held.bits.word(0xFFFF).filter(|_| !is_explained)?.try_into().ok()
     }
@@ -122,9 +126,15 @@ impl Ledger {
             return true;
         };
         device.slot(at).is_some_and(|it| it.rival_for(u32::MAX).is_some())
-            || device
-                .last_break(&self.breaks, at.unit)
-                .is_some_and(|it| it.index > held.basis().index)
+            || self
+                .known_breaks()
+                .chain(device.breaks_of(at.unit))
+                .any(|it| it.index > held.basis().index)
+    }
+
+    /// A time without two nodes excuses no change, since it seldom hides a write.
+    fn known_breaks(&self) -> impl Iterator<Item = &Break> {
+        self.breaks.iter().filter(|it| it.doubt != Doubt::Unvouched)
     }
 
     fn held(&self, (controller, at): Place) -> Option<&Held> {

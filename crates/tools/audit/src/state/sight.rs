@@ -126,7 +126,8 @@ impl<'a> Sight<'a> {
         let since = held().filter_map(|it| it.since).max_by_key(|it| it.rank());
         let last = held().map(|it| it.last).max_by_key(|it| it.index);
         let reason = found.iter().find_map(|it| it.as_ref()?.reason);
-        let lack = if found.iter().any(Option::is_some) { Doubt::Partial } else { Doubt::Unwritten };
+        let lack =
+            if found.iter().any(Option::is_some) { Doubt::Partial } else { Doubt::Unwritten };
         let reason = reason.or(reading.is_none().then_some(Reason(lack, None)));
         let miss = self.miss(point).filter(|it| reason.is_some() || it.1 != reading);
         Value { reading, since, last, reason, miss }

@@ -34,8 +34,8 @@ pub(crate) enum Author {
     Station(Rc<Station>),
     /// A poll showed the value, which contradicts nothing in the log.
     Unknown,
-    /// A poll showed another value than was written, and none had shown that one. The device may have
-    /// rounded it, or a panel changed it at once.
+    /// A poll showed another value than was written, which the device may have rounded, or a write in
+    /// a break may have replaced.
     Unclear,
 }
 

@@ -32,7 +32,8 @@ impl Wiring {
             return Self::default();
         };
         // Only a host name or an IPv6 address has several spellings, and those take long to compare.
-        let hosts = HashSet::<_>::from_iter(own.controllers.iter().map(|it| it.address.canonical().host));
+        let hosts =
+            HashSet::<_>::from_iter(own.controllers.iter().map(|it| it.address.canonical().host));
         let may_be_own = |it: &&Address| {
             it.host.bytes().any(|it| !matches!(it, b'.' | b'0'..=b'9')) || hosts.contains(&it.host)
         };

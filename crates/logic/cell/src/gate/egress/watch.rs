@@ -198,7 +198,18 @@ impl Watch {
         let address = |at| Address { at, calm_from: Instant::default(), units: Vec::new() };
         let addresses = BTreeSet::from_iter(all).into_iter().map(address).collect();
         let (slot, elsewhere, known_from, open, confirmed, doubts, passages) = Default::default();
-        Self { slot, config, elsewhere, addresses, known_from, open, confirmed, doubts, passages, has_unanswered_write: false }
+        Self {
+            slot,
+            config,
+            elsewhere,
+            addresses,
+            known_from,
+            open,
+            confirmed,
+            doubts,
+            passages,
+            has_unanswered_write: false,
+        }
     }
 
     /// Goes on at the record `from`, without those before it.
@@ -400,7 +411,11 @@ impl Watch {
         let doubts = self.doubts.iter().map(|it| &it.1);
         let mut doubts = doubts.filter(|it| may_touch(it.span, Span::new(at.0, at.1, 1)));
         let may_leave_it = |it: &Command| it.values()(at.1).is_none_or(|it| it == seen);
-        let is_explained = || held.rival == Some(seen) || self.awaits_missed_write(sent_at) || doubts.clone().any(may_leave_it);
+        let is_explained = || {
+            held.rival == Some(seen)
+                || self.awaits_missed_write(sent_at)
+                || doubts.clone().any(may_leave_it)
+        };
         let since = is_new.then_some(held.known_at);
         if let Some(expected) = value.filter(|_| is_new && !is_explained()) {
             return Some(Sighting {

@@ -61,7 +61,9 @@ impl Search<'_> {
                     }
                     self.by_tag(Reach::of(stretch, unit), records.start, &mut trail)?;
                 }
-                if let (Some(Extent { end: None, .. }), Some(last)) = (trail.extent, stretches.last()) {
+                if let (Some(Extent { end: None, .. }), Some(last)) =
+                    (trail.extent, stretches.last())
+                {
                     let wiring = self.inquiry.wiring_before(records.end)?;
                     self.has_lost_holder |= wiring.find(&last.tag.controller).is_none();
                 }

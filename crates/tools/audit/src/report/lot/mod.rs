@@ -80,7 +80,8 @@ pub(super) fn find(
         return Err(chain.archived());
     }
     let (known, notes, has_lost_holder) = Default::default();
-    let mut search = Search { inquiry, calendar, lot: lot.to_lowercase(), known, notes, has_lost_holder };
+    let mut search =
+        Search { inquiry, calendar, lot: lot.to_lowercase(), known, notes, has_lost_holder };
     let mut extents = search.by_tags(records)?;
     // Where a tag holds the lot, its notes count only if one ends it.
     let noted = search.by_notes(window)?.filter(|it| it.end.is_some() || extents.is_empty());
