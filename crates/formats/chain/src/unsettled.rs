@@ -2,8 +2,6 @@
 //!
 //! A write is *unsettled* from its logging until it is dropped or has a receipt.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
@@ -18,9 +16,6 @@ use crate::statement::Statement;
 use crate::unread::digest;
 use crate::write::Write;
 
-/// Twice what a node can have under way in a cell. Beyond so many unsettled writes, some are
-/// forgotten.
-const ATTEMPTS_MAX: usize = 1 << 15;
 /// The room for answers that are no echo.
 const ANSWER_BYTES_MAX: usize = 256 << 10;
 /// Room for so many more attempts is kept, by how busy the chain is.
@@ -183,14 +178,9 @@ impl<T> Unsettled<T> {
         self.changes > self.attempts.len() / 2
     }
 
-    /// Forgets the attempts that are over, unless one `is_needed`. Those that stay take the place of
-    /// no unsettled one.
+    /// Forgets the attempts that are over, unless one `is_needed`.
     pub fn compact(&mut self, is_needed: impl Fn(&Attempt, &T) -> bool) {
-        let unsettled = self.attempts.iter().filter(|it| !it.0.is_over()).count();
         self.attempts.retain(|(it, detail)| !it.is_over() || is_needed(it, detail));
-        if unsettled > ATTEMPTS_MAX {
-            self.forget(unsettled - ATTEMPTS_MAX);
-        }
         if self.attempts.capacity()
             > 4 * self.attempts.len()
                 + (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end())
@@ -208,19 +198,6 @@ impl<T> Unsettled<T> {
                 self.forward(place, answer.map_or(Answer::Unknown, Answer::Pdu));
             }
         }
-    }
-
-    /// Forgets so many unsettled writes. Those go first that the most others of their connection
-    /// have followed, so that one station's flood frees no other's resend.
-    fn forget(&mut self, count: usize) {
-        let (mut later, mut ranked) = (BTreeMap::new(), Vec::new());
-        for (it, _) in self.attempts.iter().rev().filter(|it| !it.0.is_over()) {
-            let followers = later.entry(it.connection).and_modify(|it| *it += 1).or_insert(0_usize);
-            ranked.push((Reverse(*followers), it.index));
-        }
-        let (first, ..) = ranked.select_nth_unstable(count);
-        let forgotten = BTreeSet::from_iter(first.iter().map(|it| it.1));
-        self.attempts.retain(|it| !forgotten.contains(&it.0.index));
     }
 
     fn end(&mut self, index: u64, outcome: Outcome<&[u8]>) {

@@ -65,6 +65,9 @@ pub struct Counters {
     pub polls: u64,
     /// Of those polls, how many got no answer.
     pub polls_unanswered: u64,
+    /// Answers that were kept back from stations without ids, since those may have given up.
+    #[serde(default)]
+    pub withheld: u64,
     /// Of those writes, how many there was no room to log, so that the chain only counts them.
     pub refused: u64,
     /// Writes that this node forwarded.

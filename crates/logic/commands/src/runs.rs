@@ -1,11 +1,10 @@
-//! Whether a write that the network has kept may be the first try of a command whose retry has run.
+//! Whether a datagram that the network has kept may be the first try of a command whose retry has run.
 //!
 //! That retry may well be settled, and the judge then forgets it. So such a write is also compared
 //! with the last few seconds of the log, whoever has led.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
-use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use qgate_chain::{Outcome, Transport, Write};
@@ -63,19 +62,14 @@ impl Run {
 }
 
 impl Kept {
-    /// The `write`, if it may be one. Probes have shown a `loss` of at most that length on its connection.
-    pub fn new(
-        write: &Write<'_>,
-        (device, policy): (usize, Policy),
-        at: Instant,
-        loss: Duration,
-    ) -> Option<Self> {
+    /// The `write`, if it may be one.
+    pub fn new(write: &Write<'_>, (device, policy): (usize, Policy), at: Instant) -> Option<Self> {
         let Policy { window_max, runs_once, is_broadcast } = policy;
         // Without an id, a datagram that equals a recent one is most likely a heartbeat.
         let may_be_try = is_datagram(write) && (runs_once || write.session?.ids.has_ids());
-        let age = if may_be_try { DATAGRAM_AGE_MAX } else { loss };
-        let age = age.min(window_max.filter(|_| !runs_once).unwrap_or(age));
-        (!age.is_zero() && !is_broadcast).then(|| Self {
+        let age = window_max.filter(|_| !runs_once).unwrap_or(DATAGRAM_AGE_MAX);
+        let age = age.min(DATAGRAM_AGE_MAX);
+        (may_be_try && !age.is_zero() && !is_broadcast).then(|| Self {
             write: Run::new(write, Some(device), at),
             sent_from: at - age,
             runs_once,

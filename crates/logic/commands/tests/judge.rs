@@ -66,7 +66,11 @@ impl Leader {
     }
 
     fn log_at(&mut self, came: Instant, write: Write<'_>, policy: Policy) -> Verdict {
-        self.commands.push(came, Attempt::of(self.len, &write).unwrap(), came);
+        self.commands.push(
+            came,
+            Attempt::of(self.len, &write).unwrap(),
+            (write.station.ip(), came),
+        );
         self.len += 1;
         self.judge_again(policy)
     }
@@ -109,7 +113,7 @@ fn an_equal_frame_is_judged_by_what_became_of_its_original() {
     for (outcome, verdict) in [
         (None, WaitFor(1)),
         (Some(ANSWERED), Ambiguous(1)),
-        (Some(UNANSWERED), Ambiguous(1)),
+        (Some(UNANSWERED), WaitFor(1)),
         (Some(Outcome::InDoubt), Ambiguous(1)),
         (Some(Outcome::Dropped(DropReason::Late)), New),
     ] {
@@ -178,7 +182,11 @@ fn equal_frames_on_two_connections_take_turns_however_soon_they_come() {
 fn at_a_run_once_address_a_receipt_frees_no_frame_that_came_before_its_write_was_logged() {
     for (ms, verdict) in [(1990, Ambiguous(2)), (2002, Ambiguous(2)), (2003, New)] {
         let mut leader = Leader::after(Opening, Some(Outcome::Dropped(DropReason::Late)));
-        leader.commands.push(at(2002), Attempt::of(2, &again(2000, 1)).unwrap(), at(2000));
+        leader.commands.push(
+            at(2002),
+            Attempt::of(2, &again(2000, 1)).unwrap(),
+            ([10, 0, 0, 1].into(), at(2000)),
+        );
         leader.len += 1;
         leader.settle(2, Receipt::Delivered);
         assert_eq!(leader.log(write(ms, 701, Session::new(1, 700, Counting)), ONCE), verdict);
@@ -372,11 +380,30 @@ fn no_flood_of_unsettled_writes_frees_another_connection_s_resend() {
     assert_eq!(resend_after_a_flood(|_| 2), Ambiguous(1));
 }
 
+/// Bug 1312.
 #[test]
-// Open bug 1312.
-#[should_panic(expected = "it was forgotten")]
 fn nor_does_one_that_has_a_connection_for_each_write() {
-    assert_ne!(resend_after_a_flood(|it| it), New, "it was forgotten");
+    assert_eq!(resend_after_a_flood(|it| it), Ambiguous(1));
+}
+
+#[test]
+fn a_host_that_floods_the_unsettled_writes_gets_no_more_room_until_some_are_settled() {
+    let mut leader = Leader::after(Counting, Some(ANSWERED));
+    let hosts = [[10, 0, 0, 1], [10, 0, 0, 2]].map(std::net::IpAddr::from);
+    let over_their_shares = |leader: &mut Leader| {
+        leader.commands.count_shares();
+        hosts.map(|it| leader.commands.is_over_its_share(it))
+    };
+    for index in 2..=32_768_u32 {
+        if index == 32_768 {
+            assert_eq!(over_their_shares(&mut leader), [false; 2]);
+        }
+        let flood = Write { station: (hosts[1], 1).into(), ..again(1, 1) };
+        leader.log(Write { pdu: &index.to_be_bytes(), ..flood }, USUAL);
+    }
+    assert_eq!(over_their_shares(&mut leader), [false, true]);
+    leader.settle(2, Receipt::Lapsed);
+    assert_eq!(over_their_shares(&mut leader), [false; 2]);
 }
 
 fn resend_after_a_flood(connection: fn(u32) -> u32) -> Verdict {

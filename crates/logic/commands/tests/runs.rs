@@ -1,4 +1,4 @@
-//! A write that the network has kept while its retry ran (bugs 1305, 1511 and 1600).
+//! A datagram that the network has kept while its retry ran (bugs 1511 and 1600).
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ fn datagram(session: u32, port: u16, ids: IdStyle) -> Write<'static> {
 }
 
 fn kept(ms: u64, write: Write<'_>, policy: Policy) -> Kept {
-    Kept::new(&write, (0, policy), at(ms), Duration::ZERO).unwrap()
+    Kept::new(&write, (0, policy), at(ms)).unwrap()
 }
 
 /// The retry is at index 1, and came on session 1 from port 1.

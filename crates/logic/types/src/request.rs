@@ -6,10 +6,11 @@ use std::time::Duration;
 use qgate_chain::{Certificate, DropReason, IdStyle, Session, Transport};
 use smallvec::SmallVec;
 
-use crate::time::Instant;
-
 /// No station's timeout is shorter.
 pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
+
+/// How long a station waits for a reply, unless `station_timeout_ms` says otherwise.
+pub const STATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How long the gate may hold up a reply. Common clients give up after 500 ms.
 pub const DELAY_MAX: Duration = Duration::from_millis(300);
@@ -89,33 +90,14 @@ pub enum Reply {
     Dropped(DropReason),
     /// No answer came in time. A write may or may not have been carried out.
     Silence,
-}
-
-/// How long the gate may still hold a reply up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Due {
-    /// By then its station may have given up, so an answer that arrives later earns no receipt.
-    pub overdue_at: Instant,
-    /// From then on it's kept back, since its station could take it for another request's.
-    pub late_at: Instant,
-    /// At a `run_once` address, the word that it has arrived must be back by then.
-    pub proof_by: Option<Instant>,
-}
-
-impl Due {
-    /// For a reply that may leave at any time.
-    pub const NEVER: Self = Self::kept_back_from(Instant::NEVER);
-
-    /// For one that is no write's answer.
-    pub const fn kept_back_from(late_at: Instant) -> Self {
-        Self { overdue_at: late_at, late_at, proof_by: None }
-    }
+    /// A poll's controller gave no answer, as it would over a cable.
+    Ignored,
 }
 
 /// What has become of a write's answer, as its station's connection saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Delivery {
-    /// The station's TCP took it before it was [overdue](Due::overdue_at).
+    /// The station's TCP took it before the station can have given up.
     Delivered,
     /// The station left within [`TIMEOUT_MIN`] of connecting or of the answer, so it didn't time out.
     Closed,

@@ -325,9 +325,14 @@ impl History {
                 && match reply {
                     Reply::Answer(_) => true,
                     Reply::Dropped(_) => self.tells_of_drops,
-                    Reply::Silence => false,
+                    Reply::Silence | Reply::Ignored => false,
                 }
         })
+    }
+
+    /// The timeout that the plant file states, which can't be under 100 ms.
+    pub fn stated_timeout(&self) -> Duration {
+        self.station_timeout.max(qgate_cell::TIMEOUT_MIN)
     }
 
     /// The node that a request was sent to.

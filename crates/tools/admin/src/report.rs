@@ -97,6 +97,8 @@ pub struct Activity {
     pub polls: u64,
     /// Those that got no answer.
     pub polls_unanswered: u64,
+    /// Answers that were kept back from stations without ids.
+    pub withheld: u64,
     /// Writes that there was no room to log, so that the chain only counts them.
     pub refused: u64,
     /// Writes that were logged and dropped, in the order of [`DropReason::ALL`].
@@ -152,6 +154,7 @@ impl Activity {
             writes: counters.writes,
             polls: counters.polls,
             polls_unanswered: counters.polls_unanswered,
+            withheld: counters.withheld,
             refused: counters.refused,
             dropped: counters.dropped,
             in_doubt: counters.in_doubt,
@@ -176,6 +179,7 @@ impl Activity {
             writes: op(self.writes, other.writes),
             polls: op(self.polls, other.polls),
             polls_unanswered: op(self.polls_unanswered, other.polls_unanswered),
+            withheld: op(self.withheld, other.withheld),
             refused: op(self.refused, other.refused),
             dropped: std::array::from_fn(|i| op(self.dropped[i], other.dropped[i])),
             in_doubt: op(self.in_doubt, other.in_doubt),

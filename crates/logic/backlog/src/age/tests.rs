@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::STATION_TIMEOUT;
 
 const START_MS: u64 = 1000;
 

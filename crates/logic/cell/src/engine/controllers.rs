@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qgate_chain::WriteRef;
 use qgate_consensus::{
     CONNECT_TIME, CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros,
 };
@@ -259,8 +260,8 @@ impl RequestSource for Visit<'_> {
         self.traffic(|it, _, _| it.gate.egress.handle_lateness(permit.write(), lateness));
     }
 
-    fn handle_lost_answer(&mut self, permit: &Permit) {
-        self.traffic(|it, host, slot| it.gate.egress.handle_lost_answer(host, slot, permit));
+    fn handle_ignored(&mut self, write: WriteRef) {
+        self.traffic(|it, host, _| it.gate.handle_ignored(host, &it.consensus, write));
     }
 
     fn handle_sequel(&mut self, of: RequestId, pdu: &[u8]) {

@@ -60,10 +60,11 @@ impl Gate {
         };
         match record {
             _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
-            Record::Write(_) if let Condition::InDoubt = condition => {
+            Record::Write(Write { station, .. }) if let Condition::InDoubt = condition => {
                 let write = consensus.propose(host, &record, body, Instant::default());
                 // Nothing but a wall clock could show that it's older.
-                self.egress.repeats.push(host.instant(), consensus, write.index, host.instant());
+                let now = host.instant();
+                self.egress.repeats.push(now, consensus, (write.index, station.ip()), now);
                 self.egress.learn(consensus.log(), write, Outcome::InDoubt, true);
             }
             Record::Write(write) => {

@@ -70,15 +70,15 @@ impl Replica {
 
     /// How a request is taken. A node that is leaving or closing the cell must get rid of those that
     /// it has, and so starts no more.
-    pub(crate) fn admits(&self, access: Access, request: &Request<'_>) -> Option<Access> {
+    pub(crate) fn admits(&self, access: Access, request: &Request<'_>) -> Access {
         // A floating address is served until its connections have been handed over.
         let is_ending = self.consensus.is_leaving() && request.epoch.is_none()
             || matches!(self.release, Release::Closing | Release::Closed);
-        Some(match access {
+        match access {
             Access::Poll if is_ending => Access::UnwantedPoll,
             Access::Write if is_ending => Access::Unwanted,
             _ => access,
-        })
+        }
     }
 
     /// Takes this node's own word on when it released the cell, if it has.

@@ -1,51 +1,63 @@
 //! When a reply is too late for a station that may not tell it from the next request's.
 //!
-//! Nothing on the wire shows a station's timeout, but that was chosen for the device. So the gate
-//! may add only so much to the device's time. That holds for refusals as much as for answers.
+//! Such a reply leaves within four fifths of its station's timeout or never, whoever took the time. The
+//! rest is for the way there and back. That holds for refusals as much as for answers.
 
 use std::time::Duration;
 
 use qgate_consensus::{Instant, Timing};
-use qgate_types::DELAY_MAX;
+use qgate_types::{DELAY_MAX, STATION_TIMEOUT};
 
 use super::Request;
 
 /// From when a request's reply is kept back.
 #[derive(Clone, Copy)]
-pub(crate) struct LateAt(pub(crate) Instant);
+pub(crate) struct LateAt {
+    pub(crate) at: Instant,
+    /// The controller's own time doesn't count.
+    is_excusable: bool,
+}
 
 impl LateAt {
-    pub(crate) const NEVER: Self = Self(Instant::NEVER);
+    pub(crate) const NEVER: Self = Self { at: Instant::NEVER, is_excusable: false };
 
     pub(crate) fn of(request: &Request<'_>, timing: &Timing) -> Self {
-        match (request.ticket.number, request.ticket.transaction) {
-            _ if request.style.has_ids() => Self::NEVER,
-            // Only its next request will show whether it has ids. Most clients do, and one that
-            // connects for each write must not lose the answer to a write that was in time.
-            (0, 1..) => Self(request.came_at + DELAY_MAX.max(timing.deadline)),
+        let Request { ticket, came_at, station_timeout, style, .. } = *request;
+        match (ticket.number, ticket.transaction, station_timeout) {
+            _ if style.has_ids() => Self::NEVER,
+            // Only its next request will show whether it has ids. Most clients do, and a slow device
+            // must serve them with no setting. So the gate limits only what it adds to a cable's delay.
+            (0, 1.., None) => {
+                Self { at: came_at + DELAY_MAX.max(timing.deadline), is_excusable: true }
+            }
             // An RTU request has the id 0.
-            _ => Self(request.came_at + DELAY_MAX),
+            _ => {
+                let at = came_at + station_timeout.unwrap_or(STATION_TIMEOUT) * 4 / 5;
+                Self { at, is_excusable: false }
+            }
         }
     }
 
     /// Whether its station has yet to show that each request has an id of its own.
     pub(crate) fn is_set(self) -> bool {
-        self.0 != Instant::NEVER
+        self.at != Instant::NEVER
     }
 
     /// How long the gate may hold up a request that came at `arrival`, if there is a limit.
     pub(crate) fn delay_max(self, arrival: Instant) -> Option<Duration> {
-        self.is_set().then(|| self.0.since(arrival))
+        self.is_set().then(|| self.at.since(arrival))
     }
 
     /// Puts it off by a span which is the controller's.
     pub(crate) fn excuse(&mut self, now: Instant, worked_us: u32) {
-        let later = self.0 + Duration::from_micros(worked_us.into());
-        self.0 = self.0.max(later.min(now + DELAY_MAX));
+        if self.is_excusable {
+            let later = self.at + Duration::from_micros(worked_us.into());
+            self.at = self.at.max(later.min(now + DELAY_MAX));
+        }
     }
 
     pub(crate) fn has_come(self, now: Instant) -> bool {
-        self.0 <= now
+        self.at <= now
     }
 }
 
@@ -76,7 +88,8 @@ mod tests {
                 arrival: Default::default(),
                 came_at: Instant(0),
                 open_for: Default::default(),
-                kept_for: Default::default(),
+                is_undated: false,
+                station_timeout: None,
                 early_ms: 0,
                 style,
                 epoch: None,

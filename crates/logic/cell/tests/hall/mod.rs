@@ -120,7 +120,8 @@ impl Hall {
             arrival: self.now,
             came_at: self.now.instant,
             open_for: Default::default(),
-            kept_for: Default::default(),
+            is_undated: false,
+            station_timeout: None,
             early_ms: 0,
             // The connections of a flood have long counted their ids on.
             style: qgate_chain::IdStyle::Counting,

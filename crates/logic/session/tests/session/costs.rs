@@ -24,8 +24,9 @@ fn costs(id_of: fn(u16) -> u16, depth: usize, has_slow_poll: bool) -> (u64, u32)
                 if it.ticket.function == 3 { Taken::Poll } else { Taken::Write }
             };
             session.read(now, wire, &mut scratch, take).unwrap();
-            open.drain(..)
-                .for_each(|(ticket, it)| session.handle_reply(qgate_types::Due::NEVER, ticket, it));
+            open.drain(..).for_each(|(ticket, it)| {
+                session.handle_reply(qgate_types::Instant::NEVER, ticket, it)
+            });
             session.write(wire).unwrap();
             assert!(wire.sent.drain(..).eq(batch.iter().flatten().copied()));
         }

@@ -1,9 +1,8 @@
 //! What a session says of each write's answer.
 
-use qgate_session::Settings;
-use qgate_session::Taken;
+use qgate_session::{Dating, Settings, Taken};
 use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
-use qgate_types::{Due, Instant, Reply};
+use qgate_types::{Instant, Reply};
 
 use crate::moves::handed_over;
 use crate::rig::{DROPPED, MS, Rig, SETTINGS, Seen, both_clocks, command, mbap, poll};
@@ -63,16 +62,76 @@ fn further_requests_prove_nothing_while_the_answers_are_lost() {
 
 #[test]
 fn a_late_look_goes_by_when_the_answer_was_taken() {
-    for (repeats, taken_after_ms, delivery) in
-        [(0, 900, Delivered), (1, 220, Delivered), (2, 650, Undelivered)]
-    {
-        let mut rig = Rig::new(SETTINGS);
+    for (taken_after_ms, delivery) in [(220, Delivered), (499, Delivered), (500, Undelivered)] {
+        let mut rig = cut_off();
         rig.exchange(&command(1, 1));
         rig.pause(1000);
-        (rig.wire.state.repeats, rig.wire.state.since_acknowledged) =
-            (repeats, (1000 - taken_after_ms) * MS);
+        (rig.wire.state.bytes_acknowledged, rig.wire.state.since_acknowledged) =
+            (12, (1000 - taken_after_ms) * MS);
         assert_eq!(sweep(&mut rig), [delivery]);
     }
+}
+
+/// Bugs 1312 and 1810. The last proof is the handshake, 150 ms before the write came.
+#[test]
+fn the_station_s_timeout_counts_from_the_earliest_sending_whoever_took_the_time() {
+    for runs_once in [false, true] {
+        for (patience, ms, delivery) in [
+            (500, 300, Delivered),
+            (500, 360, Undelivered),
+            (200, 60, Undelivered),
+            (900, 700, Delivered),
+        ] {
+            let mut rig = Rig::new(SETTINGS);
+            rig.session.freshness.dating = Dating::Own;
+            rig.session.freshness.set_patience(Some(patience * MS), None);
+            rig.wait(150);
+            let write = ask(&mut rig, &command(1, 1), runs_once);
+            rig.wait(ms);
+            rig.answer(&write);
+            assert_eq!(sweep(&mut rig), [delivery], "{ms} of {patience} ms");
+        }
+    }
+}
+
+#[test]
+fn an_undated_write_is_settled_only_outside_run_once() {
+    for (runs_once, delivery) in [(false, Delivered), (true, Undelivered)] {
+        let mut rig = Rig::new(SETTINGS);
+        rig.session.freshness.dating = Dating::Never;
+        let write = ask(&mut rig, &command(1, 1), runs_once);
+        rig.answer(&write);
+        assert_eq!(sweep(&mut rig), [delivery]);
+    }
+}
+
+/// Bug 1806. Its station may read that reply in place of this one.
+#[test]
+fn so_is_the_first_write_after_a_late_or_repeated_reply() {
+    for (ms, repeats) in [(500, 0), (0, 1)] {
+        for (runs_once, delivery) in [(false, Delivered), (true, Undelivered)] {
+            let mut rig = Rig::new(SETTINGS);
+            let stale = rig.ask(&poll(1, 1));
+            rig.wait(ms);
+            rig.answer(&stale);
+            rig.wire.state.repeats = repeats;
+            for (id, delivery) in [(2, delivery), (3, Delivered)] {
+                let write = ask(&mut rig, &command(id, 1), runs_once);
+                rig.answer(&write);
+                assert_eq!(sweep(&mut rig), [delivery]);
+            }
+        }
+    }
+}
+
+#[test]
+fn further_replies_do_not_hide_that_a_slow_answer_was_taken_in_time() {
+    let mut rig = Rig::new(SETTINGS);
+    let write = rig.ask(&command(1, 1));
+    rig.wait(400);
+    rig.answer(&write);
+    assert!(rig.session.must_hurry());
+    assert_eq!(rig.ask(&poll(2, 1)).deliveries, [(write.arrived.ticket, Delivered)]);
 }
 
 #[test]
@@ -92,7 +151,7 @@ fn only_a_reset_settles_a_write_and_only_if_it_promptly_follows_the_opening_or_t
             let mut rig = cut_off();
             let write = rig.ask(&command(1, 1));
             if is_answered {
-                rig.wait(700);
+                rig.wait(300);
                 rig.answer(&write);
             }
             rig.wait(ms);
@@ -184,11 +243,11 @@ fn nor_does_it_after_a_handover_or_if_that_write_s_answer_draws_a_reset() {
 /// The engine can't tell, since the pause may come after it has given the answer.
 #[test]
 fn nor_does_a_reset_if_a_pause_held_the_answer_up_past_a_timeout() {
-    for (pause, delivery) in [(90, Closed), (110, Undelivered)] {
+    for (pause, delivery) in [(490, Closed), (500, Undelivered)] {
         let mut rig = Rig::new(SETTINGS);
         let write = rig.ask(&command(1, 1));
         let answer = Reply::Answer(write.pdu[..].into());
-        rig.session.handle_reply(rig.due(), write.arrived.ticket, answer);
+        rig.session.handle_reply(Instant::NEVER, write.arrived.ticket, answer);
         rig.pause(pause);
         rig.wire.is_cut = true;
         rig.flush();
@@ -240,10 +299,10 @@ fn a_reset_right_behind_a_burst_settles_all_of_it() {
 fn a_pause_before_the_session_gets_an_answer_counts_against_it() {
     for has_ids in [true, false] {
         let mut rig = Rig::new(SETTINGS);
-        let (ticket, due) = (rig.ask(&command(1, 1)).arrived.ticket, rig.due());
-        rig.pause(300);
-        let late_at = if has_ids { Instant::NEVER } else { due.overdue_at };
-        rig.session.handle_reply(Due { late_at, ..due }, ticket, Reply::Answer([6][..].into()));
+        let ticket = rig.ask(&command(1, 1)).arrived.ticket;
+        let late_at = if has_ids { Instant::NEVER } else { rig.wire.now + 400 * MS };
+        rig.pause(500);
+        rig.session.handle_reply(late_at, ticket, Reply::Answer([6][..].into()));
         assert_eq!((!rig.flush().is_empty(), sweep(&mut rig)), (has_ids, vec![Undelivered]));
     }
 }
@@ -268,9 +327,9 @@ fn a_timeout_that_the_station_has_sat_out_spoils_a_later_reset_only_at_a_run_onc
         let missed = rig.ask(&poll(1, 1));
         rig.end(&missed, Reply::Silence);
         rig.wait(500);
-        let write = rig.ask(&command(2, 1));
+        let write = ask(&mut rig, &command(2, 1), runs_once);
         rig.wire.is_cut = true;
-        answer(&mut rig, &write, runs_once);
+        rig.answer(&write);
         reset(&mut rig);
         rig.session.close(&mut rig.wire);
         assert_eq!(verdicts(&mut rig), [delivery]);
@@ -296,96 +355,109 @@ fn a_connection_that_the_node_ends_stays_for_the_verdict_on_its_last_answer() {
     assert_eq!((sweep(&mut rig), rig.session.is_finished()), (vec![Delivered], true));
 }
 
+/// A UDP station that has polled for long enough to show that no cut keeps its datagrams.
+fn steady_udp() -> Rig {
+    let mut rig = Rig::new(SETTINGS);
+    rig.wire.is_udp = true;
+    (0..7).for_each(|_| _ = rig.exchange(&poll(0, 1)));
+    rig
+}
+
+/// What its next request, and another, settle of a write that has just come.
+fn settled_after(rig: &mut Rig, write: &Seen, ms: u32) -> Delivery {
+    rig.answer(write);
+    rig.wait(ms);
+    let mut told = rig.exchange(&poll(2, 1)).deliveries;
+    rig.wait(500);
+    told.extend(rig.ask(&command(3, 1)).deliveries);
+    assert_eq!((told.len(), told[0].0), (1, write.arrived.ticket));
+    told[0].1
+}
+
 /// Bug 1302.
 #[test]
 fn over_udp_only_a_prompt_next_request_settles_a_write_that_runs_once() {
     for (runs_once, ms, delivery) in
-        [(true, 299, Delivered), (true, 300, Undelivered), (false, 300, Delivered)]
+        [(true, 499, Delivered), (true, 500, Undelivered), (false, 500, Delivered)]
     {
-        let mut rig = Rig::new(SETTINGS);
-        rig.wire.is_udp = true;
-        rig.exchange(&poll(0, 1));
-        let write = rig.ask(&command(1, 1));
-        answer(&mut rig, &write, runs_once);
-        rig.wait(ms);
-        rig.exchange(&poll(2, 1));
-        assert_eq!(rig.ask(&command(3, 1)).deliveries, [(write.arrived.ticket, delivery)]);
+        let mut rig = steady_udp();
+        let write = ask(&mut rig, &command(1, 1), runs_once);
+        assert_eq!(settled_after(&mut rig, &write, ms), delivery);
     }
 }
 
 /// Bug 1801.
 #[test]
 fn and_only_if_the_request_before_it_shows_that_no_cut_has_kept_it() {
-    for (before, delivery) in
-        [(Some(399), Delivered), (Some(400), Undelivered), (None, Undelivered)]
-    {
-        let mut rig = Rig::new(SETTINGS);
-        rig.wire.is_udp = true;
-        if let Some(ms) = before {
-            rig.exchange(&poll(0, 1));
-            rig.wait(ms);
-        }
-        let write = rig.ask(&command(1, 1));
-        answer(&mut rig, &write, true);
-        rig.wait(100);
-        rig.exchange(&poll(2, 1));
-        assert_eq!(rig.ask(&command(3, 1)).deliveries, [(write.arrived.ticket, delivery)]);
+    for (ms, delivery) in [(399, Delivered), (400, Undelivered)] {
+        let mut rig = steady_udp();
+        rig.wait(ms);
+        let write = rig.ask_once(&command(1, 1));
+        assert_eq!(settled_after(&mut rig, &write, 100), delivery);
     }
 }
 
-/// Bug 1803.
+/// Bug 1804. A poll and the write behind it have both timed out in one cut.
 #[test]
-fn the_resend_of_a_logged_read_is_held_back_like_that_of_a_write() {
-    for (taken, is_barred) in [(Taken::Write, true), (Taken::Poll, false)] {
-        let mut rig = Rig::new(SETTINGS);
-        rig.wire.is_udp = true;
-        (1..20).for_each(|id| _ = rig.exchange(&poll(id, 2)));
-        rig.send(&poll(20, 1));
-        let read = rig.read_with(|_| taken).remove(0);
-        answer(&mut rig, &read, false);
-        rig.wait(1_000);
-        assert_eq!(rig.ask(&poll(20, 1)).arrived.barred.is_some(), is_barred);
+fn a_request_that_may_have_been_kept_itself_shows_nothing() {
+    for (cut, delivery) in [(400, Delivered), (1_000, Undelivered)] {
+        let mut rig = steady_udp();
+        rig.wait(cut);
+        rig.exchange(&poll(0, 1));
+        rig.wait(20);
+        let write = rig.ask_once(&command(1, 1));
+        assert_eq!(settled_after(&mut rig, &write, 20), delivery);
     }
 }
 
 /// Bug 1600.
 #[test]
-fn and_not_if_that_may_be_its_retry() {
-    let mut rig = Rig::new(SETTINGS);
-    rig.wire.is_udp = true;
-    rig.exchange(&poll(0, 1));
-    let write = rig.ask(&command(1, 1));
-    answer(&mut rig, &write, true);
+fn nor_does_a_next_request_that_may_be_its_retry() {
+    let mut rig = steady_udp();
+    let write = rig.ask_once(&command(1, 1));
+    rig.answer(&write);
     rig.wait(50);
     assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, Undelivered)]);
 }
 
-/// Bug 1511.
+/// Bugs 1511 and 1803. Until then its resend is held back by the chain, on any port and any node.
 #[test]
-fn a_datagram_that_repeats_the_last_id_of_a_count_does_not_run() {
-    for (last, next, is_barred) in [(20, 20, true), (20, 21, false), (2, 2, false)] {
-        let mut rig = Rig::new(SETTINGS);
-        rig.wire.is_udp = true;
-        (1..=last).for_each(|id| _ = rig.exchange(&command(id, 1)));
-        rig.wait(1_000);
-        assert_eq!(rig.ask(&command(next, 1)).arrived.barred.is_some(), is_barred);
+fn a_datagram_that_ends_a_count_is_settled_only_by_a_next_request_that_differs() {
+    for frame in [command, poll] {
+        for (next, delivery) in
+            [(Some(21), Delivered), (Some(20), Undelivered), (None, Undelivered)]
+        {
+            let mut rig = Rig::new(SETTINGS);
+            rig.wire.is_udp = true;
+            (1..20).for_each(|id| _ = rig.exchange(&poll(id, 2)));
+            rig.send(&frame(20, 1));
+            let write = rig.read_with(|_| Taken::Write).remove(0);
+            rig.answer(&write);
+            rig.wait(5_000);
+            assert_eq!(sweep(&mut rig), []);
+            let told = next.map(|id| rig.ask(&frame(id, 1)).deliveries).unwrap_or_else(|| {
+                rig.session.close(&mut rig.wire);
+                rig.session.deliveries().collect()
+            });
+            assert_eq!(told, [(write.arrived.ticket, delivery)]);
+        }
     }
 }
 
 /// Bug 1323.
 #[test]
 fn a_distant_station_has_its_round_trip_to_acknowledge_an_answer() {
-    for (runs_once, ms, delivery) in
-        [(false, 600, Delivered), (true, 400, Delivered), (true, 600, Undelivered)]
+    for (patience, ms, delivery) in
+        [(1_000, 600, Delivered), (500, 400, Delivered), (500, 600, Undelivered)]
     {
         let mut rig = cut_off();
+        rig.session.freshness.set_patience(Some(patience * MS), None);
         rig.wire.state.round_trip_min = ms * MS;
-        let write = rig.ask(&command(1, 1));
-        answer(&mut rig, &write, runs_once);
-        rig.wait(ms);
-        assert_eq!(sweep(&mut rig), []);
+        rig.exchange(&command(1, 1));
+        rig.wait(ms - 1);
+        let early = sweep(&mut rig);
         rig.wire.state.bytes_acknowledged = 12;
-        assert_eq!(sweep(&mut rig), [delivery]);
+        assert_eq!([early, sweep(&mut rig)].concat(), [delivery]);
     }
 }
 
@@ -408,7 +480,7 @@ fn an_answer_counts_from_when_the_socket_took_it() {
     let write = rig.ask(&command(1, 1));
     rig.wire.is_full = true;
     rig.answer(&write);
-    rig.pause(300);
+    rig.pause(500);
     rig.wire.is_full = false;
     assert_eq!((rig.flush(), sweep(&mut rig)), (command(1, 1), vec![Undelivered]));
 }
@@ -416,11 +488,9 @@ fn an_answer_counts_from_when_the_socket_took_it() {
 #[test]
 fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time() {
     let mut rig = cut_off();
-    let write = rig.ask(&command(1, 1));
-    let due = Due { proof_by: Some(rig.wire.now + 500 * MS), ..rig.due() };
-    rig.wait(290);
-    rig.session.handle_reply(due, write.arrived.ticket, Reply::Answer(write.pdu[..].into()));
-    rig.flush();
+    let write = rig.ask_once(&command(1, 1));
+    rig.wait(490);
+    rig.answer(&write);
     assert!(rig.session.must_hurry());
     reset(&mut rig);
     assert_eq!(verdicts(&mut rig), [Closed]);
@@ -440,8 +510,8 @@ fn a_brief_connection_settles_no_write_that_runs_once() {
 #[test]
 fn a_pause_after_a_prompt_answer_costs_a_write_that_runs_once_no_receipt() {
     let mut rig = Rig::new(SETTINGS);
-    let write = rig.ask(&command(1, 1));
-    answer(&mut rig, &write, true);
+    let write = rig.ask_once(&command(1, 1));
+    rig.answer(&write);
     rig.pause(900);
     assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, Delivered)]);
 }
@@ -458,23 +528,6 @@ fn a_datagram_that_a_cut_has_lost_settles_nothing() {
     assert_eq!(sweep(&mut rig), [Undelivered], "it counts as taken");
 }
 
-fn answer(rig: &mut Rig, write: &Seen, runs_once: bool) {
-    let (due, echo) = (
-        Due { proof_by: runs_once.then_some(rig.wire.now + 500 * MS), ..rig.due() },
-        Reply::Answer(write.pdu[..].into()),
-    );
-    rig.session.handle_reply(due, write.arrived.ticket, echo);
-    rig.flush();
-}
-
-#[test]
-// Open bug 1511.
-#[should_panic(expected = "it passed for a resend")]
-fn a_heartbeat_that_ends_a_long_table_loses_no_datagram() {
-    let mut rig = Rig::new(SETTINGS);
-    rig.wire.is_udp = true;
-    (1..=20).for_each(|id| _ = rig.exchange(&poll(id, 1)));
-    rig.exchange(&command(21, 1));
-    rig.wait(500);
-    assert!(rig.ask(&command(21, 1)).arrived.barred.is_none(), "it passed for a resend");
+fn ask(rig: &mut Rig, frame: &[u8], runs_once: bool) -> Seen {
+    if runs_once { rig.ask_once(frame) } else { rig.ask(frame) }
 }

@@ -3,7 +3,7 @@
 use qgate_chain::IdStyle::{self, Changing, Counting, Opening, Reused, Rtu};
 use qgate_types::Reply;
 
-use crate::rig::{Rig, SETTINGS, command, rtu};
+use crate::rig::{Rig, SETTINGS, command, poll, rtu};
 
 fn styles<const N: usize>(ids: [u16; N]) -> [IdStyle; N] {
     let mut rig = Rig::new(SETTINGS);
@@ -85,17 +85,16 @@ fn after_a_long_count_a_resend_gets_its_answer_again_unless_that_was_a_rejection
     }
 }
 
-/// Bug 503.
+/// Bugs 503, 1306 and 1807. Nothing shows whether its station has read that refusal.
 #[test]
-fn a_write_that_a_refusal_under_its_id_may_have_crossed_does_not_run() {
-    for (is_cut, repeats, is_barred) in [(false, 0, false), (true, 0, true), (false, 1, true)] {
+fn a_write_under_the_id_of_a_refusal_does_not_run() {
+    for (last, next, is_barred) in [(1, 1, true), (300, 300, true), (300, 301, false)] {
         let mut rig = Rig::new(qgate_session::Settings { tells_of_drops: true, ..SETTINGS });
-        let first = rig.ask(&command(1, 1));
-        rig.wire.is_cut = is_cut;
+        (1..last).for_each(|id| _ = rig.exchange(&command(id, 0)));
+        let first = rig.ask(&command(last, 1));
         assert!(!rig.end(&first, crate::rig::DROPPED).is_empty());
         rig.wait(500);
-        rig.wire.state.repeats = repeats;
-        assert_eq!(rig.ask(&command(1, 1)).arrived.barred.is_some(), is_barred);
+        assert_eq!(rig.ask(&command(next, 1)).arrived.barred.is_some(), is_barred);
     }
 }
 
@@ -103,13 +102,13 @@ fn a_write_that_a_refusal_under_its_id_may_have_crossed_does_not_run() {
 #[test]
 fn a_broadcast_between_two_tries_costs_the_second_nothing() {
     let mut rig = Rig::new(qgate_session::Settings { broadcasts: true, ..SETTINGS });
-    let missed = rig.ask(&command(0, 1));
-    rig.end(&missed, Reply::Silence);
+    let missed = rig.ask(&poll(0, 1));
+    rig.end(&missed, Reply::Ignored);
     rig.wait(500);
     let broadcast = rig.ask(&crate::rig::mbap(0, 0, &[6, 0, 0, 0, 2]));
-    let retry = rig.ask(&command(0, 1));
+    let retry = rig.ask(&poll(0, 1));
     rig.end(&broadcast, Reply::Silence);
-    assert_eq!(rig.answer(&retry), command(0, 1));
+    assert_eq!(rig.answer(&retry), poll(0, 1));
 }
 
 #[test]

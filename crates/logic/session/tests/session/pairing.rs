@@ -59,17 +59,32 @@ struct World {
     owed: Vec<u8>,
     /// The numbers of the writes that lack a verdict.
     unjudged: Vec<u32>,
+    has_reused_a_refused_id: bool,
 }
 
 impl World {
     fn new(kind: Kind, tells_of_drops: bool) -> Self {
         let rig = Rig::new(Settings { tells_of_drops, takes_rtu: kind == Kind::Rtu, ..SETTINGS });
         let (awaited, open, ran, refused, owed, unjudged) = Default::default();
-        let mut world =
-            Self { kind, rig, commands: 0, awaited, open, ran, refused, owed, unjudged };
+        let mut world = Self {
+            kind,
+            rig,
+            commands: 0,
+            awaited,
+            open,
+            ran,
+            refused,
+            owed,
+            unjudged,
+            has_reused_a_refused_id: false,
+        };
         if kind == Kind::ByOrder {
             // One that has never had two open is outside the promise.
             [Step::Send, Step::Send].into_iter().for_each(|it| world.take(it));
+        }
+        if kind == Kind::Counting {
+            // Only its second request shows that it counts.
+            world.rig.exchange(&crate::rig::poll(0, 1));
         }
         world
     }
@@ -108,6 +123,7 @@ impl World {
             Step::Read => {
                 for seen in self.rig.read() {
                     seen.deliveries.iter().for_each(|it| self.judge(it.0.number));
+                    self.has_reused_a_refused_id |= self.refused.contains(&seen.pdu[4]);
                     self.unjudged.push(seen.arrived.ticket.number);
                     self.open.push(seen);
                 }
@@ -123,7 +139,7 @@ impl World {
                     (false, true) => DROPPED,
                     (_, false) => Reply::Silence,
                 };
-                self.rig.session.handle_reply(self.rig.due(), arrived.ticket, reply);
+                self.rig.session.handle_reply(Instant::NEVER, arrived.ticket, reply);
             }
             Step::Write => self.hear(),
             Step::Wait(ms) => self.rig.wait(ms),
@@ -173,10 +189,11 @@ impl World {
         self.take(Step::Write);
         assert!(self.refused.iter().all(|it| !self.ran.contains(it)), "a refused command ran");
         if self.kind == Kind::Counting {
-            assert!(!self.rig.session.is_broken());
+            assert!(!self.rig.session.is_broken() || self.has_reused_a_refused_id);
             assert!(self.commands < 2 || !self.rig.session.lacks_ids());
             assert!(
-                self.awaited.iter().all(|it| !self.owed.contains(&it.value)),
+                self.rig.session.is_broken()
+                    || self.awaited.iter().all(|it| !self.owed.contains(&it.value)),
                 "an answer was lost"
             );
         } else if self.kind == Kind::ByOrder {

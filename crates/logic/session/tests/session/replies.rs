@@ -19,59 +19,100 @@ fn retried(opening_id: Option<u16>) -> (Rig, Seen) {
 }
 
 #[test]
-fn the_first_answer_does_for_a_retry_unless_its_station_has_one_id_for_everything() {
-    for (opening_id, will_do) in [(None, true), (Some(6), true), (Some(7), false)] {
+fn the_first_answer_does_for_a_retry_that_has_an_id_of_its_own() {
+    for is_read in [true, false] {
+        let (mut rig, first) = retried(Some(6));
+        let retry = is_read.then(|| rig.ask(&[]));
+        assert_eq!(rig.answer(&first), command(7, 1));
+        let retry = retry.unwrap_or_else(|| rig.ask(&[]));
+        assert!(rig.answer(&retry).is_empty());
+    }
+}
+
+/// Bug 1313. It may be a new command, which that answer would confirm.
+#[test]
+fn without_one_an_equal_frame_neither_runs_nor_gets_the_answer_to_an_open_write() {
+    for opening_id in [None, Some(7)] {
         for is_read in [true, false] {
             let (mut rig, first) = retried(opening_id);
-            let retry = is_read.then(|| rig.ask(&[]));
-            assert_eq!(rig.answer(&first).is_empty(), !will_do);
-            let retry = retry.unwrap_or_else(|| rig.ask(&[]));
-            assert_eq!(rig.answer(&retry).is_empty(), will_do);
+            let again = is_read.then(|| rig.ask(&[]));
+            assert!(rig.answer(&first).is_empty());
+            let again = again.unwrap_or_else(|| rig.ask(&[]));
+            assert_eq!(again.arrived.barred, Some(DropReason::IdInUse));
+            assert!(rig.end(&again, DROPPED).is_empty() && rig.session.is_finished());
         }
     }
 }
 
 #[test]
 fn a_retry_is_refused_only_once_every_try_is() {
-    for opening_id in [6, 7] {
-        let (mut rig, _) = retried(Some(opening_id));
-        let retry = rig.ask(&[]);
-        assert!(rig.end(&retry, DROPPED).is_empty());
-        for is_read in [true, false] {
-            let (mut rig, first) = retried(Some(opening_id));
-            let retry = is_read.then(|| rig.ask(&[]));
-            assert!(rig.end(&first, DROPPED).is_empty());
-            let retry = retry.unwrap_or_else(|| rig.ask(&[]));
-            assert_eq!(rig.end(&retry, DROPPED), mbap(7, 1, &[0x86, 10]));
-        }
+    let (mut rig, _) = retried(Some(6));
+    let retry = rig.ask(&[]);
+    assert!(rig.end(&retry, DROPPED).is_empty());
+    for is_read in [true, false] {
+        let (mut rig, first) = retried(Some(6));
+        let retry = is_read.then(|| rig.ask(&[]));
+        assert!(rig.end(&first, DROPPED).is_empty());
+        let retry = retry.unwrap_or_else(|| rig.ask(&[]));
+        assert_eq!(rig.end(&retry, DROPPED), mbap(7, 1, &[0x86, 10]));
     }
 }
 
 /// It may be a pipeline's second frame that the network held up, and so be due a reply of its own.
 #[test]
-fn a_retry_of_an_open_request_gets_one_reply_and_its_id_is_not_used_again() {
+fn a_retry_of_an_open_poll_gets_one_reply_and_its_id_is_not_used_again() {
     for (next_id, barred) in [(7, Some(DropReason::IdInUse)), (8, None)] {
-        for is_dropped in [true, false] {
-            let (mut rig, first) = retried(None);
-            let retry = rig.ask(&[]);
-            assert!(!is_dropped || rig.end(&retry, Reply::Silence).is_empty());
-            assert_eq!(rig.answer(&first), command(7, 1));
+        for is_lost in [true, false] {
+            let mut rig = Rig::new(SETTINGS);
+            let [first, retry] = [0, 150].map(|ms| (rig.wait(ms), rig.ask(&poll(7, 1))).1);
+            assert!(!is_lost || rig.end(&retry, Reply::Silence).is_empty());
+            assert_eq!(rig.answer(&first), poll(7, 1));
             let next = rig.ask(&command(next_id, 2));
-            assert!(is_dropped || rig.answer(&retry).is_empty());
+            assert!(is_lost || rig.answer(&retry).is_empty());
             assert_eq!(next.arrived.barred, barred);
             assert_eq!(rig.answer(&next).is_empty(), barred.is_some());
         }
     }
 }
 
+/// Bugs 1313 and 403. Its station may send on a timer, and take the next reply for the missing one.
 #[test]
-fn a_retry_of_a_dropped_write_costs_no_connection() {
+fn a_request_that_the_gate_loses_sees_a_timeout_and_spends_an_id_that_is_not_its_own() {
+    for (lost, ending) in [(command(7, 1), DROPPED), (poll(7, 1), Reply::Silence)] {
+        for (opening_id, is_spent) in [(7, true), (6, false)] {
+            for next in [command(7, 1), command(7, 2), poll(7, 1), poll(7, 2)] {
+                let mut rig = Rig::new(SETTINGS);
+                rig.exchange(&poll(opening_id, 0));
+                let lost = rig.ask(&lost);
+                assert!(rig.end(&lost, ending.clone()).is_empty() && !rig.session.is_broken());
+                rig.wait(5_000);
+                assert_eq!(rig.ask(&next).arrived.barred, is_spent.then_some(DropReason::IdInUse));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_poll_that_its_controller_ignores_spends_none() {
     let mut rig = Rig::new(SETTINGS);
-    for value in 0..3 {
-        let dropped = rig.ask(&command(7, value));
-        rig.end(&dropped, DROPPED);
+    for next in [poll(7, 1), poll(7, 2), command(7, 1)] {
+        let ignored = rig.ask(&poll(7, 1));
+        rig.end(&ignored, Reply::Ignored);
         rig.wait(500);
-        rig.exchange(&command(7, value));
+        rig.exchange(&next);
+    }
+}
+
+#[test]
+fn an_rtu_station_keeps_its_connection_when_it_resends_a_write() {
+    for is_open in [true, false] {
+        let (mut rig, write) = (Rig::rtu(), rtu(1, &[6, 0, 0, 0, 1]));
+        let first = rig.ask(&write);
+        assert!(is_open || rig.end(&first, Reply::Silence).is_empty());
+        rig.wait(500);
+        let resend = rig.ask(&write);
+        assert!(!is_open || rig.answer(&first).is_empty());
+        assert_eq!(rig.answer(&resend), write);
     }
 }
 
@@ -79,11 +120,11 @@ fn a_retry_of_a_dropped_write_costs_no_connection() {
 fn a_pipeline_that_shows_itself_after_a_missing_reply_gets_no_reply_to_take_for_that() {
     for is_retried in [true, false] {
         let mut rig = Rig::new(SETTINGS);
-        let dropped = rig.ask(&command(7, 1));
-        rig.end(&dropped, DROPPED);
+        let ignored = rig.ask(&poll(7, 1));
+        rig.end(&ignored, Reply::Ignored);
         rig.wait(500);
         if is_retried {
-            rig.exchange(&command(7, 1));
+            rig.exchange(&poll(7, 1));
         }
         let [first, second] = rig.ask_all([&command(7, 2), &command(7, 3)]);
         assert_eq!(second.arrived.barred, Some(DropReason::IdInUse));
@@ -216,13 +257,22 @@ fn a_refusal_is_kept_back_while_an_equal_frame_is_open_behind_it_under_its_id() 
 }
 
 #[test]
-fn equal_frames_that_cannot_be_dated_get_one_reply_and_their_id_is_not_used_again() {
-    for (next_id, barred) in [(7, Some(DropReason::IdInUse)), (8, None)] {
+fn equal_writes_that_cannot_be_dated_end_the_connection() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.pause(150);
+    let [first, second] = rig.ask_all([&command(7, 1), &command(7, 1)]);
+    assert_eq!(second.arrived.barred, Some(DropReason::IdInUse));
+    assert!(rig.answer(&first).is_empty() && rig.session.is_broken());
+}
+
+/// Bug 1305.
+#[test]
+fn so_do_those_that_a_loss_may_have_brought_together() {
+    for has_reordered in [true, false] {
         let mut rig = Rig::new(SETTINGS);
-        rig.pause(150);
-        let [first, _] = rig.ask_all([&command(7, 1), &command(7, 1)]);
-        assert_eq!(rig.answer(&first), command(7, 1));
-        assert_eq!(rig.ask(&command(next_id, 2)).arrived.barred, barred);
+        rig.wire.state.has_reordered = has_reordered;
+        let [_, second] = rig.ask_all([&command(7, 1), &command(7, 1)]);
+        assert_eq!(second.arrived.barred.is_some(), has_reordered);
     }
 }
 
@@ -233,17 +283,6 @@ fn a_write_right_behind_a_request_that_got_silence_is_not_run() {
     let seen = rig.read_with(|_| Taken::Refused(None));
     assert_eq!(seen[1].arrived.barred, Some(DropReason::IdInUse));
     assert!(rig.session.is_finished());
-}
-
-#[test]
-fn a_station_that_waits_for_each_answer_sees_only_a_timeout_for_a_drop() {
-    let mut rig = Rig::new(SETTINGS);
-    for value in 0..3 {
-        let dropped = rig.ask(&command(0, value));
-        rig.end(&dropped, DROPPED);
-        rig.wait(500);
-        rig.exchange(&command(0, 1));
-    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use qgate_modbus::{Dialect, Frame};
 use qgate_session::{
     Arrived, Position, Received, Scratch, Session, Settings, Socket, Taken, TcpState,
 };
-use qgate_types::{Carrier, DELAY_MAX, Delivery, Due, Instant, Now, Reply, Snapshot, Ticket};
+use qgate_types::{Carrier, Delivery, Instant, Now, Reply, Snapshot, Ticket};
 
 pub(crate) const MS: Duration = Duration::from_millis(1);
 pub(crate) const TRANSIT: Duration = Duration::from_millis(3);
@@ -134,6 +134,12 @@ impl Rig {
         seen
     }
 
+    /// Sends a write for a `run_once` address.
+    pub(crate) fn ask_once(&mut self, frame: &[u8]) -> Seen {
+        self.send(frame);
+        self.read_with(|_| Taken::RunOnce).remove(0)
+    }
+
     /// Has a request answered at once.
     pub(crate) fn exchange(&mut self, frame: &[u8]) -> Seen {
         let seen = self.ask(frame);
@@ -143,7 +149,7 @@ impl Rig {
 
     /// Ends a request, and returns what the station gets.
     pub(crate) fn end(&mut self, request: &Seen, reply: Reply) -> Vec<u8> {
-        self.session.handle_reply(self.due(), request.arrived.ticket, reply);
+        self.session.handle_reply(Instant::NEVER, request.arrived.ticket, reply);
         self.flush()
     }
 
@@ -166,11 +172,6 @@ impl Rig {
     /// Carries on from a snapshot that has been under way for [`TRANSIT`].
     pub(crate) fn resume(&mut self, snapshot: &Snapshot) -> io::Result<()> {
         self.session.resume(both_clocks(self.wire.now), (self.wire.now - TRANSIT, snapshot), 0)
-    }
-
-    /// The times of a reply that the gate has not held up so far.
-    pub(crate) fn due(&self) -> Due {
-        Due { overdue_at: self.wire.now + DELAY_MAX, ..Due::NEVER }
     }
 
     pub(crate) fn flush(&mut self) -> Vec<u8> {

@@ -136,7 +136,7 @@ fn answers_to_polls_gather_only_while_more_are_due_and_no_write_is_among_them() 
             ticket(transaction),
             Reply::Answer([3, 2, 0, 0][..].into()),
             None,
-            qgate_types::Due::NEVER,
+            Instant::NEVER,
         );
         while node.write() == Progress::More {}
         assert_eq!(node.unsent_bytes, waits * 11, "after answer {transaction}");

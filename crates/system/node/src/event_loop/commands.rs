@@ -254,7 +254,6 @@ fn engine_controller(
             window_max: controller.repeat_window,
             run_once: controller.run_once.clone(),
             logged_reads: controller.logged_reads.clone(),
-            station_timeout: controller.station_timeout,
             tells_of_drops: controller.on_drop == qgate_config::OnDrop::Exception,
         },
         watch: controller.watch.clone(),

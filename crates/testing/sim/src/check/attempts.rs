@@ -12,17 +12,19 @@ use qgate_chain::{DropReason, Outcome, Receipt, Record};
 use super::Evidence;
 use super::evidence::Logged;
 use crate::clock::{Time, ms, us};
-use crate::history::{Delivery, History, Request};
+use crate::history::{Delivery, History, Request, Seen};
 use crate::station::Ids;
 
 /// No station times out sooner, so what follows within this is neither a retry nor a farewell to one.
 pub(super) const PROMPT: Duration = ms(100);
-/// A reply that the gate or the station's network has kept for longer may have been given up.
-pub(super) const DELAY_MAX: Duration = ms(300);
+/// Without a fault, the last piece of a burst arrives within this.
+pub(super) const PIECES_MAX: Duration = ms(20);
 /// For how long an unsettled write's repeats are held back,
 const WINDOW: Duration = ms(10_000);
 /// and for how long if it's for a `run_once` address, or has an id of its own.
 pub(super) const LONG_WINDOW: Duration = ms(60_000);
+/// A node looks at each connection at least this often.
+const SWEEP_GAP: Duration = ms(260);
 /// An id that came among so many requests of its connection is a reused one.
 const RECENT: usize = 16;
 
@@ -59,6 +61,22 @@ pub(super) fn likeness(request: &Request) -> Likeness<'_> {
     (command(request), (!request.runs_once).then_some(request.ticket.transaction))
 }
 
+/// Whether a request's id is new, and follows another new one or a count of as many.
+pub(super) fn has_id(history: &History, number: usize) -> bool {
+    let request = &history.requests[number];
+    let sent = history.requests[..=number].iter();
+    let sent = Vec::from_iter(sent.filter(|it| it.connection() == request.connection()));
+    let is_reused = |place: usize| {
+        let mut recent = sent[..place].iter().rev().take(RECENT);
+        recent.any(|it| it.ticket.transaction == sent[place].ticket.transaction)
+    };
+    let own = sent.len() - 1;
+    history.connections[request.connection()].ids != Ids::Rtu
+        && sent[0].ticket.transaction != request.ticket.transaction
+        && !is_reused(own)
+        && (!is_reused(own - 1) || request.counted as usize >= RECENT)
+}
+
 impl<'a> Evidence<'a> {
     /// Every logged write, in the order of its chain.
     pub(super) fn attempts(&'a self) -> impl Iterator<Item = Attempt<'a>> {
@@ -84,7 +102,7 @@ impl<'a> Attempt<'a> {
 
     /// For how long from its arrival its repeats are held back.
     pub(super) fn window(self) -> Duration {
-        let is_long = self.request.runs_once || self.has_id();
+        let is_long = self.request.runs_once || has_id(self.history(), self.number);
         let usual = if is_long { LONG_WINDOW } else { WINDOW };
         let most = self.history().repeat_window.filter(|_| !self.request.runs_once);
         most.map_or(usual, |most| usual.min(most))
@@ -106,7 +124,7 @@ impl<'a> Attempt<'a> {
         self.request.connection() == again.connection()
             && again.arrived.abs_diff(self.request.arrived) < gap
             && !self.request.runs_once
-            && !self.has_id()
+            && !has_id(self.history(), self.number)
     }
 
     /// Whether `other` is a try of its command that passed it or was open with it. A new command looks
@@ -121,20 +139,11 @@ impl<'a> Attempt<'a> {
         let looks_so = other.earlier < write.earlier
             && other.earlier + 1 < other.ticket.transaction.into()
             && write.arrived <= logged_by
-            && self.has_id();
+            && has_id(self.history(), self.number);
         let has_overlapped = write.sent <= other.sent
             || other.replies.first().is_some_and(|it| write.arrived <= it.0);
         write.command == other.command && has_overlapped
             || write.connection() != other.connection() && looks_so
-    }
-
-    /// Whether it was kept on its way, or a probe shortly before it may have been.
-    pub(super) fn may_seem_kept(self) -> bool {
-        let (history, write) = (self.history(), self.request);
-        let before = write.arrived.saturating_sub(DELAY_MAX)..write.arrived;
-        history.probes_stations
-            && (write.sent + PROMPT < write.arrived
-                || history.may_be_cut_from_stations(history.node_of(write), before))
     }
 
     /// When its station began to connect.
@@ -206,31 +215,40 @@ impl<'a> Attempt<'a> {
         own(self).chain(theirs).min().unwrap_or(Time::MAX)
     }
 
-    fn delivered_at(self) -> Option<Time> {
-        let seen = self.history().delivered(self.request)?;
-        let &(given_at, _) = self.request.replies.first()?;
-        let returned_at = self.run.and_then(|it| it.returned_at).unwrap_or(given_at);
-        let queued = self.run.map(|it| it.sent.saturating_sub(self.request.arrived));
-        let delay = queued.unwrap_or_default() + seen.at.saturating_sub(returned_at);
-        let excess = delay.saturating_sub(at_most(DELAY_MAX));
-        (excess.is_zero() || excess <= self.waited_for_device()).then_some(seen.at)
+    /// When its station gives up, if it waits as long as is stated. Without probes, the gate can go
+    /// only by its arrival.
+    fn given_up_at(self) -> Time {
+        let (history, write) = (self.history(), self.request);
+        let sent = if history.probes_stations { write.sent + PIECES_MAX } else { write.arrived };
+        sent.min(write.arrived) + at_most(history.stated_timeout())
     }
 
-    /// For how much of its wait its controller worked on requests ahead, which isn't the gate's delay.
-    /// The time of one that lay in a stall or outlasted its timeout is.
-    fn waited_for_device(self) -> Duration {
-        let (mut from, mut worked) = (self.request.arrived, Duration::ZERO);
-        let Some(run) = self.run else { return worked };
-        let is_work = |it: &&Delivery| {
-            let is_in_time = |at| at < it.sent + at_most(self.history().timeout);
-            it.controller == run.controller && !it.stalled && it.returned_at.is_some_and(is_in_time)
+    fn delivered_at(self) -> Option<Time> {
+        self.history().delivered_at(self.request).filter(|&at| at < self.given_up_at())
+    }
+
+    /// Whether the reply before its own was late or may have been repeated, so that its station may
+    /// have read that one instead.
+    pub(super) fn may_follow_a_stale_reply(self) -> bool {
+        let (history, write) = (self.history(), self.request);
+        let Some(own) = history.delivered(write) else { return false };
+        let replies = &history.connections[write.connection()].replies;
+        let earlier = replies.iter().take_while(|it| !std::ptr::eq(*it, own));
+        let is_stale = |it: &Seen| {
+            let asked = history.requests[..=self.number].iter().rfind(|request| {
+                request.connection() == write.connection() && request.arrived <= it.written_at
+            });
+            it.written_at < it.at
+                || asked.is_some_and(|request| {
+                    request.arrived + at_least(history.stated_timeout()) <= it.written_at
+                })
         };
-        for ahead in self.history().deliveries.iter().filter(is_work) {
-            let until = ahead.returned_at.unwrap_or_default().min(run.sent);
-            worked += until.saturating_sub(from.max(ahead.sent));
-            from = from.max(until);
-        }
-        worked
+        // The kernel's count of repeats is read only now and then.
+        let last = earlier.clone().last();
+        last.is_some_and(is_stale)
+            || earlier
+                .filter(|it| it.written_at < it.at)
+                .any(|it| last.is_some_and(|last| last.written_at <= it.at + SWEEP_GAP))
     }
 
     fn closed_at(self) -> Option<Time> {
@@ -247,17 +265,14 @@ impl<'a> Attempt<'a> {
             return Some(at);
         }
         let answered = answered.filter(|&it| at <= it + at_most(PROMPT))?;
-        (answered <= at || self.gave_up_unseen(at, answered)).then_some(at.max(answered))
+        (answered <= at || self.gave_up_unseen(answered)).then_some(at.max(answered))
     }
 
-    /// The manual assumes a timeout that the controller's own time doesn't reach. If a hastier
-    /// station's close is lost, the reset that a prompt answer then draws passes for one.
-    fn gave_up_unseen(self, closed: Time, answered: Time) -> bool {
+    /// If the close of a station that leaves before its timeout is lost, the reset that a timely
+    /// answer then draws passes for a farewell.
+    fn gave_up_unseen(self, answered: Time) -> bool {
         let (history, write) = (self.history(), self.request);
-        let returned_at = self.run.and_then(|it| it.returned_at).unwrap_or(write.arrived);
-        let needed = self.run.map_or(Duration::ZERO, |it| returned_at.saturating_sub(it.sent));
-        closed < write.sent + needed + DELAY_MAX
-            && answered <= returned_at + at_most(PROMPT)
+        answered < self.given_up_at()
             && history.may_be_cut_from_stations(history.node_of(write), write.sent..answered)
     }
 
@@ -273,22 +288,6 @@ impl<'a> Attempt<'a> {
         let next_term = later.find(|it| matches!(it.1, Record::Term { .. }));
         let deposed_at = next_term.and_then(|it| history.cells[run.cell].committed_at(it.0));
         deposed_at.is_none_or(|at| waited.end <= at).then_some(waited.end)
-    }
-
-    /// Whether its id is new, and follows another new one or a count of as many.
-    fn has_id(self) -> bool {
-        let (history, write) = (self.history(), self.request);
-        let sent = history.requests[..=self.number].iter();
-        let sent = Vec::from_iter(sent.filter(|it| it.connection() == write.connection()));
-        let is_reused = |place: usize| {
-            let mut recent = sent[..place].iter().rev().take(RECENT);
-            recent.any(|it| it.ticket.transaction == sent[place].ticket.transaction)
-        };
-        let own = sent.len() - 1;
-        history.connections[write.connection()].ids != Ids::Rtu
-            && sent[0].ticket.transaction != write.ticket.transaction
-            && !is_reused(own)
-            && (!is_reused(own - 1) || write.counted as usize >= RECENT)
     }
 
     fn history(self) -> &'a History {

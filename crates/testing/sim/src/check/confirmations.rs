@@ -1,17 +1,13 @@
 //! Whether each reply that a station took for a request's was true of it.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Duration;
 
-use super::attempts::likeness;
+use super::attempts::{PIECES_MAX, likeness};
 use super::stations::is_shifted;
 use super::{Evidence, Finding, ensure};
-use crate::clock::{Time, ms};
+use crate::clock::Time;
 use crate::history::{Delivery, History, Request, Seen};
 use crate::station::Ids;
-
-/// Without a fault, the last piece of a burst arrives within this.
-const PIECES_MAX: Duration = ms(20);
 
 /// Whatever a station takes for a request's reply is true of that request.
 pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
@@ -32,16 +28,12 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
             let gave_it =
                 |got: &&Delivery| got.ran <= seen.at && got.answer.as_deref() == Some(pdu);
             // Two equal frames of a pipeline may share one reply. No command is then confirmed without a run.
-            let mut is_twin = |(twin, it, got): (usize, &Request, &Delivery)| {
+            let is_twin = |(twin, it, got): (usize, &Request, &Delivery)| {
                 it.connection() == request.connection()
                     && likeness(it) == likeness(request)
                     && !it.heard
                     && gave_it(&got)
                     && twins.insert(twin)
-            };
-            // Such a frame is just what its retry would be.
-            let was_open = |it: &(usize, &Request, _)| {
-                it.0 < number && !history.was_replied_by(it.1, Some(request.arrived))
             };
             ensure!(
                 is_the_lines
@@ -50,13 +42,7 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
                         "reply: an equal frame of its pipeline ran instead",
                         number,
                         history.connections[request.connection()].ids == Ids::ByOrder
-                            && evidence.forwarded().any(&mut is_twin)
-                    )
-                    || evidence.excuses(
-                        "reply: a new command had the id and bytes of an open one, which ran",
-                        number,
-                        history.connections[request.connection()].ids.are_reused()
-                            && evidence.forwarded().filter(was_open).any(is_twin)
+                            && evidence.forwarded().any(is_twin)
                     ),
                 "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
             );
@@ -83,21 +69,9 @@ pub(super) fn taken_replies<'a>(
         let replies = connection.replies.iter();
         let taken =
             replies.filter_map(|it| Some((it.request?, &history.requests[it.request?], it)));
-        // A station that goes by order stays a reply behind.
-        let mut is_on_a_timer = false;
         taken.filter(move |&(number, request, seen)| {
-            is_on_a_timer |= connection.ids == Ids::ByOrder
-                && !history.was_replied_by(request, Some(seen.at))
-                && was_dropped_alone(&sent, request);
-            !(evidence.excuses(
-                "reply: its id was reused in a cut",
-                number,
-                has_reused_an_id_in_a_cut(history, &sent, request, seen),
-            ) || evidence.excuses(
-                "reply: its station sent on a timer under one id",
-                number,
-                is_on_a_timer,
-            ))
+            let is_reused = has_reused_an_id_in_a_cut(history, &sent, request, seen);
+            !evidence.excuses("reply: its id was reused in a cut", number, is_reused)
         })
     })
 }
@@ -145,14 +119,4 @@ fn has_crossed(request: &Request, seen: &Seen) -> bool {
 
 fn was_kept(request: &Request) -> bool {
     request.sent + PIECES_MAX < request.arrived
-}
-
-/// Whether a request got no answer before its node had ever had two of its connection open. To the
-/// node, its station then sends on a timer.
-fn was_dropped_alone(sent: &[&Request], request: &Request) -> bool {
-    let awaited = sent.iter().filter(|it| !it.is_broadcast);
-    let mut pairs =
-        awaited.clone().zip(awaited.skip(1)).take_while(|it| it.0.earlier <= request.earlier);
-    request.answer().is_none()
-        && pairs.all(|(one, next)| one.replies.first().is_some_and(|(at, _)| *at < next.arrived))
 }

@@ -6,17 +6,13 @@ use std::time::Duration;
 use qgate_chain::{DropReason, Outcome, Receipt};
 use qgate_commands::Series;
 
-use super::attempts::{
-    Attempt, DELAY_MAX, LONG_WINDOW, PROMPT, at_least, at_most, command, likeness,
-};
+use super::attempts::{Attempt, LONG_WINDOW, PROMPT, at_least, at_most, command, likeness};
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::history::{History, Request};
 
 /// A calm cell's leader has a receipt this long after the answer.
 const TOLD_WITHIN: Duration = ms(400);
-/// A node takes no write for kept up any longer by a loss that has raised no doubt.
-const KEPT_MAX: Duration = ms(900);
 /// For so long after a refusal, an equal frame on an older connection doesn't run.
 const BARRED_FOR: Duration = ms(10_000);
 /// A station that has counted so many ids in a row has neither fixed ones nor a counter of one byte.
@@ -170,9 +166,13 @@ fn why_it_should_run(
     let settles = |it: &(u64, Receipt)| it.1 != Receipt::TimedOut || !original.runs_once;
     let is_dropped = matches!(first.logged.outcomes.last(), Some(Outcome::Dropped(_)));
     let had_ended = matches!(original.replies[..], [(at, _)] if at < repeat.sent);
-    // All of a write's time may be the gate's.
+    // The other half of its station's timeout may have passed since the last probe.
     let heard_at = history.delivered(original).filter(|_| original.heard).map(|it| it.at);
-    let heard_at = heard_at.filter(|&at| at < original.arrived + at_least(DELAY_MAX) - PROMPT / 5);
+    let heard_at =
+        heard_at.filter(|&at| at + PROMPT / 5 < original.sent + history.stated_timeout() / 2);
+    let heard_at = heard_at.filter(|_| {
+        !original.runs_once || history.probes_stations && !first.may_follow_a_stale_reply()
+    });
     // The acknowledgement of an answer that leaves as its address moves goes to the next holder.
     let dropped_at = history.connections[original.connection()].dropped_at;
     let heard_at = heard_at.filter(|&at| original.epoch == repeat.epoch || dropped_at != Some(at));
@@ -184,7 +184,6 @@ fn why_it_should_run(
     let has_crossed = !is_dropped
         && (repeat.arrived + PROMPT * 4 / 5 <= original.arrived
             || again.may_be_resent_by(original)
-            || again.may_seem_kept() && repeat.arrived < original.arrived + KEPT_MAX
             || original.connection() == repeat.connection()
                 && !first.is_pipelined_with(repeat, PROMPT * 4 / 5)
                 && history.delivered(original).is_some_and(|it| repeat.sent < it.at));
@@ -211,10 +210,7 @@ fn why_it_should_run(
             "which had been dropped"
         } else if is_calm && heard_at.is_some_and(|at| at + told_within <= repeat.sent) {
             "whose answer its station had had"
-        } else if is_calm
-            && first.is_pipelined_with(repeat, PROMPT * 4 / 5)
-            && !again.may_seem_kept()
-        {
+        } else if is_calm && first.is_pipelined_with(repeat, PROMPT * 4 / 5) {
             "which it followed sooner than any timeout"
         } else if is_calm
             && had_ended

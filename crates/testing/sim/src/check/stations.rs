@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::{Reply, TIMEOUT_MIN};
 
-use super::attempts::likeness;
-use super::attempts::{DELAY_MAX, at_most};
+use super::attempts::{at_least, has_id, likeness};
 use super::repeats::COUNTED_MIN;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -64,7 +63,7 @@ pub(super) fn right_replies(evidence: &Evidence<'_>) -> Finding {
                 ensure!(request.is_write, "poll {number} got a write's reply");
                 ensure!(own.is_none(), "request {number} was called dropped, and was forwarded");
             }
-            Reply::Silence => {
+            Reply::Silence | Reply::Ignored => {
                 let is_excused = request.is_write || may_go_unanswered(evidence, number, *at);
                 ensure!(is_excused, "poll {number} got no answer, for no reason");
             }
@@ -139,18 +138,19 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
             && history.connections[poll.connection()].ids.are_reused()
             && (is_missing || is_overdue)
     };
-    // So it is once a write has followed a request under its id too soon, and that one got no answer.
-    let sent = || history.requests[..number].iter().filter(|it| it.source == poll.source);
-    let is_hasty = |write: &Request| {
-        write.is_write
-            && sent().any(|it| {
-                it.earlier < write.earlier
-                    && it.ticket.transaction == write.ticket.transaction
-                    && it.pdu != write.pdu
-                    && it.answer().is_none()
-                    && write.arrived.saturating_sub(it.arrived) < at_most(DELAY_MAX)
-            })
+    // So it is once any frame has come under a spent id.
+    let sent = || history.requests[..=number].iter().filter(|it| it.source == poll.source);
+    let has_spent_id = |next: &Request| {
+        let earlier = |it: &&Request| {
+            it.earlier < next.earlier && it.ticket.transaction == next.ticket.transaction
+        };
+        sent().rfind(earlier).is_some_and(|it| {
+            let is_open = !history.was_replied_by(it, Some(next.arrived + next.stamp_lag));
+            history.delivered(it).is_none()
+                || is_open && it.arrived + TIMEOUT_MIN * 4 / 5 <= next.arrived + next.stamp_lag
+        })
     };
+    let is_too_late = poll.arrived + at_least(history.stated_timeout() * 4 / 5) <= at;
     // A node that gives up an address closes such a connection unread.
     let is_deserted = poll.dated.is_none()
         && history.connections[poll.connection()].closed_at.is_some_and(|it| it <= at)
@@ -160,7 +160,9 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         || excuses("lost poll: its station had left", is_deserted)
         || excuses(
             "lost poll: its id was in use",
-            poll.dated.is_none() && sent().any(|it| breaks_order(it) || is_hasty(it)),
+            poll.dated.is_none()
+                && sent()
+                    .any(|it| it.earlier < poll.earlier && breaks_order(it) || has_spent_id(it)),
         )
         || excuses("lost poll: a line without ids changed hands", is_handed_over)
         || excuses("lost poll: its controller was busy", is_crowded_out)
@@ -171,6 +173,10 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         || excuses(
             "lost poll: a write passed it",
             history.requests[number..].iter().take_while(|it| it.sent <= at).any(has_passed),
+        )
+        || excuses(
+            "lost poll: too late for a station without ids",
+            is_too_late && !has_id(history, number),
         )
 }
 

@@ -88,6 +88,7 @@ impl System<'_> {
                 self.work(Work::Refuse);
                 self.record_reply(number, reply);
             }
+            Fate::Ended(Reply::Ignored) => self.host.endings.push((number, Reply::Silence)),
             Fate::Ended(reply) => self.host.endings.push((number, reply)),
         }
     }

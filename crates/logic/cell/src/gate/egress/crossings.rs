@@ -1,5 +1,5 @@
 //! Reads the last few seconds of the log into [`Runs`], but only once a write needs them. Most cells
-//! have no datagram and lose no packet, and then pay nothing.
+//! have no datagram, and then pay nothing.
 
 use std::time::Duration;
 

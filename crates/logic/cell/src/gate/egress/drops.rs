@@ -9,7 +9,7 @@ use qgate_controller::{
 };
 
 use super::Egress;
-use super::polls::reply_to_poll;
+use super::polls::{PollEnd, reply_to_poll};
 use crate::host::Host;
 
 impl Egress {
@@ -43,7 +43,7 @@ impl Egress {
             self.settle_dropped(host, consensus, it);
         }
         while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(clock.now) {
-            reply_to_poll(host, self.cell, asker, None);
+            reply_to_poll(host, self.cell, asker, PollEnd::Lost);
         }
         let Controller { config, holds, .. } = &mut self.controllers[slot];
         if !holds.is_empty() {
@@ -93,7 +93,7 @@ impl Egress {
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
-                reply_to_poll(host, self.cell, asker, None);
+                reply_to_poll(host, self.cell, asker, PollEnd::Lost);
             }
         }
         if !strangers.is_empty() {

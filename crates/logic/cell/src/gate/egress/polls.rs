@@ -21,7 +21,8 @@ impl Egress {
         answer: Option<&[u8]>,
     ) {
         for (asker, worked) in self.controllers[slot].end_poll(host.clock(), poll, answer) {
-            reply_to_poll(host, self.cell, asker, answer.map(|pdu| (pdu, worked)));
+            let end = answer.map_or(PollEnd::Ignored, |pdu| PollEnd::Answered(pdu, worked));
+            reply_to_poll(host, self.cell, asker, end);
         }
     }
 
@@ -68,7 +69,7 @@ impl Egress {
         };
         match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(consensus.term()) => {}
-            None => reply_to_poll(host, self.cell, asker, None),
+            None => reply_to_poll(host, self.cell, asker, PollEnd::Lost),
             Some(slot) => self.queue_poll(host, chain, (slot, poll.meaning), unit, pdu, asker),
         }
     }
@@ -85,26 +86,34 @@ impl Egress {
         if revisions.awaits_peers(host, consensus)
             || !revisions.passes_poll(consensus, meaning, pdu.as_ref())
         {
-            return reply_to_poll(host, self.cell, asker, None);
+            return reply_to_poll(host, self.cell, asker, PollEnd::Lost);
         }
         let poll = Poll { turn: host.next_turn(), unit, pdu: ReadPdu::from_slice(pdu.as_ref()) };
         if let Some(refused) =
             self.controllers[slot].push_poll(host.clock(), &host.timing, poll, asker)
         {
-            reply_to_poll(host, self.cell, refused, None);
+            reply_to_poll(host, self.cell, refused, PollEnd::Lost);
         }
     }
 }
 
-/// An answer comes with the time for which its controller was at work.
-pub(super) fn reply_to_poll(
-    host: &mut Host,
-    cell: CellKey,
-    asker: Asker,
-    answer: Option<(&[u8], Duration)>,
-) {
-    let (answer, worked_us) = answer.map_or((None, 0), |(pdu, it)| (Some(pdu), micros(it)));
+pub(super) enum PollEnd<'a> {
+    /// With the time for which its controller was at work.
+    Answered(&'a [u8], Duration),
+    /// Its controller gave no answer.
+    Ignored,
+    /// The gate gave it up.
+    Lost,
+}
+
+pub(super) fn reply_to_poll(host: &mut Host, cell: CellKey, asker: Asker, end: PollEnd<'_>) {
+    let (answer, worked_us, is_ignored) = match end {
+        PollEnd::Answered(pdu, worked) => (Some(pdu), micros(worked), false),
+        PollEnd::Ignored => (None, 0, true),
+        PollEnd::Lost => (None, 0, false),
+    };
     let Asker { requester, connection, route, .. } = asker;
     let turn = requester.origin.sequence;
-    host.reply(cell, requester, &Message::PollReply { route, connection, turn, answer, worked_us });
+    let reply = Message::PollReply { route, connection, turn, answer, worked_us, is_ignored };
+    host.reply(cell, requester, &reply);
 }

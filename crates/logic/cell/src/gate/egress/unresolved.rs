@@ -11,7 +11,7 @@ use super::Egress;
 use super::marks::mark_in;
 use crate::gate::addresses::Source;
 use crate::host::Host;
-use crate::wire::{Message, UnansweredWrite};
+use crate::wire::UnansweredWrite;
 
 impl Egress {
     /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
@@ -22,12 +22,6 @@ impl Egress {
         host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
         host.advance_soon();
         self.retell(PEERS);
-    }
-
-    pub(crate) fn handle_lost_answer(&self, host: &mut Host, slot: usize, permit: &Permit) {
-        let requester = self.controllers[slot].queue.requester_of(permit);
-        let sequence = requester.origin.sequence;
-        host.reply(self.cell, requester, &Message::AnswerLost { sequence });
     }
 
     pub(crate) fn handle_handshake(

@@ -181,11 +181,13 @@ impl Egress {
             Policy { is_broadcast, ..config.repeats.policy(record.pdu) }
         });
         self.repeats.crossings.has_datagrams |= is_datagram;
-        let loss = Duration::from_micros(proposal.kept_us.into());
-        let kept = slot.zip(policy).and_then(|it| Kept::new(&record, it, arrival.min(now), loss));
+        let kept = slot.zip(policy).and_then(|it| Kept::new(&record, it, arrival.min(now)));
         let deadline = proposal.deadline.and_then(|cutoff| {
             if its_try.is_some_and(|it| self.refusals.tries.may_be_withdrawn(it, opened_at)) {
                 return Err(DropReason::Duplicate);
+            }
+            if self.repeats.is_over_its_share(record.station.ip()) {
+                return Err(DropReason::Overload);
             }
             // Its retry may lie in history that this process has never read.
             let log = consensus.log();
@@ -218,10 +220,7 @@ impl Egress {
             && links.iter().all(|&link| host.link(link).has_fresh_lease(now, &host.timing));
         let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
-        self.repeats.push(now, consensus, write.index, arrival.min(now));
-        if !loss.is_zero() {
-            self.repeats.handle_kept(write.index);
-        }
+        self.repeats.push(now, consensus, (write.index, record.station.ip()), arrival.min(now));
         self.refusals.push(now, write.index, its_try.filter(|_| is_judged));
         if let (true, Ok(slot), Some(policy)) = (is_judged, slot, policy) {
             self.screen(host, consensus, (write.index, slot), (policy, kept));

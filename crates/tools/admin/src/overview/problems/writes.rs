@@ -49,6 +49,11 @@ impl Found {
         trace(Some(Leg::Nodes), "write", "refused in the last minute", advice, &|it| it.refused);
         let (what, advice) = ("unanswered in the last minute", advise_on_polls(cells));
         trace(Some(Leg::Poll), "poll", what, &advice, &|minute| minute.polls_unanswered);
+        let what = "kept back in the last minute from stations without transaction ids";
+        let advice = "Each came after four fifths of its station's timeout, which is taken to be \
+                      500 ms unless it is stated. If the stations wait longer, say so with a line \
+                      such as station_timeout_ms = 1000.";
+        trace(None, "answer", what, advice, &|minute| minute.withheld);
         let advice = "None was forwarded. The nodes' logs name the stations that sent them.";
         trace(None, "malformed frame", "in the last minute", advice, &|minute| minute.malformed);
         let advice = "No [[station]] lets their hosts read that. The nodes' logs name them.";
@@ -174,7 +179,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         }
         DropReason::Overload => (
             "a queue was full",
-            "Find the station that floods, or spread the cells over more nodes.",
+            "Find the station that floods or takes no answers, or spread the cells over more nodes.",
         ),
         DropReason::LeaderLost => ("the leader was lost", failover),
         DropReason::Denied => (
@@ -184,8 +189,9 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::AddressMoved => ("the address had moved to another node", failover),
         DropReason::Duplicate => (
             "it may have resent a write that was carried out",
-            "Its `retry_of` in the log names the write that may have run. If that is for a run_once \
-             address and its device answers slowly, set the controller's station_timeout_ms.",
+            "Its `retry_of` in the log names the write that may have run. If the device answers \
+             slowly, state how long the stations wait, as in station_timeout_ms = 1000. If the \
+             write is a heartbeat, give its controller repeat_window_ms = 0.",
         ),
         DropReason::Replayed => (
             "it resent a write, and got that write's answer",
@@ -197,7 +203,8 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         ),
         DropReason::IdInUse => (
             "an unanswered request had its transaction id",
-            "The station gave up a request and used its id again. Give the station a longer timeout.",
+            "The station used the id of a request that had no timely reply, so its connection was \
+             closed. Have it connect again after each timeout, or count its ids.",
         ),
         DropReason::Undeclared => (
             "its device's answer could be mistaken",
