@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks a qgate export or proof, or a cell's folder in an archive, using only docs/internals/formats.md.
 
-    verify.py EXPORT [--keys DIR]
+    verify.py EXPORT [--keys DIR] [--records-only]
     verify.py PROOF --keys DIR
     verify.py ARCHIVE/CELL --keys DIR
 
@@ -137,6 +137,7 @@ class Proof:
     first_time: int | None = None
     last_time: int | None = None
     losses: list[int] = field(default_factory=list)
+    breaks: list[int] = field(default_factory=list)
 
     def __str__(self) -> str:
         lines = [f"Intact up to record {self.length - 1}, and signed up to {self.signed - 1}."]
@@ -146,6 +147,8 @@ class Proof:
             lines += [
                 f"The records from {self.signed} on rest on the word of one node: ignore them."
             ]
+        for index in self.breaks:
+            lines += [f"BREAK before record {index}: no two nodes ran since the record before."]
         for index in self.losses:
             lines += [f"LOSS ACCEPTED at record {index}: earlier records may be missing."]
         return "\n".join(lines)
@@ -514,6 +517,8 @@ class Start:
     first: int = 0
     prev: bytes = bytes(32)
     words: str = ""
+    # The note's index and body, if only retired keys vouch for it.
+    doubted: tuple[int, bytes] | None = None
 
 
 def read_start(folder: Path, key_folder: Path) -> Start:
@@ -529,7 +534,18 @@ def read_start(folder: Path, key_folder: Path) -> Start:
     first, prev, words = note.rest().decode().split(" ", 2)
     if int(first) != int(max(files).stem):
         raise NotIntact(f"{max(files).name} proves another record")
-    return Start(int(first), bytes.fromhex(prev), words)
+    doubted = proof["leaves"][0]["index"], note.data
+    is_doubted = has_only_retired_keys(proof, key_folder)
+    return Start(int(first), bytes.fromhex(prev), words, doubted if is_doubted else None)
+
+
+def is_noted(folder: Path, start: Start, signers: Signers, retired: set[bytes]) -> bool:
+    """Whether an archive whose heads all agree has the doubted note, under a key still in use."""
+    notes = (it for it in archived_records(folder, start) if (it.index, it.body) == start.doubted)
+    keys = {node: list(set(keys) - retired) for node, keys in signers.keys.items()}
+    note, current = next(notes, None), replace(signers, keys=keys)
+    heads = (it for it in archived_heads(folder, start.first) if note and it.length > note.index)
+    return any(current.counts(it) and current.signed(it) for it in heads)
 
 
 def sealed_length(folder: Path) -> int:
@@ -656,6 +672,8 @@ def check_archive(folder: Path, key_folder: Path) -> Proof:
     records = with_summaries_checked(folder, archived_records(folder, start))
     proof = prove(records, archived_heads(folder, start.first), signers)
     print("Only `qgate verify` checks an archive's outlines and revisions too.")
+    if start.doubted and not is_noted(folder, start, signers, retired_keys(key_folder)):
+        raise NotProved("only retired keys vouch for the prune; run `qgate archive`")
     if start.first:
         print(f"PRUNED before record {start.first}: {start.words!r}")
     if proof.reached < proof.length:
@@ -771,6 +789,8 @@ def prove(
             lag = max([lag, *(wait or 0 for of, _, wait in outcomes(record.body) if of < first)])
         if record.body[0] == NOTE and record.body[25] == LOSS_ACCEPTED:
             proof.losses.append(record.index)
+        if record.body[0] == BREAK:
+            proof.breaks.append(record.index)
         while waiting and waiting[-1].length <= proof.length:
             head = waiting.pop()
             if not signers.counts(head) and signers.signed(head):
@@ -807,6 +827,15 @@ def key_lines(folder: Path) -> dict[str, str]:
         for key, node in re.findall("(.*) of (.*)", path.read_text()):
             lines[node] = f"{lines.get(node, '')}\n{key}"
     return lines
+
+
+def retired_keys(folder: Path) -> set[bytes]:
+    listed = " ".join(key_lines(folder).values())
+    return set(map(bytes.fromhex, re.findall(r"([0-9a-fA-F]{64})\s+retired", listed)))
+
+
+def has_only_retired_keys(proof: Any, folder: Path) -> bool:
+    return {bytes.fromhex(it["key"]) for it in proof["signatures"]} <= retired_keys(folder)
 
 
 def read_keys(folder: Path, cell: str) -> Signers:
@@ -853,7 +882,7 @@ def check_seal(manifest: Any, signers: Signers, listed: Signers) -> None:
         raise NotProved("both signatures of its seal are one node's")
 
 
-def check_export(path: Path, key_folder: Path | None) -> Proof:
+def check_export(path: Path, key_folder: Path | None, records_only: bool) -> Proof:
     with path.open(encoding="utf-8-sig", errors="replace", newline="\n") as lines:
         try:
             manifest = parse_line(next(filter(str.strip, lines), ""))
@@ -901,6 +930,8 @@ def check_export(path: Path, key_folder: Path | None) -> Proof:
             "An export with NO SEAL proves only its records: it can't show that no release, loss or",
             "passed connection reached into its time, or which tags were in force.",
         )
+        if not records_only:
+            raise NotProved("it has no seal; if its records are all you need, add --records-only")
     return proof
 
 
@@ -969,8 +1000,7 @@ def read_proof(path: Path, key_folder: Path, start: int = 2**64) -> Any:
 
 def check_proof(path: Path, key_folder: Path) -> str:
     proof = read_proof(path, key_folder)
-    listed = " ".join(key_lines(key_folder).values()).lower()
-    if all(re.search(rf"{it['key']}\s+retired", listed) for it in proof["signatures"]):
+    if has_only_retired_keys(proof, key_folder):
         raise NotProved("both of its keys have been retired; ask for a new proof")
     (first, second), leaves = (signed["node"] for signed in proof["signatures"]), proof["leaves"]
     lines = [f"Record {it['index']}: {in_words(bytes.fromhex(it['body']))}." for it in leaves]
@@ -981,6 +1011,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description="Check a qgate export, proof or archive.")
     parser.add_argument("path", type=Path, help="an export, a proof, or a cell's archived folder")
     parser.add_argument("--keys", type=Path, help="a folder with plant.id and the NODE.pub files")
+    parser.add_argument("--records-only", action="store_true", help="accept an unsealed export")
     args = parser.parse_args()
     if (args.path.is_dir() or is_proof(args.path)) and not args.keys:
         parser.error("a proof or an archive carries no keys; give --keys")
@@ -991,7 +1022,7 @@ def main() -> int:
         elif is_proof(args.path):
             proof = check_proof(args.path, args.keys)
         else:
-            proof = check_export(args.path, args.keys)
+            proof = check_export(args.path, args.keys, args.records_only)
     except OSError as error:
         parser.error(str(error))
     except NotProved as error:

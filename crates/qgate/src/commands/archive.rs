@@ -19,7 +19,7 @@ use qgate_config::revision::Shelf;
 /// Exits with 1 if a segment here or there is not intact or differs, and with 2 on any other failure.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The plant file. Only its public keys are needed
+    /// The plant file. The cells' nodes are asked with this node's key, or with read.token
     plant: PathBuf,
     /// The node's data folder
     #[arg(value_name = "DIR")]
@@ -31,13 +31,21 @@ pub(crate) struct Args {
     /// must have a whole share or disk mounted on it for that, or hold a file named qgate-archive
     #[arg(long, value_name = "DAYS")]
     keep_days: Option<u16>,
+    /// Also copy records that no two running nodes confirm, as those of a last survivor or of full
+    /// disks. Never give this to a timer: a lost machine that comes back would add abandoned records
+    #[arg(long)]
+    without_quorum: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Shelf::of(&args.data).plant_in_force(Plant::load(&args.plant)?);
     let mut archiver = Archiver::open(&plant, &args.data, &args.to)?;
+    if args.without_quorum {
+        archiver = archiver.without_quorum();
+    }
     // Only the node's own machine has its key.
-    if let Some(Ok(client)) = archiver.node().map(|node| Client::of_node(&plant, node)) {
+    let own = archiver.node().and_then(|node| Client::of_node(&plant, node).ok());
+    if let Some(client) = own.or_else(|| Client::new(&plant).ok()) {
         archiver.consult(&Remote::new(&plant, Arc::new(client))?);
     }
     let kept = args.keep_days.map(|days| SignedDuration::from_hours(24 * i64::from(days)));
@@ -75,6 +83,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 error @ (Failure::Gap { .. }
                 | Failure::BeforeStart { .. }
                 | Failure::Unfinished { .. }
+                | Failure::Unconfirmed { .. }
                 | Failure::Other(_)),
             ) => {
                 eprintln!("error: {error}");

@@ -16,7 +16,7 @@ use super::verify::exit_code;
 /// Print a range of a chain with all that a third party needs to check it offline
 #[derive(clap::Args)]
 #[command(override_usage = "qgate export PLANT [DIR] --cell NAME [OPTIONS] > FILE\n       \
-                            qgate export --check FILE")]
+                            qgate export --check FILE [--records-only]")]
 pub(crate) struct Args {
     /// The plant file. Only its public keys are needed
     #[arg(required_unless_present = "check")]
@@ -33,13 +33,16 @@ pub(crate) struct Args {
     #[command(flatten)]
     window: Window,
     /// Check an export against the keys that it carries, and print those
-    #[arg(long, value_name = "FILE", exclusive = true)]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["plant", "cell", "Window"])]
     check: Option<PathBuf>,
+    /// Have --check accept an export without a seal, which proves only its records
+    #[arg(long, requires = "check", conflicts_with = "plant")]
+    records_only: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { plant: Some(plant), cell: Some(cell), place, window, archive, .. } = args else {
-        return check(&args.check.expect("clap demands it or the others"));
+        return check(&args.check.expect("clap demands it or the others"), args.records_only);
     };
     let plant = Plant::load(&plant)?.placed()?;
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
@@ -74,8 +77,9 @@ fn tell_of_unsigned(records: u64) {
     }
 }
 
-fn check(file: &Path) -> anyhow::Result<ExitCode> {
+fn check(file: &Path, records_only: bool) -> anyhow::Result<ExitCode> {
     let (report, signers) = verify::verify_export(&Source::open(&file.into(), None)?)?;
+    let report = verify::Report { records_only, ..report };
     println!("Compare these with the plant's own plant.id, NODE.pub files and roster:\n{signers}");
     write!(io::stdout(), "{report}")?;
     Ok(exit_code(&report))

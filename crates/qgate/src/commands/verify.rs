@@ -40,10 +40,13 @@ pub(crate) struct Args {
     /// Trust the keys of the revision with this hash, which the plant has confirmed to you
     #[arg(long, value_name = "HASH", value_parser = |it: &str| hex::decode_to_array::<_, 32>(it))]
     accept_revision: Option<[u8; 32]>,
+    /// Accept an export without a seal, which proves its records but not that its time was guarded
+    #[arg(long)]
+    records_only: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { plant, places, archive, skip_archived, witness, cells, accept_revision } = args;
+    let Args { plant, places, archive, skip_archived, witness, cells, records_only, .. } = args;
     let mut plant = Plant::load(&plant)?;
     // Only the nodes that hold a cell's chain vouch for it, whichever the plant file names.
     let moves = Roster::load(&plant.keys)?.unwrap_or_default().place_cells(&mut plant, None)?;
@@ -65,8 +68,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(failures.into_iter().min().map_or(ExitCode::SUCCESS, ExitCode::from));
     }
     let witness = witness.as_deref().map(WitnessedHeads::read).transpose()?.unwrap_or_default();
+    let accepted_revision = args.accept_revision;
     let options =
-        Options { archive, skip_archived, witness, cells, accepted_revision: accept_revision };
+        Options { archive, skip_archived, witness, cells, accepted_revision, records_only };
     let progress = &Progress::default();
     let report = thread::scope(|scope| {
         let (_running, ended) = mpsc::channel::<()>();

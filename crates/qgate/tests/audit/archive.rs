@@ -258,7 +258,7 @@ fn a_run_copies_what_was_signed_when_it_began() {
     site.fill("a", &bodies[..500], &site.sign(&NODES, &bodies[..500]));
     let (plant, data) = (Plant::load(site.path("plant")).unwrap(), site.path("a"));
     let shelf = site.path("shelf").as_path().into();
-    let archiver = Archiver::open(&plant, &data, &shelf).unwrap();
+    let archiver = Archiver::open(&plant, &data, &shelf).unwrap().without_quorum();
     // Before the cell's turn, the node stores heads for records that only its log has.
     let (mut history, _) = History::open(&data.join("history/paint")).unwrap();
     history.add_heads(&site.sign(&NODES, &bodies)).and_then(|()| history.sync()).unwrap();
@@ -463,7 +463,7 @@ fn nothing_is_released_once_the_share_has_gone_in_mid_run() {
     make_archive(&site, "shelf");
     let (plant, data) = (Plant::load(site.path("plant")).unwrap(), site.path("a"));
     let shelf = site.path("shelf").as_path().into();
-    let archiver = Archiver::open(&plant, &data, &shelf).unwrap();
+    let archiver = Archiver::open(&plant, &data, &shelf).unwrap().without_quorum();
     fs::rename(site.path("shelf"), site.path("unmounted")).unwrap();
     fs::create_dir(site.path("shelf")).unwrap();
     let refusal = archiver.archive("paint", Some(jiff::Timestamp::MAX)).unwrap_err();

@@ -226,8 +226,6 @@ fn python_passes_no_such_edit_of_an_archive() {
 }
 
 #[test]
-// Open bug 1363.
-#[should_panic(expected = "NO SEAL")]
 fn an_export_that_has_lost_its_seal_is_not_proved() {
     let site = released();
     let text = sealed_export(&site);
@@ -243,7 +241,10 @@ fn one_node_alone_seals_no_export() {
     let site = released();
     ["b", "c"].iter().for_each(|node| fs::remove_dir_all(site.path(node)).unwrap());
     fs::write(site.path("export"), sealed_export(&site)).unwrap();
-    site.qgate("verify plant export").expect(0, "NO SEAL");
+    for check in ["verify plant export", "export --check export"] {
+        site.qgate(check).expect(2, "NO SEAL").expect(2, "--records-only");
+        site.qgate(&format!("{check} --records-only")).expect(0, "NO SEAL");
+    }
 }
 
 /// Each kind of record that readers know of through summaries, and some that change what those say.

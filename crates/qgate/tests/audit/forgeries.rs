@@ -130,15 +130,20 @@ pub(crate) fn pythons_check(site: &Site, place: &str) -> Output {
 }
 
 #[test]
-// Open bug 1363.
-#[should_panic(expected = "rest on the word of one node")]
 fn an_end_that_was_invented_with_one_nodes_key_is_not_proved() {
-    let (mut bodies, site) = (traffic(10), Site::new());
-    let mut heads = site.sign(&NODES, &bodies);
+    let mut bodies = traffic(10);
+    let site = Site::honest(&["b", "c"], &bodies);
+    let signed = site.sign(&NODES, &bodies);
     settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);
-    heads.extend(site.sign(&["a"], &bodies));
-    site.fill("a", &bodies, &heads);
-    site.qgate("verify plant a").expect(2, "NOT PROVED");
+    let by = |node| [signed.clone(), site.sign(&[node], &bodies)].concat();
+    site.fill("a", &bodies, &by("a"));
+    // A node that was killed before its peers had signed leaves the same folder.
+    site.qgate("verify plant a").expect(0, "rest on the word of one node");
+    site.qgate("verify plant a b c").expect(2, "only one of the cell's nodes has");
+    site.fill("b", &bodies, &by("a"));
+    site.qgate("verify plant a b c").expect(2, "only one of the cell's nodes has");
+    site.fill("b", &bodies, &by("b"));
+    site.qgate("verify plant a b c").expect(0, "all signed by two nodes");
 }
 
 fn doubts_retired_keys(check: impl Fn(&Site, &str) -> Output) {

@@ -7,6 +7,7 @@ use std::fs;
 use qgate_audit::log::Utc;
 use qgate_audit::prune::{self, NewStart};
 use qgate_chain::{Hash, Record, Topic};
+use qgate_config::keys;
 use qgate_history::{FileName, Folder, SEGMENT_RECORDS};
 use serde_json::json;
 
@@ -351,6 +352,45 @@ fn a_starting_point_counts_even_if_its_signers_left_before_its_note() {
     let former = format!("\n[cells.paint.former]\na = {}\n", note - 100);
     fs::write(site.path("keys/roster"), roster + &former).unwrap();
     site.qgate("verify plant archive").expect(0, "PRUNED");
+}
+
+/// Has `check` judge a pruned archive whose starting point was signed with keys that are now retired.
+fn doubts_a_start_by_retired_keys(check: impl Fn(&Site) -> Output) {
+    let (site, note) = pruned();
+    let mut bodies = chain();
+    let prev = bodies[..SEGMENT].iter().fold(Hash::ZERO, |hash, body| hash.link(body));
+    let text = order(SEGMENT_RECORDS, prev).text("thief");
+    bodies[note as usize] = NewStart::record(ORIGIN, after(0), "a", &text).to_body();
+    let kept = site.path("kept");
+    fs::rename(site.path("b"), &kept).unwrap();
+    ["a", "b"].iter().for_each(|it| site.fill(it, &bodies, &site.sign(&["a", "b"], &bodies)));
+    let (forged, true_one) = (prove(&site, ["a", "b"], note), fs::read(site.path(START)).unwrap());
+    let retire = |node| {
+        keys::replace_node_key(site.plant(), node).unwrap();
+        keys::retire_node_keys(site.plant(), node).unwrap();
+    };
+    ["a", "b"].into_iter().for_each(retire);
+    check(&site).expect(0, "PRUNED");
+
+    fs::write(site.path(START), forged).unwrap();
+    check(&site).expect(2, "only retired keys vouch");
+    site.qgate("archive plant kept --to archive --keep-days 0").expect(0, "lacks its note");
+    assert!(has_first_segments_files(&site, "kept/history/paint"));
+
+    fs::write(site.path(START), true_one).unwrap();
+    retire("c");
+    check(&site).expect(2, "only retired keys vouch");
+}
+
+#[test]
+fn two_retired_keys_vouch_for_no_prune() {
+    doubts_a_start_by_retired_keys(|site| site.qgate("verify plant archive"));
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_takes_no_prune_by_two_retired_keys() {
+    doubts_a_start_by_retired_keys(|site| site.python("archive/paint --keys keys"));
 }
 
 #[test]

@@ -257,9 +257,10 @@ impl Site {
         }
     }
 
-    /// Runs `qgate` with these words as its arguments.
+    /// Runs `qgate` with these words as its arguments. No node runs here, so `archive` needs its flag.
     pub(crate) fn qgate(&self, words: &str) -> Output {
-        self.run(Command::new(env!("CARGO_BIN_EXE_qgate")).args(words.split(' ')))
+        let flag = words.starts_with("archive ").then_some("--without-quorum");
+        self.run(Command::new(env!("CARGO_BIN_EXE_qgate")).args(words.split(' ').chain(flag)))
     }
 
     /// Runs the verifier that was written from `docs/internals/formats.md`.

@@ -295,8 +295,6 @@ fn a_whole_lost_machine_adds_nothing_to_an_archive_before_its_node_has_run() {
 }
 
 #[test]
-// Open bug 1332.
-#[should_panic(expected = "the archive has an abandoned write")]
 fn a_whole_lost_machine_that_reaches_no_peer_adds_nothing_to_an_archive() {
     archives_nothing_of_a_lost_disk(|rig| {
         forget_later_runs(rig, 0);

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use qgate_cell::CellId;
+use qgate_chain::Hash;
 
 use crate::error::Error;
 use crate::folder::{DataFolder, Reading, read_if_present};
-use crate::format::{Checkpoint, LogDamage, Owner, RecordBuffer, Signatures};
+use crate::format::{CellLog, LogDamage, Owner, RecordBuffer, Signatures};
 use crate::lineage::Lineage;
 
 /// What the log of a data folder holds beyond the cells' histories.
@@ -27,6 +28,8 @@ pub struct Tail {
     pub signatures: Signatures,
     /// The committed records of every cell that the log knows. Its history reaches the first.
     pub cells: BTreeMap<CellId, RecordBuffer>,
+    /// The hashes of the records after those, which other nodes may know to be committed.
+    pub uncommitted: BTreeMap<CellId, Vec<Hash>>,
 }
 
 /// Readings after which one that the sealer overtook is accepted, as a slightly older state.
@@ -68,12 +71,18 @@ pub fn read_tail(dir: &Path) -> Result<Tail, Error> {
                 is_open,
                 runs: Lineage::read(&folder, state.position.run)?.0,
                 signatures,
-                cells: committed(state),
+                uncommitted: uncommitted(&state.cells),
+                cells: committed(state.cells),
             });
         }
     }
 }
 
-fn committed(state: Checkpoint) -> BTreeMap<CellId, RecordBuffer> {
-    state.cells.into_iter().map(|(cell, log)| (cell, log.copy_committed())).collect()
+fn uncommitted(cells: &BTreeMap<CellId, CellLog>) -> BTreeMap<CellId, Vec<Hash>> {
+    let hashes = |log: &CellLog| log.without_committed().records.iter().map(|it| it.0).collect();
+    cells.iter().map(|(&cell, log)| (cell, hashes(log))).collect()
+}
+
+fn committed(cells: BTreeMap<CellId, CellLog>) -> BTreeMap<CellId, RecordBuffer> {
+    cells.into_iter().map(|(cell, log)| (cell, log.copy_committed())).collect()
 }

@@ -29,7 +29,7 @@ use crate::mounts::{self, ARCHIVE_MARK, Share};
 use crate::prune::Start;
 use crate::revisions::StoredRevisions;
 use crate::search::{Remote, Standing};
-use crate::signers::{SIGNERS_MIN, Signers, are_recent, reach, signed_part};
+use crate::signers::{SIGNERS_MIN, Signers, are_recent, claimed_heads, reach, signed_part};
 use crate::source::{self, Source};
 use crate::witness;
 
@@ -64,8 +64,9 @@ pub struct Archiver<'a> {
     roster: Roster,
     /// The last run in which the node took part, as of before `source` read the log.
     last_run: Option<u64>,
-    /// The cells whose quorum has another chain than this folder.
-    disowned: BTreeSet<String>,
+    /// Whether each cell's quorum has this folder's chain, if it has said.
+    confirmed: BTreeMap<String, bool>,
+    needs_quorum: bool,
 }
 
 /// What was done for one cell.
@@ -99,6 +100,10 @@ pub enum Kept {
     Moved,
     #[error("this copy doesn't reach the record at which the pruned archive begins")]
     Behind,
+    #[error(
+        "only retired keys vouch for the archive's starting point, and this copy lacks its note"
+    )]
+    Unnoted,
 }
 
 /// Why one cell wasn't archived.
@@ -139,9 +144,13 @@ pub enum Failure {
     )]
     Halted { cell: String },
     #[error(
-        "{cell} or this node has gone on without this data folder, so it may hold a chain that was given up; start the node on it first, or archive it to an empty place"
+        "{cell} or this node has gone on without this data folder, so it may hold a chain that was given up; start the node on it first, or archive it to an empty place with --without-quorum"
     )]
     Outdated { cell: String },
+    #[error(
+        "no quorum of {cell} confirms this data folder, so its newer records are not archived; run this again once two nodes are up, or add --without-quorum if you know that the cell hasn't gone on without it"
+    )]
+    Unconfirmed { cell: String },
     #[error(
         "{place} begins at record {first}, which this node's copy doesn't reach, so nothing was archived; if the node is catching up, run this again, but if the cell has begun afresh, move that folder to a safe place and make an empty one"
     )]
@@ -211,7 +220,8 @@ impl<'a> Archiver<'a> {
             share,
             roster,
             last_run,
-            disowned: BTreeSet::new(),
+            confirmed: BTreeMap::new(),
+            needs_quorum: true,
         })
     }
 
@@ -270,25 +280,32 @@ impl<'a> Archiver<'a> {
         Some(&self.source.owner()?.node)
     }
 
-    /// Holds the folder against each cell that has a quorum without its node. Silence objects to
-    /// nothing, since a last survivor's copy needs the archive most.
+    /// Has it add records that no quorum has confirmed, as those of a last survivor. A lost machine
+    /// that has come back looks the same, so only a person can ask for this.
+    #[must_use]
+    pub fn without_quorum(self) -> Self {
+        Self { needs_quorum: false, ..self }
+    }
+
+    /// Holds the folder against each cell that has a quorum.
     pub fn consult(&mut self, remote: &Remote) {
         let cells = Vec::from_iter(self.cells().iter().map(String::as_str));
-        let differs = |cell: &str, standing: &Standing| {
+        let confirms = |cell: &str, standing: &Standing| {
+            standing.doubt.is_none().then_some(())?;
             let mut fit = standing.candidates.iter().filter(|it| it.is_fit && it.keeps);
-            if standing.doubt.is_some() || fit.clone().any(|it| Some(&*it.node) == self.node()) {
-                return None;
+            // All nodes of a removed cell have answered, and none has anything to add to it.
+            let has_ended = standing.is_removed && fit.clone().next().is_none();
+            if has_ended || fit.clone().any(|it| Some(&*it.node) == self.node()) {
+                return Some(true);
             }
             let chain = self.source.chain(cell).ok()?;
             let len = chain.range().end.min(standing.owed);
-            Some(
-                chain.hash_at(len).ok()??
-                    != witness::hash_on(remote, &fit.next()?.node, cell, len)?,
-            )
+            let theirs = fit.find_map(|it| witness::hash_on(remote, &it.node, cell, len))?;
+            Some(chain.hash_at(len).ok()?? == theirs)
         };
-        let mut standings = remote.standings(&cells);
-        standings.retain(|cell, standing| differs(cell, standing) == Some(true));
-        self.disowned = standings.into_keys().collect();
+        let standings = remote.standings(&cells).into_iter();
+        let words = standings.filter_map(|(cell, it)| confirms(&cell, &it).map(|it| (cell, it)));
+        self.confirmed = words.collect();
     }
 
     /// Whether the marks in the key folder name a run that this data folder hasn't been through.
@@ -400,9 +417,15 @@ impl<'a> Archiver<'a> {
         let has_left = self.has_left(cell);
         check_may_archive((&chain, &folder), has_left, &storage, &present)?;
         // A node that the cell has left adds no records anyway.
-        if !has_left && !present.is_empty() && (self.is_outdated() || self.disowned.contains(cell))
-        {
+        let confirmed = self.confirmed.get(cell).copied();
+        if !has_left && !present.is_empty() && (self.is_outdated() || confirmed == Some(false)) {
             return Err(Failure::Outdated { cell: cell.to_owned() });
+        }
+        if !has_left && self.needs_quorum && confirmed != Some(true) {
+            let signed_len = reach(claimed_heads(&chain)?.iter().map(|head| head.len));
+            if signed_len > archived_len_of(&storage, &present) {
+                return Err(Failure::Unconfirmed { cell: cell.to_owned() });
+            }
         }
         // No hash can then show whether this is the archive's chain.
         if !has_left && (1..=pruned_len).contains(&chain.range().end) {
@@ -496,11 +519,13 @@ impl<'a> Archiver<'a> {
         release_before: Option<Timestamp>,
     ) -> Result<(u64, Option<Kept>), Error> {
         let (mut len, mut kept) = (chain.range().start, None);
-        let is_of_chain = len >= pruned_len || chain.hash_at(start.first)? == Some(start.prev);
+        let doubt = match len < pruned_len {
+            true if chain.hash_at(start.first)? != Some(start.prev) => Some(Kept::Behind),
+            true if start.needs_note && !start.is_noted_in(chain)? => Some(Kept::Unnoted),
+            _ => None,
+        };
         while len < pruned_len && kept.is_none() {
-            kept = self
-                .why_kept(chain, len, release_before)?
-                .or((!is_of_chain).then_some(Kept::Behind));
+            kept = self.why_kept(chain, len, release_before)?.or(doubt);
             if kept.is_none() {
                 len += SEGMENT_RECORDS;
                 chain.close_segments();
@@ -591,15 +616,22 @@ pub(crate) fn latest_time(chain: &Chain, first: u64) -> Result<Option<WallTime>,
     Ok(latest.max(unexplained))
 }
 
+fn sealed_len_of(present: &BTreeSet<FileName>) -> u64 {
+    segments_in(present).last().map_or(0, |last| last + SEGMENT_RECORDS)
+}
+
+fn archived_len_of(storage: &Arc<dyn Storage>, present: &BTreeSet<FileName>) -> u64 {
+    let names = Vec::from_iter(present.iter().copied());
+    Parts::among(&names, Arc::clone(storage), sealed_len_of(present)).end()
+}
+
 /// Checks that the archive reaches the node's first record, and that one's chain begins the other's.
 fn check_same_chain(
     chain: &Chain,
     storage: &Arc<dyn Storage>,
     present: &BTreeSet<FileName>,
 ) -> Result<(), Failure> {
-    let sealed_len = segments_in(present).last().map_or(0, |last| last + SEGMENT_RECORDS);
-    let names = Vec::from_iter(present.iter().copied());
-    let archived_len = Parts::among(&names, Arc::clone(storage), sealed_len).end();
+    let (sealed_len, archived_len) = (sealed_len_of(present), archived_len_of(storage, present));
     let (place, held) = (storage.to_string(), chain.range());
     if archived_len < held.start {
         return Err(Failure::Gap { place, first: held.start });

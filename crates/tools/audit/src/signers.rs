@@ -36,6 +36,9 @@ pub struct Signers {
     /// Nothing says which nodes held the cell, so these are all the plant's.
     #[serde(skip)]
     pub is_open: bool,
+    /// Those of the keys that the key folder calls retired.
+    #[serde(skip)]
+    pub retired: Vec<Hex<32>>,
 }
 
 /// Bytes that JSON shows in hexadecimal.
@@ -63,14 +66,35 @@ impl Signers {
         let placement = keys.placement_in_any_case(cell);
         let is_open = listed.is_none() && placement.is_none();
         let former = placement.map(|placement| placement.former.clone()).unwrap_or_default();
-        let mut by_node = BTreeMap::<String, Vec<_>>::new();
+        let (mut by_node, mut retired) = (BTreeMap::<String, Vec<_>>::new(), Vec::new());
         for (node, public) in keys.iter() {
             let has_held = placement.is_some_and(|it| it.has(node)) || former.contains_key(node);
             if has_held || is_open || listed.is_some_and(|cell| cell.has_node(node)) {
-                by_node.entry(node.to_owned()).or_default().push(Hex(public.key.to_bytes()));
+                let key = Hex(public.key.to_bytes());
+                by_node.entry(node.to_owned()).or_default().push(key);
+                retired.extend(public.retired.then_some(key));
             }
         }
-        Self { plant: keys.plant_id().0, cell: cell.to_owned(), keys: by_node, former, is_open }
+        let (plant, cell) = (keys.plant_id().0, cell.to_owned());
+        Self { plant, cell, keys: by_node, former, is_open, retired }
+    }
+
+    /// Whether a key that is still in use has signed the chain's first `len` records.
+    pub(crate) fn currently_sign(&self, chain: &Chain, len: u64) -> Result<bool, Error> {
+        let is_current = |head: &SignedHead| {
+            let key = self.key_of(&self.cell, head).filter(|_| self.may_sign(head));
+            key.is_some_and(|it| !self.retired.contains(&it))
+        };
+        let held = len..=chain.range().end;
+        for first in chain.segments(len - 1..*held.end()) {
+            let heads = chain.heads(first)?.into_iter().filter(|it| held.contains(&it.len));
+            let last = BTreeMap::from_iter(heads.map(|it| (it.node.clone(), it)));
+            if let Some(head) = last.into_values().find(is_current) {
+                chain.walk(len - 1..head.len).try_for_each(|run| run.map(drop))?;
+                return Ok(chain.hash_at(head.len)? == Some(head.hash));
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the node that a head names belonged to the cell for those records.

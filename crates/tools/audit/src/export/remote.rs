@@ -73,8 +73,11 @@ pub fn fetch(
                 out.flush()?;
                 source.check_plant(&keys)?;
                 source.named_cell(cell)?;
-                let check =
-                    |keys: &_| verify::check_export(&source, Signers::of(plant, keys, cell));
+                // The command says why it got no seal.
+                let check = |keys: &_| {
+                    let report = verify::check_export(&source, Signers::of(plant, keys, cell));
+                    report.map(|it| Report { records_only: true, ..it })
+                };
                 let mut report = check(&keys)?;
                 // A key that the key folder lacks looks like a forgery.
                 if !report.is_intact() || !report.is_proved() {

@@ -115,22 +115,20 @@ pub fn verify(plant: &Plant, path: &Path) -> Result<Result<String, Failure>, Err
         let [found, wanted] = [proof.claim.plant.0, signers.plant].map(hex::encode);
         return Err(Error::ForeignPlant { place: path.display().to_string(), found, wanted });
     }
-    let is_active = |Signature { node, key, .. }: &Signature| {
-        keys.of(node).iter().any(|public| public.key.to_bytes() == key.0 && !public.retired)
-    };
-    let has_active = proof.signatures.iter().any(is_active);
+    let has_active = proof.has_current_key(&signers);
     Ok(proof.check(&signers).and_then(|shown| has_active.then_some(shown).ok_or(Failure::Retired)))
 }
 
-/// The index and body of the record that `file` proves for the cell of `signers`.
-pub(crate) fn record_in(file: &[u8], signers: &Signers) -> Result<(u64, Vec<u8>), Failure> {
+/// The index and body of the record that `file` proves for the cell of `signers`, and whether one
+/// of its keys is still in use.
+pub(crate) fn record_in(file: &[u8], signers: &Signers) -> Result<(u64, Vec<u8>, bool), Failure> {
     let mut proof = Proof::parse(file).ok_or_else(misspelt)?;
     if (&proof.claim.cell, proof.claim.plant.0) != (&signers.cell, signers.plant) {
         return Err("it is of another cell".into());
     }
     proof.check(signers)?;
     let Shown { index, body, .. } = proof.claim.leaves.swap_remove(0);
-    Ok((index, body))
+    Ok((index, body, proof.has_current_key(signers)))
 }
 
 fn misspelt() -> Failure {
@@ -148,6 +146,10 @@ impl Proof {
     /// Its one spelling, without the line's end.
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("every key is text")
+    }
+
+    fn has_current_key(&self, signers: &Signers) -> bool {
+        self.signatures.iter().any(|it| !signers.retired.contains(&it.key))
     }
 
     /// Takes no other spelling, so that the file can carry nothing that isn't signed.

@@ -100,7 +100,9 @@ impl<'a> Pruner<'a> {
         let chain = Chain::new(cell, archive.to_string(), Snapshot::of_archive(storage.clone())?);
         let chain = chain.trusting(Some(signers.clone()));
         let first = chain.snapshot().pruned().map_or(0, |it| it.0);
-        let start = chain.start(&signers)?.transpose();
+        // Nothing is deleted on the word of retired keys, but the nodes may note a new start.
+        let start = chain.start(&signers)?.filter(|it| !matches!(it, Err(proof::Failure::Retired)));
+        let start = start.transpose();
         let start = start.map_err(|_| chain.damaged(Flaw::Corrupt("starting point").at(first)))?;
         Ok(Self { plant, signers, storage, chain, start, keep_days })
     }
@@ -256,6 +258,11 @@ impl Chain {
         Ok(Some(match Start::read(archive, first, signers)? {
             Ok(start) if self.range().contains(&first) && self.run(first)?.prev() != start.prev => {
                 Err("it is that of another chain".into())
+            }
+            Ok(start) if start.needs_note => {
+                let is_vouched =
+                    start.is_noted_in(self)? && signers.currently_sign(self, start.index + 1)?;
+                is_vouched.then_some(start).ok_or(proof::Failure::Retired)
             }
             other => other,
         }))

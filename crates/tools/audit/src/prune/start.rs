@@ -9,6 +9,7 @@ use qgate_history::{FileName, Storage, segment_of};
 use serde::{Deserialize, Serialize};
 
 use super::age::is_older;
+use crate::chain::Chain;
 use crate::error::Error;
 use crate::log::Utc;
 use crate::proof::{self, Failure};
@@ -44,6 +45,8 @@ pub struct Start {
     pub time: WallTime,
     /// Who ordered it, and why.
     pub words: String,
+    /// Both keys of its proof have been retired, so it counts only beside the note itself.
+    pub(crate) needs_note: bool,
 }
 
 impl NewStart {
@@ -88,8 +91,9 @@ impl Start {
         // A restore may have lost the note, and the cell may have moved before it got as far again.
         let mut signers = signers.clone();
         signers.former.retain(|_, until| *until < first);
-        Ok(proof::record_in(&file, &signers).and_then(|(index, body)| {
+        Ok(proof::record_in(&file, &signers).and_then(|(index, body, is_current)| {
             let start = Record::decode(&body).ok().and_then(|it| Self::noted_in(index, &it));
+            let start = start.map(|it| Self { needs_note: !is_current, ..it });
             start.filter(|it| it.first == first).ok_or("it proves another record".into())
         }))
     }
@@ -99,6 +103,16 @@ impl Start {
         let mut fields = text.splitn(3, ' ');
         let first = fields.next()?.parse().ok()?;
         let prev = Hash(hex::decode_to_array(fields.next()?).ok()?);
-        Some(Self { first, prev, index, time, words: fields.next()?.to_owned() })
+        Some(Self { first, prev, index, time, words: fields.next()?.to_owned(), needs_note: false })
+    }
+
+    /// Whether `chain` has this very note.
+    pub(crate) fn is_noted_in(&self, chain: &Chain) -> Result<bool, Error> {
+        if !chain.range().contains(&self.index) {
+            return Ok(false);
+        }
+        let run = chain.run(self.index)?;
+        let noted = run.get(self.index).and_then(|it| Self::noted_in(it.index, &it.record()));
+        Ok(noted.is_some_and(|it| Self { needs_note: self.needs_note, ..it } == *self))
     }
 }

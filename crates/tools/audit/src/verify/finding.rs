@@ -35,6 +35,8 @@ pub struct Report {
     pub keys_of: Option<qgate_config::revision::Heading>,
     /// That revision's hash, unless the user has accepted it. Its signer may have been revoked since.
     pub unaccepted_revision: Option<[u8; 32]>,
+    /// Whether the user asks no more of an export than its records, so that it needs no seal.
+    pub records_only: bool,
 }
 
 /// Records that a witness has seen signed, and that no copy has. The copies may only lag.
@@ -67,6 +69,8 @@ pub struct Verdict {
     pub start: Option<Start>,
     /// Where an operator accepted that committed records may have been lost.
     pub losses: Vec<AcceptedLoss>,
+    /// The index and time of each record that ends a time through which no two nodes ran.
+    pub breaks: Vec<(u64, WallTime)>,
     /// The revisions that its records name, each with the index of its record.
     pub revisions: Vec<(u64, RevisionId)>,
     /// The longest run of records whose own heads are missing, though later heads cover them.
@@ -77,6 +81,8 @@ pub struct Verdict {
     pub is_unsealed: bool,
     /// It is a node's folder, whose readers are also shown the records that two nodes haven't signed.
     pub is_folder: bool,
+    /// Two nodes' folders have those records, each under its own signature.
+    pub is_seconded: bool,
     /// It is an older export with tags or old values, which no signature covers.
     pub has_extras: bool,
     /// The first contradiction in it, or else the first thing that it lacks.
@@ -140,6 +146,14 @@ pub enum Problem {
     #[error("no node has signed the records, so anyone may have added them")]
     Unvouched,
     #[error(
+        "only one of the cell's nodes has the records, so whoever has its key may have added them, unless another's disk was replaced or set back"
+    )]
+    Unseconded,
+    #[error(
+        "only retired keys vouch for the prune of the earlier records, and no current key has signed its note here; run `qgate archive`"
+    )]
+    RetiredStart,
+    #[error(
         "no signature in the archive reaches its end, so anyone may have added those records; `qgate archive` adds the signatures that follow a true end"
     )]
     OpenEnd,
@@ -171,7 +185,14 @@ impl Report {
 
     /// Whether no evidence is missing.
     pub fn is_proved(&self) -> bool {
-        !self.has_lacking_copy() && self.reaches_witness() && self.unaccepted_revision.is_none()
+        !self.has_lacking_copy()
+            && self.reaches_witness()
+            && self.unaccepted_revision.is_none()
+            && (self.records_only || !self.lacks_a_seal())
+    }
+
+    fn lacks_a_seal(&self) -> bool {
+        self.copies.iter().any(|copy| copy.is_unsealed && copy.finding.is_none())
     }
 
     fn contradictions(&self) -> usize {
@@ -237,7 +258,12 @@ impl fmt::Display for Report {
                  current key files, or if the plant confirms that revision, add --accept-revision {}.",
                 hex::encode(hash)
             ),
-            0 if !self.is_proved() => write!(f, "NOT PROVED. Add the other nodes' folders."),
+            0 if !self.reaches_witness() => write!(f, "NOT PROVED. Add the other nodes' folders."),
+            0 if !self.is_proved() => write!(
+                f,
+                "NOT PROVED. Ask for an export from the running nodes, or if its records are all \
+                 that you need, add --records-only."
+            ),
             0 => write!(f, "Intact."),
             findings => write!(f, "NOT INTACT. Findings: {findings}."),
         }?;
@@ -257,12 +283,14 @@ impl fmt::Display for Report {
         }
         let is_cut =
             |it: &&Verdict| it.is_folder && it.finding.is_none() && it.signed_len < it.records.end;
-        let unsigned = BTreeSet::from_iter(self.copies.iter().filter(is_cut).map(|it| &it.cell));
+        let unsigned = self.copies.iter().filter(is_cut).filter(|it| !it.is_seconded);
+        let unsigned = BTreeSet::from_iter(unsigned.map(|it| &it.cell));
         if !unsigned.is_empty() {
             let cells = abridged(unsigned);
             write!(f, " The newest records of {cells} rest on the word of one node.")?;
+            write!(f, " To prove them, give the folders of all three.")?;
         }
-        if self.copies.iter().any(|copy| copy.is_unsealed && copy.finding.is_none()) {
+        if self.lacks_a_seal() {
             write!(
                 f,
                 " An export with NO SEAL proves only its records: it can't show that no release, \
@@ -305,6 +333,9 @@ impl fmt::Display for Verdict {
             ),
             None => write!(f, "none signed by two nodes yet"),
         }?;
+        if self.is_seconded {
+            write!(f, ", and two nodes' folders have the rest")?;
+        }
         if let Some((from, until)) = self.signed_period {
             write!(f, "; this proves the time from {} to {}", Utc(from), Utc(until))?;
         }
@@ -321,6 +352,10 @@ impl fmt::Display for Verdict {
         if let Some(Start { first, index, time, words, .. }) = &self.start {
             write!(f, "\n{cell} in {place}: PRUNED before record {first}, as record {index} ")?;
             write!(f, "noted at {}: {}", Utc(*time), printable(words))?;
+        }
+        for &(index, time) in &self.breaks {
+            write!(f, "\n{cell} in {place}: BREAK before record {index}, {}: ", Utc(time))?;
+            write!(f, "no two nodes ran through the time since the record before")?;
         }
         self.losses.iter().try_for_each(|AcceptedLoss { index, time, text }| {
             write!(f, "\n{cell} in {place}: LOSS ACCEPTED at record {index}, {}: ", Utc(*time))?;
@@ -343,8 +378,8 @@ impl Finding {
     /// Whether records or signatures are only missing, and nothing that is there is false.
     pub fn is_lack(&self) -> bool {
         use Problem::{
-            Departed, NoFirstValues, NoRevision, OpenEnd, Short, SignedAfterLeaving, Stored,
-            UnfoundedOutline, UnknownKey, Unsigned, Unvouched,
+            Departed, NoFirstValues, NoRevision, OpenEnd, RetiredStart, Short, SignedAfterLeaving,
+            Stored, UnfoundedOutline, UnknownKey, Unseconded, Unsigned, Unvouched,
         };
         matches!(
             self.problem,
@@ -352,6 +387,8 @@ impl Finding {
                 | Short { .. }
                 | Unsigned
                 | Unvouched
+                | Unseconded
+                | RetiredStart
                 | OpenEnd
                 | NoRevision(_)
                 | NoFirstValues(_)

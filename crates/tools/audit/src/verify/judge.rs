@@ -37,7 +37,7 @@ impl Judge<'_> {
             Ok(Some(Ok(start))) => (Some(start), None),
             Ok(Some(Err(Failure::Changed(why)))) => (None, Some(Problem::FalseStart(why))),
             Ok(Some(Err(Failure::UnknownKey(node)))) => (None, Some(Problem::UnknownKey(node))),
-            Ok(Some(Err(other))) => (None, Some(Problem::FalseStart(other.to_string()))),
+            Ok(Some(Err(Failure::Retired))) => (None, Some(Problem::RetiredStart)),
             // The check of the records has found that damage.
             Ok(None) | Err(Error::Damaged { .. }) => (None, None),
             Err(error) => return Err(error),
@@ -92,11 +92,13 @@ impl Judge<'_> {
             signed_period: copy.chain.period(signed)?,
             start,
             losses: whole.losses.clone(),
+            breaks: whole.breaks.clone(),
             revisions: whole.revisions.clone(),
             heads_gap,
             has_any_signers: self.cell.signers.is_open,
             is_unsealed: copy.source.export().is_some_and(|export| export.seal.is_none()),
             is_folder: copy.source.is_node_folder(),
+            is_seconded: false,
             has_extras: copy.source.export().is_some_and(|export| export.has_extras),
             finding,
         })

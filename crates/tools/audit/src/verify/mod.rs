@@ -4,10 +4,12 @@
 mod finding;
 mod judge;
 mod kept_heads;
+mod seconds;
 mod stretch;
 mod summaries;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -42,6 +44,8 @@ pub struct Options {
     pub cells: Vec<String>,
     /// The hash of a revision in the places, whose keys are known to be the plant's.
     pub accepted_revision: Option<[u8; 32]>,
+    /// Accept an export without a seal, which proves its records and nothing else.
+    pub records_only: bool,
 }
 
 /// How far a check has come. Another thread may watch it.
@@ -106,7 +110,14 @@ fn verify_with(
         let (signers, witnessed) = (Signers::of(plant, keys, name), options.witness.of(name));
         Ok(Cell { signers, copies, witnessed })
     });
-    let mut report = check(&cells.collect::<Result<Vec<_>, Error>>()?, progress)?;
+    let cells = cells.collect::<Result<Vec<_>, Error>>()?;
+    let mut report = Report { records_only: options.records_only, ..check(&cells, progress)? };
+    for (cell, verdicts) in cells.iter().zip(report.copies.chunk_by_mut(|a, b| a.cell == b.cell)) {
+        seconds::weigh(cell, verdicts, |source| {
+            let place = places.iter().find(|it| std::ptr::eq(&it.source, source));
+            place.expect("each copy is of a place").read_later()
+        })?;
+    }
     // A prune may have deleted what was being read.
     let was_pruned = |verdict: &Verdict| {
         let mut own = places.iter().filter(|place| place.source.to_string() == verdict.place);
@@ -171,6 +182,7 @@ struct Place {
     cells: BTreeSet<String>,
     /// Heads that were read before the records, which therefore must reach them.
     reached: BTreeMap<String, Vec<SignedHead>>,
+    later: OnceLock<Source>,
 }
 
 /// All that is known of one cell.
@@ -235,7 +247,15 @@ impl Place {
             };
             cells.extend(options.witness.cells().filter(has_held).cloned());
         }
-        Ok(Self { source, cells, reached })
+        Ok(Self { source, cells, reached, later: OnceLock::new() })
+    }
+
+    /// The place as it is once all places have been read.
+    fn read_later(&self) -> Result<&Source, Error> {
+        match self.later.get() {
+            Some(source) => Ok(source),
+            None => self.source.reopen().map(|it| self.later.get_or_init(|| it)),
+        }
     }
 
     fn copy(&self, cell: &str, options: &Options) -> Result<Copy<'_>, Error> {

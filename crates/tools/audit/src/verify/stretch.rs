@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Hash, Record, Topic};
+use qgate_chain::{Category, Hash, Record, Topic, WallTime};
 use qgate_config::revision::RevisionId;
 use qgate_history::{BLOCK_RECORDS, Block, Flaw, Linked, Records, SEGMENT_RECORDS, SignedHead};
 use rayon::prelude::*;
@@ -20,6 +20,7 @@ pub(super) struct Stretch {
     ends: Option<(u64, Hash, Hash)>,
     pub(super) writes: u64,
     pub(super) losses: Vec<AcceptedLoss>,
+    pub(super) breaks: Vec<(u64, WallTime)>,
     pub(super) revisions: Vec<(u64, RevisionId)>,
     /// The first record that is wrong in itself or in its link.
     pub(super) finding: Option<Finding>,
@@ -52,6 +53,7 @@ impl Stretch {
         }
         self.writes += next.writes;
         self.losses.extend(next.losses);
+        self.breaks.extend(next.breaks);
         self.revisions.extend(next.revisions);
         self.finding = next.finding;
         self.unknown_key = self.unknown_key.take().or(next.unknown_key);
@@ -163,6 +165,7 @@ fn check_block<'a>(
             part.stretch.ends = Some((range.start, run.prev(), run.head()));
             part.stretch.writes = run.writes();
             part.stretch.losses = losses(run);
+            part.stretch.breaks = breaks(run);
             part.stretch.revisions = revisions(run);
             part.stretch.finding = check_beginning(&cell.signers.cell, run);
             progress.advance(range.end - range.start);
@@ -202,6 +205,14 @@ fn losses(run: &Records) -> Vec<AcceptedLoss> {
         _ => None,
     };
     events(run).filter_map(loss).collect()
+}
+
+fn breaks(run: &Records) -> Vec<(u64, WallTime)> {
+    let end = |linked: Linked<'_>| match linked.record() {
+        Record::Term { after_break: true, time, .. } => Some((linked.index, time)),
+        _ => None,
+    };
+    events(run).filter_map(end).collect()
 }
 
 fn revisions(run: &Records) -> Vec<(u64, RevisionId)> {

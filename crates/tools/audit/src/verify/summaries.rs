@@ -30,5 +30,6 @@ pub(super) fn first_false(chain: &Chain) -> Result<Option<u64>, Error> {
 fn for_readers(it: &Summary) -> impl PartialEq + use<> {
     let has_stepped = it.has_stepped_back_over(WallTime(i64::MIN), WallTime(i64::MAX));
     let releases = it.releases().cloned().unwrap_or_default();
-    (releases, it.passages().to_vec(), it.revision(), it.layout_at(it.len()), has_stepped)
+    let (passages, layout) = (it.passages().to_vec(), it.layout_at(it.len()));
+    (releases, passages, it.revision(), layout, has_stepped, it.records_breaks_from())
 }
