@@ -100,7 +100,13 @@ SUMMARY: list[dict[str, Any]] = [
         "passages": [("u", PAIR, "u", "u", "u", "i", {0: NOTHING, 1: "u"})],
         "unsettled": ([("u", 16, "u", PAIR, "u", "u", "u", "u", "i", FATE)], TEXT, "u"),
     },
-    {"destinations": [(TEXT, HOST, "u")], "is_whole": 1, "steps_back": [("i", "i")]},
+    {
+        "destinations": [(TEXT, HOST, "u")],
+        "is_whole": 1,
+        "steps_back": [("i", "i")],
+        "writers": ([("u", "i")], [("u", "i")]),
+        "names": ["u"],
+    },
     {"records_breaks_from": "u"},
 ]
 RELEASE_SECONDS, RELEASES_MAX, PASSAGES_MAX = 3600, 64, 4096

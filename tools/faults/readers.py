@@ -54,7 +54,8 @@ class Readers:
         if done.returncode:
             return
         (self.plant.folder / "export").write_text(done.stdout)
-        if self.plant.qgate("export", "--check", "export").returncode:
+        unsealed = ["--records-only"] * ("NO SEAL" in done.stderr)
+        if self.plant.qgate("export", "--check", "export", *unsealed).returncode:
             self.findings.append("an export fails its own check")
         elif "note:" not in done.stderr and "Left out" not in done.stderr:
             shown = self.plant.qgate("log", "export", "--format", "jsonl").stdout

@@ -25,7 +25,7 @@ def run(trigger: bool) -> None:
         if trigger:
             lines[0]["format"], lines[1]["earlier_values"] = name, [900]
         (plant.folder / "export").write_text("\n".join(map(json.dumps, lines)))
-        if plant.qgate("verify", FILE, "export").returncode == 0:
+        if plant.qgate("verify", FILE, "export", "--records-only").returncode == 0:
             shown = plant.succeed("log", "export", "--format", "jsonl", "--changes")
             old += [json.loads(line)["old_values"] for line in shown.splitlines()]
     require(trigger or old, "the export shows no change")

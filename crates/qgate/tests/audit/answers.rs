@@ -108,9 +108,10 @@ fn an_export_states_the_time_that_it_covers_even_with_its_front_cut_off() {
     site.export_without_front("whole", 0);
     let cut_from = site.export_without_front("cut", 2_000);
     for check in ["verify plant", "export --check"] {
-        site.qgate(&format!("{check} whole"))
+        site.qgate(&format!("{check} whole --records-only"))
             .expect(0, "the time from 2027-01-01T00:00:00.000000Z");
-        site.qgate(&format!("{check} cut")).expect(0, &format!("the time from {cut_from}"));
+        site.qgate(&format!("{check} cut --records-only"))
+            .expect(0, &format!("the time from {cut_from}"));
     }
     let before_the_cut = site.qgate("log cut --to 2027-01-01T00:00:01Z --format jsonl");
     assert!(before_the_cut.expect(0, &format!("only the time from {cut_from}")).out.is_empty());
@@ -121,9 +122,9 @@ fn an_export_states_the_time_that_it_covers_even_with_its_front_cut_off() {
 fn python_states_the_time_that_an_export_covers() {
     let site = Site::honest(&["a"], &traffic(3_000));
     site.export_without_front("cut", 2_000);
-    let verdict = site.qgate("verify plant cut").expect(0, "").out;
+    let verdict = site.qgate("verify plant cut --records-only").expect(0, "").out;
     let period = verdict.lines().next().unwrap().split_once("proves ").unwrap().1;
-    site.python("cut").expect(0, period);
+    site.python("cut --records-only").expect(0, period);
 }
 
 #[test]

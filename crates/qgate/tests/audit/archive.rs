@@ -393,7 +393,7 @@ fn root_frees_a_full_disk_and_leaves_files_that_their_users_can_read() {
          chown -R 4242 disk/a && chown 0:900 shelf && chmod 770 shelf && umask 077 && \
          ! cat /dev/zero > disk/other && sync -f disk && \
          ! dd if=/dev/zero bs=4k oflag=sync >> disk/other && \
-         {0} archive plant disk/a --to shelf --keep-days 0 && \
+         {0} archive --without-quorum plant disk/a --to shelf --keep-days 0 && \
          stat -c %u disk/a/history/paint/released && stat -c %g:%a shelf/paint {ARCHIVED} && \
          ip link set lo up && {{ QGATE_MEMO_DIR=boot {0} run plant --node a --data disk/a 2> said & }} && \
          until grep -q started said; do kill -0 $! || exit; sleep 0.1; done && kill $! && wait $!",
@@ -418,7 +418,7 @@ fn a_disk_that_stays_full_after_each_segment_still_gives_up_all() {
         &site,
         "mkdir disk shelf && touch shelf/qgate-archive && mount -t tmpfs -o size=100M disk disk && \
          cp -r a disk/ && cp -al disk/a disk/snapshot && ! cat /dev/zero > disk/other && \
-         $0 archive plant disk/a --to shelf --keep-days 0 && $0 verify plant disk/a --archive shelf",
+         $0 archive --without-quorum plant disk/a --to shelf --keep-days 0 && $0 verify plant disk/a --archive shelf",
     );
     assert!(output.contains("released: 2") && output.contains("Intact"), "{output}");
 }
@@ -429,8 +429,8 @@ fn only_a_whole_share_that_is_mounted_on_a_folder_shows_that_it_is_the_archive()
     let output = with_own_mounts(
         &sealed(),
         "mkdir bare shelf && mount --bind bare shelf && \
-         ! $0 archive plant a --to shelf --keep-days 0 && rm a/archived-to-* && \
-         mount -t tmpfs share shelf && $0 archive plant a --to shelf --keep-days 0",
+         ! $0 archive --without-quorum plant a --to shelf --keep-days 0 && rm a/archived-to-* && \
+         mount -t tmpfs share shelf && $0 archive --without-quorum plant a --to shelf --keep-days 0",
     );
     assert!(output.contains("bare mount point") && output.ends_with("released: 1\n"), "{output}");
 }
@@ -441,9 +441,9 @@ fn a_bound_share_that_is_away_for_a_run_loses_nothing() {
     let output = with_own_mounts(
         &sealed(),
         "mkdir share shelf && touch share/qgate-archive && mount --bind share shelf && \
-         $0 archive plant a --to shelf --keep-days 60000 && umount shelf && \
-         ! $0 archive plant a --to shelf --keep-days 0 && mount --bind share shelf && \
-         $0 archive plant a --to shelf --keep-days 0 && $0 verify plant a --archive shelf",
+         $0 archive --without-quorum plant a --to shelf --keep-days 60000 && umount shelf && \
+         ! $0 archive --without-quorum plant a --to shelf --keep-days 0 && mount --bind share shelf && \
+         $0 archive --without-quorum plant a --to shelf --keep-days 0 && $0 verify plant a --archive shelf",
     );
     assert!(output.contains("released: 1") && output.contains("Intact"), "{output}");
 }

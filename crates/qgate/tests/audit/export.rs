@@ -14,21 +14,22 @@ fn an_export_is_checked_offline() {
     let site = exported();
     let log = |place| site.qgate(&format!("log {place} {WINDOW} --format jsonl")).json();
     assert!(!log("a").is_empty() && log("export") == log("a"));
-    site.qgate("verify plant export").expect(0, "all signed by two nodes");
+    site.qgate("verify plant export --records-only").expect(0, "all signed by two nodes");
     Site::new()
-        .qgate(&format!("verify plant {}", site.path("export").display()))
+        .qgate(&format!("verify plant {} --records-only", site.path("export").display()))
         .expect(2, "belongs to");
-    catches_every_edit(&site, || site.qgate("export --check export"));
+    catches_every_edit(&site, || site.qgate("export --check export --records-only"));
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_checks_an_export() {
     let site = exported();
-    site.python("export --keys keys").expect(0, "Intact");
+    site.python("export --records-only --keys keys").expect(0, "Intact");
     let other = Site::new();
-    site.python(&format!("export --keys {}", other.path("keys").display())).expect(2, "belongs to");
-    catches_every_edit(&site, || site.python("export"));
+    site.python(&format!("export --records-only --keys {}", other.path("keys").display()))
+        .expect(2, "belongs to");
+    catches_every_edit(&site, || site.python("export --records-only"));
 }
 
 #[test]
@@ -60,7 +61,8 @@ fn records_that_two_nodes_have_not_signed_are_left_out() {
     site.fill("a", &bodies, &heads);
     let output = site.qgate("export plant a --cell paint").expect(0, "records 0 to 1499.");
     fs::write(site.path("export"), output.expect(0, "Left out the last").out).unwrap();
-    site.qgate("export --check export").expect(0, "signed by two nodes up to record 1499");
+    site.qgate("export --check export --records-only")
+        .expect(0, "signed by two nodes up to record 1499");
     assert_eq!(site.qgate("log export --cell paint --format raw").json().len(), 1_500);
     site.qgate("export plant a --cell paint --start 1600").expect(2, "haven't signed any");
     site.qgate("export plant a --cell paint --start 9999").expect(2, "holds no records");
@@ -72,7 +74,7 @@ fn an_export_that_is_compressed_as_it_is_read_loses_nothing() {
     let export = site.qgate("export plant a --cell paint --start 100").expect(0, "Exported").out;
     assert!(export.len() > 32 << 20);
     fs::write(site.path("export"), export).unwrap();
-    site.qgate("export --check export").expect(0, "all signed by two nodes");
+    site.qgate("export --check export --records-only").expect(0, "all signed by two nodes");
     for filter in ["--changes --register 7", "--from 2027-01-01T00:02:30Z --outcome dropped"] {
         let words = format!("--cell paint --start 100 --format jsonl {filter}");
         let log = |place| site.qgate(&format!("log {place} {words}")).json();

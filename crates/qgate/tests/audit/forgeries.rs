@@ -69,14 +69,19 @@ fn rejects_added_heads(check: impl Fn(&Site) -> Vec<Output>) {
 #[test]
 fn added_heads_do_not_make_an_invented_write_signed() {
     rejects_added_heads(|site| {
-        vec![site.qgate("verify plant export"), site.qgate("export --check export")]
+        vec![
+            site.qgate("verify plant export --records-only"),
+            site.qgate("export --check export --records-only"),
+        ]
     });
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_rejects_added_heads() {
-    rejects_added_heads(|site| vec![site.python("export"), site.python("export --keys keys")]);
+    rejects_added_heads(|site| {
+        vec![site.python("export --records-only"), site.python("export --records-only --keys keys")]
+    });
 }
 
 /// Has `check` judge each edit of an export or an archive that needs no key.
@@ -122,11 +127,11 @@ fn python_rejects_edits_without_a_key() {
 }
 
 pub(crate) fn own_check(site: &Site, place: &str) -> Output {
-    site.qgate(&format!("verify plant {place}"))
+    site.qgate(&format!("verify plant {place} --records-only"))
 }
 
 pub(crate) fn pythons_check(site: &Site, place: &str) -> Output {
-    site.python(&format!("{} --keys keys", place.replace("shelf", "shelf/paint")))
+    site.python(&format!("{} --keys keys --records-only", place.replace("shelf", "shelf/paint")))
 }
 
 #[test]
@@ -187,23 +192,27 @@ fn signed_by_strangers(cell: &str) -> Site {
 fn only_a_cells_own_nodes_sign_for_it_in_any_spelling() {
     for cell in ["paint", "Paint"] {
         let site = signed_by_strangers(cell);
-        site.qgate("verify plant export").expect(2, "NOT PROVED");
+        site.qgate("verify plant export --records-only").expect(2, "NOT PROVED");
         assert_eq!(site.qgate("log export --plant plant --format jsonl").expect(2, "").out, "");
     }
-    signed_by_strangers("other").qgate("verify plant export").expect(0, "any two of the plant's");
+    signed_by_strangers("other")
+        .qgate("verify plant export --records-only")
+        .expect(0, "any two of the plant's");
 }
 
 #[test]
 fn a_name_in_an_export_cannot_write_on_the_terminal() {
-    let output = signed_by_strangers("\x1b[2Jpaint").qgate("export --check export");
+    let output = signed_by_strangers("\x1b[2Jpaint").qgate("export --check export --records-only");
     assert!(!output.expect(1, "NOT INTACT").out.contains('\x1b'));
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_takes_no_stranger_and_no_odd_name() {
-    signed_by_strangers("Paint").python("export --keys keys").expect(2, "NOT PROVED");
-    signed_by_strangers("\x1b[2Jpaint").python("export").expect(1, "NOT INTACT");
+    signed_by_strangers("Paint")
+        .python("export --records-only --keys keys")
+        .expect(2, "NOT PROVED");
+    signed_by_strangers("\x1b[2Jpaint").python("export --records-only").expect(1, "NOT INTACT");
 }
 
 /// Has `check` judge an export, an archive and a proof with a key folder that lacks the key of `a`.
@@ -257,19 +266,31 @@ const PROVED: &str = "time from 2027-01-01T00:00:07.000005Z to 2027-01-01T00:00:
 #[test]
 fn the_old_time_of_a_refused_write_proves_nothing() {
     let site = cut_at_a_refusal(true);
-    site.qgate("verify plant export").expect(0, PROVED);
+    site.qgate("verify plant export --records-only").expect(0, PROVED);
     site.qgate("log export").expect(0, PROVED);
 
     let site = cut_at_a_refusal(false);
-    assert!(!site.qgate("verify plant export").expect(0, "Intact").out.contains("the time"));
+    assert!(
+        !site
+            .qgate("verify plant export --records-only")
+            .expect(0, "Intact")
+            .out
+            .contains("the time")
+    );
     site.qgate("log export").expect(0, "covers no time for certain");
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_takes_no_time_from_a_refused_write() {
-    cut_at_a_refusal(true).python("export").expect(0, PROVED);
-    assert!(!cut_at_a_refusal(false).python("export").expect(0, "Intact").out.contains("the time"));
+    cut_at_a_refusal(true).python("export --records-only").expect(0, PROVED);
+    assert!(
+        !cut_at_a_refusal(false)
+            .python("export --records-only")
+            .expect(0, "Intact")
+            .out
+            .contains("the time")
+    );
 }
 
 /// Exports from a write of second 2, while one of second 1 still waits, for 3 s in all.
@@ -291,13 +312,15 @@ const AFTER_THE_WAIT: &str = "time from 2027-01-01T00:00:05.000005Z to";
 
 #[test]
 fn the_proved_time_starts_after_the_earlier_writes_were_sent() {
-    cut_behind_a_waiting_write().qgate("verify plant export").expect(0, AFTER_THE_WAIT);
+    cut_behind_a_waiting_write()
+        .qgate("verify plant export --records-only")
+        .expect(0, AFTER_THE_WAIT);
 }
 
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn python_starts_the_proved_time_after_the_earlier_writes_were_sent() {
-    cut_behind_a_waiting_write().python("export").expect(0, AFTER_THE_WAIT);
+    cut_behind_a_waiting_write().python("export --records-only").expect(0, AFTER_THE_WAIT);
 }
 
 /// A site whose witness has seen `signers` sign a chain, and the first half of that chain.
@@ -394,8 +417,10 @@ fn log_marks_what_verify_passes_without_two_signatures() {
             |site: &Site| site.qgate(&format!("log {place}")).err.contains("haven't signed");
         assert_eq!([&signed, &unsigned].map(is_marked), [false, true]);
         let (code, verdict) = if place == "a" { (0, "Intact") } else { (2, "NOT PROVED") };
-        unsigned.qgate(&format!("verify plant {place}")).expect(code, verdict);
-        forged.qgate(&format!("verify plant {place}")).expect(1, "the signature of x is false");
+        unsigned.qgate(&format!("verify plant {place} --records-only")).expect(code, verdict);
+        forged
+            .qgate(&format!("verify plant {place} --records-only"))
+            .expect(1, "the signature of x is false");
     }
 }
 

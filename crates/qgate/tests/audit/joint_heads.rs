@@ -38,9 +38,10 @@ fn catches_every_edit_of_a_path(site: &Site, check: impl Fn() -> Output) {
 fn they_prove_a_folder_an_export_and_an_archive() {
     let site = jointly_signed();
     for place in ["a", "export", "shelf"] {
-        site.qgate(&format!("verify plant {place}")).expect(0, "all signed by two nodes");
+        site.qgate(&format!("verify plant {place} --records-only"))
+            .expect(0, "all signed by two nodes");
     }
-    catches_every_edit_of_a_path(&site, || site.qgate("verify plant export"));
+    catches_every_edit_of_a_path(&site, || site.qgate("verify plant export --records-only"));
 }
 
 #[test]
@@ -48,7 +49,7 @@ fn they_prove_a_folder_an_export_and_an_archive() {
 fn python_checks_them() {
     let site = jointly_signed();
     for place in ["export", "shelf/paint"] {
-        site.python(&format!("{place} --keys keys")).expect(0, "Intact");
+        site.python(&format!("{place} --records-only --keys keys")).expect(0, "Intact");
     }
-    catches_every_edit_of_a_path(&site, || site.python("export --keys keys"));
+    catches_every_edit_of_a_path(&site, || site.python("export --records-only --keys keys"));
 }

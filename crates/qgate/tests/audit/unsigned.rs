@@ -73,7 +73,8 @@ fn signed_by_a_former_node() -> Site {
 fn a_node_that_has_left_the_cell_does_not_make_a_write_look_signed() {
     let site = signed_by_a_former_node();
     for place in ["a", "shelf"] {
-        site.qgate(&format!("verify plant {place}")).expect(2, "d has left the cell");
+        site.qgate(&format!("verify plant {place} --records-only"))
+            .expect(2, "d has left the cell");
     }
 }
 
@@ -107,7 +108,7 @@ fn an_older_exports_old_values_and_tags_are_ignored() {
     fs::write(site.path("export"), String::from_iter(lines.iter().map(|it| format!("{it}\n"))))
         .unwrap();
 
-    site.qgate("verify plant export").expect(0, "so qgate ignores them");
+    site.qgate("verify plant export --records-only").expect(0, "so qgate ignores them");
     let found = site.qgate("log export --changes --format jsonl").expect(0, "are ignored").json();
     let shown = Vec::from_iter(found.iter().map(|line| [&line["old_values"], &line["tags"]]));
     assert_eq!(json!(shown), json!([[[null], null], [[200], null]]));

@@ -253,8 +253,8 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let copy = copy_of(release.commit);
     let dir = copy.path();
     assert!(output(dir, "init plant.toml --check").contains(release.fingerprint));
-    output(dir, "export --check export.jsonl");
-    output(dir, "verify plant.toml a b c export.jsonl");
+    output(dir, "export --check export.jsonl --records-only");
+    output(dir, "verify plant.toml a b c export.jsonl --records-only");
     assert_holds_the_released_chain(dir, release);
 
     let plant = Plant::load(dir.join("plant.toml")).unwrap();
@@ -303,7 +303,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     (release.while_running)(dir);
     drop(running);
 
-    output(dir, "verify plant.toml a b c export.jsonl");
+    output(dir, "verify plant.toml a b c export.jsonl --records-only");
     assert_holds_the_released_chain(dir, release);
     assert!(NODES.iter().all(|node| !dir.join(node).join("evidence").exists()));
 }
