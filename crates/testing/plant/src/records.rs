@@ -111,6 +111,16 @@ pub(crate) struct Arrival {
     pub(crate) controller: u64,
 }
 
+/// One write, as a capture saw it reach a machine. Only a plant in namespaces has these.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+pub(crate) struct Sighting {
+    pub(crate) at_ns: u64,
+    pub(crate) id: WriteId,
+    /// One of the constants below.
+    pub(crate) place: u64,
+}
+
 /// What a cell's controllers counted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ControllerTotals {
@@ -168,6 +178,26 @@ impl Record for LostPoll {
 impl Record for Attempt {
     const EXTENSION: &str = "attempts";
     type Totals = ClientTotals;
+}
+
+impl Sighting {
+    pub(crate) const AT_NODE: u64 = 0;
+    pub(crate) const AT_CONTROLLER: u64 = 1;
+    /// All cells share one file, under this name.
+    pub(crate) const FILE: &str = "capture";
+
+    /// All of them, or none if there was no capture.
+    pub(crate) fn read_all(dir: &Path) -> Result<Vec<Self>> {
+        match records_path::<Self>(dir, Self::FILE).exists() {
+            true => Ok(read(dir, Self::FILE)?.0),
+            false => Ok(Vec::new()),
+        }
+    }
+}
+
+impl Record for Sighting {
+    const EXTENSION: &str = "seen";
+    type Totals = ();
 }
 
 impl Record for Arrival {

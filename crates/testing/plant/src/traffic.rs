@@ -30,6 +30,7 @@ const WRITE_REGISTERS: u8 = 16;
     Default,
     PartialEq,
     Eq,
+    Hash,
     bytemuck::Pod,
     bytemuck::Zeroable,
     serde::Serialize,

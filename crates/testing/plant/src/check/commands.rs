@@ -50,7 +50,7 @@ impl Inquiry<'_> {
     fn check_command(&mut self, command: &Command) {
         let traces = self.trace_attempts(command);
         for (position, (trace, attempt)) in traces.iter().zip(&command.attempts).enumerate() {
-            self.check_deadline(trace);
+            self.check_deadline(self.evidence.clients.tag, trace);
             let (earlier, arrived) = (&traces[..position], trace.arrived_ns.is_some());
             let is_resend = attempt.is_resend != 0;
             let was_carried_out = is_resend && earlier.iter().any(|t| t.arrived_ns.is_some());

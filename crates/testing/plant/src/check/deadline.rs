@@ -4,21 +4,26 @@ use super::{Inquiry, Rule, Trace};
 use crate::clock::{MICROSECOND, SECOND, from_seconds};
 use crate::kind::Kind;
 use crate::logs::Outcome;
-use crate::records::Sent;
+use crate::records::{Sent, Sighting};
 use crate::report::Fault;
+use crate::traffic::WriteId;
 
 /// A sender can't tell a shorter stall from a controller that delays its acknowledgement, which
 /// takes 50 ms. The rest allows for the way to the node, which this checker can't see, and for the
 /// node's own timers. The manual's few milliseconds hold only for a device that usually answers
 /// within 4 ms, which none is sure to do on a shared machine. The seeded simulator checks those.
 const NOTICEABLE_STALL_US: u32 = 70_000;
-/// The manual lets a write run that a shorter cut has kept in its station's TCP.
-const UNNOTICED_CUT_NS: u64 = 300_000 * MICROSECOND;
+/// Four fifths of the default `station_timeout_ms`, and three round trips of at most 10 ms.
+const AGE_MAX_US: u32 = 430_000;
 
 impl Inquiry<'_> {
     /// Counts from the end of the `send`, the first moment at which the write had surely left.
-    pub(super) fn check_deadline(&mut self, trace: &Trace) {
+    pub(super) fn check_deadline(&mut self, tag: u32, trace: &Trace) {
         let Some(arrived_us) = trace.arrived_us() else { return };
+        // A controller that has lost its core dates a write by the newest packet in its socket.
+        let seen_us = |place, by_us| self.seen_us(tag, trace, place, by_us);
+        let arrived_us = seen_us(Sighting::AT_CONTROLLER, arrived_us).unwrap_or(arrived_us);
+        let at_node_us = seen_us(Sighting::AT_NODE, arrived_us);
         let deadline_us = self.checker.scenario.spec.shape.write_deadline_ms().saturating_mul(1000);
         let exceeds = |from_us: u32, to_us: u32| to_us.saturating_sub(from_us) > deadline_us;
         let (sent_us, unacknowledged_us) = (trace.sent.sent_us, trace.sent.unacknowledged_us);
@@ -34,9 +39,21 @@ impl Inquiry<'_> {
         let deadline_ns = u64::from(deadline_us) * MICROSECOND;
         let blocks = |fault: &&Fault| self.blocks_way_out(fault, trace, sent_ns, deadline_ns);
         let stall = self.checker.faults.iter().find(blocks);
-        if way_in == Some(Backlog::MustBeRefused) {
+        let (is_backlog, was_held) = match at_node_us {
+            // A floating address leaves a node that is cut off, which ends the cut for its stations.
+            Some(at_us) => (
+                at_us.saturating_sub(sent_us) > AGE_MAX_US
+                    || way_in == Some(Backlog::MustBeRefused) && self.node_of(trace).is_some(),
+                !exceeds(at_us, arrived_us) && !left_late,
+            ),
+            None => (
+                way_in == Some(Backlog::MustBeRefused),
+                seen_to_be_held || way_in.is_some() && !left_late,
+            ),
+        };
+        if is_backlog {
             self.blame(Rule::Backlog, trace);
-        } else if seen_to_be_held || way_in.is_some() && !left_late {
+        } else if was_held {
             self.report.counts.held_before_gate += 1;
         } else if let Some(stall) = stall.filter(|_| !left_late) {
             self.report.counts.held_after_gate += 1;
@@ -56,6 +73,15 @@ impl Inquiry<'_> {
             self.blame(Rule::Late, trace);
             self.explain_late(trace, deadline_us);
         }
+    }
+
+    /// When the capture saw the write reach a `place`. A command's frames share an id, so this takes
+    /// the last one that was sent since, and came `by_us`.
+    fn seen_us(&self, tag: u32, trace: &Trace, place: u64, by_us: u32) -> Option<u32> {
+        let all = self.evidence.sightings.get(&WriteId { tag, sequence: trace.sent.sequence })?;
+        let since =
+            all.iter().filter(|it| it.place == place && it.at_ns >= trace.sent.scheduled_ns);
+        since.map(|it| trace.sent.offset_us(it.at_ns)).filter(|&us| us <= by_us).max()
     }
 
     /// The longest part of this span in which a station was due to send and didn't run. The nodes
@@ -85,28 +111,11 @@ impl Inquiry<'_> {
                 && (it.from_ns..it.until_ns).contains(&trace.at(send_us))
         });
         let is_during = (start_ns..mended_ns).contains(&trace.at(sent_us));
-        // A floating address leaves a node that is cut off, which ends the cut for its stations.
-        let was_cut_briefly = self.node_of(trace).is_none()
-            && self.was_prompt_once_delivered(trace)
-            && trace.arrived_ns.is_some_and(|at_ns| {
-                at_ns < from_seconds(until).min(trace.at(sent_us) + UNNOTICED_CUT_NS)
-            });
-        let is_noticeable = until - from >= noticeable && !was_cut_briefly;
+        let is_noticeable = until - from >= noticeable;
         (is_hit && (is_during || is_behind)).then_some(if is_noticeable {
             Backlog::MustBeRefused
         } else {
             Backlog::MayRun
-        })
-    }
-
-    /// Whether the controller had it within a deadline of the time in its record, and of the last
-    /// time that its station's TCP was seen to hold it.
-    fn was_prompt_once_delivered(&self, trace: &Trace) -> bool {
-        let deadline_us = i64::from(self.checker.scenario.spec.shape.write_deadline_ms()) * 1000;
-        let micros = |ns: u64| (ns / MICROSECOND).cast_signed();
-        let held_us = micros(trace.at(trace.sent.unacknowledged_us));
-        trace.arrived_ns.zip(trace.logged).is_some_and(|(at_ns, logged)| {
-            micros(at_ns) - logged.time_us.min(held_us) <= deadline_us
         })
     }
 

@@ -13,7 +13,7 @@ mod score;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -25,10 +25,11 @@ use crate::error::{Context, Error, Result};
 use crate::layout::Cell;
 use crate::logs::{Chain, Client, Folder, Logged, Unread};
 use crate::records::{
-    self, Arrival, Attempt, ClientTotals, ControllerTotals, LostPoll, Sent, StationTotals,
+    self, Arrival, Attempt, ClientTotals, ControllerTotals, LostPoll, Sent, Sighting, StationTotals,
 };
 use crate::report::{Fault, Report};
 use crate::scenario::Scenario;
+use crate::traffic::WriteId;
 
 /// What to check, and where the evidence is.
 pub struct Checker<'a> {
@@ -69,6 +70,7 @@ struct Evidence {
     clients: ClientTotals,
     arrivals: Vec<Arrival>,
     controllers: ControllerTotals,
+    sightings: HashMap<WriteId, Vec<Sighting>>,
     logs: Option<CellLogs>,
 }
 
@@ -106,7 +108,9 @@ impl Checker<'_> {
     /// Checks the cells, on all cores.
     pub fn run(&self) -> Result<Report> {
         let (cells, client) = (self.scenario.layout.cells_on(self.host), Client::default());
-        let reports = cells.par_iter().map(|cell| self.check(cell, &self.gather(&client, cell)?));
+        let seen = Sighting::read_all(self.records)?;
+        let reports =
+            cells.par_iter().map(|cell| self.check(cell, &self.gather(&client, cell, &seen)?));
         let mut all = Report::new(&self.scenario.spec);
         // New threads, which share this one's namespaces.
         let pool = rayon::ThreadPoolBuilder::new().build().map_err(io::Error::other);
@@ -116,10 +120,10 @@ impl Checker<'_> {
         if clock::interrupted() { Err(Error::Interrupted) } else { Ok(all) }
     }
 
-    fn gather(&self, client: &Client, cell: &Cell) -> Result<Evidence> {
+    fn gather(&self, client: &Client, cell: &Cell, seen: &[Sighting]) -> Result<Evidence> {
         let (mut sent, stations) = records::read::<Sent>(self.records, &cell.name)?;
         let (mut arrivals, controllers) = records::read::<Arrival>(self.records, &cell.name)?;
-        let (attempts, clients) = match self.scenario.spec.clients.any() {
+        let (attempts, clients): (_, ClientTotals) = match self.scenario.spec.clients.any() {
             true => records::read::<Attempt>(self.records, &cell.name)?,
             false => Default::default(),
         };
@@ -130,7 +134,21 @@ impl Checker<'_> {
         arrivals.sort_by_key(|arrival| arrival.at_ns);
         let logs =
             self.logs.as_ref().map(|source| self.read_logs(source, client, cell)).transpose()?;
-        Ok(Evidence { sent, stations, lost_polls, attempts, clients, arrivals, controllers, logs })
+        let mut sightings = HashMap::<_, Vec<_>>::new();
+        for it in seen.iter().filter(|it| [stations.tag, clients.tag].contains(&it.id.tag)) {
+            sightings.entry(it.id).or_default().push(*it);
+        }
+        Ok(Evidence {
+            sent,
+            stations,
+            lost_polls,
+            attempts,
+            clients,
+            arrivals,
+            controllers,
+            sightings,
+            logs,
+        })
     }
 
     fn read_logs(&self, source: &LogSource<'_>, client: &Client, cell: &Cell) -> Result<CellLogs> {

@@ -32,6 +32,8 @@ pub struct RunningLoad {
     pub stations_cut: bool,
     /// Whether to check the nodes' logs.
     pub check_logs: bool,
+    #[cfg(feature = "lab")]
+    pub(crate) capture: Option<crate::faults::Capture>,
     stations: Option<Process>,
     progress: Receiver<Progress>,
     nodes_before: Usage,
@@ -61,6 +63,8 @@ impl Cluster {
             faults: Vec::new(),
             stations_cut: false,
             check_logs: self.setup.gate == Gate::Qgate,
+            #[cfg(feature = "lab")]
+            capture: None,
             stations,
             progress,
             nodes_before: self.node_usage(),
@@ -81,6 +85,8 @@ impl Cluster {
         let controllers = self.controllers.take();
         controllers.iter().for_each(|process| process.signal(Signal::TERM));
         self.wait_for_simulator("controllers", controllers)?;
+        #[cfg(feature = "lab")]
+        load.capture.take().map(crate::faults::Capture::finish).transpose()?;
 
         let mut report = self.check(&load)?;
         report.seconds = report.seconds.max(clock::to_seconds(load.end_ns - load.start_ns));

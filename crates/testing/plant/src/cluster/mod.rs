@@ -299,7 +299,7 @@ impl Cluster {
         Process::spawn(&mut command).map(Some)
     }
 
-    fn records(&self) -> PathBuf {
+    pub(crate) fn records(&self) -> PathBuf {
         self.setup.work.join("records")
     }
 

@@ -2,6 +2,7 @@
 
 mod aim;
 mod archiver;
+mod capture;
 mod disk;
 mod drive;
 mod lab;
@@ -18,6 +19,7 @@ use fastrand::Rng;
 
 pub use self::aim::Aim;
 use self::archiver::Archiver;
+pub(crate) use self::capture::Capture;
 pub(crate) use self::disk::Disk;
 pub use self::drive::serve_drive;
 use self::lab::{Lab, Strike};
@@ -151,7 +153,9 @@ impl Campaign {
         let mut lab = Lab::build(spec, setup, changes_clocks)?;
         lab.cluster.start()?;
         lab.cluster.wait_until_ready()?;
+        let capture = lab.cluster.capture()?;
         let mut load = lab.cluster.start_load()?;
+        load.capture = Some(capture);
         clock::sleep(Duration::from_millis(500))?;
         let struck = plan.iter().try_for_each(|&(kind, aim)| {
             lab.archivers.iter_mut().try_for_each(Archiver::tend)?;

@@ -5,11 +5,13 @@ use std::ffi::OsString;
 
 use qgate_netlab::{Host, Paths, Port, Switch};
 
+use super::capture::{Capture, tap};
 use super::lab::Strike;
 use crate::cluster::{Cluster, Setup};
 use crate::error::{Context, Error, Result};
 use crate::kind::Kind;
 use crate::layout::Hosts;
+use crate::records::Sighting;
 use crate::spec::Spec;
 
 const NODES_MAX: usize = 99;
@@ -45,6 +47,17 @@ impl Cluster {
         cluster.controller_launcher = enter(&network.controllers);
         cluster.network = Some(network);
         Ok(cluster)
+    }
+
+    /// Begins to note when each write reaches a node and its controller.
+    pub(super) fn capture(&self) -> Result<Capture> {
+        let network = self.network.as_ref().expect("only a plant in namespaces is captured");
+        let stations = STATIONS.parse().ok();
+        let nodes = network.nodes.iter().map(|it| (it, stations, Sighting::AT_NODE));
+        let all = nodes.chain([(&network.controllers, None, Sighting::AT_CONTROLLER)]);
+        let taps = all.map(|((host, _), sender, place)| host.run(|| Ok((tap(sender)?, place))));
+        let taps: std::io::Result<_> = taps.collect();
+        Capture::start(taps.or_cannot("capture packets")?, &self.records())
     }
 }
 

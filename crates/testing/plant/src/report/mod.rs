@@ -68,7 +68,7 @@ pub struct Counts {
     pub lost_outside_faults: u64,
     /// Their station got the controller's answer.
     pub answered: u64,
-    /// Received past the deadline only because a cut kept them from the node.
+    /// Received past the deadline only because the network kept them from the node.
     pub held_before_gate: u64,
     /// Received past the deadline only because a stall held them after they had left the node.
     pub held_after_gate: u64,

@@ -25,22 +25,31 @@ fn a_backlog_may_run_only_after_a_cut_that_is_too_short_to_notice() {
     assert_eq!(rules("flap-controllers", "g1-c", 6.0, |_| ()), [Rule::Late]);
 }
 
+/// The last write is sent at 1.8 s, and a capture sees it so much later at its node and controller.
+fn captured(options: &str, faults: &[Fault], [node_ms, controller_ms]: [u64; 2]) -> Vec<Rule> {
+    let report = check_plant(options, faults, false, |e| {
+        let (id, at) = (e.arrivals[8].id, |ms| (1800 + ms) * MILLISECOND);
+        // The controller read it together with a later request.
+        e.arrivals[8].at_ns = at(controller_ms + 60);
+        let seen = [(node_ms, Sighting::AT_NODE), (controller_ms, Sighting::AT_CONTROLLER)];
+        e.sightings
+            .insert(id, seen.map(|(ms, place)| Sighting { at_ns: at(ms), id, place }).into());
+    });
+    report.findings.into_keys().collect()
+}
+
+/// Bug 761.
 #[test]
-fn a_write_to_a_floating_address_may_run_only_if_a_long_cut_held_it_briefly() {
+fn a_captured_write_is_judged_by_its_age_at_the_node_and_by_its_time_from_there() {
     let lasted = Some([1.75, 7.75]);
-    let deaf = [Fault { kind: "deaf".into(), start: 1.75, lasted, ..fault(&["g1-c"], None) }];
-    let is_backlog = |(held_ms, before_node_ms, seen_ms): (u64, i64, u32)| {
-        let hold = |e: &mut Evidence| {
-            e.arrivals[8].at_ns += held_ms * MILLISECOND;
-            e.writes()[8].time_us = (1800 + before_node_ms) * 1000;
-            e.sent[8].unacknowledged_us = seen_ms * 1000;
-        };
-        check_plant("--addresses floating", &deaf, false, hold)
-            .findings
-            .contains_key(&Rule::Backlog)
-    };
-    assert!(!is_backlog((200, 195, 190)));
-    assert_eq!([(200, 100, 190), (200, 195, 100), (310, 305, 300)].map(is_backlog), [true; 3]);
+    let fault =
+        |kind: &str| Fault { kind: kind.into(), start: 1.75, lasted, ..fault(&["g1-c"], None) };
+    for faults in [&[][..], &[fault("deaf")], &[fault("flap")]] {
+        let found = |times| captured("--addresses floating", faults, times);
+        assert_eq!([[1, 3], [34, 64], [400, 449]].map(found), [[]; 3]);
+        assert_eq!([[13, 64], [440, 442]].map(found), [[Rule::Late], [Rule::Backlog]]);
+    }
+    assert_eq!(captured("", &[fault("unplug")], [200, 202]), [Rule::Backlog]);
 }
 
 #[test]
