@@ -109,6 +109,9 @@ fn write_notes(Imported { plant, ignored_columns, ports_chosen, respelled }: &Im
              through stalls shorter than transit_max_ms, so state that in the plant file."
         );
     }
+    if let Some(question) = plant.question_about_timeouts() {
+        eprintln!("note: {question}.");
+    }
     let controllers = plant.cells.iter().flat_map(|cell| &cell.controllers);
     let fixed = controllers.filter(|controller| controller.floating_address.is_none()).count();
     if fixed > 0 {

@@ -245,6 +245,10 @@ pub struct ControllerSnapshot {
     pub is_only_slow: bool,
     /// Which station was lately refused TLS at its port, and why.
     pub tls_refusal: Option<String>,
+    /// The hosts whose writes were lately dropped, since nothing proved them young.
+    pub unproved_hosts: Vec<std::net::IpAddr>,
+    /// Its stations' connections that may write, and that this node can't afford to probe.
+    pub past_budget: u64,
     /// Connections that this node has made to it.
     pub connects: u64,
     /// Requests that it didn't answer in time.

@@ -100,7 +100,9 @@ fn weak_settings(plant: &Plant) -> impl Iterator<Item = Finding> {
                       rules = \"report\"";
         Finding::new(Verdict::Warn, &abridged(&open), detail)
     });
-    sources.into_iter().chain(rules).chain(reporting)
+    let timeouts = plant.question_about_timeouts();
+    let timeouts = timeouts.map(|it| Finding::new(Verdict::Warn, "stations", it));
+    sources.into_iter().chain(rules).chain(reporting).chain(timeouts)
 }
 
 /// The node read its clock at some moment while it was `asked`.

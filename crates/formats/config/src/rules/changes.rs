@@ -86,8 +86,11 @@ impl Plant {
                     rules.iter().filter(|it| cell.iter().all(|cell| it.target.covers_cell(cell)));
                 own.map(move |rule| Fact::Rule(verb, rule.to_string()))
             });
-            let terms =
-                [station.read.as_ref().map(|_| Fact::ReadsByRule), station.until.map(Fact::Until)];
+            let terms = [
+                station.read.as_ref().map(|_| Fact::ReadsByRule),
+                station.until.map(Fact::Until),
+                station.station_timeout.map(|it| Fact::Timeout(it.as_millis())),
+            ];
             let all = hosts.chain(rules).chain(terms.into_iter().flatten());
             facts.extend(all.map(|fact| (&*station.name, fact)));
         }
@@ -101,6 +104,8 @@ enum Fact {
     Host(Subnet),
     Role(String),
     Until(Timestamp),
+    /// Its `station_timeout_ms`.
+    Timeout(u128),
     ReadsByRule,
     /// The name of its list, and its text.
     Rule(&'static str, String),
@@ -112,6 +117,7 @@ impl Fact {
             Self::Host(host) => format!("gains host {host}"),
             Self::Role(role) => format!("gains role {role:?}"),
             Self::Until(time) => format!("has its rights until {time}"),
+            Self::Timeout(ms) => format!("has station_timeout_ms = {ms}"),
             Self::ReadsByRule => "needs a rule to read".into(),
             Self::Rule(verb, rule) => format!("may {verb} {rule}"),
         }
@@ -122,6 +128,7 @@ impl Fact {
             Self::Host(host) => format!("loses host {host}"),
             Self::Role(role) => format!("loses role {role:?}"),
             Self::Until(time) => format!("no longer has until = {time}"),
+            Self::Timeout(ms) => format!("no longer has station_timeout_ms = {ms}"),
             Self::ReadsByRule => "may read everything".into(),
             Self::Rule(verb, rule) => format!("may no longer {verb} {rule}"),
         }

@@ -210,6 +210,8 @@ impl System {
                 .chain(stations.advice.as_ref().map(ToString::to_string))
                 .reduce(|a, b| format!("{a}; {b}")),
             tls_refusal: stations.tls_refusal.clone(),
+            unproved_hosts: stations.unproved_hosts.iter().copied().collect(),
+            past_budget: stations.past_budget,
             connects: report.connects,
             timeouts: report.timeouts,
             bad_answers: report.bad_answers,

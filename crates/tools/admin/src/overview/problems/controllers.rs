@@ -85,6 +85,23 @@ impl Found {
             // The node is not at fault, and `doctor` would fail one that is named.
             self.add(Warning, refusal, advice).controller(views, &view.name);
         }
+        for host in &view.unproved_hosts {
+            let title = format!("Writes from {host} were dropped, since they may have been old");
+            let advice = format!(
+                "That is right after a cut of its link. If it dozes or its link is slow, set \
+                 station_timeout_ms to the time for which it waits, such as station_timeout_ms = \
+                 3000. If this goes on, put unprobed_hosts = [\"{host}\"] at the top of the plant \
+                 file, and its writes run however old they are."
+            );
+            self.add(Warning, &title, &advice).controller(views, &view.name);
+        }
+        if view.past_budget > 0 {
+            let title = "Too many connections to probe, so some writes are logged as undated";
+            let advice = "Those earn no run_once receipt. Raise station_timeout_ms to the time for \
+                          which the stations wait, and give each host that only reads a \
+                          [[station]] without `write`.";
+            self.add(Warning, title, advice).controller(views, &view.name);
+        }
         // A node without a line may still have advice about its stations' requests.
         if let Some(diagnosis) =
             diagnosis(node, view, reports).filter(|_| view.line != LineState::Down)
