@@ -32,12 +32,13 @@ def stall_uplink(host: str, is_stalled: bool) -> None:
 class Abandoning:
     """A running cell, and a host for the screen that will give up."""
 
-    def __init__(self, settings: str = "") -> None:
+    def __init__(self, settings: str = "", top: str = "") -> None:
         plug("plc", f"{NETWORK_DEVICE[0]}/24")
         plug(SCREEN, f"{SCREEN_ADDRESS}/24")
         self.device = Device(NETWORK_DEVICE, "plc")
         oven = controller(address=NETWORK_DEVICE, settings=settings)
-        self.plant = Plant(cell(controllers=oven), on_network=True).start_all()
+        self.plant = Plant(cell(controllers=oven), f"deadline_ms = 1000\n{top}", on_network=True)
+        self.plant.start_all()
 
     def screen(self, address: str, port: int = PORT) -> Station:
         """A connection on which a write has been answered."""

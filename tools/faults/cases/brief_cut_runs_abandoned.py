@@ -1,7 +1,8 @@
 """A station's cable is cut for an instant, as it sends a command. It gives up on that after 100 ms,
 and another station's newer command is confirmed. Its TCP then repeats the old one.
 
-The right result is that the old command doesn't run after the newer one.
+The right result is that the old command doesn't run after the newer one. That takes a true
+`station_timeout_ms`, which this plant lacks.
 """
 
 import time

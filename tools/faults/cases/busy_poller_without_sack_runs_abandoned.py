@@ -14,7 +14,7 @@ from ..modbus import Station, read, write
 from ..network import lose
 from ..plant import PORT
 
-BUG, EXPECT = 1808, Expect.FAULT
+BUG, EXPECT = 1808, Expect.SOUND
 # The switch loses packets with this TTL, so the cut begins with no pause in the polls.
 LOST_TTL = 33
 ALL_BUT_COMMANDS = f"{SCREENS_CABLE[0]} ip length != 64"

@@ -12,7 +12,7 @@ from ..modbus import Station, read, write
 from ..network import lose
 from ..plant import PORT
 
-BUG, EXPECT = 1809, Expect.FAULT
+BUG, EXPECT = 1809, Expect.SOUND
 PROBES = f"{SCREENS_CABLE[1]} tcp sport {PORT}"
 COMMAND_AND_CLOSE = f"{SCREENS_CABLE[0]} tcp flags & (psh | fin) != 0"
 

@@ -1,4 +1,5 @@
-"""With no fault, a station's machine never gets the node's probes. It writes twice a second.
+"""With no fault, a station's machine never gets the node's probes, and the plant file says so. It
+writes twice a second.
 
 The right result is that every write is confirmed.
 """
@@ -16,7 +17,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
-    site = Abandoning()
+    site = Abandoning(top='unprobed_hosts = ["10.9.0.64/26", "10.9.0.128/25"]')
     if trigger:
         # Two headers and one byte.
         lose(f"{SCREENS_CABLE[1]} ip protocol tcp ip length 41")
