@@ -12,7 +12,7 @@ use crate::{Cell, Controller, FencePolicy, Node, Plant};
 impl Plant {
     /// One sentence for each setting that deserves a second look, with what to do about it.
     pub fn warnings(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut warnings = self.shut_controllers();
         if self.fence == FencePolicy::Off {
             warnings.push(
                 "fence = \"off\": a write can reach its controller late if a node is paused while \
@@ -57,6 +57,14 @@ impl Plant {
             }
         }
         warnings
+    }
+
+    /// One sentence for each controller that gets no requests for want of a setting. Such a file
+    /// still loads, since an earlier version may have written it.
+    pub fn shut_controllers(&self) -> Vec<String> {
+        let shut = self.controllers().filter(|(_, _, it)| it.lacks_echoes());
+        shut.map(|(_, cell, it)| format!("{}/{}: {}", cell.name, it.name, Controller::LACKS_ECHOES))
+            .collect()
     }
 
     /// Whether the order of a cell's writes rests on a bound on stalls that nobody has chosen.
@@ -117,6 +125,10 @@ impl Cell {
 }
 
 impl Controller {
+    /// What to say of one that [lacks that setting](Self::lacks_echoes).
+    pub const LACKS_ECHOES: &str = "it has no ids and answers no reads, so it gets no request until \
+        the plant file says whether its adapter sends requests back; set echoes = false, or true if it does";
+
     /// Whether the gate is to take the controller's own address. This may look its name up.
     pub fn is_retrofit(&self) -> bool {
         self.floating_address.is_some_and(|floating| {

@@ -323,13 +323,14 @@ pub struct Controller {
     pub probe: Span,
     /// The unit id for `probe`. Without it, the node takes one that has answered, or 1.
     pub probe_unit: Option<u8>,
-    /// Turn it off if the device ignores every read. Writes then never wait for `probe`.
+    /// Turn it off if the device ignores every read, or all but those of its stations. It then gets
+    /// no `probe`, and must answer within `timeout_ms` or never.
     pub answers_reads: bool,
-    /// Whether the adapter of a device without ids echoes each request. Such a device needs it if
-    /// `answers_reads` is off.
+    /// Whether the device's serial adapter sends each request back. A device without ids gets no
+    /// request without this, if `answers_reads` is off.
     pub echoes: Option<bool>,
     /// What a device without ids sends after exception 5. Without it, a unit that gives that
-    /// exception gets no more requests of the same function.
+    /// exception gets no request of the same function until an answer has followed.
     pub after_exception_5: Option<AfterException5>,
     /// The stations whose loss ends the device's connection for writes, so that its watchdog trips.
     /// Without it, that is every station that has written. Set `[]` if the device has no watchdog.
@@ -401,6 +402,11 @@ impl Controller {
     pub fn has_ids(&self) -> bool {
         self.protocol != Protocol::RtuOverTcp
             && (self.match_replies, self.fixed_transaction) == (MatchReplies::Id, None)
+    }
+
+    /// Whether it gets no requests, since nothing tells a confirmation from an adapter's echo.
+    pub fn lacks_echoes(&self) -> bool {
+        !self.answers_reads && self.echoes.is_none() && !self.has_ids()
     }
 
     /// Whether stations may use UDP. They do by default where the device does.
@@ -514,7 +520,7 @@ pub enum MatchReplies {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AfterException5 {
-    /// The request's answer, within `timeout_ms`.
+    /// The request's answer, within `timeout_ms`. The whole line waits for it.
     Answer,
     /// Nothing, so the exception is the answer.
     Nothing,
