@@ -81,20 +81,18 @@ fn a_move_to_nodes_that_reach_no_controller_stops_while_the_cell_works() {
 
 #[test]
 #[ignore = "needs root"]
-// Open bug 1359.
-#[should_panic(expected = "3 of 3 nodes run")]
 fn a_floating_address_that_another_host_has_is_refused() {
     let (mut rig, _device) = start();
     rig.lan().floor.sh("ip addr add 10.0.0.62/24 dev switch");
     rig.plant.cells[0].controllers[0].floating_address = Some([10, 0, 0, 62].into());
     rig.init();
     assert_ends(&rig, APPLY, 2, "is in use by the host");
+    // That host may be about to give it up.
+    rig.succeed(&[APPLY, &["--force"]].concat());
 }
 
 #[test]
 #[ignore = "needs root"]
-// Open bug 1359.
-#[should_panic(expected = "3 of 3 nodes run")]
 fn a_source_address_on_a_network_without_the_controllers_is_refused() {
     let (mut rig, _device) = start();
     let _office = rig.lan().isolated_switch();
@@ -108,11 +106,14 @@ fn a_source_address_on_a_network_without_the_controllers_is_refused() {
 
 #[test]
 #[ignore = "needs root"]
-// Open bug 1359.
-#[should_panic(expected = "3 of 3 nodes run")]
-fn a_broadcast_address_is_refused_as_a_source_address() {
+fn a_broadcast_address_is_refused_as_a_source_or_a_floating_address() {
     let (mut rig, _device) = start();
     rig.plant.cells[0].source_address = Some([10, 0, 0, 255].into());
     rig.init();
     assert_ends(&rig, APPLY, 2, "10.0.0.255");
+    let cell = &mut rig.plant.cells[0];
+    (cell.source_address, cell.controllers[0].floating_address) =
+        (Some(SOURCE), Some([10, 0, 0, 255].into()));
+    rig.init();
+    assert_ends(&rig, APPLY, 2, "is the broadcast address");
 }

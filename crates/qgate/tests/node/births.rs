@@ -319,8 +319,6 @@ fn nodes_that_an_old_key_folder_did_not_know_of_do_not_take_up_a_chain_that_was_
 }
 
 #[test]
-// Open bug 1330.
-#[should_panic(expected = "it has taken up its chain again")]
 fn nodes_whose_chain_was_given_up_do_not_take_it_up_out_of_reach_of_the_new_ones() {
     let rig = forget(true);
     drop(give_up_first_nodes(&rig));
@@ -329,6 +327,24 @@ fn nodes_whose_chain_was_given_up_do_not_take_it_up_out_of_reach_of_the_new_ones
         assert!(it.cells.iter().all(|it| !it.status.writable), "it has taken up its chain again");
         it.cells.is_empty()
     });
+}
+
+#[test]
+fn a_wrongly_forgotten_cell_goes_on_once_a_new_node_has_spoken_or_the_file_names_its_old_ones() {
+    for starts_a_spare in [true, false] {
+        let mut rig = forget(true);
+        let first = [0, 1, 2].map(|node| start(&rig, node));
+        rig.await_snapshot(0, |it| it.move_error.iter().any(|it| it.contains("anew on other")));
+        let _running = if starts_a_spare {
+            (first, Some(start(&rig, 3)))
+        } else {
+            rig.plant.cells[0].nodes = [0, 1, 2].map(|node| rig.plant.nodes[node].name.clone());
+            init(&rig, &[]);
+            drop(first);
+            ([0, 1, 2].map(|node| start(&rig, node)), None)
+        };
+        await_cell(&rig, 0, |it| it.status.writable);
+    }
 }
 
 /// Moves the cell off its first two nodes. Those then come back from older copies of their whole

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::net::{TcpListener, UdpSocket};
+use std::thread;
 use std::time::Duration;
 
 use qgate_admin::Client;
@@ -223,17 +224,48 @@ fn a_reload_does_not_undo_the_revocation_in_a_first_revision_that_no_node_could_
 }
 
 #[test]
-// Open bug 1347.
-#[should_panic(expected = "the token still reads")]
-fn a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile() {
+fn a_node_that_starts_alone_takes_a_token_only_for_its_state_and_a_release() {
     let mut office = start();
-    let old = Client::new(&office.rig.plant).unwrap();
+    let (old, node) = (Client::new(&office.rig.plant).unwrap(), office.name(2));
+    office.copy_to("night");
     office.run_only(0..2);
     office.qgate("key replace-read plant.toml").succeeds();
     office.apply("leaked").ends(1, "2 of 3");
     office.run_only(2..3);
+    assert_unread(&office, &old);
+    old.report(&node).unwrap();
+    let search = |folder| office.qgate(&format!("log --plant {folder}/plant.toml --events"));
+    search("night").ends(2, NOT_CURRENT);
+    search(&format!("etc/{node}")).ends(0, "genesis");
+    office.qgate("note night/plant.toml --cell h1-c01 text").ends(2, NOT_CURRENT);
+    office.qgate("release night/plant.toml --cell h1-c01");
+    assert!(old.report(&node).unwrap().snapshot.cells[0].released);
+    office.qgate("apply night/plant.toml --reason again").ends(1, "1 of 3");
+    assert_unread(&office, &old);
+
+    office.run_only(1..3);
+    await_refusal(&office, &old);
+    Client::new(&office.rig.plant).unwrap().revisions(&node).unwrap();
+}
+
+#[test]
+fn a_running_node_that_loses_its_peers_stops_taking_tokens_until_one_is_back() {
+    let mut office = start();
+    let (client, node) = (Client::new(&office.rig.plant).unwrap(), office.name(2));
+    client.revisions(&node).unwrap();
+    office.run_only(2..3);
+    thread::sleep(Duration::from_secs(30));
+    assert_unread(&office, &client);
+    office.run_only(1..3);
+    eventually(|| client.revisions(&node).map(drop).map_err(|it| it.to_string()));
+}
+
+const NOT_CURRENT: &str = "may have missed a revocation";
+
+/// Fails if the first answer of the last node takes the `old` token, which it has no word of.
+fn assert_unread(office: &Office, old: &Client) {
     eventually(|| match old.revisions(&office.name(2)).expect_err("the token still reads") {
-        error if error.is_token_refused() => Ok(()),
+        error if error.to_string().contains(NOT_CURRENT) => Ok(()),
         error => Err(error.to_string()),
     });
 }
@@ -321,9 +353,7 @@ fn a_node_that_has_lost_both_copies_of_a_revocation_does_not_start_without_it() 
 
 #[test]
 #[ignore = "needs root"]
-// Open bug 1347.
-#[should_panic(expected = "the token reads again")]
-fn a_lone_node_that_could_not_store_a_revocation_has_it_after_a_restart() {
+fn a_lone_node_that_could_not_store_a_revocation_does_not_undo_it_by_a_restart() {
     let mut office = start();
     office.run_only(0..2);
     // No file can take the place of a mount point.
@@ -335,12 +365,10 @@ fn a_lone_node_that_could_not_store_a_revocation_has_it_after_a_restart() {
     let (old, _occupants) = revoke_in_vain(&mut office);
     office.run_only(0..0);
     office.run_only(2..3);
-    assert_refused(&office, &old);
+    assert_unread(&office, &old);
 }
 
 #[test]
-// Open bug 1347.
-#[should_panic(expected = "the token reads again")]
 fn a_node_that_runs_a_rival_refuses_a_token_that_its_peers_have_revoked() {
     let mut office = start();
     let old = Client::new(&office.rig.plant).unwrap();
@@ -352,5 +380,5 @@ fn a_node_that_runs_a_rival_refuses_a_token_that_its_peers_have_revoked() {
     office.qgate("key replace-read plant.toml").succeeds();
     office.apply("leaked").ends(1, "2 of 3");
     office.run_only(0..3);
-    assert_refused(&office, &old);
+    assert_unread(&office, &old);
 }

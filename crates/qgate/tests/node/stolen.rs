@@ -20,7 +20,7 @@ fn connect(office: &Office, node: usize, mut tls: ClientConfig, speaks: &str) ->
     StreamOwned::new(tls, TcpStream::connect(address).unwrap())
 }
 
-fn as_command(office: &Office, node: usize) -> impl Read + Write {
+pub(crate) fn as_command(office: &Office, node: usize) -> impl Read + Write {
     let keys = PublicKeys::load(&office.rig.plant).unwrap();
     connect(
         office,
@@ -30,7 +30,7 @@ fn as_command(office: &Office, node: usize) -> impl Read + Write {
     )
 }
 
-fn ask(mut stream: impl Read + Write, request: &str) -> String {
+pub(crate) fn ask(mut stream: impl Read + Write, request: &str) -> String {
     _ = stream.write_all(request.as_bytes());
     io::read_to_string(stream).unwrap_or_default()
 }
@@ -151,12 +151,16 @@ fn retiring_a_key_ends_the_shared_token_that_lay_beside_it_and_no_later_one() {
 }
 
 #[test]
-// Open bug 1350.
-#[should_panic(expected = "it reads another hall")]
 fn an_upgraded_nodes_disk_reads_only_its_own_cells() {
     let (office, thief) = upgraded();
     let cell = &office.rig.plant.cells[1].name;
     assert!(thief.report(&office.name(1)).is_ok());
     let ran = office.qgate(&format!("log --plant stolen/plant.toml --cell {cell} --events"));
     assert!(!ran.out.contains("genesis"), "it reads another hall");
+    ran.ends(2, "key replace-read");
+    office.qgate("status plant.toml").ends(0, "read.token reads only the plant's state");
+    office.qgate("init --check plant.toml").ends(0, "it reads no log");
+    office.qgate("key replace-read plant.toml").succeeds();
+    office.apply("replaced").succeeds();
+    office.qgate(&format!("log --plant plant.toml --cell {cell} --events")).ends(0, "genesis");
 }

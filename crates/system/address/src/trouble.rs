@@ -32,6 +32,13 @@ pub enum Trouble {
          interfaces"
     )]
     NotOnLink,
+    #[error("is the broadcast address or the number of its subnet. Choose a host's address")]
+    NoHost,
+    #[error(
+        "is on a network that leads to none of the cell's controllers. Choose an address on the \
+         one that does"
+    )]
+    WrongNetwork,
     #[error(
         "belongs on {0}, which is not an Ethernet interface with ARP. Addresses can't move on \
          loopback, on a routed tunnel or on most cloud networks, so remove this one from the plant \

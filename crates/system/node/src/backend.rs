@@ -154,7 +154,13 @@ impl Backend for AdminBackend {
             awaits_restart: setup.awaits_restart.map(Into::into),
             edition: setup.edition.clone(),
             reload_error: self.reload_error.lock().clone(),
-            move_error: self.move_error.lock().clone(),
+            move_error: self.move_error.lock().clone().or_else(|| {
+                let cell = &setup.given_away().next()?.cell;
+                Some(format!(
+                    "its files plan cell {cell} anew on other nodes, which may have begun a chain; \
+                     start one of those, or give the cell its former nodes in the plant file"
+                ))
+            }),
             fence: match fence.mode() {
                 Mode::On => FenceMode::On,
                 Mode::Loopback => FenceMode::Loopback,
@@ -270,6 +276,11 @@ impl Backend for AdminBackend {
 
     fn shelf(&self) -> Result<Shelf, BackendError> {
         Ok(Shelf::of(self.surroundings.store.dir()))
+    }
+
+    fn newest_revision(&self) -> Option<Arc<Revision>> {
+        let setup = self.surroundings.setup.current();
+        setup.heeded.clone().or_else(|| setup.revision.clone())
     }
 
     fn consider(&self, offer: Offer) -> Result<Taken, BackendError> {

@@ -48,6 +48,8 @@ pub(crate) struct Setup {
     pub(crate) moves: Vec<PendingMove>,
     /// The cells that the key folder has forgotten or is in doubt of, whatever this node knows.
     pub(crate) contested: BTreeSet<String>,
+    /// Those of them of which a node that the file names in this one's place has given its account.
+    settled: BTreeSet<String>,
     /// What peers compare: the revision's hash, or without one the plant file's fingerprint.
     pub(crate) fingerprint: Fingerprint,
     /// Set when a peer names another than this, or than before. All of a node's setups share it.
@@ -215,8 +217,9 @@ impl Setup {
         let is_contested = |cell: &String| {
             given.forgotten_at(cell) > roster.forgotten_at(cell) || !given.awaited(cell).is_empty()
         };
-        let contested =
+        let contested: BTreeSet<_> =
             plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
+        let settled = running.map(|it| &it.settled & &contested).unwrap_or_default();
         let marks = Marks::of(&plant, keys.plant_id(), &name).path;
         let needs_consent = !(qgate_config::keys::is_administrators(&plant) && can_write(&marks));
         let has_read_token = qgate_config::keys::has_stray_token(&plant);
@@ -240,6 +243,7 @@ impl Setup {
             left: BTreeMap::new(),
             moves,
             contested,
+            settled,
             keys,
             known_keys,
             signer: Arc::new(Signer::new(&secret)),
@@ -277,7 +281,10 @@ impl Setup {
         self.moves = self.roster.place_cells(&mut plant, Some(&self.name))?;
         self.left
             .retain(|cell, _| self.roster.placement(cell).is_some_and(|it| it.has(&self.name)));
-        plant.cells.retain(|cell| !self.left.contains_key(&cell.name));
+        let given_away = BTreeSet::from_iter(self.given_away().map(|it| &it.cell));
+        plant
+            .cells
+            .retain(|it| !self.left.contains_key(&it.name) && !given_away.contains(&it.name));
         let served = Arc::new(plant.clone());
         let has_quorum =
             |cell: &Cell| cell.nodes.iter().filter_map(|node| self.file.node(node)).count() > 1;
@@ -328,8 +335,20 @@ impl Setup {
         self.moves.iter().filter(|it| it.from.contains(&self.name))
     }
 
+    /// The cells that the key folder has planned anew on other nodes. [`Self::plant`] lacks them
+    /// until one of those has said whether it has begun a chain.
+    pub(crate) fn given_away(&self) -> impl Iterator<Item = &PendingMove> {
+        let is_open = |cell| self.contested.contains(cell) && !self.settled.contains(cell);
+        self.own_moves().filter(move |it| is_open(&it.cell))
+    }
+
     /// Takes in another `node`'s roster. It may know that a pending move has been made.
     pub(crate) fn hear(&mut self, node: &str, theirs: &Roster) {
+        let is_new = |it: &&PendingMove| {
+            it.to.iter().any(|it| it == node) && it.from.iter().all(|it| it != node)
+        };
+        let settled = Vec::from_iter(self.given_away().filter(is_new).map(|it| it.cell.clone()));
+        self.settled.extend(settled);
         self.roster.hear(node, theirs);
         for cell in Vec::from_iter(self.own_moves().map(|it| it.cell.clone())) {
             if let Some(placement) = theirs.placement(&cell).filter(|it| it.since > 0) {

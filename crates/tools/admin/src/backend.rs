@@ -48,6 +48,9 @@ pub trait Backend: Send + Sync + 'static {
     /// The revisions that the node keeps.
     fn shelf(&self) -> Result<Shelf, BackendError>;
 
+    /// The one whose keys and tokens it goes by, even if it can't run or store it. This never blocks.
+    fn newest_revision(&self) -> Option<Arc<Revision>>;
+
     /// Checks a revision, and unless it's a rehearsal keeps it and runs it.
     fn consider(&self, offer: Offer) -> Result<Taken, BackendError>;
 
@@ -139,6 +142,8 @@ pub enum Intent {
 pub struct Taken {
     /// A setting that takes effect only with a restart.
     pub awaits_restart: Option<String>,
+    /// In a rehearsal, why the node advises against a revision that it could run.
+    pub objection: Option<String>,
 }
 
 /// What an administrator must know of a node in order to give it a revision.

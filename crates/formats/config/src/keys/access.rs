@@ -25,7 +25,7 @@ impl Role {
     pub(super) const BOTH: [Self; 2] = [Self::Admin, Self::Read];
 
     /// What its holder is called.
-    pub(super) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Read => SHARED_READER,
             Self::Admin => SHARED_ADMIN,
@@ -82,10 +82,17 @@ impl AccessKeys {
     }
 
     fn new([admin, read]: [[u8; 32]; 2], named: Tokens) -> Self {
-        let roles =
-            [(Role::Admin, TokenRole::Admin, admin), (Role::Read, TokenRole::Auditor, read)];
+        // Any node's old disk may have a token that bundles have held.
+        let is_bundled = !named.unbundled.contains(&hex::encode(read));
+        let reader = if is_bundled { TokenRole::Viewer } else { TokenRole::Auditor };
+        let roles = [(Role::Admin, TokenRole::Admin, admin), (Role::Read, reader, read)];
         let shared = roles.map(|(role, may, hash)| (role, Token::shared(role.name(), may, hash)));
         Self { shared, named }
+    }
+
+    /// Whether `read.token` is so old that the nodes' bundles have held it. It is then a viewer's.
+    pub fn has_bundled_token(&self) -> bool {
+        self.shared.iter().any(|(_, token)| token.role == TokenRole::Viewer)
     }
 
     /// The tokens that have names of their own.

@@ -109,6 +109,7 @@ impl<'a> Delivery<'a> {
             match answer {
                 Err(error) if needed.contains_key(node) => missing.push((node, lack(node, &error))),
                 Err(ClientError::Refused(cause)) => refusals.push((node, cause)),
+                Ok(Taken { objection: Some(cause), .. }) if !force => refusals.push((node, cause)),
                 _ => {}
             }
         });

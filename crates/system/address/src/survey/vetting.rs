@@ -16,7 +16,7 @@ const PROBES: usize = 3;
 const PROBE_GAP: Duration = Duration::from_millis(50);
 
 impl Addresses {
-    /// An address that `new` adds to one of `node`'s cells in `old`, and that the node couldn't hold.
+    /// An address that `new` adds to one of `node`'s cells in `old`, and that the node couldn't hold or use.
     pub fn vet(old: &Plant, new: &Plant, node: &str) -> Option<(Ipv4Addr, Trouble)> {
         // A new cell stops nothing, and its network may be cabled only when it is commissioned.
         let running =
@@ -25,23 +25,56 @@ impl Addresses {
         let added =
             Vec::from_iter(running.flat_map(addresses_of).filter(|it| !listed.contains(it)));
         added.first()?;
-        let (mut surveyor, mut sources) = (Surveyor::new().ok()?, Vec::new());
+        let (mut surveyor, mut probed) = (Surveyor::new().ok()?, Vec::new());
         for (address, purpose) in Plan::of(new, node, &[].into()).addresses {
-            let is_source = matches!(purpose, Purpose::Source { .. });
+            let controllers = match purpose {
+                Purpose::Source { controllers } => controllers,
+                Purpose::Floating => Vec::new(),
+                Purpose::Retrofit | Purpose::Unresolved => continue,
+            };
             if let IpAddr::V4(v4) = address
                 && added.contains(&address)
-                && (is_source || purpose == Purpose::Floating)
             {
                 match surveyor.link_for(v4) {
                     Err(Trouble::NotOnLink) => return Some((v4, Trouble::NotOnLink)),
-                    Ok(link) if is_source => sources.push((v4, link)),
-                    // Other software may assign a floating address, and then answers for it.
-                    _ => {}
+                    Err(_) => {}
+                    Ok(_) if surveyor.is_no_host(v4) => return Some((v4, Trouble::NoHost)),
+                    Ok(link) if !surveyor.serves_any(v4, link, &controllers) => {
+                        return Some((v4, Trouble::WrongNetwork));
+                    }
+                    Ok(link) => probed.push((v4, link)),
                 }
             }
         }
-        sources.first()?;
-        first_taken(&sources)
+        probed.first()?;
+        first_taken(&probed)
+    }
+}
+
+impl Surveyor {
+    /// Whether `address` is the first or the last of a subnet. One of 31 bits uses both (RFC 3021).
+    fn is_no_host(&self, address: Ipv4Addr) -> bool {
+        let mut subnets = self.interfaces.iter().flat_map(|it| &it.addresses);
+        subnets.any(|&(own, prefix)| match own {
+            IpAddr::V4(own) if prefix < 31 => {
+                let (own, hosts) = (own.to_bits(), u32::MAX >> prefix);
+                [own & !hosts, own | hosts].contains(&address.to_bits())
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether `source` is on the `link` that leads to one of `controllers`, or as in a retrofit in
+    /// a subnet with one. Without any, nothing speaks against it.
+    fn serves_any(&self, source: Ipv4Addr, link: Link, controllers: &[IpAddr]) -> bool {
+        let is_beside = |controller| {
+            self.interfaces.iter().any(|it| it.has_on_link(source) && it.has_on_link(controller))
+        };
+        let is_served = |&controller: &IpAddr| {
+            self.next_hop(controller).is_none_or(|hop| hop.interface == link.interface)
+                || matches!(controller, IpAddr::V4(it) if is_beside(it))
+        };
+        controllers.is_empty() || controllers.iter().any(is_served)
     }
 }
 

@@ -68,7 +68,7 @@ pub(super) fn hear(node: &mut Supervisor, peer: &str, theirs: &Roster) {
     let old = node.setup();
     let mut setup = (*old).clone();
     setup.hear(peer, theirs);
-    if setup.roster != old.roster {
+    if setup.roster != old.roster || setup.given_away().count() < old.given_away().count() {
         match setup.placed() {
             Ok(setup) => node.take_up_move(setup),
             Err(error) => node.set_move_error(Some(error.to_string())),

@@ -69,7 +69,14 @@ pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, Bac
     if let Err(error) = Shelf::of(&node.options.data).tidy(&in_use) {
         tracing::warn!("can't remove the files of an old revision: {error}");
     }
-    let taken = taken.map(|setup| Taken { awaits_restart: setup.awaits_restart.map(Into::into) });
+    let vet = |new: &Setup| {
+        let (address, trouble) = Addresses::vet(&node.setup().plant, &new.plant, &new.name)?;
+        Some(Error::Address(address, trouble).to_string())
+    };
+    let taken = taken.map(|setup| Taken {
+        awaits_restart: setup.awaits_restart.map(Into::into),
+        objection: (intent == Intent::Rehearse).then(|| vet(&setup)).flatten(),
+    });
     taken.map_err(|error| match error {
         // The fault is this machine's, and no reason to keep the revision from the others.
         Error::Revision(RevisionError::Io { .. })
@@ -111,9 +118,6 @@ fn take(
     room_for_stations(&new, crate::make_room_for_files()?)?;
     node.passing.check(&new)?;
     super::own_ports::check(node, &new)?;
-    if let Some((address, trouble)) = Addresses::vet(&old.plant, &new.plant, &new.name) {
-        return Err(Error::Address(address, trouble));
-    }
     let mut open = Listeners::new();
     for cell in new.plant.cells_of(&new.name) {
         cell.controllers

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use qgate_config::revision::Revision;
-use qgate_config::{Edition, Honoured, Plant, Revoked, keys};
+use qgate_config::{AccessKeys, Edition, Honoured, Plant, Revoked, keys};
 
 use super::{Client, ClientError};
 use crate::{Overview, Reports};
@@ -19,6 +19,9 @@ impl Client {
         let Ok(own) = Edition::load(&self.plant) else { return };
         let revision = Revision::of_key_folder(&self.plant).ok().flatten().map(|it| it.id());
         overview.add_editions(&own, revision, reports);
+        if AccessKeys::load(&self.plant).is_ok_and(|it| it.has_bundled_token()) {
+            overview.add_bundled_token();
+        }
         let is_shared = keys::own_token(&self.plant).is_some_and(|token| !token.is_personal());
         // One node answers for all that have the same files.
         let mut by_files = HashMap::<_, Revoked>::new();

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Extension;
@@ -12,10 +13,11 @@ use axum::response::Response;
 use jiff::Timestamp;
 use qgate_audit::search::Tallies;
 use qgate_config::keys::{Token, TokenRole};
-use qgate_config::{Cell, Plant};
+use qgate_config::{Cell, Plant, Role};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::currency;
 use super::refusal::Refusal;
 use super::shared::{Channel, Shared};
 use crate::BackendError;
@@ -23,11 +25,20 @@ use crate::BackendError;
 /// How often an open connection's token is compared with the clock.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(1);
 const NEEDS_TOKEN: &str = "this needs the token from read.token, or one of your own";
+const NOT_CURRENT: &str = "this node has lately heard no other that has its revision, and so may \
+    have missed a revocation. Ask another node, or start one of its peers. Its log can still be read \
+    on its own machine, with `qgate log DIR`";
+const BUNDLED: &str = "this read.token is so old that the nodes' bundles have held it, so it reads \
+    only the plant's state. Run `qgate key replace-read PLANT`, apply that, and hand out the new one";
 
 /// The token with which a connection last asked. An answer may go on for days.
 #[derive(Clone)]
 pub(super) struct Presented {
     from: IpAddr,
+    /// Whether that is this machine.
+    is_local: bool,
+    /// Whether its last request may go on only while the node's credentials are current.
+    needs_currency: Arc<AtomicBool>,
     /// The node whose key it has proved.
     pub(super) node: Option<String>,
     token: watch::Sender<Option<String>>,
@@ -51,8 +62,14 @@ pub(super) struct Caller {
 }
 
 impl Presented {
-    pub(super) fn new(from: IpAddr) -> Self {
-        Self { from, node: None, token: watch::Sender::default() }
+    pub(super) fn new(from: IpAddr, is_local: bool) -> Self {
+        Self {
+            from,
+            is_local,
+            needs_currency: Arc::default(),
+            node: None,
+            token: watch::Sender::default(),
+        }
     }
 
     /// Lets the request in hand be answered, although it may end its own token.
@@ -60,7 +77,7 @@ impl Presented {
         self.token.send_replace(None);
     }
 
-    /// Returns once that token has been revoked or replaced, or has expired.
+    /// Returns once that token has been revoked or replaced, has expired, or may have been revoked unheard.
     pub(super) async fn ended(&self, shared: &Shared) {
         let mut identity = shared.identity.clone();
         let is_valid = |presented: &String| {
@@ -70,7 +87,10 @@ impl Presented {
                 .find(presented)
                 .is_some_and(|it| it.is_valid_at(Timestamp::now()))
         };
-        while self.token.borrow().as_ref().is_none_or(is_valid) {
+        let is_still_valid = || self.token.borrow().as_ref().is_none_or(is_valid);
+        while is_still_valid()
+            && (!self.needs_currency.load(Ordering::Relaxed) || currency::is_current(shared).await)
+        {
             if let Ok(Err(_closed)) = timeout(EXPIRY_CHECK_GAP, identity.changed()).await {
                 return;
             }
@@ -118,6 +138,14 @@ impl Caller {
             None => self.hall.is_none() || named.any(|it| it.hall == self.hall),
         }
     }
+}
+
+/// The night shift must be able to release a cell whose other nodes are dead, and revisions are
+/// what makes a node current.
+fn is_for_a_lone_node(path: &str, caller: &Caller) -> bool {
+    let passes_revisions = caller.node.is_some() || caller.role == Some(TokenRole::Admin);
+    matches!(path, "/api/release" | "/api/apply")
+        || passes_revisions && path.starts_with("/api/revisions")
 }
 
 pub(super) async fn authorise(
@@ -171,11 +199,21 @@ pub(super) async fn authorise(
         }
     };
     if granted < needed {
+        if caller.name == Role::Read.name() && needed == TokenRole::Auditor {
+            return Err(Refusal(StatusCode::FORBIDDEN, BUNDLED.into()));
+        }
         let shared =
             if needed > TokenRole::Auditor { "a command with admin.token" } else { "read.token" };
         let cure = format!("this needs {shared}, or a token with the role {needed}");
         return Err(Refusal(StatusCode::FORBIDDEN, cure));
     }
+    let is_own = connection.is_local && caller.node.as_ref() == Some(&identity.node.name);
+    let needs_currency =
+        needed > TokenRole::Viewer && !is_own && !is_for_a_lone_node(request.uri().path(), &caller);
+    if needs_currency && !currency::is_current(&shared).await {
+        return Err(Refusal(StatusCode::FORBIDDEN, NOT_CURRENT.into()));
+    }
+    connection.needs_currency.store(needs_currency, Ordering::Relaxed);
     connection.token.send_replace(presented);
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)

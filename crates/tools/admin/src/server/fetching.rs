@@ -9,10 +9,10 @@ use qgate_config::revision::{Revision, RevisionError, RevisionId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::earlier_revisions;
 use super::monitor::call;
 use super::revisions::{failed, heeded_id, id_of};
 use super::shared::Shared;
+use super::{currency, earlier_revisions};
 use crate::client::Dialer;
 use crate::{BackendError, ClientError, Intent, Offer, Snapshot, Standing};
 
@@ -119,7 +119,7 @@ impl<'a> Fetcher<'a> {
 
     async fn ask_peers(&mut self, own: &Snapshot) {
         let (identity, mut runs) = (self.shared.identity(), own.revision);
-        let asks_all = self.asked_all_at.elapsed() >= HEED_GAP;
+        let asks_all = self.asked_all_at.elapsed() >= HEED_GAP || !self.shared.currency.is_shown();
         if asks_all {
             self.asked_all_at = Instant::now();
         }
@@ -167,6 +167,7 @@ impl<'a> Fetcher<'a> {
         runs: &mut Option<RevisionId>,
     ) -> Result<(), ClientError> {
         self.refused.retain(|_, refused_at| refused_at.elapsed() < REFUSAL_LIFE);
+        let asked_at = Instant::now();
         let theirs: Standing = dialer.get(node, "/api/node/standing").await?;
         let is_wanted = |id: &RevisionId| {
             runs.is_none_or(|runs| id.number > runs.number)
@@ -186,6 +187,9 @@ impl<'a> Fetcher<'a> {
             && heeded_id(self.shared).await.max(*runs).is_none_or(|own| own.number < id.number)
         {
             self.fetch(dialer, (node, is_peer), (id, Intent::Heed), runs).await?;
+        }
+        if is_peer {
+            currency::hear(self.shared, &theirs, asked_at);
         }
         Ok(())
     }

@@ -56,7 +56,8 @@ pub(super) async fn serve(socket: TcpListener, shared: Arc<Shared>) {
 async fn connection(stream: TcpStream, shared: &Shared, router: Router) -> io::Result<()> {
     stream.set_nodelay(true)?;
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(unread::READER_STALL_MAX))?;
-    let mut presented = Presented::new(stream.peer_addr()?.ip().to_canonical());
+    let [from, to] = [stream.peer_addr()?, stream.local_addr()?].map(|it| it.ip().to_canonical());
+    let mut presented = Presented::new(from, from == to || from.is_loopback());
     let mut first = [0];
     timeout(REQUEST_TIMEOUT, stream.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_RECORD] {

@@ -6,6 +6,7 @@ mod audit;
 mod connections;
 mod console;
 mod counts;
+mod currency;
 mod earlier_revisions;
 mod fetching;
 mod identity;
@@ -112,6 +113,7 @@ fn spawn(
         backend,
         survey: survey::Survey::default(),
         counter: counts::Counter::default(),
+        currency: currency::Currency::default(),
         rooms: audit::Rooms::new(),
         tags: Arc::default(),
         is_starting: watch::Sender::new(true),

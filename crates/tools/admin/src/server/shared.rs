@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use super::audit::Rooms;
 use super::counts::Counter;
+use super::currency::Currency;
 use super::identity::Identity;
 use super::monitor::Monitor;
 use super::sign_ins::RefusedSignIns;
@@ -23,6 +24,7 @@ pub(super) struct Shared {
     pub(super) monitor: Monitor,
     pub(super) survey: Survey,
     pub(super) counter: Counter,
+    pub(super) currency: Currency,
     pub(super) rooms: Rooms,
     pub(super) tags: Arc<TagCache>,
     /// Whether the node has yet to ask its peers for a revocation that it missed while it was down.

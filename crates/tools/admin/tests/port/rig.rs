@@ -211,6 +211,10 @@ impl Backend for Script {
         Err(BackendError::Unavailable)
     }
 
+    fn newest_revision(&self) -> Option<Arc<qgate_config::revision::Revision>> {
+        None
+    }
+
     fn consider(&self, _: qgate_admin::Offer) -> Result<qgate_admin::Taken, BackendError> {
         Err(BackendError::Unavailable)
     }

@@ -94,6 +94,15 @@ impl Overview {
         self.problems = found.sorted();
     }
 
+    /// Says that `read.token` reads no log.
+    pub(crate) fn add_bundled_token(&mut self) {
+        let mut found = Found::resume(&mut self.problems);
+        let advice = "Old bundles have held it. Run `qgate key replace-read PLANT`, apply that, and \
+                      give the new token to the feed, the witness and whoever else uses it.";
+        found.add(Warning, "read.token reads only the plant's state, and no log", advice);
+        self.problems = found.sorted();
+    }
+
     fn cure(&self) -> &'static str {
         if self.nodes.iter().any(|node| node.revision.is_some()) { APPLY } else { HAND_OUT }
     }
