@@ -128,8 +128,6 @@ fn a_key_folder_that_is_older_than_a_lost_cell_does_not_begin_it_again() {
 }
 
 #[test]
-// Open bug 1330.
-#[should_panic(expected = "it consents again")]
 fn nor_does_it_if_the_machines_have_its_own_bundles() {
     let office = planned_again("backup");
     for _ in 0..5 {
@@ -151,6 +149,27 @@ fn a_cell_that_was_planned_while_no_node_answered_begins() {
     office.qgate("init plant.toml").succeeds();
     office.run_only(0..3);
     office.apply("added").ends(0, "may now begin");
+}
+
+#[test]
+fn a_copied_key_folder_begins_a_cell_that_the_nodes_show_to_be_new() {
+    for is_planned_in_the_dark in [false, true] {
+        let mut later = None;
+        let mut office = Office::start_for("--cells 2 --controllers 1", |plant| {
+            std::fs::remove_file(plant.keys.join("roster")).unwrap();
+            later = plant.cells.pop();
+        });
+        office.apply("first").succeeds();
+        office.shell("cp -r keys copy && rm -r keys && mv copy keys");
+        office.rig.plant.cells.extend(later);
+        office.save();
+        if is_planned_in_the_dark {
+            office.run_only(0..0);
+            office.qgate("init plant.toml").ends(0, "this key folder is a copy");
+            office.run_only(0..3);
+        }
+        office.apply("added").ends(0, "may now begin");
+    }
 }
 
 #[test]

@@ -63,6 +63,27 @@ fn a_running_cell_cannot_be_removed_together_with_its_nodes() {
 }
 
 #[test]
+fn a_node_that_is_dropped_unheard_is_named() {
+    let mut office = Office::start_for(TWO_HALLS, |_| {});
+    office.apply("first").succeeds();
+    office.rig.cluster.nodes[3..].iter().for_each(|node| node.pause());
+    office.rig.plant.cells.pop();
+    office.rig.plant.nodes.truncate(3);
+    office.apply("both").ends(1, "have left the plant").ends(1, &office.name(5));
+    office.apply("again").succeeds();
+}
+
+#[test]
+fn one_device_in_two_cells_is_refused_even_in_a_first_plant_file() {
+    let mut office = Office::plan(TWO_HALLS, |_| {});
+    office.shell("rm -r keys");
+    let device = office.rig.plant.cells[0].controllers[0].address.clone();
+    office.rig.plant.cells[1].controllers[0].address = device;
+    office.save();
+    office.qgate("init plant.toml").ends(2, "both list the device");
+}
+
+#[test]
 fn a_reload_on_an_overtaken_bundle_is_no_refusal() {
     let office = Office::start(|_| {});
     office.apply("first").succeeds();

@@ -3,6 +3,9 @@
 //! Machines that were installed afresh from old bundles look just as they did on the first day, so
 //! no file of theirs can allow that. The key folder that plans a cell gets one consent, and gives it
 //! away to the cell's data folders, where it is lost with the chain. No copy of a folder has any.
+//!
+//! A copy may also be older than a cell that it plans. So it gets only a *claim*, which becomes a
+//! consent once a node has shown that the cell is new.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -16,6 +19,8 @@ use super::{KeyError, PlantId, Roster, own_folder};
 use crate::Plant;
 
 const FILE: &str = "consents";
+/// The line by which a copy still knows that it is one, once it has written the file itself.
+const COPY: &str = "copy";
 
 /// Those that a key folder or a data folder has.
 #[derive(Clone, Debug)]
@@ -39,7 +44,28 @@ impl Consents {
         let mut lines = text.lines();
         let identities = lines.next().and_then(parse_identity).zip(fs::metadata(&path).ok());
         let is_original = identities.is_some_and(|(stated, it)| Identity::of(&it).is_still(stated));
-        Ok(Self { path, plant, lines: lines.filter(|_| is_original).map(String::from).collect() })
+        let lines = match is_original {
+            true => lines.map(String::from).collect(),
+            false => BTreeSet::from_iter(path.exists().then(|| COPY.into())),
+        };
+        Ok(Self { path, plant, lines })
+    }
+
+    /// Whether another key folder may have gone on from this one, whose `roster` that is.
+    pub fn is_copy(&self, roster: &Roster) -> bool {
+        self.lines.contains(COPY) || !self.path.exists() && roster.cells().next().is_some()
+    }
+
+    /// Whether there is a claim for `cell`.
+    pub fn has_claim(&self, roster: &Roster, cell: &str) -> bool {
+        self.lines.contains(&claim(&self.line(roster, cell)))
+    }
+
+    /// Stores a claim for each of these `cells`, in a folder that is a copy.
+    pub fn claim(&mut self, roster: &Roster, cells: &[impl AsRef<str>]) -> Result<(), KeyError> {
+        let claims =
+            self.lines_for(roster, cells).into_iter().flat_map(|it| [claim(&it), COPY.into()]);
+        self.save(&self.lines | &claims.collect())
     }
 
     /// Whether there is one for `cell`, from after `roster` last forgot it.
@@ -47,9 +73,10 @@ impl Consents {
         self.lines.contains(&self.line(roster, cell))
     }
 
-    /// Stores one for each of these `cells`.
+    /// Stores one for each of these `cells`, in the place of any claim.
     pub fn add(&mut self, roster: &Roster, cells: &[impl AsRef<str>]) -> Result<(), KeyError> {
-        self.save(&self.lines | &self.lines_for(roster, cells))
+        let added = self.lines_for(roster, cells);
+        self.save(&(&self.lines | &added) - &added.iter().map(|it| claim(it)).collect())
     }
 
     /// Takes those of these `cells` out of the folder.
@@ -88,6 +115,10 @@ impl Consents {
     fn line(&self, roster: &Roster, cell: &str) -> String {
         format!("{} {cell} {}", self.plant, roster.forgotten_at(cell).unwrap_or(0))
     }
+}
+
+fn claim(consent: &str) -> String {
+    format!("claim {consent}")
 }
 
 fn parse_identity(line: &str) -> Option<Identity> {

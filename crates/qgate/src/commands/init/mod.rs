@@ -3,7 +3,7 @@
 mod survey;
 mod upgrade;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -94,6 +94,25 @@ pub(super) fn update_roster(plant: &Plant, file: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Two chains would order one device's writes each by itself. Nodes still run such a file, and
+/// readers still open it, since older versions took it.
+fn check_devices(plant: &Plant) -> anyhow::Result<()> {
+    let mut owners = HashMap::new();
+    for cell in &plant.cells {
+        for controller in &cell.controllers {
+            let owner = *owners.entry(controller.address.canonical()).or_insert(&cell.name);
+            ensure!(
+                *owner == cell.name,
+                "cells {owner} and {} both list the device at {}; keep it in one of them. If they \
+                 are two devices on separate networks, give each a host name of its own",
+                cell.name,
+                controller.address
+            );
+        }
+    }
+    Ok(())
+}
+
 fn check_rules(plant: &Plant, file: &Path) -> anyhow::Result<()> {
     let tags = Labels::of(plant)?.tags;
     let rules = qgate_config::Rules::load(plant.clone()).map_err(|error| error.in_file(file))?;
@@ -155,6 +174,7 @@ impl<'a> Change<'a> {
             change.survey = Survey::patient(plant, connect);
         }
         let admitted = change.make(&mut stored.clone())?;
+        check_devices(plant)?;
         warn_of_moves(&admitted);
         let survey = &change.survey;
         survey.teach(&mut stored);
@@ -181,11 +201,29 @@ impl<'a> Change<'a> {
             let mut before = roster.clone();
             self.survey.teach(&mut before);
             self.make(roster)?;
-            let is_planned =
-                |cell: &&String| before.members(cell).is_none() || self.forgotten.contains(cell);
-            let cells =
-                Vec::from_iter(self.plant.cells.iter().map(|it| &it.name).filter(is_planned));
-            Ok(Consents::of_key_folder(self.plant)?.add(roster, &cells)?)
+            let cells = self.plant.cells.iter().map(|it| &*it.name);
+            let is_forgotten = |cell: &&str| self.forgotten.iter().any(|it| it == cell);
+            let mut consents = Consents::of_key_folder(self.plant)?;
+            let is_copy = consents.is_copy(&before);
+            let (sure, mut claimed): (Vec<_>, Vec<_>) = cells
+                .clone()
+                .filter(|cell| before.members(cell).is_none() || is_forgotten(cell))
+                .partition(|cell| !is_copy || is_forgotten(cell));
+            consents.claim(roster, &claimed)?;
+            consents.add(roster, &sure)?;
+            let is_shown =
+                |cell: &&str| consents.has_claim(roster, cell) && self.survey.shows_new(cell);
+            let shown = Vec::from_iter(cells.filter(is_shown));
+            consents.add(roster, &shown)?;
+            claimed.retain(|cell| !shown.contains(cell));
+            for cell in claimed {
+                eprintln!(
+                    "warning: this key folder is a copy, and may be older than cell {cell}. Apply the \
+                     change while a node answers that has records and a revision. Otherwise, if the \
+                     cell has never run, first run `qgate init --forget {cell}`"
+                );
+            }
+            Ok(())
         })
     }
 

@@ -97,6 +97,16 @@ impl Survey {
         started.for_each(|cell| roster.note_run(&cell.name));
     }
 
+    /// Whether some node with records and a revision has never heard of `cell`, and none has.
+    pub(super) fn shows_new(&self, cell: &str) -> bool {
+        let has_records = |node: &Snapshot| {
+            node.cells.iter().chain(&node.removed_cells).any(|it| it.status.len > 0)
+        };
+        let is_asked = |node: &Snapshot| self.rosters.iter().any(|it| it.0.contains(&node.name));
+        self.rosters.iter().all(|(_, roster)| roster.members(cell).is_none())
+            && self.running().any(|it| it.revision.is_some() && has_records(it) && is_asked(it))
+    }
+
     /// Fails if enough of a cell's `nodes` to run it couldn't be asked.
     pub(super) fn require_quorum(
         &self,

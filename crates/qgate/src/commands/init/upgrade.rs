@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::ensure;
 use qgate_admin::{Client, Snapshot};
 use qgate_config::keys::{self, Marks};
-use qgate_config::{Edition, Node, Plant, PlantId};
+use qgate_config::{AccessKeys, Edition, Node, Plant, PlantId};
 
 use crate::commands::apply::{abridged, by_cause};
 
@@ -16,6 +16,13 @@ pub(super) fn check_files_in_force(plant: &Plant) -> anyhow::Result<()> {
     let has_marks = |node: &Node| Marks::of(plant, id, &node.name).path.exists();
     if !keys::is_administrators(plant) && plant.nodes.iter().any(has_marks) {
         return Ok(());
+    }
+    super::check_devices(plant)?;
+    if AccessKeys::load(plant)?.has_bundled_token() {
+        eprintln!(
+            "warning: old bundles have held read.token, so from version 0.7.0 on it reads no log; run \
+             `qgate key replace-read`, apply that, and give the new one to the feed and the witness"
+        );
     }
     let reports = match Client::signer(plant).or_else(|_| Client::new(plant)) {
         Ok(client) => client.reports(),
