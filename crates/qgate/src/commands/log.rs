@@ -56,12 +56,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (revisions, cache) = (revisions(source.as_ref(), plant.clone()), TagCache::default());
     let past = args.tags.is_none().then_some((&revisions, &cache));
     let labels = Labels { plant: plant.as_ref(), tags: tags.into(), past };
+    let current = |plant| {
+        let own = Revision::of_key_folder(plant).ok().flatten().map(|it| it.id());
+        anyhow::Ok(remote(plant, args.node.as_deref())?.as_of(own))
+    };
     let mut searcher: Box<dyn Searcher> = match (source, &plant) {
         (Some(source), _) => Box::new(Local::new(source).knowing(plant.as_ref())),
-        (None, Some(plant)) => {
-            let own = Revision::of_key_folder(plant).ok().flatten().map(|it| it.id());
-            Box::new(remote(plant, args.node.as_deref())?.as_of(own))
-        }
+        (None, Some(plant)) => Box::new(current(plant)?),
         (None, None) => unreachable!("clap demands one of them"),
     };
     if let (Some(file), Some(plant), None) = (args.plant, &plant, &args.place)
@@ -80,7 +81,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         reaches_archive |= is_archived && !has_cure;
     };
     let out = &mut io::stdout().lock();
-    log::print(&mut *searcher, &args.query, &labels, out, &mut on_note).map_err(unwrap_output)?;
+    let printed = log::print(&mut *searcher, &args.query, &labels, out, &mut on_note);
+    match (printed, plant.as_ref().filter(|_| args.place.is_none())) {
+        (Err(error @ qgate_audit::Error::Refused(_)), Some(plant)) => {
+            Err(current(plant)?.explain(error))?
+        }
+        (printed, _) => printed.map_err(unwrap_output)?,
+    }
     ensure!(!reaches_archive, "search the archive for the rest, or start at a later time");
     Ok(ExitCode::SUCCESS)
 }

@@ -70,6 +70,7 @@ async function aHallsAuditorSeesOnlyThatHall(page, token) {
   await search(page, { register: "7" });
   await page.getByText("Your token covers only hall h1").waitFor();
   await page.getByText("Nothing else matches.").waitFor();
+  await page.getByText("This searched the cells of revision 1.").waitFor();
 
   await search(page, { show: "events" });
   await page.getByText("leads in term").first().waitFor();

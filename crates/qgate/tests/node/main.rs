@@ -11,6 +11,7 @@ mod disks;
 mod earlier_revisions;
 mod editions;
 mod halls;
+mod lagging;
 mod lifecycle;
 mod limits;
 mod loops;

@@ -69,6 +69,7 @@ async function results(search, names, status, signal) {
   status.before(notes.element);
   // The browser keeps this for a page that the user comes back to.
   await addPage(history.state?.rows);
+  if (matches.revision) notes.element.before(h("small", { class: "source" }, `This searched the cells of revision ${matches.revision}.`));
   if (history.state && !signal.aborted) scrollTo(0, history.state.scrollY);
   const remember = () => history.replaceState({ rows: Math.max(rows, PAGE_ROWS), scrollY }, "");
   addEventListener("scrollend", remember, { signal });

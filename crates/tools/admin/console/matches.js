@@ -21,6 +21,8 @@ export class Matches {
   #search;
   #signal;
   #pages = 0;
+  /** @type {?string} The number of the revision whose cells the node has searched. */
+  revision = null;
 
   /**
    * @param {URLSearchParams} search
@@ -75,6 +77,7 @@ export class Matches {
     Object.entries({ ...fields, partial: "true" }).forEach(([name, value]) => query.set(name, value));
     const response = await get("/api/log", this.#signal, query);
     const lines = await linesOf(response);
+    this.revision = response.headers.get("qgate-revision");
     const warning = response.headers.get("qgate-warning");
     return warning ? [{ note: `The tags can't be read: ${warning}` }, ...lines] : lines;
   }

@@ -13,7 +13,8 @@ const STATES = ["unreachable", "recovering", "up"];
 /** @param {Plant} plant */
 export function plantPage(plant) {
   const { cells, nodes, problems, served_by, logged } = plant;
-  const [writable, unknown] = ["writable", "unknown"].map((it) => cells.filter((cell) => stateOf(cell) === it).length);
+  const [sound, partly, unknown] = ["writable", "a controller is down", "unknown"].map((it) => cells.filter((cell) => stateOf(cell) === it).length);
+  const down = sum(cells, (cell) => cell.controllers_down.length);
   const up = nodes.filter((node) => node.state === "up").length;
   /** @param {Cell} cell */
   const rate = (cell) => logged?.cells[cell.name]?.forwarded_per_second ?? null;
@@ -35,9 +36,9 @@ export function plantPage(plant) {
       { class: "figures" },
       figure(
         "Cells writable",
-        whole(writable),
-        `of ${cells.length}${unknown ? `, ${unknown} unknown` : ""}`,
-        writable < cells.length && "critical",
+        whole(sound + partly),
+        `of ${cells.length}${unknown ? `, ${unknown} unknown` : ""}${down ? `, ${down} controller${down > 1 ? "s" : ""} down` : ""}`,
+        sound < cells.length && "critical",
       ),
       figure("Nodes up", whole(up), `of ${nodes.length}`, up < nodes.length && "warning"),
       traffic(cells, plant),

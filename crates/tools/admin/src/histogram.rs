@@ -13,8 +13,9 @@ pub struct Histogram {
     /// How many fell in each of [`Self::BOUNDS_US`] and not the one before; the last is the rest.
     #[serde(serialize_with = "as_list", deserialize_with = "any_counts")]
     pub counts: Counts,
-    /// Their total.
-    pub sum_us: u64,
+    /// The total of each bucket's. Older versions send none.
+    #[serde(default, serialize_with = "as_list", deserialize_with = "any_counts")]
+    sums_us: Counts,
 }
 
 impl Histogram {
@@ -29,8 +30,14 @@ impl Histogram {
     /// Counts one duration.
     pub fn record(&mut self, duration: Duration) {
         let us = u64::try_from(duration.as_micros()).unwrap_or(u64::MAX);
-        self.counts[Self::BOUNDS_US.partition_point(|&bound| bound < us)] += 1;
-        self.sum_us = self.sum_us.saturating_add(us);
+        let bucket = Self::BOUNDS_US.partition_point(|&bound| bound < us);
+        self.counts[bucket] += 1;
+        self.sums_us[bucket] = self.sums_us[bucket].saturating_add(us);
+    }
+
+    /// The total of all its durations.
+    pub fn sum_us(&self) -> u64 {
+        self.sums_us.into_iter().fold(0, u64::saturating_add)
     }
 
     /// How many durations it holds.
@@ -50,27 +57,22 @@ impl Histogram {
         self.combine(earlier, u64::saturating_sub)
     }
 
-    /// An estimate of a quantile, such as 0.99, that is linear within its bucket.
+    /// An estimate of a quantile, such as 0.99. It is the mean of that one's bucket, and so never
+    /// longer than all the durations.
     pub fn quantile_us(&self, quantile: f64) -> Option<u64> {
-        if self.count() == 0 {
-            return None;
-        }
-        let mut rank = quantile * self.count() as f64;
-        let mut lower = 0;
-        for (count, upper) in self.counts.into_iter().zip(Self::BOUNDS_US) {
-            if count > 0 && rank <= count as f64 {
-                return Some(lower + ((upper - lower) as f64 * rank / count as f64) as u64);
-            }
-            rank -= count as f64;
-            lower = upper;
-        }
-        Some(lower)
+        let (rank, mut seen) = (quantile * self.count() as f64, 0);
+        let bucket = self.counts.iter().position(|&count| {
+            seen += count;
+            count > 0 && rank <= seen as f64
+        })?;
+        let lower = bucket.checked_sub(1).map_or(0, |it| Self::BOUNDS_US[it]);
+        Some(lower.max(self.sums_us[bucket] / self.counts[bucket]))
     }
 
     pub(crate) fn combine(&self, other: &Self, op: fn(u64, u64) -> u64) -> Self {
         Self {
             counts: std::array::from_fn(|i| op(self.counts[i], other.counts[i])),
-            sum_us: op(self.sum_us, other.sum_us),
+            sums_us: std::array::from_fn(|i| op(self.sums_us[i], other.sums_us[i])),
         }
     }
 }
@@ -122,7 +124,13 @@ mod tests {
         assert!((500..=750).contains(&histogram.quantile_us(0.5).unwrap()));
         assert!((20_000..=35_000).contains(&histogram.quantile_us(0.999).unwrap()));
         assert_eq!(of(&[]).quantile_us(0.5), None);
-        assert_eq!(of(&[50_000_000]).quantile_us(0.5), Some(10_000_000));
+        assert_eq!(of(&[50_000_000]).quantile_us(0.5), Some(50_000_000));
+    }
+
+    #[test]
+    fn no_quantile_lies_beyond_the_durations_that_there_were() {
+        let histogram = of(&[[810_000; 60].as_slice(), &[830_000; 40]].concat());
+        assert!((810_000..=830_000).contains(&histogram.quantile_us(0.99).unwrap()));
     }
 
     #[test]

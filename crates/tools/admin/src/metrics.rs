@@ -244,7 +244,7 @@ impl<'a> Scope<'_, 'a> {
         let mut histogram = proto::Histogram::default();
         histogram.set_bucket(buckets.collect());
         histogram.set_sample_count(value.count());
-        histogram.set_sample_sum(value.sum_us as f64 / 1e6);
+        histogram.set_sample_sum(value.sum_us() as f64 / 1e6);
         self.add(name, help, MetricType::HISTOGRAM).set_histogram(histogram);
     }
 

@@ -254,7 +254,9 @@ pub(crate) fn ask<T>(
 ) -> Result<T, Error> {
     let query = query_of(standing, question);
     let (mut first, mut failures) = (None, Vec::new());
-    for node in standing.candidates.iter().map(|candidate| &candidate.node) {
+    let mut candidates = Vec::from_iter(&standing.candidates);
+    candidates.sort_by_key(|it| (!it.is_fit, standing.lagging.contains(&it.node)));
+    for node in candidates.into_iter().map(|candidate| &candidate.node) {
         let answer = remote.nodes().ask(node, route, &query);
         match answer.and_then(|mut it| read(&mut it).map_err(|error| error.to_string())) {
             Ok((answer, true)) => return Ok(answer),

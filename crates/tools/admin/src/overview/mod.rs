@@ -52,6 +52,8 @@ pub struct CellOverview {
     pub controllers_down: Vec<String>,
     /// Those for which no leader vouches, as when there is none or it doesn't answer.
     pub controllers_unknown: Vec<String>,
+    /// Those that work, and that a follower lacks, so that its own stations don't reach them.
+    pub controllers_lacking: Vec<String>,
     /// The nodes that told of it. All else here is as they see it.
     pub answered_by: Vec<String>,
     /// Those of a retrofit whose cables have yet to be moved.
@@ -193,6 +195,7 @@ impl Overview {
             cell.released_on.is_empty()
                 && cell.controllers_down.is_empty()
                 && cell.controllers_unknown.is_empty()
+                && cell.controllers_lacking.is_empty()
                 && cell.addresses.iter().all(is_served)
         };
         self.is_writable() && self.cells.iter().all(delivers)
@@ -283,8 +286,14 @@ fn node_overview(
     let answer = reports.get(name);
     let report = answer.and_then(|answer| answer.as_ref().ok());
     let snapshot = report.map(|report| &report.snapshot);
-    let recovering =
-        |cell: &CellSnapshot| cell.status.phase == Phase::Recovering || cell.is_stalled();
+    // A cell that has yet to begin says nothing of a node that takes part in others.
+    let has_chain = |cell: &CellSnapshot| {
+        snapshot.is_none_or(|it| it.cells.iter().all(|it| it.status.len == 0))
+            || plant.cell(&cell.name).is_none_or(|it| !Views::of(it, reports).is_unborn())
+    };
+    let recovering = |cell: &CellSnapshot| {
+        cell.status.phase == Phase::Recovering && has_chain(cell) || cell.is_stalled()
+    };
     NodeOverview {
         name: name.to_owned(),
         state: match snapshot {

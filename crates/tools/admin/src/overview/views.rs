@@ -30,7 +30,7 @@ pub(super) enum Delivery<'a> {
     Works,
     /// The leader's view of the controller says why it can't.
     Fails(Outage, &'a ControllerSnapshot),
-    /// A running node has no such controller, or has it at another address or port.
+    /// The leader, or any running node if none leads, has no such controller, or has it at another address or port.
     NotLoaded,
     /// No leader vouches for it.
     Unknown,
@@ -76,6 +76,13 @@ impl<'a> Views<'a> {
         self.by_node.iter().map(|&(_, view)| view)
     }
 
+    /// Whether two nodes or more know of no chain, nor of one that may have been lost.
+    pub(super) fn is_unborn(&self) -> bool {
+        self.by_node.len() > 1
+            && self.iter().all(|it| it.status.len == 0 && it.status.term == 0)
+            && (self.incomplete_disks().is_empty() || self.iter().all(|it| it.is_past_unknown))
+    }
+
     /// Whether a write could commit.
     pub(super) fn has_quorum(&self) -> bool {
         // Nodes find out that too few disks flush only once a write has waited for them.
@@ -115,6 +122,12 @@ impl<'a> Views<'a> {
         let lacking =
             self.by_node.iter().filter(move |(_, it)| !it.controllers.iter().any(&is_same));
         lacking.map(|&(node, _)| node)
+    }
+
+    /// The controllers that work, although not for the stations of some follower.
+    pub(super) fn lacked_by_followers(&self) -> impl Iterator<Item = &'a Controller> {
+        let lacked = self.cell.controllers.iter().filter(|it| self.lacking(it).next().is_some());
+        lacked.filter(|it| self.delivery(it) == Delivery::Works)
     }
 
     /// Whether all that is known comes from one node, whose peers may be going on without it.
@@ -177,12 +190,16 @@ impl<'a> Views<'a> {
     pub(super) fn delivery(&self, controller: &Controller) -> Delivery<'a> {
         if self.may_be_cut_off() || self.is_released() {
             return Delivery::Unknown;
-        } else if self.lacking(controller).next().is_some() {
+        } else if self
+            .lacking(controller)
+            .any(|node| self.leaders_view().is_none() || self.leader() == Some(node))
+        {
             return Delivery::NotLoaded;
         }
         let name = &controller.name;
         let Some(leader) = self.leaders_view() else { return Delivery::Unknown };
-        let view = leader.controllers.iter().find(|it| it.name == *name).expect("no node lacks it");
+        let view =
+            leader.controllers.iter().find(|it| it.name == *name).expect("it doesn't lack it");
         let has_path = match view.line {
             LineState::Down => view.path == Path::Open,
             _ => view.path != Path::Cut || view.answering,
@@ -240,6 +257,7 @@ impl<'a> Views<'a> {
             released_on: self.released_on().map(str::to_owned).collect(),
             controllers_down: those(|it| matches!(it, Delivery::Fails(..) | Delivery::NotLoaded)),
             controllers_unknown: those(|it| *it == Delivery::Unknown),
+            controllers_lacking: self.lacked_by_followers().map(|it| it.name.clone()).collect(),
             answered_by: self.by_node.iter().map(|&(node, _)| node.to_owned()).collect(),
             controllers_unmoved: unmoved.cloned().collect(),
             commit_index: committed.saturating_sub(1),

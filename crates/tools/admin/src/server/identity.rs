@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use qgate_config::keys::Roster;
+use qgate_config::revision::{Revision, RevisionId};
 use qgate_config::{AccessKeys, Cell, Fingerprint, KeyError, Node, NodeSecret, Plant, Tls};
 use rustls::ServerConfig;
 
@@ -16,6 +17,8 @@ pub(super) struct Identity {
     /// The cells that have left the plant file.
     pub(super) removed: Arc<[Cell]>,
     pub(super) fingerprint: Fingerprint,
+    /// The one that the plant comes from.
+    pub(super) revision: Option<RevisionId>,
     pub(super) node: Node,
     pub(super) access: AccessKeys,
     pub(super) tls: Tls,
@@ -69,6 +72,7 @@ impl Identity {
             dialer: Dialer::new(plant.clone(), Credential::Node(tls.clone())),
             tls,
             fingerprint: plant.fingerprint(),
+            revision: Revision::of_key_folder(&plant).ok().flatten().map(|it| it.id()),
             node,
             plant,
         })

@@ -58,6 +58,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/report", get(search::report).layer(long.clone()))
         .route("/audit/log", get(search::own_log).post(search::own_log).layer(long.clone()))
         .route("/audit/{route}", get(audit::query).post(audit::query).layer(long))
+        .route_layer(from_fn_with_state(shared.clone(), search::name_revision))
         .route_layer(needs(TokenRole::Auditor));
     Router::new()
         .route("/health", get(health))

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::{RawQuery, State};
+use axum::extract::{RawQuery, Request, State};
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use qgate_audit::log::{Labels, Query};
 use qgate_audit::search::{Account, Nodes, Remote};
@@ -26,6 +27,12 @@ use crate::{BackendError, ClientError, Reports, replicas};
 
 /// A list of tags can have a mistake in every row.
 const WARNING_BYTES_MAX: usize = 500;
+
+/// An answer covers the cells of the node's revision, and nothing may have told it of a later one.
+pub(super) async fn name_revision(State(shared): Node, request: Request, next: Next) -> Response {
+    let revision = shared.identity().revision.map(|it| [("qgate-revision", it.number)]);
+    (revision, next.run(request).await).into_response()
+}
 
 /// Answers as `qgate log --plant` does.
 pub(super) async fn log(
@@ -89,8 +96,8 @@ async fn inquire(
         (Peers::new(shared, caller.clone(), None), shared.identity().plant.clone());
     cell.iter().try_for_each(|cell| caller.check_cell(&plant, cell))?;
     let body = audit::stream(&shared.rooms.searches, move |out| {
-        let all = Remote::new(&plant, peers)?.only_cells(|cell| caller.has_cell(&plant, cell));
-        Ok(answer(&all, &plant, out)?)
+        let all = peers.searcher(&plant)?;
+        Ok(answer(&all, &plant, out).map_err(|error| all.explain(error))?)
     });
     body.await
 }
@@ -119,12 +126,11 @@ async fn answer(
             let _ = warn.send(String::from_iter(text.escape_default().take(WARNING_BYTES_MAX)));
             None
         });
-        let all = Remote::new(&plant, peers)?.only_cells(|cell| caller.has_cell(&plant, cell));
-        let own = Revision::of_key_folder(&plant).ok().flatten().map(|it| it.id());
-        let all = all.only_halls(caller.hall.clone()).as_of(own);
+        let all = peers.searcher(&plant)?;
         let (tags, revisions) = (tags.unwrap_or_default(), all.revisions());
         let labels = Labels { plant: Some(&plant), tags, past: Some((&revisions, &cache)) };
-        Ok(qgate_audit::answer(&mut narrow(all), &query, &labels, out)?)
+        let mut all = narrow(all);
+        Ok(qgate_audit::answer(&mut all, &query, &labels, out).map_err(|it| all.explain(it))?)
     });
     let body = body.await?;
     Ok((warning.try_recv().ok().map(|text| [("qgate-warning", text)]), body).into_response())
@@ -150,6 +156,14 @@ struct Peers {
 impl Peers {
     fn new(shared: &Arc<Shared>, caller: Caller, survey: Option<Arc<Surveyed>>) -> Arc<Self> {
         Arc::new(Self { shared: shared.clone(), caller, survey, runtime: Handle::current() })
+    }
+
+    /// Searches the cells of `plant` that the caller may read.
+    fn searcher(self: Arc<Self>, plant: &Plant) -> Result<Remote, Error> {
+        let Self { shared, caller, .. } = &*self;
+        let all = Remote::new(plant, self.clone())?.only_cells(|cell| caller.has_cell(plant, cell));
+        let all = all.only_halls(caller.hall.clone()).as_of(shared.identity().revision);
+        Ok(all.knowing(shared.backend.newest_revision().as_deref()))
     }
 
     /// Waits for a task. That fails only as the port closes.

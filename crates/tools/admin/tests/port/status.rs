@@ -353,6 +353,34 @@ fn the_status_passes_only_on_the_leaders_word_for_each_controller() {
 }
 
 #[test]
+fn a_controller_that_only_a_follower_lacks_is_not_down() {
+    let overview = overview_after(&Rig::start().plant, |node| {
+        if node.name == "b" {
+            node.cells[0].controllers.clear();
+        }
+    });
+    let cell = &overview.cells[0];
+    assert_eq!((cell.controllers_down.len(), &*cell.controllers_lacking[0]), (0, "oven"));
+    assert_eq!(Vec::from_iter(&overview.problems[0].nodes), ["b"]);
+}
+
+#[test]
+fn a_new_cell_that_waits_for_its_third_node_leaves_the_other_two_up() {
+    let plant = Rig::start().plant;
+    let reports = ["a", "b"].map(|node| {
+        let mut snapshot = healthy(&plant, node);
+        let status = &mut snapshot.cells[1].status;
+        (status.phase, status.leader, status.writable) =
+            (qgate_cell::Phase::Recovering, None, false);
+        (status.term, status.committed, status.len) = (0, 0, 0);
+        (node.to_owned(), Ok(qgate_admin::Report { snapshot, ..Default::default() }))
+    });
+    let Overview { nodes, problems, .. } = Overview::new(&plant, &reports.into());
+    assert!(nodes[..2].iter().all(|it| it.state == qgate_admin::NodeState::Up), "{nodes:?}");
+    assert!(problems[0].title.contains("a new cell waits for its third node"), "{problems:#?}");
+}
+
+#[test]
 fn a_floating_address_on_a_node_that_has_lost_the_quorum_is_not_served() {
     let mut plant = Plant::clone(&Rig::start().plant);
     let view = float(&mut plant);

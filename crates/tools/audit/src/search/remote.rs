@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use qgate_chain::WallTime;
 use qgate_config::Plant;
 use qgate_config::keys::Roster;
-use qgate_config::revision::RevisionId;
+use qgate_config::revision::{Revision, RevisionId};
 
 use super::item::{Gap, Item, Position};
 use super::parts::{Choices, gather};
@@ -30,6 +30,8 @@ pub struct Remote {
     halls: Vec<String>,
     /// The hall of each cell in its plant file.
     listed: BTreeMap<String, Option<String>>,
+    /// The revision that its plant is, if that is known.
+    own: Option<RevisionId>,
     /// The last revision whose cells it has compared with its own, and those that it lacks.
     compared: (Option<RevisionId>, Vec<String>),
 }
@@ -37,9 +39,9 @@ pub struct Remote {
 impl Remote {
     /// Asks whichever nodes are best.
     pub fn new(plant: &Plant, nodes: Arc<dyn Nodes>) -> Result<Self, Error> {
-        let (only, halls, compared) = Default::default();
+        let (only, halls, own, compared) = Default::default();
         let listed = plant.cells.iter().map(|it| (it.name.clone(), it.hall.clone())).collect();
-        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, listed, compared })
+        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, listed, own, compared })
     }
 
     /// Reads only the copies on `node`, which may also hold cells that the roster lacks.
@@ -61,7 +63,45 @@ impl Remote {
 
     /// Says which revision its plant is, so that this needn't be fetched to compare their cells.
     pub fn as_of(self, revision: Option<RevisionId>) -> Self {
-        Self { compared: (revision, Vec::new()), ..self }
+        Self { own: revision, compared: (revision, Vec::new()), ..self }
+    }
+
+    /// Takes in a revision that may be later than its plant, although no node runs it.
+    pub fn knowing(mut self, revision: Option<&Revision>) -> Self {
+        revision.into_iter().for_each(|it| self.compare(it));
+        self
+    }
+
+    /// Adds to a refusal that the plant has a later revision, if it has. That may have the name
+    /// which was asked for.
+    pub fn explain(&self, error: Error) -> Error {
+        let (Error::Refused(problem) | Error::UnknownCell(problem)) = &error else { return error };
+        self.standings(&Vec::from_iter(self.homes.cells.keys().map(String::as_str)));
+        let running = self.homes.newest.lock().expect("no holder panics").as_ref().map(|it| it.0);
+        let later = running.max(self.compared.0).map(|it| it.number);
+        let own = self.own.map(|it| it.number);
+        let Some(later) = later.filter(|_| later > own) else { return error };
+        let own = own.map_or("a plant file".into(), |it| format!("revision {it}"));
+        Error::Refused(format!(
+            "{problem}. That goes by {own}, and the plant has revision {later}. Ask again with a \
+             current plant file, or on a node that runs that revision"
+        ))
+    }
+
+    /// Notes the cells that `revision` has and this lacks, if that is the latest so far.
+    fn compare(&mut self, revision: &Revision) {
+        if Some(revision.id()) > self.compared.0
+            && let Ok(plant) = revision.plant()
+        {
+            let removed = Roster::of_revision(revision).unwrap_or_default().removed_cells(&plant);
+            let cells =
+                plant.cells.into_iter().chain(removed).filter(|it| self.wants(it.hall.as_ref()));
+            let lacks = |cell: &String| {
+                !self.homes.cells.contains_key(cell)
+                    || self.listed.get(cell).is_some_and(|hall| !self.wants(hall.as_ref()))
+            };
+            self.compared = (Some(revision.id()), cells.map(|it| it.name).filter(lacks).collect());
+        }
     }
 
     /// Gets revisions from a cell's nodes, or from others, since a new machine has no old ones.
@@ -122,24 +162,11 @@ impl Searcher for Remote {
 
     fn unknown_cells(&mut self) -> Vec<String> {
         let newest = self.homes.newest.get_mut().expect("no holder panics").take();
-        if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.compared.0) {
-            // If it can't be had now, the next round tries again.
-            if let Some(revision) = self.nodes.revision(&node, id)
-                && let Ok(plant) = revision.plant()
-            {
-                let removed =
-                    Roster::of_revision(&revision).unwrap_or_default().removed_cells(&plant);
-                let cells = plant
-                    .cells
-                    .into_iter()
-                    .chain(removed)
-                    .filter(|it| self.wants(it.hall.as_ref()));
-                let lacks = |cell: &String| {
-                    !self.homes.cells.contains_key(cell)
-                        || self.listed.get(cell).is_some_and(|hall| !self.wants(hall.as_ref()))
-                };
-                self.compared = (Some(id), cells.map(|it| it.name).filter(lacks).collect());
-            }
+        // If it can't be had now, the next round tries again.
+        if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.compared.0)
+            && let Some(revision) = self.nodes.revision(&node, id)
+        {
+            self.compare(&revision);
         }
         self.compared.1.clone()
     }

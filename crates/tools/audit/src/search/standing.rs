@@ -91,6 +91,8 @@ pub struct Replica {
 pub(crate) struct Standing {
     /// The nodes to try, best first.
     pub(crate) candidates: Vec<Candidate>,
+    /// Those of them that run an older revision than another, and so may lack the chain's tags.
+    pub(crate) lagging: Vec<String>,
     /// How many records are known to be committed.
     pub(crate) owed: u64,
     /// The start of the last one's hash, if a node with a quorum has said.
@@ -237,7 +239,10 @@ impl Homes {
             is_fit: is_fit(node),
             keeps: replica(node).is_some(),
         };
+        let newest = replicas.iter().filter_map(|it| it.revision).max();
+        let lags = |node: &&String| replica(node).is_some_and(|it| it.revision < newest);
         Standing {
+            lagging: nodes.iter().copied().filter(lags).cloned().collect(),
             candidates: nodes.into_iter().map(candidate).collect(),
             owed,
             owed_tag: in_quorum().filter(|it| it.committed == owed).find_map(|it| it.tag),

@@ -61,6 +61,10 @@ impl Found {
                      which may hold records that it lacks. {REPLACE_LAST}"
                 ),
             ),
+            (2, _) if views.is_unborn() => (
+                "Writes are refused: a new cell waits for its third node",
+                "A cell begins once all three of its nodes run it. Start the missing one.".into(),
+            ),
             _ if views.iter().any(CellSnapshot::is_stalled) => (
                 "Writes are refused: a disk has stalled, and no two other nodes can flush",
                 "Start any node that is down, and mend the disk that another problem here names."

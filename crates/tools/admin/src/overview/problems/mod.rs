@@ -80,6 +80,14 @@ pub(super) fn find(
         } else {
             found.controllers(views, reports);
             found.addresses(views);
+            for controller in views.lacked_by_followers() {
+                let title = "Some nodes lack the controller, so only the others' stations reach it";
+                let advice = "If this file is the newest, run `qgate apply PLANT --reason TEXT`. It \
+                              names any node that refuses the file, and says why.";
+                let problem = found.add(Health::Critical, title, advice).cell(&views.cell.name);
+                problem.controllers.insert(format!("{}/{}", views.cell.name, controller.name));
+                problem.nodes.extend(views.lacking(controller).map(str::to_owned));
+            }
         }
         for &(node, view) in &views.by_node {
             found.replica(node, view);
