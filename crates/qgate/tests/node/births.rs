@@ -298,13 +298,18 @@ fn nodes_whose_chain_was_given_up_do_not_take_it_up_again() {
 }
 
 #[test]
-fn nodes_whose_chain_was_given_up_stop_once_they_reach_the_new_ones() {
+fn nodes_whose_chain_was_given_up_stop_waiting_once_they_reach_the_new_ones() {
     let rig = forget(true);
     drop(give_up_first_nodes(&rig));
     let _first = [0, 1, 2].map(|node| start(&rig, node));
-    await_cell(&rig, 0, |_| true);
+    rig.await_snapshot(0, |it| it.move_error.is_some());
     let _spares = SPARES.map(|node| start(&rig, node));
-    (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells.is_empty()));
+    for node in 0..3 {
+        rig.await_snapshot(node, |it| {
+            assert!(it.cells.is_empty(), "it guards the cell beside the new nodes");
+            it.move_error.is_none()
+        });
+    }
 }
 
 #[test]

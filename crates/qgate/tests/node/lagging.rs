@@ -56,7 +56,7 @@ fn a_name_that_only_a_later_revision_may_have_is_not_denied() {
 fn a_search_names_its_revision_and_the_cells_of_one_that_the_node_has_refused() {
     let (mut office, _taken) = with_a_cell_added(&[0, 1, 2]);
     office.run_only(0..3);
-    let words = ["qgate-revision: 1", "h2-c01", "has added the cell"];
+    let words = ["qgate-revision: 1", "h2-c02", "has added the cell"];
     await_words(&office, 0, "/api/log?format=jsonl&partial=true", &words);
 }
 

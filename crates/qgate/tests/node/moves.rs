@@ -457,16 +457,15 @@ fn a_node_that_cannot_save_its_roster_turns_stations_away_and_says_why() {
 #[test]
 fn no_node_leaves_for_one_that_its_peers_cannot_reach() {
     let mut site = Site::start(1);
-    // It shows its peers a key that they haven't been given.
+    // It has the wrong peer ports for them.
     site.added[0] = None;
-    assert_succeeds(
-        Command::new(QGATE)
-            .args(["key", "replace", "--node", "added9"])
-            .arg(site.rig.plant_file())
-            .output()
-            .unwrap(),
-    );
-    site.added[0] = Some(site.run(3));
+    let (mut own, file) =
+        (site.rig.plant.clone(), site.rig.plant_file().with_file_name("own.toml"));
+    own.nodes[..3].iter_mut().for_each(|node| node.peer_port += 7);
+    std::fs::write(&file, own.to_toml()).unwrap();
+    let mut run = Command::new(QGATE);
+    run.arg("run").arg(file).args(["--node", "added9", "--data"]).arg(site.data(3));
+    site.added[0] = Some(Running(run.stderr(Stdio::null()).spawn().unwrap()));
     site.await_cells(3, 0);
     let output = site.move_cell();
     assert!(String::from_utf8_lossy(&output.stderr).contains("gets no link"), "{output:?}");

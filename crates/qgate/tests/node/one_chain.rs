@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use qgate_config::keys::{self, Roster};
 use qgate_config::{Cell, Node, Plant};
 
 use crate::births::marks;
@@ -146,9 +147,13 @@ fn an_address_that_two_cells_list_can_be_taken_out_of_one() {
     rig.plant.cells[1].controllers[1].address = rig.plant.cells[0].controllers[0].address.clone();
     rig.save();
     fs::remove_dir_all(&rig.plant.keys).unwrap();
-    assert_succeeds(qgate("init", &rig.plant_file()));
+    // This is the key folder that versions before 0.7.0 made for such a file.
+    keys::init(&rig.plant).unwrap();
+    Roster::update(&rig.plant, |it| it.admit(&mut rig.plant.clone(), None).map(drop)).unwrap();
     rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
     (0..3).for_each(|node| rig.await_snapshot(node, |it| it.cells.len() == 2));
+    assert_refused(qgate("apply", &rig.plant_file()).args(["--reason", "both"]), "both list");
+    assert_refused(qgate("init", &rig.plant_file()).arg("--check"), "both list");
     rig.plant.cells[1].controllers.pop();
     change(&rig, &[]);
 }

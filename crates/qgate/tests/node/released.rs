@@ -296,6 +296,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
     assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));
     let old = lines(dir, "a", "jsonl").swap_remove(release.writes - 1);
+    replace_bundled_token(dir, &running);
     let proof = output(dir, &format!("prove plant.toml --cell paint --index {}", old["index"]));
     fs::write(dir.join("proof.json"), proof).unwrap();
     assert!(output(dir, "verify plant.toml proof.json").contains(&old["pdu"].to_string()));
@@ -306,6 +307,25 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     output(dir, "verify plant.toml a b c export.jsonl --records-only");
     assert_holds_the_released_chain(dir, release);
     assert!(NODES.iter().all(|node| !dir.join(node).join("evidence").exists()));
+}
+
+/// A step of the upgrade, without which `read.token` reads no log.
+fn replace_bundled_token(dir: &Path, nodes: &[Running]) {
+    if !output(dir, "status plant.toml").contains("replace-read") {
+        return;
+    }
+    output(dir, "key replace-read plant.toml");
+    if dir.join("keys/revision").exists() {
+        output(dir, "apply plant.toml --reason Token");
+    }
+    for Running(node) in nodes {
+        Command::new("kill").args(["-HUP", &node.id().to_string()]).status().unwrap();
+    }
+    eventually(|| {
+        let status = qgate(dir, "status plant.toml").output().unwrap();
+        let is_done = String::from_utf8_lossy(&status.stdout).contains("3 of 3 nodes up");
+        (is_done && status.status.success()).then_some(()).ok_or(format!("{status:?}"))
+    });
 }
 
 /// Each field that the release printed still has its value.

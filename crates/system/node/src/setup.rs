@@ -157,7 +157,7 @@ impl Setup {
         };
         let node = plant.node(&name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
         let keys = PublicKeys::load(&plant)?;
-        let NodeKeys { tls, secret, access } = NodeKeys::load(&plant, &name)?;
+        let NodeKeys { tls, secret, access, .. } = NodeKeys::load(&plant, &name)?;
         let self_made = || {
             qgate_admin::web_certificate(node, &secret).map(|it| it.0).map_err(|it| it.to_string())
         };
@@ -359,7 +359,12 @@ impl Setup {
 
     /// The keys for the admin port. The key folder may have changed since these were admitted.
     pub(crate) fn node_keys(&self) -> NodeKeys {
-        NodeKeys { tls: self.tls.clone(), secret: self.secret.clone(), access: self.access.clone() }
+        NodeKeys {
+            tls: self.tls.clone(),
+            secret: self.secret.clone(),
+            access: self.access.clone(),
+            revision: self.revision_id(),
+        }
     }
 
     pub(crate) fn revision_id(&self) -> Option<RevisionId> {

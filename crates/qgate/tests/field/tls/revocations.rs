@@ -1,7 +1,7 @@
 //! A revocation holds, or its file is refused.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::UdpSocket;
 
 use rustls::AlertDescription::CertificateRevoked;
 use rustls::pki_types::CertificateRevocationListDer;
@@ -9,8 +9,7 @@ use rustls::pki_types::pem::PemObject;
 
 use super::authority::{Authority, Client, certificate};
 use super::{CA_FILE, Site, await_service, write};
-use crate::recorder::Recorder;
-use crate::rig::{PLANT_FILE, PORT, controller};
+use crate::rig::{PLANT_FILE, PORT};
 
 #[test]
 fn a_list_that_would_be_passed_over_is_refused() {
@@ -92,8 +91,8 @@ fn a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate() {
     site.apply();
     let mut stolen = client(&site, &site.authority, "stolen");
     await_service(&mut stolen);
-    let _occupant = TcpListener::bind(site.rig.gate(site.node, PORT + 1)).unwrap();
-    site.rig.plant.cells[0].controllers.push(controller("belt", Recorder::new().address, PORT + 1));
+    let _occupant = UdpSocket::bind(site.rig.gate(site.node, PORT)).unwrap();
+    site.rig.plant.cells[0].controllers[0].udp_stations = Some(true);
     let own = &site.authority;
     fs::write(site.rig.folder().join(CA_FILE), own.pem() + &own.revocation_pem("stolen")).unwrap();
     site.rig.init();

@@ -185,7 +185,9 @@ impl World {
         for grant in &self.grants {
             let works = match grant.secret.starts_with("ed25519") {
                 true => honoured.contains(&grant.secret),
-                false => client(&plant, &grant.secret).revisions(&name).is_ok(),
+                // A node that has no other's word says so only of a token that it knows to work.
+                false => (client(&plant, &grant.secret).revisions(&name).err())
+                    .is_none_or(|it| it.to_string().contains("may have missed a revocation")),
             };
             let has_ended = self
                 .ends_of(grant)

@@ -56,7 +56,7 @@ pub(super) async fn is_current(shared: &Shared) -> bool {
 async fn ask(shared: &Shared, asked_at: Instant) {
     let (identity, Ok(own)) = (shared.identity(), shared.monitor.snapshot().await) else { return };
     let (plant, dialer) = (&identity.plant, identity.dialer.for_a_visit());
-    let is_peer = |name: &str| plant.peers_of(&own.name).any(|it| it.name == name);
+    let is_peer = |name: &str| own.peers.iter().any(|it| it.name == name);
     let others = plant.nodes.iter().map(|it| &*it.name).filter(|it| *it != own.name);
     // A stranger that is behind would vouch for a node whose peers both run a rival.
     let strangers = if own.peers.iter().any(|it| it.connected) { 0 } else { STRANGERS_MAX };

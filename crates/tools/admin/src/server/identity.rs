@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use qgate_config::keys::Roster;
-use qgate_config::revision::{Revision, RevisionId};
+use qgate_config::revision::RevisionId;
 use qgate_config::{AccessKeys, Cell, Fingerprint, KeyError, Node, NodeSecret, Plant, Tls};
 use rustls::ServerConfig;
 
@@ -40,20 +40,22 @@ pub struct NodeKeys {
     pub secret: NodeSecret,
     /// The hashes of the tokens.
     pub access: AccessKeys,
+    /// The one that the node runs with them.
+    pub revision: Option<RevisionId>,
 }
 
 impl NodeKeys {
     /// Reads them from the key folder.
     pub fn load(plant: &Plant, node: &str) -> Result<Self, KeyError> {
         let (tls, secret) = (Tls::load(plant, node)?, NodeSecret::load(plant, node)?);
-        Ok(Self { tls, secret, access: AccessKeys::load(plant)? })
+        Ok(Self { tls, secret, access: AccessKeys::load(plant)?, revision: None })
     }
 }
 
 impl Identity {
     pub(super) fn new(plant: Arc<Plant>, name: &str, keys: NodeKeys) -> Result<Self, StartError> {
         let node = plant.named_node(name).map_err(KeyError::from)?.clone();
-        let NodeKeys { tls, secret, access } = keys;
+        let NodeKeys { tls, secret, access, revision } = keys;
         let tls = tls.with_itself(name);
         // Without it, a reader with limits is refused the removed cells.
         let roster = Roster::load(&plant.keys).ok().flatten().unwrap_or_default();
@@ -72,7 +74,7 @@ impl Identity {
             dialer: Dialer::new(plant.clone(), Credential::Node(tls.clone())),
             tls,
             fingerprint: plant.fingerprint(),
-            revision: Revision::of_key_folder(&plant).ok().flatten().map(|it| it.id()),
+            revision,
             node,
             plant,
         })
