@@ -3,6 +3,7 @@
 mod abandoned;
 mod addresses;
 mod backlogs;
+mod breaks;
 mod checkers;
 mod clocks;
 mod costs;
