@@ -6,7 +6,8 @@ use crate::folder::{self, DataFolder};
 /// A folder that has been through more since it last took part in a cell only seems older than it is.
 const RUNS_MAX: usize = 1024;
 
-/// The numbers of a folder's runs, oldest first.
+/// The numbers of a folder's runs, oldest first. A noted run that it began without stands there with
+/// its bits inverted.
 pub(crate) struct Lineage(pub(crate) Vec<u64>);
 
 impl Lineage {
@@ -24,6 +25,12 @@ impl Lineage {
         self.0.contains(&run)
     }
 
+    /// Whether the folder has been through `run`, or has started in the knowledge that it hadn't.
+    /// Each ballot then says that its cell may be behind, until that has recovered.
+    pub(crate) fn accounts_for(&self, run: u64) -> bool {
+        self.contains(run) || self.contains(!run)
+    }
+
     /// Stores it with the run that is about to begin. No number of failed starts pushes out `noted`.
     pub(crate) fn extend(
         mut self,
@@ -31,7 +38,8 @@ impl Lineage {
         next: u64,
         noted: Option<u64>,
     ) -> Result<(), Error> {
-        self.0.retain(|&run| run != 0);
+        self.0.retain(|&run| run != 0 && Some(!run) != noted);
+        self.0.extend(noted.filter(|&run| !self.contains(run)).map(|run| !run));
         self.0.push(next);
         let (older, newest) = self.0.split_at(self.0.len().saturating_sub(RUNS_MAX));
         let kept = older.iter().filter(|&&run| Some(run) == noted).chain(newest);

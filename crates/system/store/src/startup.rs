@@ -51,7 +51,7 @@ pub(crate) fn start(
     damaged.extend(state.cells.keys());
     let last_run = keys.and_then(|keys| keys.last_run());
     let is_superseded =
-        last_run.is_some_and(|run| !lineage.contains(run)) && !state.cells.is_empty();
+        last_run.is_some_and(|run| !lineage.accounts_for(run)) && !state.cells.is_empty();
     let (vouched, damage) = match (damage, memo.check(state.position)) {
         (Some(damage), _) => (None, Some(damage)),
         // A run by hand has a memo of its own, so this one may not know of it.
