@@ -297,8 +297,8 @@ fn a_write_lapses_only_after_every_window() {
 }
 
 #[test]
-fn settled_writes_take_no_room_and_unsettled_ones_have_a_bound() {
-    for (are_settled, remembered) in [(true, 1), (false, 32_768)] {
+fn settled_writes_take_no_room_and_no_unsettled_one_is_forgotten() {
+    for (are_settled, remembered) in [(true, 1), (false, 32_769)] {
         let mut leader = Leader::after(Counting, Some(ANSWERED));
         for index in 2..=32_769_u64 {
             leader.log(Write { pdu: &index.to_be_bytes(), ..again(1, 1) }, USUAL);

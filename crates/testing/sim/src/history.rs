@@ -233,6 +233,8 @@ pub struct Process {
     pub started_at: Time,
     /// How it stopped, if it did.
     pub stop: Option<Stop>,
+    /// When it was told to leave its cell.
+    pub leaving_since: Option<Time>,
     /// When it stopped.
     pub stopped_at: Option<Time>,
     /// Each change in the leader that its status named.
@@ -333,6 +335,13 @@ impl History {
     /// The timeout that the plant file states, which can't be under 100 ms.
     pub fn stated_timeout(&self) -> Duration {
         self.station_timeout.max(qgate_cell::TIMEOUT_MIN)
+    }
+
+    /// Whether a request came to the own address of a node that was leaving its cell.
+    pub fn met_a_leaving_node(&self, request: &Request) -> bool {
+        let since = self.processes[request.process].leaving_since;
+        request.epoch.is_none()
+            && request.replies.first().zip(since).is_some_and(|(it, at)| at <= it.0)
     }
 
     /// The node that a request was sent to.

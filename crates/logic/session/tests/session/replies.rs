@@ -39,7 +39,7 @@ fn without_one_an_equal_frame_neither_runs_nor_gets_the_answer_to_an_open_write(
             assert!(rig.answer(&first).is_empty());
             let again = again.unwrap_or_else(|| rig.ask(&[]));
             assert_eq!(again.arrived.barred, Some(DropReason::IdInUse));
-            assert!(rig.end(&again, DROPPED).is_empty() && rig.session.is_finished());
+            assert!(rig.end(&again, DROPPED).is_empty() && rig.session.is_broken());
         }
     }
 }

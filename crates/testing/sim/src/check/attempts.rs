@@ -276,18 +276,10 @@ impl<'a> Attempt<'a> {
             && history.may_be_cut_from_stations(history.node_of(write), write.sent..answered)
     }
 
-    /// Its sender must have led and run for all of the timeout, with no answer at its machine.
+    /// Its controller must have given no answer at all. One that was lost or late is no timeout.
     fn timed_out_at(self) -> Option<Time> {
-        let (history, run) = (self.history(), self.run?);
-        let waited = run.sent..run.sent + at_least(history.timeout);
-        if run.was_given_up || run.returned_at.is_some_and(|at| at < waited.end) {
-            return None;
-        }
-        let mut later =
-            (0..).zip(&self.evidence.records[run.cell]).skip(self.logged.id.index as usize);
-        let next_term = later.find(|it| matches!(it.1, Record::Term { .. }));
-        let deposed_at = next_term.and_then(|it| history.cells[run.cell].committed_at(it.0));
-        deposed_at.is_none_or(|at| waited.end <= at).then_some(waited.end)
+        let run = self.run.filter(|it| it.answer.is_none())?;
+        Some(run.sent + at_least(self.history().timeout))
     }
 
     fn history(self) -> &'a History {

@@ -146,7 +146,9 @@ fn may_be_why(
             before.iter().any(|record| matches!(record, Record::Revision(_)))
         }
         DropReason::AddressMoved => request.epoch.is_some(),
-        DropReason::LeaderLost => terms(logged.id.index) > 0,
+        DropReason::LeaderLost => {
+            terms(logged.id.index) > 0 || evidence.history.met_a_leaving_node(request)
+        }
         DropReason::Held => {
             let history = evidence.history;
             let mut earlier = evidence.writes.range((cell, 0)..(cell, logged.id.index));

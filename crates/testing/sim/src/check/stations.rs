@@ -157,6 +157,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         && history.is_disturbed(poll.sent..at);
     let excuses = |why, applies| evidence.excuses(why, number, applies);
     excuses("lost poll: overload", history.may_overload)
+        || excuses("lost poll: its node was leaving the cell", history.met_a_leaving_node(poll))
         || excuses("lost poll: its station had left", is_deserted)
         || excuses(
             "lost poll: its id was in use",

@@ -179,6 +179,9 @@ impl System<'_> {
             }
             Input::LeaveCell => {
                 (self.host.leaving, self.host.is_leaving_cell) = (true, true);
+                self.env.history.processes[self.caller.process]
+                    .leaving_since
+                    .get_or_insert(self.env.now);
                 engine.leave_cell(now, self.env.cell_ids[0]);
             }
             Input::Replace { old, new } => {

@@ -1,6 +1,7 @@
 //! Answers to stations that use one id, and would take a late answer for their next request's.
 
 use qgate_cell::{Reply, Timing};
+use qgate_sim::history::Request;
 use qgate_sim::{Fault, Ids, Load, Moment, Parting, Settings, World, ms};
 
 use crate::{A, B, C, deliveries, plant};
@@ -14,7 +15,14 @@ fn station_with_one_id(usual: Settings, service_ms: u64, node: usize) -> (World,
     let mut world = plant(Settings { load, service_time, controller_timeout, ..usual }, 0);
     let first = world.poll(node, 0).unwrap();
     world.run_for(ms(2_000));
+    assert!(is_answered(&world, first), "its id is spent already");
     (world, first)
+}
+
+/// A plant that states this `station_timeout_ms`.
+fn stating(timeout_ms: u64) -> Settings {
+    let usual = Settings::default();
+    Settings { load: Load { patience: ms(timeout_ms), ..usual.load }, ..usual }
 }
 
 fn is_answered(world: &World, request: usize) -> bool {
@@ -24,7 +32,7 @@ fn is_answered(world: &World, request: usize) -> bool {
 #[test]
 fn short_stall_of_any_node_costs_a_slow_device_no_answer() {
     for (node, stalled) in [(A, A), (B, B), (B, A)] {
-        let (mut world, first) = station_with_one_id(Settings::default(), 800, node);
+        let (mut world, first) = station_with_one_id(stating(2_800), 800, node);
         for round in 0..8 {
             let pdu = if round % 4 == 3 { [6, 0, 1, 0, round] } else { POLL };
             let request = world.follow(first, &pdu).unwrap();
@@ -40,19 +48,22 @@ fn short_stall_of_any_node_costs_a_slow_device_no_answer() {
 fn pause_that_holds_an_answer_up_has_it_kept_back() {
     for (node, paused) in [(A, A), (B, B), (B, A)] {
         for pdu in [POLL, [6, 0, 1, 0, 1]] {
-            let (mut world, first) = station_with_one_id(Settings::default(), 800, node);
+            let (mut world, first) = station_with_one_id(stating(2_000), 800, node);
             let request = world.follow(first, &pdu).unwrap();
             world.run_for(ms(380));
             world.inject(Fault::Pause(paused, Moment::Now), ms(1_500));
             world.run_for(ms(4_000));
-            assert!(!is_answered(&world, request), "{pdu:?} on {node}, pausing {paused}");
+            // A new leader may read again in time.
+            let Request { sent, ref replies, .. } = world.history().requests[request];
+            let is_late = is_answered(&world, request) && replies[0].0 >= sent + ms(1_600);
+            assert!(!is_late, "{pdu:?} on {node}, pausing {paused}");
         }
     }
 }
 
 #[test]
 fn requests_that_wait_for_a_slow_device_are_all_answered() {
-    let usual = Settings { window: 1, controller_deadline: Some(ms(5_000)), ..Settings::default() };
+    let usual = Settings { window: 1, controller_deadline: Some(ms(5_000)), ..stating(5_000) };
     let (mut world, first) = station_with_one_id(usual, 600, B);
     world.poll(A, 0);
     let requests = [POLL, [6, 0, 40, 0, 1], POLL].map(|pdu| world.follow(first, &pdu).unwrap());
@@ -62,14 +73,14 @@ fn requests_that_wait_for_a_slow_device_are_all_answered() {
 
 #[test]
 fn write_that_waited_long_for_its_commit_is_not_confirmed() {
-    for stall in [280, 320, 700] {
+    for stall in [380, 420, 700] {
         let usual = Settings { controller_deadline: Some(ms(2_000)), ..Settings::default() };
         let (mut world, first) = station_with_one_id(usual, 1, A);
         (0..3).for_each(|node| world.inject(Fault::StallDisk(node), ms(stall)));
         let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
         world.run_for(ms(3_000));
-        assert_eq!(crate::deliveries(world.history(), write), usize::from(stall < 300));
-        assert_eq!(is_answered(&world, write), stall < 300, "{stall} ms");
+        assert_eq!(crate::deliveries(world.history(), write), usize::from(stall < 400));
+        assert_eq!(is_answered(&world, write), stall < 400, "{stall} ms");
     }
 }
 
@@ -84,6 +95,7 @@ fn poll_that_waited_out_a_takeover_or_an_outage_is_not_answered() {
         world.run_for(ms(900));
         let late = world.follow(first, &POLL).unwrap();
         world.run_for(ms(10_000));
+        world.connect_anew(first);
         let next = world.follow(first, &POLL).unwrap();
         world.run_for(ms(100));
         assert_eq!([late, next].map(|it| is_answered(&world, it)), [false, true], "{fault:?}");
@@ -149,8 +161,9 @@ fn refusal_is_kept_back_like_an_answer() {
 
 #[test]
 fn write_that_a_slow_device_kept_waiting_is_refused_aloud() {
-    let usual = Settings { window: 1, controller_deadline: Some(ms(500)), ..crate::telling() };
-    let (mut world, first) = station_with_one_id(usual, 1_800, B);
+    let usual = Settings { window: 1, controller_deadline: Some(ms(500)), ..stating(5_000) };
+    let (mut world, first) =
+        station_with_one_id(Settings { tells_of_drops: true, ..usual }, 1_300, B);
     world.poll(A, 0);
     world.run_for(ms(10));
     let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
@@ -178,7 +191,7 @@ fn planned_stop_of_the_leader_costs_no_slow_answer() {
         [POLL, [6, 0, 1, 0, 1]].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let (mut world, first) =
-            station_with_one_id(Settings { source_addresses, ..Settings::default() }, 1_000, B);
+            station_with_one_id(Settings { source_addresses, ..stating(2_500) }, 1_000, B);
         let request = world.follow(first, &pdu).unwrap();
         world.run_for(ms(400));
         world.inject(Fault::Shutdown(A), crate::FOR_GOOD);
@@ -299,7 +312,7 @@ fn write_whose_answer_was_kept_back_is_not_run_again_though_no_node_was_missed()
         world.inject(Fault::Pause(A, Moment::AfterWrite), ms(400));
         world.run_for(ms(1_000));
         assert!(!is_answered(&world, write), "on {node}");
-        world.resend(write);
+        world.resend_through(node, write);
         world.run_for(ms(3_000));
         assert_eq!(crate::deliveries(world.history(), write), 1, "on {node}");
     }
@@ -307,8 +320,10 @@ fn write_whose_answer_was_kept_back_is_not_run_again_though_no_node_was_missed()
 
 #[test]
 fn leader_s_cut_that_holds_an_answer_up_has_it_kept_back() {
-    for (service_ms, cut, is_in_time) in [(100, 450, false), (800, 60, true)] {
-        let (mut world, first) = station_with_one_id(Settings::default(), service_ms, B);
+    for (service_ms, timeout_ms, cut, is_in_time) in
+        [(100, 500, 450, false), (800, 2_000, 60, true)]
+    {
+        let (mut world, first) = station_with_one_id(stating(timeout_ms), service_ms, B);
         let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
         world.run_for(ms(30));
         world.inject(Fault::StallCable(A), ms(cut));
@@ -318,19 +333,49 @@ fn leader_s_cut_that_holds_an_answer_up_has_it_kept_back() {
     }
 }
 
+/// Bug 403. Nothing tells a slow controller from a cut of its cable.
 #[test]
-fn cut_that_cannot_have_held_an_answer_up_for_long_costs_nothing() {
-    // The longer cut may hold an answer up until 830 ms, and a controller takes at least half its time.
-    let cases = [(450, 150), (600, 150), (1_700, 300)];
-    for ((service_ms, cut), offset) in cases.into_iter().cycle().zip(0..36) {
-        let (mut world, first) = station_with_one_id(Settings::default(), service_ms, B);
-        world.run_for(ms(offset * 7));
-        let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
-        world.run_for(ms(30));
-        world.inject(Fault::StallCable(A), ms(cut));
-        world.run_for(ms(3_000));
-        assert!(is_answered(&world, write), "{cut} ms of {service_ms}");
+fn answer_is_kept_back_from_four_fifths_of_the_timeout_whoever_took_the_time() {
+    for (timeout_ms, stall, is_in_time) in
+        [(500, 380, true), (500, 420, false), (1_000, 780, true), (1_000, 820, false)]
+    {
+        for pdu in [POLL, [6, 0, 1, 0, 1]] {
+            let (mut world, first) = station_with_one_id(stating(timeout_ms), 1, B);
+            let slow = world.follow(first, &pdu).unwrap();
+            world.inject(Fault::StallController(0), ms(stall));
+            world.run_for(ms(2_000));
+            let withheld = world.status(B, 0).unwrap().counters.withheld;
+            let next = world.follow(first, &[6, 0, 1, 0, 2]).unwrap();
+            world.run_for(ms(100));
+            let seen = [is_answered(&world, slow), withheld == 0, is_answered(&world, next)];
+            assert_eq!(seen, [is_in_time; 3], "{pdu:?} after {stall} of {timeout_ms} ms");
+        }
     }
+}
+
+#[test]
+fn first_request_with_an_id_other_than_0_is_spared_that_only_while_no_timeout_is_stated() {
+    for (timeout_ms, is_spared) in [(500, true), (600, false)] {
+        let usual = Settings { controller_timeout: ms(3_000), ..stating(timeout_ms) };
+        let mut world =
+            plant(Settings { load: Load { ids: &[Ids::Afresh], ..usual.load }, ..usual }, 0);
+        let first = world.poll(B, 0).unwrap();
+        world.inject(Fault::StallController(0), ms(900));
+        world.run_for(ms(2_000));
+        assert_eq!(is_answered(&world, first), is_spared, "{timeout_ms} ms");
+    }
+}
+
+#[test]
+fn poll_that_its_controller_ignores_costs_a_station_with_one_id_no_connection() {
+    let (mut world, first) = station_with_one_id(Settings::default(), 1, B);
+    world.inject(Fault::MuteController(0), ms(100));
+    let ignored = world.follow(first, &POLL).unwrap();
+    world.run_for(ms(4_000));
+    let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
+    world.run_for(ms(100));
+    assert_eq!([ignored, write].map(|it| is_answered(&world, it)), [false, true]);
+    assert_eq!(world.history().requests[write].connection(), 0);
 }
 
 #[test]
@@ -348,7 +393,7 @@ fn cut_counts_though_a_long_deadline_hides_it_from_the_peers() {
 
 #[test]
 fn node_that_has_long_heard_no_peer_answers_slow_polls() {
-    let (mut world, first) = station_with_one_id(Settings::default(), 600, A);
+    let (mut world, first) = station_with_one_id(stating(2_000), 600, A);
     [B, C].into_iter().for_each(|peer| world.inject(Fault::CutLink(A, peer), ms(9_000)));
     world.run_for(ms(3_000));
     let poll = world.follow(first, &POLL).unwrap();
@@ -366,7 +411,7 @@ fn write_that_waited_behind_an_unanswered_poll_is_not_run_again() {
     let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
     world.run_for(ms(3_000));
     assert!(!is_answered(&world, write));
-    world.resend(write);
+    world.resend_through(A, write);
     world.run_for(ms(3_000));
     assert_eq!(crate::deliveries(world.history(), write), 1);
 }
@@ -391,7 +436,7 @@ fn write_whose_answer_is_sure_to_be_kept_back_is_not_sent() {
 #[test]
 fn write_that_waits_for_its_station_s_slow_poll_is_run_and_confirmed() {
     for (register, deadline) in [(40, 1_000), (1, 4_000)] {
-        let usual = Settings { controller_deadline: Some(ms(deadline)), ..Settings::default() };
+        let usual = Settings { controller_deadline: Some(ms(deadline)), ..stating(3_000) };
         let (mut world, first) = station_with_one_id(usual, 700, B);
         let poll = world.follow(first, &POLL).unwrap();
         world.run_for(ms(20));
@@ -403,7 +448,7 @@ fn write_that_waits_for_its_station_s_slow_poll_is_run_and_confirmed() {
 
 #[test]
 fn write_passes_its_station_s_slow_poll_while_that_leaves_time_for_its_answer() {
-    let usual = Settings { window: 4, controller_deadline: Some(ms(500)), ..Settings::default() };
+    let usual = Settings { window: 4, controller_deadline: Some(ms(500)), ..stating(3_000) };
     let (mut world, first) = station_with_one_id(usual, 700, B);
     world.follow(first, &POLL);
     world.run_for(ms(20));

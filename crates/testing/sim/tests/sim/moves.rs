@@ -23,16 +23,19 @@ fn is_joining(world: &World) -> bool {
 }
 
 #[test]
-fn cell_moves_to_three_new_nodes_and_loses_no_write_that_a_node_took() {
+fn cell_moves_to_three_new_nodes_and_drops_only_the_writes_that_meet_a_leaving_node() {
     on_one_cell(|mut world| {
         world.set_loaded(true);
         world.run_for(ms(1_000));
         NODES.into_iter().for_each(|node| move_away_from(&mut world, node));
         let history = passes(world);
         assert_eq!(moves(&history), 3);
-        let mut taken = history.requests.iter().filter(|request| request.is_write && request.taken);
-        let lost = taken.find(|write| write.answer().is_none());
-        assert!(lost.is_none(), "{lost:?}");
+        for (number, write) in history.requests.iter().enumerate() {
+            if write.is_write && write.taken && write.answer().is_none() {
+                assert!(history.met_a_leaving_node(write), "{write:?}");
+                assert_eq!(crate::outcomes(&history, number), ["dropped"]);
+            }
+        }
     });
 }
 

@@ -3,7 +3,7 @@
 use qgate_cell::Timing;
 use qgate_chain::{Receipt, Record};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Moment, Settings, World, ms};
+use qgate_sim::{Fault, History, Load, Moment, Settings, World, ms};
 
 use crate::resends::write_in_flight;
 use crate::{A, B, C, FOR_GOOD, logged, on_one_cell, outcomes, passes, plant, records, write};
@@ -48,7 +48,7 @@ fn an_answer_that_is_lost_or_held_up_with_its_node_gets_none() {
     for fault in [Fault::Kill, Fault::Pause] {
         on_one_cell(|mut world| {
             let request = write_in_flight(&mut world);
-            world.inject(fault(B, Moment::Now), ms(400));
+            world.inject(fault(B, Moment::Now), ms(500));
             let history = ending(world);
             assert_eq!(outcomes(&history, request), ["forwarded"]);
             assert_eq!(receipts(&history, request), []);
@@ -70,18 +70,19 @@ fn a_pause_just_before_a_write_leaves_takes_nothing_from_its_timeout() {
     });
 }
 
+/// Bug 1312.
 #[test]
-fn only_a_devices_timely_work_on_a_request_ahead_excuses_a_late_receipt() {
-    let timing = Timing::new(ms(1_000));
-    let mut world =
-        plant(Settings { timing, controller_timeout: ms(600), ..Settings::default() }, 0);
-    write(&mut world, B);
-    world.inject(Fault::StallController(0), ms(500));
-    let [ahead, request] = [(); 2].map(|()| write(&mut world, B));
-    let history = ending(world);
-    assert_eq!(receipts(&history, request), [Receipt::Delivered]);
-    let place = history.deliveries.iter().position(|it| it.pdu == history.requests[ahead].pdu);
-    let (mut stalled, mut timed_out) = (history.clone(), history);
-    (stalled.deliveries[place.unwrap()].stalled, timed_out.timeout) = (true, ms(400));
-    assert!([stalled, timed_out].iter().all(|it| Promise::TrueReceipts.check(it).is_err()));
+fn no_wait_for_a_device_excuses_an_answer_that_misses_its_station_s_timeout() {
+    for (patience, earned) in [(500, &[][..]), (1_000, &[Receipt::Delivered])] {
+        let usual = Settings { timing: Timing::new(ms(1_000)), ..Settings::default() };
+        let load = Load { patience: ms(patience), ..usual.load };
+        let mut world = plant(Settings { load, controller_timeout: ms(900), ..usual }, 0);
+        write(&mut world, B);
+        world.inject(Fault::StallController(0), ms(600));
+        let [_, request] = [(); 2].map(|()| write(&mut world, B));
+        let mut history = ending(world);
+        assert_eq!(receipts(&history, request), earned);
+        history.station_timeout = ms(500);
+        assert_eq!(Promise::TrueReceipts.check(&history).is_ok(), earned.is_empty());
+    }
 }

@@ -51,7 +51,8 @@ fn nodes_that_have_restarted_give_no_exception_for_a_minute() {
 #[test]
 fn try_that_a_cut_has_kept_does_not_run_after_its_retry_was_refused() {
     for loses_leader in [false, true] {
-        let mut world = plant(telling(), 0);
+        // Probes would show its age.
+        let mut world = plant(Settings { probes_stations: false, ..telling() }, 0);
         let poll = world.poll(B, 0).unwrap();
         world.run_for(ms(20));
         world.lose_next_segment(poll, ms(2_000));
@@ -87,10 +88,7 @@ fn retry_under_one_id_that_a_loss_has_kept_does_not_run_after_it_has_got_the_exc
     assert_eq!(runs_of_a_kept_retry(true), 0);
 }
 
-/// Without probes, the gate sees just what a station would send that had taken the exception first.
 #[test]
-// Open bug 1306.
-#[should_panic(expected = "it ran")]
 fn nor_does_it_if_its_station_is_not_probed() {
     assert_eq!(runs_of_a_kept_retry(false), 0, "it ran");
 }

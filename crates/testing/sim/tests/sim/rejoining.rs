@@ -191,10 +191,8 @@ fn a_restarted_leader_holds_writes_no_longer_than_its_old_one_could_arrive() {
     assert_eq!(deliveries(world.history(), write), 1, "it was held");
 }
 
-/// The node's own time between the writes ahead counts as the device's, which adds a few ms.
+/// Bug 1312.
 #[test]
-// Open bug 1312.
-#[should_panic(expected = "TrueReceipts")]
 fn a_write_behind_a_hold_and_a_long_queue_gets_no_late_receipt() {
     (0..40).for_each(|seed| {
         Promise::TrueReceipts.check(&with_a_restarted_leader(seed).finish()).unwrap()

@@ -384,13 +384,11 @@ fn resend_that_is_dropped_for_want_of_a_leader_is_known_when_it_comes_again() {
         world.run_for(ms(200));
         let dropped = world.resend_through(B, first).unwrap();
         world.run_for(ms(2_000));
-        let again = world.resend(first).unwrap();
+        let again = world.resend_through(B, first).unwrap();
         world.run_for(ms(100));
         let history = passes(world);
         assert!(is_held_back(&history, again));
-        let [dropped, again] = [dropped, again].map(|it| &history.requests[it]);
-        assert_eq!(dropped.connection(), again.connection());
-        assert!(!dropped.heard);
+        assert!(!history.requests[dropped].heard);
         assert_eq!(deliveries(&history, first), 1);
     });
 }
@@ -563,7 +561,7 @@ fn each_try_on_a_new_connection_is_held_back() {
         let mut tries = vec![world.resend_through(C, first).unwrap()];
         while tries.len() < 5 {
             world.run_for(ms(500));
-            tries.push(world.resend(first).unwrap());
+            tries.push(world.resend_through(C, first).unwrap());
         }
         let history = passes(world);
         assert!(tries.iter().all(|&it| is_held_back(&history, it)));
@@ -644,12 +642,13 @@ fn retry_of_a_write_that_its_leader_left_in_doubt_is_not_carried_out() {
             world.inject(Fault::Pause(A, Moment::AfterWrite), ms(2_500));
             let first = world.write(B, 0).unwrap();
             world.run_for(ms(1_500));
-            match node {
+            let resend = |world: &mut World| match node {
                 Some(node) => world.resend_through(node, first),
                 None => world.resend(first),
             };
+            resend(&mut world);
             world.run_for(ms(1_500));
-            let last = world.resend(first).unwrap();
+            let last = resend(&mut world).unwrap();
             world.run_for(ms(100));
             let history = passes(world);
             assert_eq!(deliveries(&history, first), 1, "{node:?}");
@@ -769,8 +768,6 @@ fn station_on_a_timer_under_one_id_takes_no_confirmation_for_a_dropped_write() {
 }
 
 #[test]
-// Open bug 1313.
-#[should_panic(expected = "it was confirmed, and never ran")]
 fn nor_does_it_if_its_period_could_be_a_timeout() {
     assert!(!is_dropped_write_confirmed_after(400), "it was confirmed, and never ran");
 }
@@ -786,8 +783,6 @@ fn is_dropped_write_confirmed_after(period_ms: u64) -> bool {
 
 /// Such a frame is just what a retry would be.
 #[test]
-// Open bug 1313.
-#[should_panic(expected = "it was confirmed, and never ran")]
 fn new_command_with_the_id_and_bytes_of_an_open_one_does_not_get_its_answer() {
     let mut world = plant_with(&[Ids::Constant]);
     world.inject(Fault::StallController(0), ms(200));

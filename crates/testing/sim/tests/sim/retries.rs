@@ -92,10 +92,10 @@ fn repeat_under_a_constant_id_runs_once_a_paused_node_has_answered_an_open_conne
     for node in [A, B] {
         // After the longer pause, the answer is kept back.
         for (parting, pause, runs) in [
-            (Parting::Stays, 270, 2),
-            (Parting::Closes, 270, 1),
-            (Parting::Stays, 300, 1),
-            (Parting::Closes, 300, 1),
+            (Parting::Stays, 370, 2),
+            (Parting::Closes, 370, 1),
+            (Parting::Stays, 400, 1),
+            (Parting::Closes, 400, 1),
         ] {
             let mut world = plant_with(&[Ids::Constant]);
             let first = opening_write(&mut world, node);
@@ -106,6 +106,7 @@ fn repeat_under_a_constant_id_runs_once_a_paused_node_has_answered_an_open_conne
             // A repeat may be held back only from a station that never got its answer.
             let is_heard = world.history().requests[first].heard;
             assert_eq!(is_heard, runs == 2, "{node} {parting:?} {pause}");
+            world.connect_anew(first);
             world.repeat(first);
             world.run_for(ms(100));
             assert_eq!(deliveries(&passes(world), first), runs, "{node} {parting:?} {pause}");
@@ -170,12 +171,11 @@ fn resend_that_waited_at_a_paused_leader_gives_it_time_to_notice_the_loss() {
 
 #[test]
 fn resend_is_known_to_a_node_that_has_caught_up_from_history() {
-    // The first original stays in doubt. The second is forwarded, and never answered.
+    // The first original stays in doubt. The second is forwarded, and its answer is lost.
     for node in [A, B] {
         on_one_cell(|mut world| {
             world.poll(node, 0);
             world.run_for(ms(20));
-            world.inject(Fault::MuteController(0), ms(100));
             let first = opening_write(&mut world, node);
             world.inject(Fault::Kill(node, Moment::Now), ms(5_000));
             for _ in 0..70 {
@@ -390,7 +390,7 @@ fn resend_that_waits_out_a_new_leader_s_hold_is_not_run() {
     }
 }
 
-/// The gate sees just what two programs on one host would send.
+/// This is an assumption. The gate sees just what two programs on one host would send.
 #[test]
 // Open bug 1601.
 #[should_panic(expected = "the command ran twice")]

@@ -138,6 +138,9 @@ fn a_station_with_one_id_gets_no_answer_that_an_unanswered_probe_has_held_up() {
     world.inject(Fault::Shutdown(A), crate::FOR_GOOD);
     let polls = [1_000, 5_000].map(|wait| {
         world.run_for(ms(wait));
+        if wait > 1_000 {
+            world.connect_anew(first);
+        }
         world.follow(first, &POLL).unwrap()
     });
     world.run_for(ms(100));

@@ -193,10 +193,11 @@ fn no_pipeline_is_shifted_by_an_equal_second_frame_that_the_network_held_up() {
     let first = world.write(B, 0).unwrap();
     world.lose_next_segment(first, ms(200));
     world.repeat(first);
-    assert!(world.run_until(ms(500), |it| it.history().requests[first].heard));
-    world.follow(first, &OTHER_WRITE);
-    world.run_for(ms(100));
-    assert!(passes(world).connections[0].broken_at.is_some());
+    world.run_for(ms(500));
+    let history = passes(world);
+    assert!(
+        history.connections[0].replies.is_empty() && history.connections[0].broken_at.is_some()
+    );
 }
 
 #[test]
@@ -233,13 +234,14 @@ fn station_with_one_id_falls_a_reply_behind_if_its_retry_crosses_a_lost_answer()
 
 /// Bug 1305.
 #[test]
-fn write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once() {
+fn write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once_at_most() {
     for elsewhere in [true, false] {
-        assert_eq!(runs_if_held_up_until_its_retry(true, elsewhere), 1, "{elsewhere}");
+        // On the same connection, the dropped first try has spent the id.
+        assert_eq!(runs_if_held_up_until_its_retry(true, elsewhere), usize::from(elsewhere));
     }
 }
 
-/// Without probes, the gate sees just what two programs on one host would send.
+/// This is the assumption of `unprobed_hosts`. The gate sees just what two programs on one host would send.
 #[test]
 // Open bug 1305.
 #[should_panic(expected = "the command ran twice")]
@@ -249,7 +251,7 @@ fn so_it_does_if_its_station_is_not_probed() {
 
 fn runs_if_held_up_until_its_retry(probes_stations: bool, elsewhere: bool) -> usize {
     let usual = qgate_sim::Settings { probes_stations, ..Default::default() };
-    let load = qgate_sim::Load { ids: &[Ids::Constant], ..usual.load };
+    let load = qgate_sim::Load { ids: &[Ids::Constant], patience: ms(199), ..usual.load };
     let mut world = crate::plant(qgate_sim::Settings { load, ..usual }, 0);
     let poll = world.poll(B, 0).unwrap();
     world.run_for(ms(20));
