@@ -76,6 +76,26 @@ fn each_mistake_names_its_line_and_its_cure() {
 }
 
 #[test]
+fn each_request_has_one_length() {
+    let with = |list| edited("port = 6001", &format!("port = 6001\nrequest_lengths = [{list}]"));
+    let sound = "{ begins = [65, 1], bytes = 3, counted = true }, { begins = [65, 2], bytes = 2 }, \
+                 { begins = [8, 0, 0], bytes = 7 }, { begins = [43, 13], bytes = 9 }";
+    assert_eq!(with(sound).unwrap().cells[0].controllers[0].request_lengths.len(), 4);
+    for (list, cure) in [
+        ("{ begins = [], bytes = 1 }", "needs a function code"),
+        ("{ begins = [193], bytes = 1 }", "needs a function code"),
+        ("{ begins = [6], bytes = 7 }", "a request of the standard"),
+        ("{ begins = [43], bytes = 7 }", "add its next byte"),
+        ("{ begins = [65], bytes = 1, counted = true }", "from 2 to 253"),
+        ("{ begins = [65], bytes = 254 }", "from 1 to 253"),
+        ("{ begins = [65], bytes = 4 }, { begins = [65, 1], bytes = 5 }", "tell them apart"),
+    ] {
+        let message = with(list).expect_err(list).to_string();
+        assert!(message.contains(cure), "{list}: {message}");
+    }
+}
+
+#[test]
 fn a_file_saved_on_windows_reads_the_same() {
     let text = format!("\u{feff}{}", PLANT.replace('\n', "\r\n"));
     assert_eq!(Plant::parse(&text, "site/plant.toml").unwrap(), plant());
