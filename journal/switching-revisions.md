@@ -1,5 +1,7 @@
 # One set of rules for each write
 
+Since 0.7.0, a revision that changes a port [needs all three nodes](ports-need-three-nodes.md). The rest of this design stands.
+
 ## The problem
 Three nodes take up a revision at three moments, and a paused or cut-off node much later. Each judged its own stations, so a laptop that had been shut out
 could still write through the node that lagged. The chain could not say which rules a write had come under.

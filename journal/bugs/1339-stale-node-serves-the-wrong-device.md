@@ -15,19 +15,18 @@ Each request carries a digest of the port or floating address that it came by an
 A node that runs a revision serves no poll after its start until it has heard a peer, or `apply` has reached it. It used to give up waiting after 5 s.
 A node that can't run its peers' revision gives up each floating address whose meaning that changes.
 
-`apply` refuses to give a port or a floating address to another device while a node of that cell can't be asked. A stopped node doesn't count once the plant has a revision.
-
-**Still open:** a running node that is cut off polls by the revision that it has, if `apply` was forced or the cut came just after its question. The node sees the same silence whether its peers are dead or have taken a revision, and polls must go on in the first case. A node that has never run a revision doesn't wait at its start either, since a plant that is changed by files has no command that could end the wait. That matters if it has missed two or more.
+Since 0.7.0, [a port gets a new meaning only when all three nodes have it](../ports-need-three-nodes.md). That ends the cut-off node, the forced revision and the node that has missed every revision.
+Before a plant's first revision, each node's own plant file still says what its ports mean.
 
 ## Test
-The case `stale_node_serves_wrong_device` shows four faults on 0.5.0, and none now. `a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied` covers the start, `a_node_that_cannot_run_a_swap_of_floating_addresses_gives_them_up` covers the addresses, and `a_running_node_that_a_revision_never_reached_polls_no_wrong_device` and `a_first_revision_swaps_no_ports_while_a_node_is_stopped` cover the refusal. Those two were seen to fail on commit 1d70ba0d.
-`nor_does_it_if_the_revision_was_forced` and `a_node_that_has_missed_every_revision_and_starts_alone_polls_no_wrong_device` are expected to fail.
+The first nine tests in `crates/qgate/tests/node/missed_revisions.rs` cover the start, the refusal, the leader's wait and empty disks. The planted bug `open-a-port-without-the-third-node` covers the leader in the simulator.
+The five cases of this bug used to force a change of ports past a node. They now demand its refusal, and stage a stale node by a rename or a UDP port.
 `each_write_reaches_the_device_that_the_chains_revision_names_or_none` exchanges ports, addresses and names under 16 stations, and judges by the chain.
 
 ## Cost
 A controller whose ports or addresses change loses requests until the nodes and the chain agree. A poll's budget between nodes rose from 40 to 46 bytes.
 If only one node comes back from a power cut, screens stay dark until an administrator runs `apply`. `status` says so.
-While a node's machine is dead, a new address for a device takes `apply --force`.
+While a node's machine is dead, a device gets no new address.
 
 ## Attempts
 A digest of the whole cell would have cost every controller its requests at each change, so it is one for each controller. The leader's second judgement by the rules stays for the same reason.
@@ -38,4 +37,4 @@ It also showed a stale leader keeping the lead when a revision only added a cont
 
 The refusal in `apply` was rejected at first, because one dead node would block the replacement of any device. But only the administrator can know whether a silent machine is off, and `--force` lets them say so.
 
-A testing model got past `apply`'s refusal in four ways, none of which has a test of its own. The port can change hands in two revisions, since a silent node is taken to run what its peers do. Two stopped nodes can start without the third. The whole cell can be silent while another answers. And a revision that changes the silent node's `admin_port` makes it look stopped.
+A testing model got past `apply`'s refusal in four ways, which the rule of 0.7.0 ends. The port can change hands in two revisions, since a silent node is taken to run what its peers do. Two stopped nodes can start without the third. The whole cell can be silent while another answers. And a revision that changes the silent node's `admin_port` makes it look stopped.

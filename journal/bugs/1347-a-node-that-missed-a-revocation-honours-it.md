@@ -15,12 +15,14 @@ A node asks its peers before it takes any token. It also visits the plant's othe
 A node that can't run a rightly signed revision still takes its keys, tokens and `station_ca`. That needs no disk and no new port. The node then stores the revision twice, as `revisions/heeded`, and takes its revocations up at each start, before it opens a port. It doesn't start if both copies are damaged, and removes them once it runs a revision that has overtaken that one.
 A revision that comes by bundle and reload is heeded in the same way. A node also names the one that it heeds to the others, which take only its keys and tokens.
 
-**Still open:** a node that reaches no other goes by the tokens that it has. It holds the same bytes and hears the same silence whether its peers are dead or have revoked a token, and in the first case that token must be able to release the cell. A certificate gets no write through such a node, and no poll after a start (bug 1339).
-A node that runs a rival revision keeps its own credentials until `apply --after` joins the two. Taking the other side's revocations would let a thief's rival lock the true administrators out. One whose disk can't store a revision forgets it in a restart, until it reaches a node that runs or heeds that.
+Since 0.7.0, [a credential that can't be shown to be current reads only the state](../current-credentials.md). That covers a node that is alone, one that runs a rival, and one whose disk forgot a revocation.
+
+**An assumption remains.** Such a node still takes `release`. Its peers are dead, and the night shift must release the cell. Or they are alive and have revoked that token, and the node hears the same silence.
+For the same reason it takes `apply`, and answers the polls of a revoked certificate. A node that runs a rival doesn't take the other side's revocations, since a thief's rival could then lock the true administrators out. Two nodes that have both missed a revocation vouch for each other.
 
 ## Test
 `a_node_that_missed_a_revocation_asks_its_peers_before_it_takes_any_token` was seen to fail on the program of 0.5.0, and to pass with the fix. `nodes_that_slept_through_a_change_of_administrator_catch_up` and `a_dark_hall_fetches_a_revocation_from_behind_another_halls_trial` cover the visits.
-`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_restart_does_not_undo_a_revocation_that_no_node_could_run` used to be expected to fail. `a_node_that_starts_alone_refuses_a_token_that_was_revoked_meanwhile` is expected to fail, and so are `a_node_that_runs_a_rival_refuses_a_token_that_its_peers_have_revoked` and `a_lone_node_that_could_not_store_a_revocation_has_it_after_a_restart`.
+`a_node_that_cannot_run_a_revocation_answers_no_poll_of_that_certificate` and `a_node_that_cannot_run_a_revision_ends_the_tokens_and_keys_that_it_ends` cover a refused revision. `a_restart_does_not_undo_a_revocation_that_no_node_could_run` used to be expected to fail. So did `a_node_that_starts_alone_takes_a_token_only_for_its_state_and_a_release`, `a_node_that_runs_a_rival_refuses_a_token_that_its_peers_have_revoked` and `a_lone_node_that_could_not_store_a_revocation_does_not_undo_it_by_a_restart`. They demanded that the node call the token revoked, which it can't know, and now demand that it refuse the request.
 `a_node_that_was_down_takes_the_revocation_that_its_peers_could_not_run`, `so_does_one_that_was_paused`, `a_bundle_that_a_node_cannot_run_still_ends_its_tokens` and `a_node_that_has_lost_both_copies_of_a_revocation_does_not_start_without_it` were each seen to fail on commit 1d70ba0d. A fourth model had found the first and the third of those ways.
 
 ## Cost

@@ -14,10 +14,10 @@ It passes the caller's token on, and they check that. A key alone reads its node
 
 An upgraded node still has the `read.token` of its old bundle. The file `tokens` now lists each one that no bundle has held, and `key retire` replaces any other. So the steps for a stolen disk need no extra one.
 
-**Still open:** until that token is replaced, whoever copies such a node's files reads the whole plant. The node can't delete the file, which its service may not write to and a feed may need. Its copy is the same bytes as that of Prometheus, so ending it unasked at the upgrade would blind the monitoring, the feed and the witness.
+Since 0.7.0, such a token [reads only the plant's state](../current-credentials.md) until it is replaced. So Prometheus goes on, and the feed and the witness wait for the new one.
 
 ## Test
-`a_nodes_key_reads_only_its_own_cells_and_passes_a_token_on_for_the_others`, in `crates/qgate/tests/node/stolen.rs`, was seen to fail on the program of 0.5.0, and to pass with the fix. `retiring_a_key_ends_the_shared_token_that_lay_beside_it_and_no_later_one` covers the old token, and `an_upgraded_nodes_disk_reads_only_its_own_cells` is expected to fail.
+`a_nodes_key_reads_only_its_own_cells_and_passes_a_token_on_for_the_others`, in `crates/qgate/tests/node/stolen.rs`, was seen to fail on the program of 0.5.0, and to pass with the fix. `retiring_a_key_ends_the_shared_token_that_lay_beside_it_and_no_later_one` covers the old token, and `an_upgraded_nodes_disk_reads_only_its_own_cells` was expected to fail until 0.7.0.
 
 ## Cost
 A token that is entered in one node's console is seen by the nodes that it searches. A node that has yet to fetch a new token refuses its share.

@@ -12,20 +12,22 @@ A node looked at addresses and paths only once it ran the cell with them, and no
 ## Fix
 The rehearsal checks that a running cell's new address is on a network of the node, and probes a new source address by ARP. `move` takes no node out while a remaining one lacks a controller or an address that it has. The manual's step copies all the files.
 
+Since 0.7.0 the rehearsal also objects to a source address on a network that leads to no controller, to the first or last address of a subnet, and to a new floating address that a host answers for. The three tests of those in `unfit.rs` were expected to fail before.
+
 `move` also waits while the leaving node alone has an earlier revision (bug 1270).
 
-**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built. `apply` also takes a source address on the wrong one of a node's networks, a broadcast address, and a floating address that another host has. `unfit.rs` has an expected failure for each.
+**Still open,** as a second model found: `move` goes by pings, so it takes a cell to nodes that a controller answers but admits no connection from. The case `move_to_nodes_that_only_ping` shows that. A trial connection could displace the leader's on a device that has only one, and was not built.
 
 ## Test
 Both tests in `crates/qgate/tests/field/unfit.rs` were seen to fail on the program of 0.5.0, and to pass with the fix. Only the tester's script covers the manual's step. `a_move_takes_no_node_out_that_alone_has_a_revision` was seen in the same way. A first test of that, a move after seven idle seconds, passed on 0.5.0 too.
 
 ## Cost
-A new source address adds 150 ms to the rehearsal. A move to unfit nodes stops after its first step, not before it. A new floating address isn't probed, since other software may rightly answer for it.
+A new source address adds 150 ms to the rehearsal. A move to unfit nodes stops after its first step, not before it. So does a new floating address. If its holder is about to give it up, or is software such as keepalived, it takes `--force`. A new cell's addresses aren't checked, since its network may not be cabled yet.
 
 ## Attempts
 The test of the move once blamed an old node. Its bridge had no fixed hardware address, and so can take that of a port which is added. That is the likely cause, and the test now fixes the address.
 
-Three more checks were built, and left out because they came too late for a trial by another model:
+Three more checks were built for 0.6.0, and left out because they came too late for a trial by another model. The first two are now in, and the second covers a first floating address too, since the nodes would take that as soon as its host was switched off:
 
 | check | result |
 | --- | --- |

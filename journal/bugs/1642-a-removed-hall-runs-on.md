@@ -10,13 +10,13 @@ Going back to before a hall was added succeeded. Its cell went on taking writes,
 `apply` spoke only to the nodes of the new file.
 
 ## Fix
-It asks the nodes that the change drops, and refuses while one of them runs a cell that goes too.
+It asks the nodes that the change drops, and refuses while one of them runs a cell that goes too. It names those that don't answer, and exits with 1.
 
 ## Test
-`a_running_cell_cannot_be_removed_together_with_its_nodes`.
+`a_running_cell_cannot_be_removed_together_with_its_nodes` and `a_node_that_is_dropped_unheard_is_named`.
 
 ## Cost
-Going back past a hall's addition takes two changes. A dropped node that doesn't answer still counts as gone.
+Going back past a hall's addition takes two changes. Dropping a node that is off makes `apply` exit with 1, once.
 
 ## Attempts
 Delivering the revision to those nodes was weighed. A node can't run a plant file that lacks it.
