@@ -20,6 +20,7 @@ await browse(async (page) => {
   await oldWritesAreFoundInSteps(page);
   await aBrokenLimitIsQuoted(page);
   await deniedWritesAreListedAndCounted(page);
+  await aStateWithoutItsTagsDeniesNoWrite(page);
   await aHungControllerIsNotGreen(page);
   await problemsComeFirst(page);
   await aDeadCellLeavesTheRest(page);
@@ -108,6 +109,15 @@ async function deniedWritesAreListedAndCounted(page) {
   await search(page, {});
   await page.locator(".note", { hasText: note }).getByText("That covers the whole search").waitFor();
   assert.match(readFileSync(await download(page), "utf8"), new RegExp(`Note: .*${note}`));
+}
+
+/** @param {Page} page */
+async function aStateWithoutItsTagsDeniesNoWrite(page) {
+  // This is the answer if the only node that answers lacks the chain's revision.
+  const lines = [{ note: `${cell}: no tags`, gap: "tags_missing" }, { csv: "" }];
+  await page.route(/api\/state/, (route) => route.fulfill({ body: lines.map((it) => JSON.stringify(it)).join("\n") }), { times: 1 });
+  await page.goto(`${url}#/state?cell=${cell}&tagged=true`);
+  await page.getByText("Without those tags, show all addresses.").waitFor();
 }
 
 /** @param {Page} page */

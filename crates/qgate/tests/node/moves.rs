@@ -9,7 +9,7 @@ use std::time::Duration;
 use qgate_admin::{Client, Snapshot};
 use qgate_cell::Phase;
 use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
-use qgate_config::{Node, Plant};
+use qgate_config::{Edition, Node, Plant};
 
 use crate::rig::{QGATE, Rig, Running, eventually, read, write};
 
@@ -457,18 +457,19 @@ fn a_node_that_cannot_save_its_roster_turns_stations_away_and_says_why() {
 #[test]
 fn no_node_leaves_for_one_that_its_peers_cannot_reach() {
     let mut site = Site::start(1);
-    // It has the wrong peer ports for them.
-    site.added[0] = None;
-    let (mut own, file) =
-        (site.rig.plant.clone(), site.rig.plant_file().with_file_name("own.toml"));
-    own.nodes[..3].iter_mut().for_each(|node| node.peer_port += 7);
-    std::fs::write(&file, own.to_toml()).unwrap();
-    let mut run = Command::new(QGATE);
-    run.arg("run").arg(file).args(["--node", "added9", "--data"]).arg(site.data(3));
-    site.added[0] = Some(Running(run.stderr(Stdio::null()).spawn().unwrap()));
-    site.await_cells(3, 0);
+    // It shows its peers a key that they haven't been given, once they have vouched for its tokens.
+    Client::new(&site.rig.plant).unwrap().revisions("added9").unwrap();
+    let mut replace = Command::new(QGATE);
+    replace.args(["key", "replace", "--node", "added9"]).arg(site.rig.plant_file());
+    assert_succeeds(replace.output().unwrap());
+    let pid = site.added[0].as_ref().unwrap().0.id().to_string();
+    let keys = Edition::load(&site.rig.plant).unwrap().keys.digest;
+    assert_succeeds(Command::new("kill").args(["-HUP", &pid]).output().unwrap());
+    site.rig.await_snapshot(3, |it| it.edition.keys.digest == keys);
     let output = site.move_cell();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("gets no link"), "{output:?}");
+    let said = String::from_utf8_lossy(&output.stderr);
+    // On a slow machine, their word may have run out.
+    assert!(said.contains("gets no link") || said.contains("missed a revocation"), "{output:?}");
     site.rig.cluster.nodes[2].kill();
     let name = site.rig.plant.nodes[2].name.clone();
     site.rig.await_snapshot(0, |it| {

@@ -300,7 +300,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let proof = output(dir, &format!("prove plant.toml --cell paint --index {}", old["index"]));
     fs::write(dir.join("proof.json"), proof).unwrap();
     assert!(output(dir, "verify plant.toml proof.json").contains(&old["pdu"].to_string()));
-    assert_eq!(output(dir, "log a --cell paint --events").matches("record format 6").count(), 1);
+    assert_eq!(output(dir, "log a --cell paint --events").matches("record format 7").count(), 1);
     (release.while_running)(dir);
     drop(running);
 

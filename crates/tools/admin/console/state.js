@@ -53,7 +53,9 @@ async function results(search, zone, status, signal) {
   const { csv } = lines.pop();
   const [values, notes] = [lines.filter((line) => !line.note), new Notes(async () => [])];
   notes.add(lines, false);
-  if (!values.length) return status.replaceWith(notes.element, notice("The log has no such write up to that time."));
+  const lacksTags = search.get("tagged") && lines.some((line) => line.gap === "tags_missing");
+  const nothing = lacksTags ? "Without those tags, show all addresses." : "The log has no such write up to that time.";
+  if (!values.length) return status.replaceWith(notes.element, notice(nothing));
 
   const uncertain = values.filter((value) => value.why).length;
   const when = at && zone.exact(at) !== at ? at.replace("T", " ") : zone.show(at || nodeTime());
