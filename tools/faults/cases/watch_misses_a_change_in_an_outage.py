@@ -2,7 +2,7 @@
 controller's panel.
 
 The right result is one `observed` event, and that `state` and the report give the new value. The
-time before the first poll is uncertain for that count alone.
+outage may hide a write, so they blame nobody, and both counts are uncertain in it.
 """
 
 import time
@@ -36,7 +36,8 @@ def run(trigger: bool) -> None:
         panel.alarms(),
         [(it["value"], "observed" in it) for it in panel.state()[:2]],
         [it.get("uncertain") for it in panel.state("--at", unseen)[:2]],
-        "Polls showed 1 change that" in report,
+        ("held another value than" if trigger else "Polls showed 1 change that") in report,
     )
     alarm = "oven unit 1 holding 41 held [1950] in place of [1800]"
-    verdict(found != ([alarm], [(1950, True), (7, False)], ["changing", None], True), f"{found}")
+    doubts = ["unvouched"] * 2 if trigger else ["changing", None]
+    verdict(found != ([alarm], [(1950, not trigger), (7, False)], doubts, True), f"{found}")

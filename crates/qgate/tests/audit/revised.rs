@@ -1,6 +1,7 @@
 //! A chain whose plant has revisions.
 
 use std::fs;
+use std::path::Path;
 
 use qgate_chain::{Hash, Record};
 use qgate_config::PlantId;
@@ -53,7 +54,12 @@ impl Revised {
 
     pub(crate) fn site(&self) -> Site {
         let site = site_with(&self.bodies);
-        self.revisions.iter().for_each(|it| Shelf::of(&site.path("a")).keep(it).unwrap());
+        self.shelve(&site.path("a"));
         site
+    }
+
+    /// Gives a node's folder the revisions.
+    pub(crate) fn shelve(&self, folder: &Path) {
+        self.revisions.iter().for_each(|it| Shelf::of(folder).keep(it).unwrap());
     }
 }

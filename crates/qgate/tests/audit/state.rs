@@ -153,7 +153,7 @@ fn what_reaches_a_device_under_another_controllers_name_leaves_doubt() {
     let site = others.into_iter().fold(Site::honest(&["a"], &bodies), add);
     let at = |second| values(&site, second);
     // The lines are those of beside, far, oven and twin.
-    assert_eq!(at(15), "5 5 6 other_unit");
+    assert_eq!(at(15), "other_unit 5 6 other_unit");
     assert_eq!([25, 35].map(at), ["passed 5 passed passed"; 2]);
 }
 

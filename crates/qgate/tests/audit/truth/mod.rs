@@ -7,19 +7,37 @@ use std::fs;
 use std::ops::Range;
 
 use plant::{Mix, Plant, UNLOGGED_CHANGES, register};
-use qgate_audit::log::Utc;
+use qgate_audit::log::{Labels, Query, Utc};
+use qgate_audit::search::Replica;
+use qgate_history::block_of;
 use serde_json::Value;
 
+use crate::nodes::{FolderNodes, in_quorum};
 use crate::records::{SECOND, after};
-use crate::site::Site;
+use crate::report::GUARDED;
+use crate::site::{NODES, Site};
 
-/// A running node, and then the places that a command can be given.
-const COPIES: [&str; 4] = ["node", "a", "archive", "export"];
+/// A running node, the sound places that a command can be given, and two folders that lack records.
+const COPIES: [&str; 6] = ["node", "a", "archive", "export", DAMAGED, LAGGING];
+const DAMAGED: &str = "b";
+const LAGGING: &str = "c";
+/// What a search says if a device may have had writes that it lacks.
+const WARNINGS: [&str; 7] = [
+    "was released",
+    "accepted a loss",
+    "were passed",
+    "was not guarded",
+    "no two nodes ran",
+    "damage in this copy",
+    "covers only the time",
+];
 
 struct Audit {
     plant: Plant,
     site: Site,
     rng: fastrand::Rng,
+    /// The last second of which the lagging copy has records.
+    lags_from: i64,
     /// How many answers there were of each kind.
     counts: BTreeMap<&'static str, u32>,
 }
@@ -37,13 +55,21 @@ fn audit(seed: u64, mix: Mix) -> Result<BTreeMap<&'static str, u32>, String> {
     site.qgate("archive plant a --to archive").expect(0, "");
     let export = site.qgate(&format!("export plant a --cell paint --start {}", cut.index));
     fs::write(site.path("export"), export.expect(0, "").out).unwrap();
-    for copy in &COPIES[1..] {
+    for copy in &COPIES[1..4] {
         site.qgate(&format!("verify plant {copy}")).expect(0, "all signed by two nodes");
     }
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let (bodies, (held, lags_from)) = (&plant.chain.bodies, plant.checkpoints[rng.usize(8..16)]);
+    for (node, bodies) in [(DAMAGED, &bodies[..]), (LAGGING, &bodies[..held])] {
+        site.fill(node, bodies, &site.sign(&NODES, bodies));
+        plant.chain.shelve(&site.path(node));
+    }
+    if mix != Mix::Plain {
+        site.damage_block(DAMAGED, rng.u64(..block_of(bodies.len() as u64)));
+    }
     let (exported_from, end) = (cut.second + 60, plant.now - 10);
-    let mut audit =
-        Audit { plant, site, rng: fastrand::Rng::with_seed(seed), counts: BTreeMap::new() };
-    for copy in COPIES {
+    let mut audit = Audit { plant, site, rng, lags_from, counts: BTreeMap::new() };
+    for copy in COPIES.into_iter().filter(|&it| mix != Mix::Plain || it != LAGGING) {
         let start = if copy == "export" { exported_from } else { 4 };
         for _ in 0..12 {
             let from = audit.rng.i64(start..end - 40) | 1;
@@ -56,6 +82,7 @@ fn audit(seed: u64, mix: Mix) -> Result<BTreeMap<&'static str, u32>, String> {
             )?;
             audit.changes(copy, &times)?;
             audit.log(copy, &times)?;
+            audit.search(copy, &times)?;
         }
         for (lot, times) in audit.plant.lots().into_iter().filter(|_| copy != "export") {
             audit.report(copy, &[("lot", lot.to_string())], &times)?;
@@ -65,32 +92,61 @@ fn audit(seed: u64, mix: Mix) -> Result<BTreeMap<&'static str, u32>, String> {
 }
 
 impl Audit {
-    /// The answer, and the notes beside it.
+    /// The answer and the notes beside it, unless a copy refuses for what it really lacks.
     fn ask(
-        &self,
+        &mut self,
         copy: &str,
         command: &str,
         options: &[(&str, String)],
-    ) -> Result<[String; 2], String> {
+    ) -> Result<Option<[String; 2]>, String> {
         let failed = |why| format!("{command} {options:?} on {copy} failed: {why}");
         if copy == "node" {
             let fields =
                 String::from_iter(options.iter().map(|(name, it)| format!("&{name}={it}")));
-            let partial = if command == "log" { "&partial=true" } else { "" };
-            let answer = self
-                .site
-                .serve(command, &format!("cell=paint{fields}{partial}"))
-                .map_err(failed)?;
+            let query = format!("cell=paint{fields}");
+            let answer = match command {
+                "log" => self.search_nodes(&query),
+                _ => self.site.serve(command, &query),
+            };
+            let answer = answer.map_err(failed)?;
             let (notes, lines) =
                 answer.split_inclusive('\n').partition(|it| it.starts_with("{\"note\""));
-            return Ok([lines, notes]);
+            return Ok(Some([lines, notes]));
         }
         let words = String::from_iter(options.iter().map(|(name, it)| format!(" --{name} {it}")));
         let plant = if command == "log" { "--plant plant" } else { "plant" };
         let said = self
             .site
             .qgate(&format!("{command} {plant} {copy} --cell paint{}", words.replace(" true", "")));
-        if said.code == 0 { Ok([said.out, said.err]) } else { Err(failed(said.err)) }
+        let lacks: &[_] = match copy {
+            DAMAGED => &["is not intact"],
+            LAGGING => &["covers only the time up to", "has no lot named"],
+            _ => &[],
+        };
+        if said.code == 0 {
+            return Ok(Some([said.out, said.err]));
+        }
+        *self.counts.entry("refused").or_default() += 1;
+        if lacks.iter().any(|it| said.err.contains(it)) { Ok(None) } else { Err(failed(said.err)) }
+    }
+
+    /// The damaged and the lagging node are asked before the leader, which has all the records.
+    fn search_nodes(&self, query: &str) -> Result<String, String> {
+        let (nodes, len) = (FolderNodes::of(&self.site), self.plant.chain.bodies.len() as u64);
+        for node in NODES {
+            nodes.say_of_paint(node, Replica { leads: node == "a", ..in_quorum(len) });
+        }
+        let query = Query::from_url_query(&format!("{query}&partial=true")).unwrap();
+        let labels = Labels { plant: Some(self.site.plant()), ..Labels::default() };
+        let mut out = Vec::new();
+        qgate_audit::answer(&mut nodes.remote(), &query, &labels, &mut out)
+            .map_err(|it| it.to_string())?;
+        Ok(String::from_utf8(out).unwrap())
+    }
+
+    /// The second after the last that a copy can speak of.
+    fn end_of(&self, copy: &str) -> i64 {
+        if copy == LAGGING { self.lags_from } else { self.plant.now }
     }
 
     fn count(&mut self, kinds: [&'static str; 2], is_first: bool) {
@@ -102,8 +158,8 @@ impl Audit {
     }
 
     fn state(&mut self, copy: &str, second: i64) -> Result<(), String> {
-        let [text, _] =
-            self.ask(copy, "state", &[("at", at(second).to_string()), ("format", "jsonl".into())])?;
+        let options = [("at", at(second).to_string()), ("format", "jsonl".into())];
+        let Some([text, _]) = self.ask(copy, "state", &options)? else { return Ok(()) };
         let parts = text.lines().map(|it| it.parse::<Value>().unwrap());
         for line in parts.flat_map(|it| it["lines"].as_array().cloned().unwrap_or(vec![it])) {
             let [unit, address] = ["unit", "address"].map(|it| line[it].as_u64().unwrap() as u8);
@@ -125,10 +181,13 @@ impl Audit {
         options: &[(&str, String)],
         times: &Range<i64>,
     ) -> Result<(), String> {
-        let [page, _] = self.ask(copy, "report", options)?;
+        let Some([page, _]) = self.ask(copy, "report", options)? else { return Ok(()) };
+        let end =
+            if page.contains("this folder covers only") { self.end_of(copy) } else { i64::MAX };
+        let times = &(times.start..times.end.min(end));
         let wrong =
             |what: &str| Err(format!("the report {options:?} of {copy} on {times:?} {what}"));
-        let is_guarded = !page.contains("Not guarded throughout.");
+        let is_guarded = page.contains(GUARDED) || page.contains("Guarded as far as");
         self.count(["guarded", "unguarded"], is_guarded);
         self.count(
             ["warned", "unwarned"],
@@ -160,22 +219,47 @@ impl Audit {
     /// A plain search from `times` on must list each confirmed write, and not pass for whole if a
     /// device may have had others.
     fn log(&mut self, copy: &str, times: &Range<i64>) -> Result<(), String> {
-        let deeds = Vec::from_iter(self.plant.deeds.iter().filter(|it| it.second > times.start));
+        let end = self.end_of(copy);
+        let deeds =
+            self.plant.deeds.iter().filter(|it| times.start < it.second && it.second <= end);
+        let deeds = Vec::from_iter(deeds.copied());
         let Some(first) = deeds.first() else { return Ok(()) };
         let options = [("start", first.index.to_string()), ("format", "jsonl".into())];
-        let [text, notes] = self.ask(copy, "log", &options)?;
+        let Some([text, notes]) = self.ask(copy, "log", &options)? else { return Ok(()) };
         if let Some(deed) =
             deeds.iter().find(|it| !text.contains(&format!("\"index\":{},", it.index)))
         {
             return Err(format!("the log of {copy} lacks record {}", deed.index));
         }
-        let warnings = ["was released", "accepted a loss", "were passed", "was not guarded"];
-        let is_whole = !warnings.iter().any(|it| notes.contains(it));
-        if is_whole && !self.was_guarded(&(first.second..self.plant.now)) {
+        let is_whole = !WARNINGS[..6].iter().any(|it| notes.contains(it));
+        if is_whole && !self.was_guarded(&(first.second..end)) {
             return Err(format!(
                 "the log of {copy} from record {} on tells of no lapse",
                 first.index
             ));
+        }
+        self.count(["whole", "partial"], is_whole);
+        Ok(())
+    }
+
+    /// The same for a search of `times`, whose notes may lie anywhere.
+    fn search(&mut self, copy: &str, times: &Range<i64>) -> Result<(), String> {
+        if self.plant.misdated.iter().any(|it| it.start < times.end && times.start < it.end) {
+            return Ok(());
+        }
+        let [from, to] = [times.start, times.end].map(|it| at(it).to_string());
+        let options = [("from", from), ("to", to), ("format", "jsonl".into())];
+        let Some([text, notes]) = self.ask(copy, "log", &options)? else { return Ok(()) };
+        let is_cut = copy == LAGGING && notes.contains(WARNINGS[6]);
+        let end = if is_cut { times.end.min(self.lags_from) } else { times.end };
+        let mut deeds =
+            self.plant.deeds.iter().filter(|it| (times.start..=end).contains(&it.second));
+        if let Some(deed) = deeds.find(|it| !text.contains(&format!("\"index\":{},", it.index))) {
+            return Err(format!("a search of {times:?} in {copy} lacks record {}", deed.index));
+        }
+        let is_whole = !is_cut && !WARNINGS[..6].iter().any(|it| notes.contains(it));
+        if is_whole && !self.was_guarded(times) {
+            return Err(format!("a search of {times:?} in {copy} tells of no lapse"));
         }
         self.count(["whole", "partial"], is_whole);
         Ok(())
@@ -187,13 +271,11 @@ impl Audit {
             return Ok(());
         };
         let first = self.plant.deeds[start].index.to_string();
-        let [text, _] = self.ask(
-            copy,
-            "log",
-            &[("start", first), ("changes", "true".into()), ("format", "jsonl".into())],
-        )?;
+        let options = [("start", first), ("changes", "true".into()), ("format", "jsonl".into())];
+        let Some([text, _]) = self.ask(copy, "log", &options)? else { return Ok(()) };
+        let end = self.plant.deeds.partition_point(|it| it.second <= self.end_of(copy));
         let lines = Vec::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
-        for place in start..self.plant.deeds.len() {
+        for place in start..end {
             let deed = &self.plant.deeds[place];
             let line = lines.iter().find(|it| it["index"] == deed.index);
             let old = line.map_or(Some(deed.new.into()), |it| it["old_values"][0].as_u64());

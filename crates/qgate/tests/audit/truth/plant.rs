@@ -5,7 +5,9 @@ use std::fs;
 use std::ops::Range;
 
 use qgate_chain::{Answer, Names, Observed, Opened, Outcome, Record, Topic, Write};
+use qgate_history::BLOCK_RECORDS;
 
+use crate::breaks::term;
 use crate::guard::{at, guard_note, layout};
 use crate::modelled::{closed, opened};
 use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, settle};
@@ -32,6 +34,7 @@ pub(super) enum Mix {
 }
 
 /// A confirmed write.
+#[derive(Clone, Copy)]
 pub(super) struct Deed {
     pub(super) index: u64,
     pub(super) second: i64,
@@ -46,6 +49,10 @@ pub(super) struct Plant {
     pub(super) deeds: Vec<Deed>,
     /// When a device could be changed without a record.
     pub(super) lapses: Vec<Range<i64>>,
+    /// When a clock was wrong, so that a search by time may find other records.
+    pub(super) misdated: Vec<Range<i64>>,
+    /// Some lengths of its chain at which no node owed it a record, each with its time.
+    pub(super) checkpoints: Vec<(usize, i64)>,
     values: BTreeMap<Register, BTreeMap<i64, u16>>,
     oven: &'static str,
     tag: &'static str,
@@ -59,19 +66,22 @@ pub(super) struct Plant {
     rng: fastrand::Rng,
 }
 
-/// The first [`UNLOGGED_CHANGES`] change values without a write.
-const EVENTS: [fn(&mut Plant); 9] = [
+/// The first [`UNLOGGED_CHANGES`] change values without a write, or at another time than it has.
+const EVENTS: [fn(&mut Plant); 12] = [
     Plant::release,
     Plant::lose_records,
     Plant::pass_connection,
     Plant::remove_cell,
     Plant::turn_at_panel,
     Plant::unguard_oven,
+    Plant::roll_back,
+    Plant::run_with_a_wrong_clock,
+    Plant::lose_power,
     Plant::rename,
     Plant::change_tags,
     Plant::step_clocks,
 ];
-pub(super) const UNLOGGED_CHANGES: usize = 6;
+pub(super) const UNLOGGED_CHANGES: usize = 8;
 
 pub(super) fn register(controller: &str, unit: u8, address: u8) -> Register {
     (if controller == "belt" { unit } else { 0 }, address)
@@ -79,7 +89,8 @@ pub(super) fn register(controller: &str, unit: u8, address: u8) -> Register {
 
 impl Plant {
     pub(super) fn run(seed: u64, mix: Mix) -> Self {
-        let (deeds, lapses, values, ahead, owed, is_silent) = Default::default();
+        let (deeds, lapses, misdated, checkpoints, values, ahead, owed, is_silent) =
+            Default::default();
         let (chain, rng, oven, tag) =
             (Revised::new(), fastrand::Rng::with_seed(seed), "oven", "heat");
         let mut plant = Self {
@@ -87,6 +98,8 @@ impl Plant {
             now: 0,
             deeds,
             lapses,
+            misdated,
+            checkpoints,
             values,
             oven,
             tag,
@@ -101,6 +114,10 @@ impl Plant {
         for _ in 0..16 {
             (0..12).for_each(|_| plant.write());
             plant.chain.bodies.append(&mut plant.owed);
+            plant.checkpoints.push((plant.chain.bodies.len(), plant.now));
+            if plant.rng.bool() {
+                plant.fill_block();
+            }
             if mix != Mix::Plain {
                 let kind = plant.rng.usize(..EVENTS.len());
                 plant.is_silent = mix == Mix::Lying(kind);
@@ -246,6 +263,41 @@ impl Plant {
         self.log(event(end, Topic::LossAccepted, ""));
     }
 
+    /// Two disks are put back, and the cell goes on without its last writes.
+    fn roll_back(&mut self) {
+        let kept = (self.chain.bodies.len(), self.deeds.len());
+        let end = self.lapse(|plant| (0..8).for_each(|_| plant.write()));
+        self.chain.bodies.truncate(kept.0);
+        self.deeds.truncate(kept.1);
+        self.chain.bodies.push(term(end, !self.is_silent));
+    }
+
+    /// Nobody can tell this from a rollback, unless the cell has been idle for long.
+    fn lose_power(&mut self) {
+        self.now += 20;
+        let shown = self.tick();
+        self.log(guard_note(Topic::Idle, shown, ""));
+        let end = self.lapse(Self::bypass);
+        self.log(term(end, true));
+    }
+
+    /// The stations' node starts with a wrong clock, and takes its peers' time before any write.
+    fn run_with_a_wrong_clock(&mut self) {
+        let (ahead, shown) = ([8, -8, 30, -30][self.rng.usize(..4)], self.tick());
+        self.log(event(shown + ahead, Topic::Started, ""));
+        self.log(event(shown, Topic::ClockStep, &qgate_chain::step_in_words(-ahead * SECOND)));
+        self.ahead = if self.is_silent { ahead } else { 0 };
+        (0..12).for_each(|_| self.write());
+        self.ahead = 0;
+        self.misdated.push(shown - 30..shown + 30);
+    }
+
+    /// So that damage can take one event, and leave the others.
+    fn fill_block(&mut self) {
+        let len = self.chain.bodies.len().next_multiple_of(BLOCK_RECORDS as usize);
+        self.chain.bodies.resize(len, event(self.now, Topic::Archived, ""));
+    }
+
     fn pass_connection(&mut self) {
         let (Record::Opened(usual), of) = (opened(self.tick() * SECOND), self.chain.bodies.len())
         else {
@@ -293,6 +345,7 @@ impl Plant {
     }
 
     fn step_clocks(&mut self) {
+        self.misdated.push(self.now - 20..self.now + 60);
         for ahead in [if self.rng.bool() { 40 } else { -20 }, 0] {
             let text = qgate_chain::step_in_words((ahead - self.ahead) * SECOND);
             self.ahead = ahead;
