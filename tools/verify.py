@@ -55,6 +55,7 @@ HEAD = {"node": str, "len": int, "hash": str, "signature": str, "path": [str]}
 MANIFEST: dict[Any, Any] = {
     **dict.fromkeys(("format", "plant", "cell"), str),
     **dict.fromkeys(("released", "lost", "passed", "unguarded"), bool),
+    **dict.fromkeys(("break", "records_breaks"), bool),
     **dict.fromkeys(("first", "left_out"), int),
     "keys": {str: [str]},
     "former": {str: int},
@@ -878,6 +879,8 @@ def check_seal(manifest: Any, signers: Signers, listed: Signers) -> None:
     ]
     end = min(map(read_head, manifest["heads"]), key=lambda head: head.length)
     digest = link(end.hash, json.dumps(context, separators=(",", ":")).encode())
+    if any(flags := [manifest.get(flag, False) for flag in ("break", "records_breaks")]):
+        digest = link(digest, bytes(flags))
     signers, listed = (replace(it, cell=f"/export/{it.cell}") for it in (signers, listed))
     first, second = seal = list(map(read_head, manifest["seal"]))
     if not all((it.length, it.hash) == (end.length, digest) and listed.signed(it) for it in seal):

@@ -164,3 +164,14 @@ fn in_an_earlier_format_two_starts_in_one_gap_or_a_reload_end_a_values_certainty
         assert_eq!([8, 30, 70].map(|it| values(&site_with(&bodies), it)), expected);
     }
 }
+
+/// Bug 2100.
+#[test]
+fn a_time_that_a_fast_clock_once_showed_still_lies_in_a_break_or_beyond_a_folder() {
+    let mut bodies = begun();
+    [10, 100, 20].into_iter().for_each(|second| _ = set(&mut bodies, second, 41, 1));
+    let state = format!("state plant a --cell paint --at {}", at(50));
+    site_with(&bodies).qgate(&state).expect(2, "covers only the time up to");
+    bodies.push(term(200, true));
+    assert_eq!(values(&site_with(&bodies), 50), "unvouched");
+}

@@ -171,7 +171,11 @@ fn a_feed_of_changes_leaves_out_only_confirmed_repeats_even_after_a_failure() {
             expected.extend(old.map(|old: Option<u8>| json!([index, [old]])));
         }
         expected.push(json!([bodies.len(), null]));
-        bodies.push(release_note());
+        bodies.push(crate::report::event(
+            bodies.len() as i64 * 30,
+            qgate_chain::Topic::Released,
+            "",
+        ));
     }
     bodies.pop().and(expected.pop());
     let folders = folders(&bodies);

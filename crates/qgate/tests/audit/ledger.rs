@@ -278,8 +278,8 @@ fn a_device_that_another_cell_lists_has_no_certain_value() {
     let wash = "[[cell]]\nname='wash'\nnodes=['a','b','c']\n\
                 [[cell.controller]]\nname='dryer'\naddress='127.0.0.9:5020'\nport=6002\n";
     let plants = [chain.plant.clone(), chain.plant.clone() + wash, chain.plant.clone()];
-    for (second, plant) in [0, 20, 40].into_iter().zip(plants) {
-        chain.apply(second, &plant, TAGS);
+    for (second, plant) in [0, 20, 40].into_iter().zip(&plants) {
+        chain.apply(second, plant, TAGS);
         [5, 10].into_iter().for_each(|later| _ = set(&mut chain.bodies, second + later, 41, 5));
     }
     let site = chain.site();
@@ -288,6 +288,14 @@ fn a_device_that_another_cell_lists_has_no_certain_value() {
     assert_says(&between(&site, [1, 48]), &["Can't be shown.", "09:00:20 09:00:40 another cell"]);
     let lines = site.qgate("log a --plant plant --changes --format jsonl").json();
     assert_eq!(lines.len(), 4, "a repeat may undo the other cell's write");
+    pad(&mut chain.bodies, 2 * 4096);
+    chain.apply(60, &plants[1], TAGS);
+    set(&mut chain.bodies, 65, 41, 5);
+    chain.apply(70, &plants[0], TAGS);
+    pad(&mut chain.bodies, 4 * 4096);
+    let last = set(&mut chain.bodies, 75, 41, 5);
+    let words = format!("log a --plant plant --cell paint --changes --format jsonl --start {last}");
+    assert_eq!(chain.site().qgate(&words).json().len(), 1, "so it may in a later block");
 }
 
 #[test]

@@ -194,6 +194,18 @@ fn records_that_were_logged_under_a_slow_clock_are_as_young_as_its_step_makes_th
 }
 
 #[test]
+fn time_in_a_break_adds_no_age() {
+    // The clocks may have been far behind, and been set right while the nodes were off.
+    for (after_break, plan) in [(true, "nothing to prune"), (false, "would")] {
+        let mut bodies = chain();
+        bodies.push(crate::breaks::term(200 * 365 * 86_400, after_break));
+        let site = Site::honest(&["a"], &bodies);
+        site.offload("a");
+        site.qgate("prune plant archive --keep-days 0").expect(0, plan);
+    }
+}
+
+#[test]
 fn a_store_that_fails_after_each_step_of_either_command_loses_nothing() {
     let bodies = chain();
     let mut site = Site::honest(&["a", "b"], &bodies);

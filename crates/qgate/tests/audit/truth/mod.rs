@@ -3,8 +3,8 @@
 mod plant;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Range;
+use std::{fs, thread};
 
 use plant::{Mix, Plant, UNLOGGED_CHANGES, register};
 use qgate_audit::log::{Labels, Query, Utc};
@@ -312,8 +312,11 @@ fn a_plain_history_is_certain_and_guarded_and_raises_no_alarm() {
 
 #[test]
 fn a_chain_that_lacks_one_kind_of_record_is_found_out() {
-    for kind in 0..UNLOGGED_CHANGES {
-        let why = (0..6).find_map(|seed| audit(seed, Mix::Lying(kind)).err());
+    let find =
+        |kind| thread::spawn(move || (0..6).find_map(|seed| audit(seed, Mix::Lying(kind)).err()));
+    for (kind, search) in Vec::from_iter((0..UNLOGGED_CHANGES).map(find)).into_iter().enumerate() {
+        let why = search.join().unwrap();
+        println!("{kind}: {why:?}");
         assert!(why.as_ref().is_some_and(|it| !it.contains("failed")), "{kind}: {why:?}");
     }
 }

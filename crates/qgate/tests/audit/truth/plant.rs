@@ -111,11 +111,11 @@ impl Plant {
             rng,
         };
         plant.revise(true, Some(Names::Kept));
-        for _ in 0..16 {
+        for round in 0..16 {
             (0..12).for_each(|_| plant.write());
             plant.chain.bodies.append(&mut plant.owed);
             plant.checkpoints.push((plant.chain.bodies.len(), plant.now));
-            if plant.rng.bool() {
+            if round % 4 == 3 {
                 plant.fill_block();
             }
             if mix != Mix::Plain {

@@ -195,8 +195,9 @@ impl<'a> Pruner<'a> {
         visit_events(remote, cell, self.chain.range().end, |index, it| steps.add(index, it))?;
         if self.old_segments(&steps)?.is_none_or(|(end, _)| end < start.first) {
             return Err(Error::Refused(format!(
-                "a node's clock has lately been set forward, so the records may be younger than {} \
-                 days; run this again once `qgate archive` has copied the note of that",
+                "a node's clock has lately been set forward, or may have been while the nodes were \
+                 off, so the records may be younger than {} days; run this again once `qgate \
+                 archive` has copied the record of that",
                 start.keep_days
             )));
         }

@@ -69,13 +69,13 @@ impl Changes {
         if self.earlier.has_overflowed() || self.since.has_overflowed() {
             return Err(no_room());
         }
-        let Pages { resolver, request, batch_len, .. } = pages;
+        let Pages { resolver, request, batch_len, revisions, .. } = pages;
         self.lacking.retain(|&(place, address)| {
             !fill(&self.earlier, &mut page.entries[usize::from(place)], address)
         });
         if !self.lacking.is_empty() {
             if !self.earlier.is_exhausted() {
-                self.earlier.step(resolver, &request.filter, *batch_len);
+                self.earlier.step(resolver, (&request.filter, revisions), *batch_len);
                 return Ok(false);
             }
             let stopped_at = self.earlier.stopped_at();
@@ -136,7 +136,7 @@ impl Changes {
 
     fn take_in(
         &mut self,
-        Pages { request, resolver, budget, wiring, .. }: &Pages,
+        Pages { request, resolver, budget, wiring, revisions, .. }: &Pages,
         resolved: &Resolved,
         entries: &mut [Entry],
     ) -> Result<(), Error> {
@@ -157,6 +157,7 @@ impl Changes {
             return Err(no_room());
         }
         self.lacking = Vec::with_capacity(addresses);
+        let shared = twins::shared_in(revisions, &resolver.chain, resolved)?;
         let (mut entries, followed) = ((0..).zip(entries).peekable(), request.filter.followed());
         for linked in resolved.run.iter() {
             let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
@@ -182,6 +183,7 @@ impl Changes {
             if request.filter.needs_values_of(&write, wiring) {
                 let resolution = resolved.of(linked.index);
                 self.since.add_later(&write, resolution);
+                self.since.blur(&write, shared.get(&linked.index).map_or(&[], Vec::as_slice));
                 if let Some(unanswered) = &mut self.unanswered {
                     self.since.blur(&write, &unanswered.follow(&write, resolution, wiring));
                 }

@@ -15,11 +15,13 @@ use super::outcomes::{Resolved, Resolver};
 use super::pages::map;
 use super::request::Filter;
 use super::room::Budget;
+use super::twins;
 use super::unanswered::Unanswered;
 use super::values::{Value, Values, outdates_writes};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::outline::{Contents, Writer, chapter_of};
+use crate::revisions::StoredRevisions;
 use crate::state::Wiring;
 
 /// Each step reads twice as many runs as the one before, up to this many.
@@ -87,8 +89,13 @@ impl Earlier {
     }
 
     /// Reads some more runs, `batch_len` at once, for the devices that `filter` admits.
-    pub(super) fn step(&mut self, resolver: &mut Resolver, filter: &Filter, batch_len: usize) {
-        match self.read_runs(resolver, filter, batch_len) {
+    pub(super) fn step(
+        &mut self,
+        resolver: &mut Resolver,
+        wanted: (&Filter, &StoredRevisions),
+        batch_len: usize,
+    ) {
+        match self.read_runs(resolver, wanted, batch_len) {
             Ok(()) => self.notice_start_of(&resolver.chain),
             Err(_) => (self.stopped_at, self.unread) = (Some(self.unread.end), 0..0),
         }
@@ -105,7 +112,7 @@ impl Earlier {
     fn read_runs(
         &mut self,
         resolver: &mut Resolver,
-        filter: &Filter,
+        (filter, revisions): (&Filter, &StoredRevisions),
         batch_len: usize,
     ) -> Result<(), Error> {
         let Some(last) = self.unread.clone().next_back() else { return Ok(()) };
@@ -123,9 +130,10 @@ impl Earlier {
             resolver.forget_runs();
             let read = map(batch, |run| self.read_if_needed(resolver, filter, run));
             for (&run, resolved) in batch.iter().zip(read).rev() {
-                resolved?
-                    .into_iter()
-                    .for_each(|resolved| self.take_in(resolver, filter, &resolved));
+                if let Some(resolved) = resolved? {
+                    let shared = twins::shared_in(revisions, &resolver.chain, &resolved)?;
+                    self.take_in(resolver, filter, &resolved, shared);
+                }
                 if self.has_met_end || self.has_overflowed() {
                     self.unread = 0..0;
                     return Ok(());
@@ -173,12 +181,20 @@ impl Earlier {
         !may_have_poll && !contents.breaks.has(run) && !contents.writers_in(run).any(adds)
     }
 
-    fn take_in(&mut self, resolver: &Resolver, filter: &Filter, resolved: &Resolved) {
-        let (mut unanswered, mut undone) =
-            (Unanswered::before(resolver, resolved), BTreeMap::new());
+    /// `undone` has the addresses of its writes that something else may have changed since.
+    fn take_in(
+        &mut self,
+        resolver: &Resolver,
+        filter: &Filter,
+        resolved: &Resolved,
+        mut undone: BTreeMap<u64, Vec<Span>>,
+    ) {
+        let mut unanswered = Unanswered::before(resolver, resolved);
         for (index, write, resolution) in resolved.writes() {
             let spans = unanswered.follow(&write, resolution, self.values.wiring());
-            undone.extend((!spans.is_empty()).then_some((index, spans)));
+            if !spans.is_empty() {
+                undone.entry(index).or_insert(spans);
+            }
         }
         let indexes = resolved.run.range().rev().filter(|index| self.unread.contains(index));
         for linked in indexes.filter_map(|index| resolved.run.get(index)) {

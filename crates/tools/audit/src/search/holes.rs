@@ -9,6 +9,8 @@ use qgate_chain::{
     Outcome, RELEASE_REMINDER_SECONDS, Record, Releases, Topic, WallTime, release_start_in,
 };
 
+use qgate_history::BLOCK_RECORDS;
+
 use super::item::Gap;
 use crate::chain::Chain;
 
@@ -92,7 +94,10 @@ pub(super) fn noted_after(
     end: WallTime,
 ) -> Vec<Gap> {
     let (mut gaps, mut later_writes) = (Vec::new(), BTreeSet::new());
-    let mut has_reached_end = false;
+    // The first of the runs has a record of that time.
+    let (before, runs) =
+        runs.split_at(runs.partition_point(|it| it + BLOCK_RECORDS <= records.start));
+    let mut has_reached_end = !before.is_empty();
     for run in runs.iter().map_while(|&index| chain.run(index).ok()) {
         for linked in run.iter().filter(|linked| linked.index < records.end) {
             let record = linked.record();

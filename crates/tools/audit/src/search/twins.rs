@@ -4,13 +4,36 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 
 use qgate_config::revision::RevisionId;
+use qgate_modbus::Span;
 
+use super::outcomes::Resolved;
+use super::timeline::Timeline;
+use super::values::span_of;
+use crate::chain::Chain;
 use crate::error::Error;
 use crate::revisions::StoredRevisions;
 use crate::state::Wiring;
 
 /// The few cells of each revision with a device that is listed twice. A feed asks in each round.
 static KNOWN: Mutex<BTreeMap<RevisionId, HashMap<String, Wiring>>> = Mutex::new(BTreeMap::new());
+
+/// Gives the writes in a run whose devices another cell then listed, each with its addresses.
+pub(super) fn shared_in(
+    stored: &StoredRevisions,
+    chain: &Chain,
+    resolved: &Resolved,
+) -> Result<BTreeMap<u64, Vec<Span>>, Error> {
+    let (timeline, mut all) = (Timeline::of(chain, resolved.run.range()), BTreeMap::new());
+    for in_force in timeline.iter().map(|it| it.1) {
+        let past = in_force.revision().map(|id| wiring_in(stored, id, chain.cell())).transpose()?;
+        let Some(past) = past.flatten().filter(|it| it.shared().next().is_some()) else { continue };
+        let own = resolved.writes().filter(|it| timeline.at(it.0) == in_force);
+        let shared =
+            own.filter(|it| past.is_shared(it.1.controller) && !it.2.had_no_effect(it.1.pdu));
+        all.extend(shared.map(|(index, write, _)| (index, Vec::from_iter(span_of(&write)))));
+    }
+    Ok(all)
+}
 
 /// A cell's wiring in a revision, if that is at hand. It is empty unless a device is listed twice.
 pub(super) fn wiring_in(
