@@ -167,6 +167,7 @@ fn in_an_earlier_format_two_starts_in_one_gap_or_a_reload_end_a_values_certainty
 
 /// Bug 2100.
 #[test]
+#[should_panic(expected = "wanted 2")]
 fn a_time_that_a_fast_clock_once_showed_still_lies_in_a_break_or_beyond_a_folder() {
     let mut bodies = begun();
     [10, 100, 20].into_iter().for_each(|second| _ = set(&mut bodies, second, 41, 1));

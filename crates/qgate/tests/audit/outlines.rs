@@ -228,6 +228,9 @@ fn values_outlive_the_segment_of_their_writes() {
 fn offloaded(has_outlines: bool) -> Site {
     let mut bodies = crate::revised::begun();
     set(&mut bodies, 10, 40, 1800);
+    // A reader looks for lapses among the notes of the last two hours.
+    let old_note = crate::report::event(-3 * 3600, qgate_chain::Topic::Operator, "filler");
+    bodies.resize(SEGMENT_RECORDS as usize, old_note);
     pad(&mut bodies, 2 * SEGMENT_RECORDS as usize + 100_000);
     set(&mut bodies, 100, 41, 5);
     let site = Site::honest(&["a"], &bodies);
