@@ -56,7 +56,8 @@ fn audit(seed: u64, mix: Mix) -> Result<BTreeMap<&'static str, u32>, String> {
     let export = site.qgate(&format!("export plant a --cell paint --start {}", cut.index));
     fs::write(site.path("export"), export.expect(0, "").out).unwrap();
     for copy in &COPIES[1..4] {
-        site.qgate(&format!("verify plant {copy} --records-only")).expect(0, "all signed by two nodes");
+        site.qgate(&format!("verify plant {copy} --records-only"))
+            .expect(0, "all signed by two nodes");
     }
     let mut rng = fastrand::Rng::with_seed(seed);
     let (bodies, (held, lags_from)) = (&plant.chain.bodies, plant.checkpoints[rng.usize(8..16)]);
