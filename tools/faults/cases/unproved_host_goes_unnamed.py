@@ -19,14 +19,14 @@ LINE = f"unprobed_hosts = {json.dumps([SCREEN_ADDRESS])}"
 
 
 def run(trigger: bool) -> None:
-    site = Abandoning('run_once = ["holding 7"]', "station_timeout_ms = 2000")
+    site = Abandoning('run_once = ["holding 7"]')
     plant = site.plant
     require(plant.takes(write(1)), "no write was taken")
     if trigger:
         # Two headers and one byte.
         lose(f"{SCREENS_CABLE[1]} ip protocol tcp ip length 41")
     screen = Station((plant.address("a"), PORT), SCREEN)
-    time.sleep(2)
+    time.sleep(0.6)
     require(bool(screen.ask(write(2), 2)) != trigger, "the first write's fate is the wrong one")
     is_named = within(5, lambda: LINE in " ".join(plant.qgate("status", FILE).stdout.split()))
     if is_named:

@@ -27,7 +27,7 @@ pub struct ParkedConnection {
     pub socket: SocketState,
     /// The session's part.
     pub session: Snapshot,
-    /// If its station is known to answer probes, for how long it has not.
+    /// How long ago its next byte can have been sent at the earliest, unless its writes are undated.
     pub unseen_for: Option<Duration>,
 }
 

@@ -111,7 +111,7 @@ impl Env {
                         < Duration::from_millis(4),
                 lacks_ids: settings.lacks_ids,
                 tells_of_drops: settings.tells_of_drops,
-                probes_stations: settings.probes_stations || settings.floating_addresses,
+                probes_stations: settings.probes_stations,
                 controllers_per_cell: settings.controllers_per_cell,
                 deadline: settings.controller_deadline.unwrap_or(settings.timing.deadline),
                 cells: vec![Cell::default(); settings.cells],

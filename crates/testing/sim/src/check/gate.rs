@@ -55,6 +55,11 @@ pub(super) fn never_late(evidence: &Evidence<'_>) -> Finding {
 pub(super) fn no_stale_backlog(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     for (number, request, _) in evidence.forwarded().filter(|(_, it, _)| it.sent < it.arrived) {
+        let age = request.arrived - request.sent;
+        ensure!(
+            !history.probes_stations || age < history.stated_timeout(),
+            "request {number} ran although it came {age:?} after it was sent"
+        );
         // The cuts that count are those of the node that it reached, which may have handed it over.
         let adoptions = &history.connections[request.connection()].adoptions;
         let (before, after) =

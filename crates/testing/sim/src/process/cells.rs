@@ -62,7 +62,9 @@ impl System<'_> {
 
     fn ports(&self) -> Vec<PortPlan<usize>> {
         let (settings, count) = (&self.env.settings, self.env.settings.controllers());
-        let plant = Arc::new(Plant { deadline: settings.timing.deadline, ..Plant::default() });
+        let all_hosts = (!settings.probes_stations).then(|| "0.0.0.0/0".parse().expect("a subnet"));
+        let (deadline, unprobed_hosts) = (settings.timing.deadline, Vec::from_iter(all_hosts));
+        let plant = Arc::new(Plant { deadline, unprobed_hosts, ..Plant::default() });
         let plan = |port: usize| {
             let (number, is_floating) = (port % count, port >= count);
             let mut stations = self.env.stations.iter().filter(|it| it.controller == number);

@@ -5,33 +5,44 @@ use qgate_sim::{Fault, Moment, NODES, Parting, Settings, ms};
 use crate::{A, B, C, deliveries, forwards, on_one_cell, passes, plant};
 
 /// Checks whether a command that was sent into a cut of `node` runs after it.
-fn runs_after(cut: Fault, node: usize, span_ms: u64, runs: bool) {
-    for parting in [Parting::Stays, Parting::Closes] {
-        on_one_cell(|mut world| {
-            assert!(forwards(&mut world, node));
-            world.inject(cut, ms(span_ms));
-            let stale = world.write(node, 0).unwrap();
-            world.part(stale, parting);
-            world.run_for(ms(2 * span_ms + 500));
-            assert_eq!(deliveries(&passes(world), stale), usize::from(runs), "{cut:?}");
-        });
+fn runs_after(probes_stations: bool, cut: Fault, node: usize, span_ms: u64, runs: bool) {
+    for (seed, parting) in (0..8).flat_map(|it| [(it, Parting::Stays), (it, Parting::Closes)]) {
+        let mut world = plant(Settings { probes_stations, ..Settings::default() }, seed);
+        assert!(forwards(&mut world, node));
+        world.inject(cut, ms(span_ms));
+        let stale = world.write(node, 0).unwrap();
+        world.part(stale, parting);
+        world.run_for(ms(2 * span_ms + 500));
+        assert_eq!(deliveries(&passes(world), stale), usize::from(runs), "{cut:?}");
+    }
+}
+
+/// Bug 90.
+#[test]
+fn backlog_never_runs_past_four_fifths_of_its_stations_timeout() {
+    for span_ms in [400, 1_000, 3_000] {
+        runs_after(true, Fault::CutStations(B), B, span_ms, false);
     }
 }
 
 #[test]
 fn backlog_never_runs_after_a_cut_of_the_nodes_cable() {
-    NODES.into_iter().for_each(|node| runs_after(Fault::Unplug(node), node, 300, false));
+    for (node, probes) in NODES.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        runs_after(probes, Fault::Unplug(node), node, 300, false);
+    }
 }
 
 #[test]
-fn backlog_never_runs_after_a_long_cut_anywhere() {
-    runs_after(Fault::CutStations(B), B, 3_000, false);
+fn backlog_of_an_unprobed_host_never_runs_after_a_long_cut_anywhere() {
+    runs_after(false, Fault::CutStations(B), B, 3_000, false);
 }
 
 #[test]
 fn short_cut_costs_no_command() {
-    runs_after(Fault::CutStations(B), B, 1_000, true);
-    runs_after(Fault::Unplug(B), B, 100, true);
+    runs_after(false, Fault::CutStations(B), B, 1_000, true);
+    for probes in [true, false] {
+        runs_after(probes, Fault::Unplug(B), B, 100, true);
+    }
 }
 
 #[test]
@@ -63,9 +74,8 @@ fn connections_outlast_a_lost_quorum() {
     });
 }
 
+/// Bug 940.
 #[test]
-// Open bug 940.
-#[should_panic(expected = "a write was dropped")]
 fn write_that_tcp_repeats_in_under_300_ms_runs() {
     let mut world = plant(Settings { probes_stations: true, ..Settings::default() }, 0);
     let mut last = world.write(B, 0).unwrap();

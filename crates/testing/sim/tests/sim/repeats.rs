@@ -78,10 +78,9 @@ fn retry_runs_after_the_timeout_of_a_controller_in_reach_unless_its_address_runs
 }
 
 /// TCP takes the answer to a dose that its station has given up.
+/// Bug 1804.
 #[test]
-// Open bug 1804.
-#[should_panic(expected = "the dose ran twice")]
-fn dose_that_a_loss_has_kept_runs_once_though_its_station_is_not_probed() {
+fn dose_that_a_loss_has_kept_runs_once() {
     let mut world = dosing_plant();
     let poll = world.poll(B, 0).unwrap();
     world.run_for(ms(20));
