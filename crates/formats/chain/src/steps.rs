@@ -3,13 +3,21 @@
 //! Records from before a step back are dated after later ones. So a reader of a chain's end needs
 //! these to know whether its earlier part may have records of some time.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::fields::WallTime;
 use crate::record::Record;
 use crate::topic::Topic;
 
+/// Sound clocks differ by less than this.
+pub const SKEW_US: i64 = 1_000_000;
+/// For as long as two nodes' times differ by more, and no third clock decides, they note it this often.
+pub const DISPUTE_NOTE_GAP: Duration = Duration::from_secs(60);
+
 const STEPPED_BY: &str = "the wall clock stepped by ";
+const DIFFER_BY: &str = "two nodes' clocks differ by ";
 /// Beyond this many spans, the earliest two become one.
 const SPANS_MAX: usize = 16;
 /// A clock that was years ahead has shown only the end of that time, as it was wrong for at most this long.
@@ -47,6 +55,19 @@ pub fn step_in_words(step_us: i64) -> String {
 
 /// The step that such a text gives, in microseconds.
 pub fn step_in(text: &str) -> Option<i64> {
-    let millis = text.strip_prefix(STEPPED_BY)?.strip_suffix(" s")?.replace('.', "");
-    millis.parse::<i64>().ok()?.checked_mul(1000)
+    micros_in(text.strip_prefix(STEPPED_BY)?)
+}
+
+/// The text of a note on two clocks that are so many microseconds apart. Either may be the wrong one.
+pub fn dispute_in_words(apart_us: i64) -> String {
+    format!("{DIFFER_BY}{:.3} s", apart_us as f64 / 1e6)
+}
+
+/// The difference that such a text gives, in microseconds.
+pub fn dispute_in(text: &str) -> Option<i64> {
+    micros_in(text.strip_prefix(DIFFER_BY)?)
+}
+
+fn micros_in(seconds: &str) -> Option<i64> {
+    seconds.strip_suffix(" s")?.replace('.', "").parse::<i64>().ok()?.checked_mul(1000)
 }

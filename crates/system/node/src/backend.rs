@@ -179,6 +179,16 @@ impl Backend for AdminBackend {
             removed_cells: Vec::new(),
             unbriefed: Vec::new(),
             has_read_token: setup.has_read_token,
+            clock_error_ms: Some(-clock::correction_us())
+                .filter(|error_us| error_us.abs() >= qgate_chain::SKEW_US)
+                .map(|error_us| error_us / 1000),
+            clock_disputes: self
+                .surroundings
+                .clocks
+                .disputes()
+                .into_iter()
+                .map(|it| it.0)
+                .collect(),
             awaiting_consent: own.filter(|cell| setup.awaits_consent(cell)).cloned().collect(),
             blocked: self.surroundings.addresses.blocked().rows(std::time::Instant::now()),
         };
@@ -326,7 +336,7 @@ impl Backend for AdminBackend {
         let (id, event_loop) = (CellId::of(&start.cell), self.loops.of(&start.cell));
         let (node, text) = (self.surroundings.setup.current().name.clone(), start.text(&person));
         let offer = move |it: &mut Engine, now: Now| {
-            start.check(now.wall)?;
+            start.check(clock::raw_time())?;
             let offered = it
                 .handle_record(now, id, |origin| NewStart::record(origin, now.wall, &node, &text));
             offered.ok_or_else(|| refused(NO_ROOM_FOR_NOTE))

@@ -126,6 +126,8 @@ impl PeerPort {
                 }
                 self.histories.fetch_sub(1, Ordering::Relaxed);
             }
+            // A peer that stops is no news.
+            Purpose::Clock => _ = clock::peers::answer(stream),
             Purpose::Roster => roster::tell(&self.setup.current(), stream)?,
             Purpose::Bequest => {
                 bequests::receive(&self.setup.current(), &self.loops, &self.store, &peer, stream)?;

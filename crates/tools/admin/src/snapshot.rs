@@ -57,6 +57,10 @@ pub struct Snapshot {
     pub unbriefed: Vec<String>,
     /// Whether `read.token` lay beside its key when it last took up its files.
     pub has_read_token: bool,
+    /// By how much its machine's clock is ahead of the time that it goes by, if its peers outvote it.
+    pub clock_error_ms: Option<i64>,
+    /// The peers that go by another time than it does, since no third clock decides between them.
+    pub clock_disputes: Vec<String>,
     /// The connections that didn't get through at its addresses.
     pub blocked: Vec<qgate_address::Blocked>,
 }

@@ -23,6 +23,7 @@ use qgate_store::Store;
 
 use crate::addresses::CellAddresses;
 use crate::clock;
+use crate::clock::peers::PeerClocks;
 use crate::command::{Command, LoopHandle};
 use crate::cores::CoreWatch;
 use crate::history::HistoryServices;
@@ -50,6 +51,7 @@ pub(crate) struct Surroundings {
     pub(crate) addresses: Addresses,
     pub(crate) fence: Fence,
     pub(crate) history: HistoryServices,
+    pub(crate) clocks: PeerClocks,
     pub(crate) cores: CoreWatch,
 }
 
@@ -95,7 +97,7 @@ impl EventLoop {
     /// A loop without cells, and the way to reach it.
     pub(crate) fn new(
         lane: Lane,
-        Surroundings { setup, store, addresses, fence, history, cores }: Surroundings,
+        Surroundings { setup, store, addresses, fence, history, cores, .. }: Surroundings,
         room: Room,
     ) -> std::io::Result<(Self, LoopHandle)> {
         let (poll, now) = (Poll::new()?, clock::now());

@@ -76,6 +76,8 @@ pub(super) struct Stamps {
     offset_us: (i64, i64),
     /// That step came before this.
     stepped_by: Instant,
+    /// A stamp that is older than the clock's correction is converted wrongly, as after a step.
+    correction_us: i64,
 }
 
 impl Stamps {
@@ -103,7 +105,8 @@ impl Stamps {
 
     fn note_offset(&mut self, now: Instant, (least, most): (i64, i64)) {
         self.offset_us = (self.offset_us.0.max(least), self.offset_us.1.min(most));
-        if self.offset_us.0 > self.offset_us.1 {
+        let before = std::mem::replace(&mut self.correction_us, clock::correction_us());
+        if self.offset_us.0 > self.offset_us.1 || before != self.correction_us {
             (self.offset_us, self.stepped_by) = ((least, most), now);
         }
     }
@@ -143,7 +146,7 @@ mod tests {
     }
 
     fn last_byte(node: &TcpStream, empty_at: Now) -> Instant {
-        let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
+        let mut stamps = Stamps { offset_us: wall_offset(), ..Stamps::default() };
         receive(&mut stamps, node, &mut [0; 64], empty_at, clock::now()).unwrap().last_byte
     }
 
@@ -175,7 +178,7 @@ mod tests {
     #[test]
     fn a_request_that_came_during_a_pause_in_the_turn_is_not_dated_by_the_turn() {
         let (mut station, node, _) = pair();
-        let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
+        let mut stamps = Stamps { offset_us: wall_offset(), ..Stamps::default() };
         let turn = clock::now();
         sleep(PAUSE);
         let before = clock::now().wall;
@@ -195,7 +198,7 @@ mod tests {
         sleep(PAUSE);
         let empty_at = clock::now();
         sleep(PAUSE);
-        let mut stamps = Stamps { offset_us: wall_offset(), stepped_by: Instant(0) };
+        let mut stamps = Stamps { offset_us: wall_offset(), ..Stamps::default() };
         let receipt = receive(&mut stamps, &node, &mut [0; 64], empty_at, clock::now()).unwrap();
         assert_eq!(receipt.time.wall, empty_at.wall);
     }

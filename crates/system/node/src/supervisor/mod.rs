@@ -6,6 +6,7 @@
 pub(crate) mod bequests;
 mod births;
 mod changes;
+mod clock_notes;
 mod drain;
 mod editions;
 mod lapses;
@@ -28,11 +29,12 @@ use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender};
 use qgate_store::Store;
 
 use self::bequests::Bequests;
+use self::clock_notes::ClockNotes;
 use self::owed_notes::OwedNotes;
 use self::releases::Releases;
 use crate::backend::AdminBackend;
 use crate::births::BirthWatch;
-use crate::clock::{self, StepWatch};
+use crate::clock::peers::PeerClocks;
 use crate::command::{CellPlan, Command, LoopPlan};
 use crate::cores::CoreWatch;
 use crate::event_loop::Surroundings;
@@ -67,6 +69,7 @@ pub(crate) struct Supervisor {
     /// Why the node can't yet run all of its present setup, which a move has given it.
     move_error: Option<String>,
     pub(crate) releases: Releases,
+    clock_notes: ClockNotes,
     noted_rules: NotedRules,
     owed_notes: OwedNotes,
     lapses: lapses::Lapses,
@@ -120,6 +123,8 @@ impl Supervisor {
         if is_restored {
             setup.save_in(&options.data)?;
         }
+        // Nothing is dated before this.
+        let (clocks, clock_notes) = (PeerClocks::start(shared.clone())?, ClockNotes::new());
         let releases = Releases::load(&options.data)?;
         let owed_notes = OwedNotes::load(&options.data)?;
         let lapses = lapses::Lapses::load(&options.data)?;
@@ -141,8 +146,15 @@ impl Supervisor {
         // Such a node has cores for its load, whatever else runs beside it.
         let is_large = count > 1 && cores >= 2 * usize::from(count);
         let cores_used = if is_large { CoreWatch::default() } else { CoreWatch::start()? };
-        let surroundings =
-            Surroundings { setup: shared, store, addresses, fence, history, cores: cores_used };
+        let surroundings = Surroundings {
+            setup: shared,
+            store,
+            addresses,
+            fence,
+            history,
+            clocks,
+            cores: cores_used,
+        };
 
         let room = Room::new(count, connections_max);
         let (loops, threads) = Loops::start(count, &surroundings, &room, fail)?;
@@ -177,6 +189,7 @@ impl Supervisor {
             room,
             cells,
             move_error: None,
+            clock_notes,
             releases,
             owed_notes,
             bequests: Bequests::default(),
@@ -205,7 +218,6 @@ impl Supervisor {
 
     /// Serves until it's told to stop, and then hands over the cells and closes the data folder.
     pub(crate) fn obey(mut self, orders: &Receiver<Order>) -> Result<(), Error> {
-        let mut wall_clock = StepWatch::new(clock::slewed_now());
         loop {
             self.births.wake();
             self.passing.watch_leases();
@@ -247,11 +259,7 @@ impl Supervisor {
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),
                 Err(RecvTimeoutError::Timeout) => moves::follow_engine(&mut self),
             }
-            if let Some(step_us) = wall_clock.step_us(clock::slewed_now) {
-                let text = qgate_chain::step_in_words(step_us);
-                tracing::warn!("{text}");
-                self.note(Topic::ClockStep, &text);
-            }
+            clock_notes::follow(&mut self);
         }
     }
 

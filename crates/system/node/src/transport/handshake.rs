@@ -24,6 +24,8 @@ const HISTORY: u8 = u8::MAX;
 const ROSTER: u8 = 1;
 /// Marks one for a bequest, in the same place.
 const BEQUEST: u8 = 2;
+/// Marks one for the clock, likewise.
+const CLOCK: u8 = 3;
 
 /// A blocking, authenticated connection that this node opened.
 pub(crate) type Outbound = StreamOwned<ClientConnection, TcpStream>;
@@ -41,6 +43,8 @@ pub(crate) enum Purpose {
     Roster,
     /// What the dialer has yet to log in a cell that has left it.
     Bequest,
+    /// The listener's clock, as often as the dialer asks.
+    Clock,
 }
 
 /// Why two nodes could not connect.
@@ -119,6 +123,7 @@ pub(crate) fn accept(
     let purpose = match from.index {
         HISTORY if from.count == ROSTER => Purpose::Roster,
         HISTORY if from.count == BEQUEST => Purpose::Bequest,
+        HISTORY if from.count == CLOCK => Purpose::Clock,
         HISTORY => Purpose::History,
         _ if to.count != loops => return Err(HandshakeError::Loops(from.count)),
         _ if from.index < from.count && to.index < to.count => Purpose::Link { from, to },
@@ -160,6 +165,7 @@ impl Greeting {
             Purpose::Link { from, to } => (from, to),
             Purpose::History => (history, history),
             Purpose::Roster => (Lane { count: ROSTER, ..history }, history),
+            Purpose::Clock => (Lane { count: CLOCK, ..history }, history),
             Purpose::Bequest => (Lane { count: BEQUEST, ..history }, history),
         };
         Self { version: PROTOCOL_VERSION, from, to }

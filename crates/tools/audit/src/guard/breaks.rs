@@ -4,13 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use qgate_chain::{Record, Topic, WallTime};
+use qgate_chain::{Record, SKEW_US, Topic, WallTime};
 use qgate_history::BLOCK_RECORDS;
 
 use super::{FOR_EVER, Guard, Period};
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::state::{Calendar, Doubt, Ledger, SKEW_US};
+use crate::state::{Calendar, Doubt, Ledger};
 
 const BREAK: &str = "no two nodes ran through this time";
 const RESTARTED: &str = "two nodes were started in this time";

@@ -8,7 +8,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_chain::{Outcome, Record, Topic, WallTime, step_in};
+use qgate_chain::{
+    DISPUTE_NOTE_GAP, Outcome, Record, SKEW_US, Topic, WallTime, dispute_in, step_in,
+};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 
 use super::ledger::Ledger;
@@ -20,9 +22,6 @@ use crate::search::{Resolved, Resolver, ends_old_values};
 /// within the first of these spans that has any say where a time lies.
 const NEAR: [Duration; 3] =
     [Duration::from_hours(24), Duration::from_hours(24 * 32), Duration::MAX];
-
-/// Sound clocks differ by less than this.
-pub(crate) const SKEW_US: i64 = 1_000_000;
 
 /// A chain, with the scopes of all its runs.
 pub(crate) struct Calendar {
@@ -70,7 +69,7 @@ impl Calendar {
                         self.first_in(last + 1, WallTime(i64::MIN)..=shifted(-span), is_write)?;
                     let slow = self.first_slow_write(shifted(-span)..=time)?;
                     let start = [next, misdated, slow].into_iter().flatten().fold(until, u64::min);
-                    return Ok(start..until.max(last + 1));
+                    return Ok(start..if until > last { until } else { next.unwrap_or(end) });
                 }
             }
         }
@@ -78,15 +77,20 @@ impl Calendar {
     }
 
     /// The same for a true time, which a clock may have shown earlier or later if it was set right
-    /// within a day.
+    /// within a day, or if no third clock decided between two.
     pub(crate) fn widest_place_of(&self, time: WallTime) -> Result<Range<u64>, Error> {
         let shifted = |micros: i64| WallTime(time.0.saturating_add(micros));
         let (day, mut steps) = (NEAR[0].as_micros() as i64, Vec::new());
         let near = shifted(-day)..=shifted(day);
+        // Both nodes note a dispute, so one note has the true time. Either may be a look late.
+        let (late, mut apart) = (2 * SKEW_US, None);
+        let disputed = shifted(-(DISPUTE_NOTE_GAP.as_micros() as i64) - late)..=shifted(late);
         let [first, last] =
             [self.runs_in(&near).next(), self.runs_in(&near).next_back()].map(|it| it.unwrap_or(0));
         self.chain().skim_events(first..last + BLOCK_RECORDS, |index, record| {
             if let Record::Note { topic: Topic::ClockStep, text, time, .. } = *record {
+                apart =
+                    apart.max(dispute_in(text).filter(|&it| it < day && disputed.contains(&time)));
                 steps.extend(
                     step_in(text)
                         .filter(|it| (SKEW_US..day).contains(&it.abs()))
@@ -95,6 +99,10 @@ impl Calendar {
             }
         })?;
         let mut widest = self.place_of(time)?;
+        for other in apart.into_iter().flat_map(|it| [-it, it]) {
+            let other = self.place_of(shifted(other))?;
+            widest = widest.start.min(other.start)..widest.end.max(other.end);
+        }
         for (number, &(index, step, until)) in steps.iter().enumerate() {
             let undoes = |it: &&(u64, i64, WallTime)| it.1.signum() != step.signum();
             // The first of two opposite steps is the one that made the clock wrong.

@@ -21,7 +21,7 @@ mod wiring;
 
 use std::io::{self, Read, Write};
 
-pub(crate) use calendar::{Calendar, SKEW_US};
+pub(crate) use calendar::Calendar;
 pub(crate) use command::{Deed, Verdict};
 pub(crate) use device::{Address, Device};
 pub use doubt::Doubt;

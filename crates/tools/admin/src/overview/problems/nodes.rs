@@ -58,6 +58,20 @@ impl Found {
             _ if free(20) => flag(Warning, "Disk over 95% full", make_room),
             _ => {}
         }
+        if let Some(error_ms) = snapshot.clock_error_ms {
+            let way = if error_ms > 0 { "fast" } else { "slow" };
+            let title = format!("The machine's clock is {} s {way}", (error_ms.abs() + 500) / 1000);
+            let advice = "The node dates its records by its peers' time instead. Have NTP set \
+                          the clocks, before a second one goes wrong.";
+            flag(Warning, &title, advice);
+        }
+        if !snapshot.clock_disputes.is_empty() {
+            let title =
+                format!("Its clock differs from that of {}", snapshot.clock_disputes.join(" and "));
+            let advice = "No third clock decides, so the log's times are in doubt. Have NTP set \
+                          the clocks, and start any node that is down.";
+            flag(Warning, &title, advice);
+        }
         if snapshot.has_read_token {
             let advice = "Whoever gets its disk can read the whole plant. Delete keys/read.token \
                           there, run `qgate key replace-read PLANT`, and apply that.";
