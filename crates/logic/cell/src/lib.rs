@@ -54,7 +54,7 @@ pub use qgate_consensus::{
 };
 pub use qgate_types::{
     AddressConfig, AddressStatus, Claim, Demand, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS,
-    SocketState, Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,
+    Sightings, SocketState, Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Departure, Event, Request, TIMEOUT_MIN};

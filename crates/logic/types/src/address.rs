@@ -58,6 +58,31 @@ pub struct Standing {
     pub repairs_sockets: bool,
     /// Whether it hears hosts ask for it.
     pub demand: Demand,
+    /// Where it hears the controller, in a retrofit.
+    pub side: Side,
+}
+
+/// Where a node hears a host that has a retrofitted controller's address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// Nowhere, or it has yet to look on both networks.
+    #[default]
+    Unknown,
+    /// Only on the isolated network.
+    Isolated,
+    /// On the stations' network, past the gate.
+    Stations,
+}
+
+/// What a node knows of a cell once it has caught up with the cell's leader.
+#[derive(Clone, Debug)]
+pub struct Sightings {
+    /// How many records are committed.
+    pub committed: u64,
+    /// Whether the chain has this node's list of controllers.
+    pub has_own_list: bool,
+    /// The floating addresses whose controllers two nodes hear on the isolated side, and none on the other.
+    pub isolated: Vec<IpAddr>,
 }
 
 /// What a node has lately heard of the questions that hosts broadcast for an address.

@@ -7,7 +7,7 @@ use qgate_config::keys;
 use qgate_history::{Block, Folder, Part, SignedHead, Snapshot};
 use serde_json::{Value, json};
 
-use crate::records::{CONFIRMED, DROPPED, SECOND, command, outcome, settle, write};
+use crate::records::{CONFIRMED, DROPPED, SECOND, after, command, outcome, settle, write};
 use crate::site::{Bodies, NODES, Output, Site, traffic};
 
 const SET_40: &[u8] = &[6, 0, 40, 0, 3];
@@ -134,9 +134,32 @@ pub(crate) fn pythons_check(site: &Site, place: &str) -> Output {
     site.python(&format!("{} --keys keys --records-only", place.replace("shelf", "shelf/paint")))
 }
 
+fn after_a_break() -> Bodies {
+    let (time, seed) = (after(SECOND), Some([1; 32]));
+    let term = Record::Term { term: 9, time, leader: "a", seed, after_break: true };
+    [traffic(10), vec![term.to_body()]].concat()
+}
+
+fn lists_a_break(check: impl Fn(&Site, &str) -> Output) {
+    let site = Site::honest(&["a"], &after_a_break());
+    Export::of(&site, "").save(&site);
+    check(&site, "export").expect(0, "BREAK before record 22");
+}
+
+#[test]
+fn a_break_is_listed_and_is_no_finding() {
+    lists_a_break(own_check);
+}
+
+#[test]
+#[ignore = "needs Python with cryptography and zstandard"]
+fn python_lists_a_break() {
+    lists_a_break(pythons_check);
+}
+
 #[test]
 fn an_end_that_was_invented_with_one_nodes_key_is_not_proved() {
-    let mut bodies = traffic(10);
+    let mut bodies = after_a_break();
     let site = Site::honest(&["b", "c"], &bodies);
     let signed = site.sign(&NODES, &bodies);
     settle(&mut bodies, command("oven", 0, SET_40), CONFIRMED);

@@ -36,6 +36,7 @@ pub(crate) enum Order {
     Survey(Outlook, Sites),
     Claim { address: IpAddr, claimant: u64, claim: Claim, stations: Vec<SocketAddr> },
     Release(BTreeSet<IpAddr>),
+    Missed(BTreeSet<IpAddr>),
     Stop,
 }
 
@@ -87,6 +88,7 @@ impl Responder {
                         self.speakers.set_claim(address, claim, stations);
                     }
                     Order::Release(addresses) => self.speakers.set_released(now, addresses),
+                    Order::Missed(addresses) => self.speakers.set_missed(&addresses),
                     Order::Stop => return,
                 }
             }

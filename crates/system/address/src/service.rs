@@ -133,6 +133,11 @@ impl Addresses {
         }
     }
 
+    /// Says which floating addresses' controllers have missed their last check of the path.
+    pub fn set_missed(&self, addresses: BTreeSet<IpAddr>) {
+        self.shared.order(Order::Missed(addresses));
+    }
+
     /// Gives up every address, and takes them out of the kernel. This blocks for a moment.
     pub fn clear(&self) {
         if self.shared.surveyor.lock().has_addresses() {

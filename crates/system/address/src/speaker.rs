@@ -10,7 +10,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use qgate_types::{Claim, Readiness, Standing, Tenure};
+use qgate_types::{Claim, Readiness, Side, Standing, Tenure};
 
 use crate::Trouble;
 use crate::arp::{Arp, Frame, Mac, Mark, Operation, Outbox, Packet};
@@ -45,14 +45,15 @@ pub struct State {
     pub trouble: Option<Trouble>,
     /// In a retrofit, the isolated interface, once the controller has answered there.
     pub isolated_by: Option<u32>,
-    /// A host that isn't a node answers for it on the stations' network.
-    pub has_stranger: bool,
+    /// When a host that isn't a node last used it on the stations' network. One that left before
+    /// the cell had the address doesn't count.
+    pub stranger_heard_at: Option<Instant>,
 }
 
 impl State {
     /// How long a retrofitted address can go without a probe, on a node with so many `addresses`.
     pub fn age_max(addresses: u32) -> Duration {
-        // Every other turn may go to a released controller.
+        // Every other turn may go to a controller that is released or missed.
         REMINDER_GAP.max(2 * addresses * CHECK_GAP) + 5 * PROBE_GAP
     }
 
@@ -75,6 +76,12 @@ pub(crate) struct Speaker {
     rival: Option<User<u64>>,
     /// A host that uses the address and isn't a node.
     stranger: Option<User<Mac>>,
+    /// When such a host was last heard, and whether the address was the cell's then.
+    sighting: Option<(Instant, bool)>,
+    /// Packets that are read at this time may have waited through a pause.
+    resumed_at: Option<Instant>,
+    /// Its controller has missed a check of the path, as it does once its cable has been moved.
+    pub(crate) is_missed: bool,
     /// The last nodes that were heard to claim it.
     nodes: [Option<Mac>; 2],
     /// Some node has held it. A stranger that comes later doesn't get to keep it from the cell.
@@ -120,6 +127,9 @@ impl Speaker {
             askers: Askers::default(),
             rival: None,
             stranger: None,
+            sighting: None,
+            resumed_at: None,
+            is_missed: false,
             nodes: [None; 2],
             is_the_cells: false,
             probation_until: None,
@@ -176,7 +186,7 @@ impl Speaker {
             return;
         }
         // Cables are moved around a release, so the address is taken again only on new evidence.
-        (self.is_the_cells, self.rival) = (false, None);
+        (self.is_the_cells, self.rival, self.sighting) = (false, None, None);
         self.isolation.iter_mut().for_each(|isolation| isolation.controller = None);
         self.hand_back =
             self.stranger.filter(|_| is_released).map(|it| HandBack::released(now, it.id));
@@ -185,6 +195,7 @@ impl Speaker {
 
     /// Notes that this process has not run for a while, and so may have missed packets.
     pub(crate) fn handle_pause(&mut self, now: Instant) {
+        self.resumed_at = Some(now);
         if let Some(holding) = &mut self.holding {
             holding.doubt(now);
             self.probe(0);
@@ -255,6 +266,9 @@ impl Speaker {
             }
             _ => {
                 let is_new = self.stranger.replace(User::new(mac)).is_none_or(|it| it.id != mac);
+                if self.isolation.is_some() && self.resumed_at < Some(now) {
+                    self.sighting = Some((now, self.is_the_cells));
+                }
                 if is_new && self.is_released {
                     self.hand_back = Some(HandBack::released(now, mac));
                 }
@@ -374,6 +388,7 @@ impl Speaker {
             _ if self.is_waiting() || !is_isolated || self.is_on_probation(self.asked_at) => {
                 Some(self.asked_at + PROBE_GAP)
             }
+            _ if self.may_be_moving() => Some(self.asked_at + PROBE_GAP),
             _ if self.holding.is_none() && self.isolation.is_none() => None,
             _ => Some(self.asked_at + REMINDER_GAP),
         }
@@ -392,7 +407,7 @@ impl Speaker {
             self.rival.take_if(|rival| rival.has_gone(now, heard_at));
             self.stranger.take_if(|stranger| stranger.has_gone(now, heard_at));
             self.probe(0);
-        } else if self.is_on_probation(now) && !may_remind {
+        } else if (self.is_on_probation(now) || self.may_be_moving()) && !may_remind {
             self.probe(0);
         } else {
             if let Some(holding) = self.holding.as_mut().filter(|_| !may_be_cut_off) {
@@ -413,8 +428,13 @@ impl Speaker {
     }
 
     /// Whether it is a released controller's floating address, which that may be given at any moment.
-    pub(crate) fn follows_cable(&self) -> bool {
+    fn follows_cable(&self) -> bool {
         self.is_released && !self.site.is_source
+    }
+
+    /// Whether its controller may turn up on the stations' network at any moment.
+    pub(crate) fn may_be_moving(&self) -> bool {
+        self.follows_cable() || self.is_missed && self.isolation.is_some()
     }
 
     /// While it waits for another user to go, the hosts whose answers would show that it can hear.
@@ -460,9 +480,15 @@ impl Speaker {
         let isolation = self.isolation.as_ref().filter(|it| it.controller.is_some());
         let isolated_by = isolation.map(|it| it.port.link.interface);
         let (readiness, repairs_sockets) = (self.readiness(), crate::repair::is_allowed());
-        let standing =
-            Standing { readiness, tenure, repairs_sockets, demand: self.askers.demand() };
-        State { standing, trouble, isolated_by, has_stranger: self.stranger.is_some() }
+        let side = match self.stranger {
+            Some(_) => Side::Stations,
+            None if isolated_by.is_some() && readiness >= Readiness::Ready => Side::Isolated,
+            None => Side::Unknown,
+        };
+        let demand = self.askers.demand();
+        let standing = Standing { readiness, tenure, repairs_sockets, demand, side };
+        let sighting = self.sighting.filter(|it| it.1 || self.stranger.is_some());
+        State { standing, trouble, isolated_by, stranger_heard_at: sighting.map(|it| it.0) }
     }
 
     fn readiness(&self) -> Readiness {

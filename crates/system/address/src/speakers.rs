@@ -40,8 +40,8 @@ pub(crate) struct Speakers {
     askers: Turns,
     check_from: Instant,
     released: BTreeSet<IpAddr>,
-    /// Every other check goes to a released controller first, since its stations may be waiting.
-    favours_released: bool,
+    /// Every other check goes first to a controller whose cable may be on the move.
+    favours_moving: bool,
 }
 
 impl Speakers {
@@ -59,7 +59,7 @@ impl Speakers {
             askers: Turns::default(),
             check_from: now,
             released,
-            favours_released: false,
+            favours_moving: false,
         }
     }
 
@@ -90,6 +90,16 @@ impl Speakers {
         }
         self.stirred.extend(self.speakers.keys());
         self.released = released;
+    }
+
+    /// Has these controllers looked for on the stations' network as often as the turns allow.
+    pub(crate) fn set_missed(&mut self, missed: &BTreeSet<IpAddr>) {
+        for (&address, speaker) in &mut self.speakers {
+            let is_missed = missed.contains(&address);
+            if std::mem::replace(&mut speaker.is_missed, is_missed) != is_missed {
+                self.stirred.insert(address);
+            }
+        }
     }
 
     /// Each of the former holder's `stations` comes with its next hop.
@@ -199,8 +209,7 @@ impl Speakers {
         }
         let due = able.into_iter().filter_map(|it| Some((self.speakers[&it].check_at()?, it)));
         let mut due = Vec::from_iter(due.filter(|&(at, _)| at <= now));
-        let is_favoured =
-            |address| self.favours_released && self.speakers[&address].follows_cable();
+        let is_favoured = |address| self.favours_moving && self.speakers[&address].may_be_moving();
         due.sort_unstable_by_key(|&(at, address)| (!is_favoured(address), at, address));
         let mut frames = Vec::new();
         for (_, address) in due {
@@ -213,7 +222,7 @@ impl Speakers {
                     continue;
                 }
                 self.check_from = now + CHECK_GAP;
-                self.favours_released ^= true;
+                self.favours_moving ^= true;
             }
             speaker.check(now, hearing.heard_at, may_be_cut_off);
             frames.extend(hearing.ask(now, link, speaker.witnesses()));

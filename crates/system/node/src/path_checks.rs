@@ -3,6 +3,7 @@
 use std::io;
 
 use qgate_address::Addresses;
+use qgate_config::Controller;
 use qgate_paths::{Path, PathWatch};
 
 use crate::command::Command;
@@ -22,11 +23,13 @@ pub(crate) fn start(
         move |paths| {
             loops.send_all(|| Command::Paths(paths.clone()));
             let setup = setup.current();
-            let controllers = setup.plant.cells_of(&setup.name).flat_map(|cell| &cell.controllers);
-            let silent = controllers.filter(|it| matches!(paths.to(it), Path::Silent | Path::Cut));
-            addresses.set_silent(
-                silent.filter_map(|it| Some(it.floating_address?.to_canonical())).collect(),
-            );
+            let controllers = || setup.plant.cells_of(&setup.name).flat_map(|it| &it.controllers);
+            let floating = |it: &Controller| Some(it.floating_address?.to_canonical());
+            let missed = controllers().filter(|it| paths.has_missed(it));
+            addresses.set_missed(missed.filter_map(floating).collect());
+            let silent =
+                controllers().filter(|it| matches!(paths.to(it), Path::Silent | Path::Cut));
+            addresses.set_silent(silent.filter_map(floating).collect());
         },
     )
 }

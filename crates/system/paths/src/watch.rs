@@ -1,6 +1,6 @@
 //! Pings a node's controllers in rounds, on a thread of its own.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,12 +19,20 @@ const IDLE_GAP: Duration = Duration::from_secs(1);
 
 /// The state of a node's paths at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Paths(HashMap<String, Path>);
+pub struct Paths {
+    paths: HashMap<String, Path>,
+    missed: HashSet<String>,
+}
 
 impl Paths {
     /// The path to one of the node's controllers.
     pub fn to(&self, controller: &Controller) -> Path {
-        self.0.get(&controller.address.host).copied().unwrap_or_default()
+        self.paths.get(&controller.address.host).copied().unwrap_or_default()
+    }
+
+    /// Whether it has answered some check, but not the last.
+    pub fn has_missed(&self, controller: &Controller) -> bool {
+        self.missed.contains(&controller.address.host)
     }
 }
 
@@ -110,7 +118,13 @@ impl Pinger {
             }
         }
         let path = |ip| self.evidence.get(ip).map_or(Path::Open, |evidence| evidence.path);
-        Paths(self.addresses.iter().map(|(host, ip)| (host.clone(), path(ip))).collect())
+        let has_missed =
+            |ip| self.evidence.get(ip).is_some_and(|it| it.has_answered && it.misses > 0);
+        let hosts = self.addresses.iter();
+        Paths {
+            paths: hosts.clone().map(|(host, ip)| (host.clone(), path(ip))).collect(),
+            missed: hosts.filter(|it| has_missed(it.1)).map(|it| it.0.clone()).collect(),
+        }
     }
 }
 

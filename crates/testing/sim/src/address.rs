@@ -101,10 +101,20 @@ impl Addresses {
         let demand =
             self.sought_at.get(&(address, node)).map_or(Demand::None, |_| Demand::Insistent);
         match (address, self.source_readiness[node]) {
-            (Shared::Source { .. }, Some(readiness)) => {
-                Standing { readiness, tenure: Tenure::None, repairs_sockets, demand }
-            }
-            _ => Standing { readiness: Readiness::Ready, tenure, repairs_sockets, demand },
+            (Shared::Source { .. }, Some(readiness)) => Standing {
+                readiness,
+                tenure: Tenure::None,
+                repairs_sockets,
+                demand,
+                ..Standing::default()
+            },
+            _ => Standing {
+                readiness: Readiness::Ready,
+                tenure,
+                repairs_sockets,
+                demand,
+                ..Standing::default()
+            },
         }
     }
 }

@@ -2,11 +2,12 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use qgate_consensus::{CellId, Instant, Journal, Now};
-use qgate_types::{AddressConfig, AddressStatus, Parcel, Standing, WriteSource};
+use qgate_consensus::{CellId, Instant, Journal, Now, Phase};
+use qgate_types::{AddressConfig, AddressStatus, Parcel, Sightings, Standing, WriteSource};
 
 use super::Engine;
 use crate::config::ControllerId;
+use crate::host::Host;
 use crate::replica::Replica;
 
 impl<J: Journal> Engine<J> {
@@ -79,6 +80,23 @@ impl<J: Journal> Engine<J> {
             .find(cell)
             .map(|it| it.gate.addresses.statuses(&self.host, &it.consensus, it.gate.controllers()))
             .unwrap_or_default()
+    }
+
+    /// Where the cell's nodes hear its controllers, unless this node may lack some of the chain.
+    pub fn sightings(&self, cell: CellId) -> Option<Sightings> {
+        let Replica { consensus, gate, .. } = self.cells.find(cell)?;
+        let host: &Host = &self.host;
+        let (committed, chain) = (consensus.log().commit_len(), consensus.log().applied());
+        let has_caught_up = match consensus.term_start() {
+            Some(first) => committed > first,
+            None => consensus.phase() == Phase::Active && consensus.is_attached(),
+        };
+        let own_list = gate.controllers().digest();
+        (has_caught_up && consensus.present(host).next().is_some()).then(|| Sightings {
+            committed,
+            has_own_list: chain.layout_at(chain.len()).is_none_or(|it| it.digest == own_list),
+            isolated: gate.addresses.isolated(host, consensus),
+        })
     }
 
     /// Where a controller's writes must come from. Ask before each turn of its line, since any

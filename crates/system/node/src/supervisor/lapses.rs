@@ -1,19 +1,18 @@
-//! Tells each chain when one of its devices was not guarded: it was out of the plant file, or
-//! stations reached it past the gate.
+//! Tells each chain when stations reached one of its controllers past the gate.
 //!
-//! Neither needs a quorum, and the node may stop before it has one. So its lists, the open lapses
-//! and the unlogged notes are kept in the data folder.
+//! One node's sighting begins such a *bypass*, and only two nodes' evidence ends it. A node may stop
+//! before it has a quorum, so what it has seen is kept in the data folder until the chain has its end.
 
-use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::io::{self, Write as _};
+use std::net::IpAddr;
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use qgate_address::{State, Watch};
-use qgate_audit::{ABSENT, Source};
-use qgate_cell::{CellId, DeviceId, Readiness};
+use qgate_audit::Source;
+use qgate_cell::{CellId, Sightings};
 use qgate_chain::{Origin, RELEASE_REMINDER_SECONDS, Record, Topic, WallTime};
 use qgate_config::{Cell, Plant};
 use qgate_durable as durable;
@@ -21,67 +20,52 @@ use qgate_history::BLOCK_RECORDS;
 
 use super::Supervisor;
 use crate::clock;
-use crate::setup::Setup;
 
 const FILE: &str = "guarded";
 const BYPASSED: &str = "on the stations' network, past the gate, or another host had its address";
 const BACK: &str = "guarded again";
-/// So many of the longest names fit in a record.
-const NAMES_PER_NOTE: usize = 50;
 const SECOND: i64 = 1_000_000;
-/// A leader has logged its new list within this, or has lost its quorum.
-const LIST_LOGGED_WITHIN: i64 = 2 * SECOND;
-/// The end of an absence that only this node's list has ended.
-const NOT_YET: WallTime = WallTime(i64::MAX);
+/// A node that has missed much reads it in steps, so that it goes on taking orders.
+const RECORDS_AT_ONCE: u64 = 64 * BLOCK_RECORDS;
 
 #[derive(Default)]
 pub(super) struct Lapses {
     cells: BTreeMap<String, Account>,
-    /// The one whose lists the accounts have.
-    setup: Weak<Setup>,
     addresses: Option<Watch>,
+    /// The last sighting at each address that has been taken into account.
+    heard: BTreeMap<IpAddr, Instant>,
     started_at: WallTime,
-    /// A bypass may have begun this many microseconds before the node sees it.
-    seen_within: i64,
-    is_unsaved: bool,
+    /// What the file has.
+    saved: String,
 }
 
 #[derive(Default)]
 struct Account {
-    /// Each controller's address, by its name.
-    listed: BTreeMap<String, String>,
-    absences: Vec<Absence>,
-    /// Since when each controller is bypassed, and when that was last noted.
-    bypasses: BTreeMap<String, (WallTime, WallTime)>,
-    /// When this process last ended a lapse.
-    ended_at: WallTime,
+    /// By the controller's name.
+    bypasses: BTreeMap<String, Bypass>,
+    /// The last beginning that the chain has of each controller's bypass, as far as it has been read.
+    begun: BTreeMap<String, WallTime>,
+    ended: BTreeMap<String, WallTime>,
+    /// The next record to read for other nodes' notes.
+    read_to: u64,
+    /// How many records were committed at the last look, if the node had caught up.
+    committed: Option<u64>,
     owed: Vec<Note>,
-    has_changed: bool,
+    /// Its part of the file. That stays as it was while notes are owed, since only the chain can tell
+    /// the next run whether they were logged.
+    lines: String,
 }
 
-struct Absence {
-    name: String,
-    address: String,
+#[derive(Clone, Copy)]
+struct Bypass {
+    address: Option<IpAddr>,
+    /// The earliest that it may have begun.
     since: WallTime,
-    /// When this node listed it again. That counts once the chain has the same list.
-    until: Option<WallTime>,
-    stage: Stage,
-}
-
-/// Where a controller whose own address the cell serves was last heard.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Side {
-    Stations,
-    Isolated,
-    Unknown,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    Unlogged,
-    /// The cell went on under another list than this node's.
-    Overruled,
-    Noted,
+    first_seen: WallTime,
+    last_seen: WallTime,
+    noted_at: Option<WallTime>,
+    /// No other node's end of it lies before this index.
+    from: u64,
 }
 
 #[derive(Clone)]
@@ -92,31 +76,28 @@ struct Note {
     offered: Option<Origin>,
 }
 
-/// Call this about once a second, and after each change of the setup.
+/// Call this about once a second.
 pub(super) fn follow(node: &mut Supervisor) {
     let (mut lapses, setup, now) =
         (std::mem::take(&mut node.lapses), node.setup(), clock::now().wall);
-    if !lapses.setup.ptr_eq(&Arc::downgrade(&setup)) {
-        lapses.take_lists(&setup, now);
-    }
-    let addresses =
-        lapses.addresses.get_or_insert_with(|| node.surroundings.addresses.watch(|| ()));
-    for (name, account) in &mut lapses.cells {
-        if let Some(cell) = setup.plant.cell(name) {
-            let seen_by = WallTime(now.0 - lapses.seen_within);
-            let since = || match seen_by < lapses.started_at {
-                true => last_time_before(node, name, seen_by).unwrap_or(seen_by),
-                false => seen_by,
-            };
-            account.follow_bypasses(&sides(node, addresses, cell), since, now);
-            account.weigh_absences(node, name, now);
-            account.send(node, name);
+    // Its new nodes answer for a cell that has moved.
+    lapses.cells.retain(|cell, _| {
+        setup.plant.cell(cell).is_some_and(|it| it.has_node(&setup.name))
+            || setup.file.cell(cell).is_none()
+    });
+    for cell in setup.plant.cells_of(&setup.name) {
+        lapses.take_sightings(node, cell, now);
+        let Some(account) = lapses.cells.get_mut(&cell.name) else { continue };
+        account.update_lines(&cell.name);
+        if !account.bypasses.is_empty()
+            && let Some(sightings) = account.catch_up(node, &cell.name)
+        {
+            account.judge(&BTreeMap::from_iter(retrofitted(cell)), &sightings, now);
         }
-        lapses.is_unsaved |= std::mem::take(&mut account.has_changed);
+        account.send(node, &cell.name);
     }
-    if lapses.is_unsaved {
-        lapses.is_unsaved = lapses.save(node.store().dir()).is_err();
-    }
+    // A failure is tried again at the next call.
+    _ = lapses.save(node.store().dir());
     node.lapses = lapses;
 }
 
@@ -124,214 +105,206 @@ impl Lapses {
     /// A line that is damaged is passed over.
     pub(super) fn load(data: &Path) -> io::Result<Self> {
         let file = durable::if_present(durable::salvage(&data.join(FILE)))?.unwrap_or_default();
+        let saved = String::from_utf8_lossy(&file.bytes).into_owned();
         let mut all = Self { started_at: clock::now().wall, ..Self::default() };
-        for line in String::from_utf8_lossy(&file.bytes).lines().filter(|it| !it.contains('\0')) {
+        for line in saved.lines().filter(|it| !it.contains('\0')) {
             if let [cell, ref fields @ ..] = Vec::from_iter(line.split('\t'))[..] {
-                all.cells.entry(cell.into()).or_default().read(fields);
+                let account = all.cells.entry(cell.into()).or_default();
+                account.read(fields);
+                _ = writeln!(account.lines, "{line}");
             }
         }
-        Ok(all)
+        Ok(Self { saved, ..all })
     }
 
-    fn save(&self, data: &Path) -> io::Result<()> {
-        let mut lines = String::new();
-        for (cell, Account { listed, absences, bypasses, owed, .. }) in &self.cells {
-            for (name, (since, _)) in bypasses {
-                _ = writeln!(lines, "{cell}\t{name} {}", since.0);
-            }
-            for (name, address) in listed {
-                _ = writeln!(lines, "{cell}\t{name}\t{address}");
-            }
-            for Absence { name, address, since, until, stage } in absences {
-                let until = until.map(|it| format!(" {}", it.0)).unwrap_or_default();
-                _ = writeln!(lines, "{cell}\t{name}\t{address}\t{}{until}\t{stage:?}", since.0);
-            }
-            for Note { topic, time, text, .. } in owed {
-                _ = writeln!(lines, "{cell}\t{}\t{}\t{text}", topic.name(), time.0);
-            }
+    fn save(&mut self, data: &Path) -> io::Result<()> {
+        let lines = String::from_iter(self.cells.values().map(|it| &*it.lines));
+        if lines != self.saved {
+            let fill = |it: &mut std::fs::File| it.write_all(lines.as_bytes());
+            durable::replace(&data.join(FILE), durable::ORDINARY, fill)?;
+            self.saved = lines;
         }
-        durable::replace(&data.join(FILE), durable::ORDINARY, |it| it.write_all(lines.as_bytes()))
-            .map(drop)
+        Ok(())
     }
 
-    fn take_lists(&mut self, setup: &Arc<Setup>, now: WallTime) {
-        // Its new nodes answer for a cell that has moved.
-        self.cells.retain(|cell, _| {
-            let stays = setup.plant.cell(cell).is_some_and(|it| it.has_node(&setup.name))
-                || setup.file.cell(cell).is_none();
-            self.is_unsaved |= !stays;
-            stays
+    /// A controller that the cell has never guarded, or has released, belongs on the stations' network.
+    fn take_sightings(&mut self, node: &Supervisor, cell: &Cell, now: WallTime) {
+        let watch = self.addresses.get_or_insert_with(|| node.surroundings.addresses.watch(|| ()));
+        let mut news = BTreeMap::from_iter(
+            retrofitted(cell).filter_map(|(_, it)| Some((it, watch.state(it).stranger_heard_at?))),
+        );
+        news.retain(|&address, &mut at| self.heard.insert(address, at) != Some(at));
+        if news.is_empty() || node.releases.contains(&cell.name) {
+            return;
+        }
+        let id = CellId::of(&cell.name);
+        let known = node.loops.of(&cell.name).with_engine(move |engine, _| {
+            (engine.addresses(id), engine.applied(id).map_or(0, |chain| chain.len()))
         });
-        for cell in setup.plant.cells_of(&setup.name) {
-            self.cells.entry(cell.name.clone()).or_default();
+        let (statuses, len) = known.recv().unwrap_or_default();
+        for (name, address) in retrofitted(cell) {
+            let was_held = statuses.iter().any(|it| it.was_held && it.address == address);
+            let Some(heard_at) = news.get(&address).filter(|_| was_held) else { continue };
+            let seen = WallTime(now.0 - heard_at.elapsed().as_micros() as i64);
+            let since = || {
+                let setup = node.setup();
+                let since = WallTime(seen.0 - seen_within(&setup.plant, &setup.name));
+                let earlier =
+                    (since < self.started_at).then(|| last_time_before(node, &cell.name, since));
+                earlier.flatten().unwrap_or(since)
+            };
+            let account = self.cells.entry(cell.name.clone()).or_default();
+            account.handle_sighting(
+                (name, address),
+                since,
+                seen,
+                len.saturating_sub(BLOCK_RECORDS),
+            );
         }
-        for (cell, account) in &mut self.cells {
-            let all = setup.plant.cell(cell).into_iter().flat_map(|it| &it.controllers);
-            let list = all.map(|it| (it.name.clone(), it.address.canonical().to_string()));
-            account.take_list(list.collect(), now);
-        }
-        self.seen_within = seen_within(&setup.plant, &setup.name);
-        self.setup = Arc::downgrade(setup);
     }
 }
 
 impl Account {
     fn read(&mut self, fields: &[&str]) -> Option<()> {
         match *fields {
+            // Format 6's folders have only the name and the beginning, and also keep owed notes.
             [bypass] => {
-                let (name, since) = bypass.split_once(' ')?;
-                self.bypasses.insert(name.into(), [WallTime(since.parse().ok()?); 2].into());
+                let fields = Vec::from_iter(bypass.split(' '));
+                let time = |place: usize| Some(WallTime(fields.get(place)?.parse().ok()?));
+                let since = time(1)?;
+                let bypass = Bypass {
+                    since,
+                    first_seen: time(2).unwrap_or(since),
+                    last_seen: time(3).unwrap_or(since),
+                    noted_at: time(4),
+                    from: fields.get(5).and_then(|it| it.parse().ok()).unwrap_or(u64::MAX),
+                    address: fields.get(6).and_then(|it| it.parse().ok()),
+                };
+                self.bypasses.insert(fields[0].into(), bypass);
             }
-            [name, address] => _ = self.listed.insert(name.into(), address.into()),
             [topic, time, text] => {
                 let topic =
                     [Topic::Unguarded, Topic::Guarded].into_iter().find(|it| it.name() == topic)?;
                 let time = WallTime(time.parse().ok()?);
                 self.owed.push(Note { topic, time, text: text.into(), offered: None });
             }
-            [name, address, times, stage] => {
-                let stages = [Stage::Unlogged, Stage::Overruled, Stage::Noted];
-                let stage = stages.into_iter().find(|it| format!("{it:?}") == stage)?;
-                let mut times = times.split(' ').map_while(|it| it.parse().ok()).map(WallTime);
-                self.absences.push(Absence {
-                    name: name.into(),
-                    address: address.into(),
-                    since: times.next()?,
-                    until: times.next(),
-                    stage,
-                });
-            }
             _ => {}
         }
         Some(())
     }
 
-    /// A device is absent from when its address leaves the list, until that or its name returns.
-    fn take_list(&mut self, new: BTreeMap<String, String>, now: WallTime) {
-        self.has_changed |= new != self.listed;
-        let addresses = BTreeSet::from_iter(new.values());
-        self.absences.retain_mut(|it| {
-            let (was_listed, address) = (self.listed.contains_key(&it.name), new.get(&it.name));
-            let is_back = addresses.contains(&it.address) || address.is_some() && !was_listed;
-            if it.until.is_some() {
-                it.until.take_if(|_| !is_back && address.is_none());
-                return true;
-            }
-            it.until = is_back.then_some(now);
-            // A device that got a new address was never away if another inherits the old one.
-            let has_moved = was_listed && address != Some(&it.address);
-            !is_back || it.stage != Stage::Overruled && !has_moved
-        });
-        // The beginning of one that an outage has kept from the chain must be the first thing that a
-        // quorum logs. Only its end can wait for the chain's list.
-        let is_due = |it: &&mut Absence| it.until.is_some() && it.stage == Stage::Unlogged;
-        let mut due = Vec::from_iter(self.absences.iter_mut().filter(is_due));
-        for some in due.chunk_by(|one, other| one.since == other.since) {
-            let names = Vec::from_iter(some.iter().map(|it| &*it.name));
-            note_lapse(&mut self.owed, &names, ABSENT, some[0].since, None);
-        }
-        due.iter_mut().for_each(|it| it.stage = Stage::Noted);
-        for (name, address) in std::mem::take(&mut self.listed) {
-            let is_known = |it: &Absence| it.until.is_none() && it.address == address;
-            if !addresses.contains(&address) {
-                if !self.absences.iter().any(is_known) {
-                    let stage = Stage::Unlogged;
-                    self.absences.push(Absence { name, address, since: now, until: None, stage });
-                }
-            } else if self.bypasses.contains_key(&name) {
-                // A bypass goes on under the device's new name, of which a note is due at once.
-                for (heir, _) in new.iter().filter(|it| *it.1 == address) {
-                    self.bypasses.entry(heir.clone()).or_insert((now, WallTime(0)));
-                }
-            }
-        }
-        self.listed = new;
-    }
-
-    fn weigh_absences(&mut self, node: &Supervisor, cell: &str, now: WallTime) {
-        if self.absences.iter().all(|it| it.stage == Stage::Noted && it.until.is_none()) {
-            return;
-        }
-        let id = CellId::of(cell);
-        let logged = node.loops.of(cell).with_engine(move |engine, _| {
-            let chain = engine.cell_status(id).filter(|it| it.writable).and(engine.applied(id))?;
-            Some(chain.layout_at(chain.len()).map(|it| it.digest >> 32))
-        });
-        if let Ok(Some(logged)) = logged.recv() {
-            self.compare_lists(logged, now);
+    fn update_lines(&mut self, cell: &str) {
+        let line = |(name, it): (&String, &Bypass)| {
+            let [since, first, last] = [it.since, it.first_seen, it.last_seen].map(|it| it.0);
+            let noted = it.noted_at.map_or("-".into(), |it| it.0.to_string());
+            let address = it.address.map_or("-".into(), |it| it.to_string());
+            format!("{cell}\t{name} {since} {first} {last} {noted} {} {address}\n", it.from)
+        };
+        if self.owed.is_empty() {
+            self.lines = self.bypasses.iter().map(line).collect();
         }
     }
 
-    /// Notes who has left or returned once the chain has this node's list. Neither counts while the
-    /// cell takes writes under another.
-    fn compare_lists(&mut self, logged: Option<u64>, now: WallTime) {
-        let tags =
-            self.listed.iter().map(|(name, address)| DeviceId::new(address, 0).tag_with(name));
-        if logged.is_none_or(|it| it == u64::from(tags.fold(0, |all, tag| all ^ tag))) {
-            let back = Vec::from_iter(self.absences.extract_if(.., |it| it.until.is_some()));
-            for some in back.chunk_by(|a, b| (a.since, a.until) == (b.since, b.until)) {
-                let names = Vec::from_iter(some.iter().map(|it| &*it.name));
-                let until = some[0].until.map(|it| it.min(now));
-                note_lapse(&mut self.owed, &names, ABSENT, some[0].since, until);
-                self.ended_at = self.ended_at.max(until.unwrap_or_default());
-            }
-            let mut open =
-                Vec::from_iter(self.absences.iter_mut().filter(|it| it.stage != Stage::Noted));
-            for some in open.chunk_by(|one, other| one.since == other.since) {
-                let mut names = Vec::from_iter(some.iter().map(|it| &*it.name));
-                // Such a device has only got a new address, unless the old one comes back.
-                names.retain(|&it| !self.listed.contains_key(it));
-                note_lapse(&mut self.owed, &names, ABSENT, some[0].since, None);
-            }
-            open.iter_mut().for_each(|it| it.stage = Stage::Noted);
-            self.has_changed = true;
-            return;
-        }
-        let is_overdue = |time: WallTime| (now.0 - time.0).abs() > LIST_LOGGED_WITHIN;
-        for absence in &mut self.absences {
-            match absence.until {
-                Some(until) if until != NOT_YET && is_overdue(until) => {
-                    (absence.until, self.has_changed) = (Some(NOT_YET), true);
-                }
-                None if absence.stage != Stage::Noted && is_overdue(absence.since) => {
-                    self.has_changed |= absence.stage != Stage::Overruled;
-                    (absence.stage, absence.since) = (Stage::Overruled, now);
-                }
-                _ => {}
-            }
-        }
-    }
-
-    /// Silence ends no bypass, since the controller may be switched off or this node cut off.
-    fn follow_bypasses(
+    fn handle_sighting(
         &mut self,
-        sides: &BTreeMap<&str, Side>,
-        since: impl Fn() -> WallTime,
-        now: WallTime,
+        (name, address): (&str, IpAddr),
+        since: impl FnOnce() -> WallTime,
+        seen: WallTime,
+        from: u64,
     ) {
-        let before = (self.owed.len(), self.bypasses.len());
-        let has_ended = |name: &str| sides.get(name).is_none_or(|&it| it == Side::Isolated);
-        for (name, (since, _)) in self.bypasses.extract_if(.., |name, _| has_ended(name)) {
-            // An absence takes its place, which an end would end too.
-            if sides.contains_key(&*name) || !self.absences.iter().any(|it| it.name == name) {
-                note_lapse(&mut self.owed, &[&name], BYPASSED, since, Some(now));
-                self.ended_at = now;
+        let ended = self.ended.get(name).copied();
+        if ended < Some(seen) {
+            let bypass = self.bypasses.entry(name.into()).or_insert_with(|| Bypass {
+                address: None,
+                // Readers would end it with the last one, if it began before that end.
+                since: since().max(WallTime(ended.map_or(i64::MIN, |it| it.0 + 1))),
+                first_seen: seen,
+                last_seen: seen,
+                noted_at: None,
+                from,
+            });
+            (bypass.address, bypass.last_seen) = (Some(address), seen);
+        }
+    }
+
+    /// Reads the other nodes' notes. A node that may lack some must note nothing, since a late note
+    /// puts all earlier values in doubt.
+    fn catch_up(&mut self, node: &Supervisor, cell: &str) -> Option<Sightings> {
+        let (id, earlier) = (CellId::of(cell), self.committed.take());
+        let sightings = node.loops.of(cell).with_engine(move |engine, _| engine.sightings(id));
+        let sightings = sightings.recv().ok()??;
+        self.committed = Some(sightings.committed);
+        let chain = Source::of_store(node.store()).and_then(|it| it.chain(cell));
+        // Damage hides at most an end, and then this node logs another.
+        let Ok(chain) = chain else { return Some(sightings) };
+        let (held, from) = (chain.range(), self.bypasses.values().map(|it| it.from).min()?);
+        let start = from.max(self.read_to).clamp(held.start, held.end);
+        let records = start..held.end.min(start + RECORDS_AT_ONCE);
+        for run in chain.walk(records.clone()).flatten() {
+            let unread = run.iter().filter(|it| records.contains(&it.index));
+            unread.for_each(|it| self.handle_record(&it.record()));
+        }
+        self.read_to = records.end;
+        // The folder is always a little behind a busy cell.
+        (self.read_to >= earlier.unwrap_or(sightings.committed)).then_some(sightings)
+    }
+
+    fn handle_record(&mut self, record: &Record<'_>) {
+        let &Record::Note { topic, time, text, .. } = record else { return };
+        let names = text.split_once(": ").into_iter().flat_map(|it| it.0.split(' '));
+        match topic {
+            Topic::Unguarded => self.begun.extend(names.map(|name| (name.into(), time))),
+            Topic::Guarded => names.for_each(|name| self.handle_end(name, time)),
+            _ => {}
+        }
+    }
+
+    /// Takes an end that the chain has. It holds for this node too, unless that has seen more.
+    fn handle_end(&mut self, name: &str, end: WallTime) {
+        let ended = self.ended.entry(name.into()).or_insert(end);
+        *ended = end.max(*ended);
+        let Some(bypass) = self.bypasses.get_mut(name).filter(|it| it.since <= end) else { return };
+        let is_covered = self.begun.get(name).is_some_and(|&it| it <= bypass.first_seen);
+        if bypass.noted_at.is_none() && !is_covered {
+            note_lapse(&mut self.owed, name, bypass.since, Some(end));
+        }
+        (bypass.since, bypass.noted_at) = (WallTime(end.0 + 1), None);
+        if bypass.last_seen <= end {
+            self.bypasses.remove(name);
+        }
+    }
+
+    /// Notes each bypass, or its end. `listed` are the cell's retrofitted controllers. Silence ends
+    /// none, since the controller may be switched off.
+    fn judge(&mut self, listed: &BTreeMap<&str, IpAddr>, sightings: &Sightings, now: WallTime) {
+        let has_ended = |name: &str| match listed.get(name) {
+            Some(address) => sightings.isolated.contains(address),
+            None => sightings.has_own_list,
+        };
+        for (name, bypass) in Vec::from_iter(self.bypasses.extract_if(.., |it, _| has_ended(it))) {
+            note_lapse(&mut self.owed, &name, bypass.since, Some(now));
+            // It goes on under the device's new name.
+            let is_heir = |it: &(&&str, &IpAddr)| Some(*it.1) == bypass.address;
+            for (&heir, _) in listed.iter().filter(is_heir).filter(|_| !listed.contains_key(&*name))
+            {
+                let (since, last_seen, noted_at) = (now, now, None);
+                self.bypasses.entry(heir.into()).or_insert(Bypass {
+                    since,
+                    last_seen,
+                    noted_at,
+                    ..bypass
+                });
+            }
+            self.ended.insert(name, now);
+        }
+        let reminder_gap = i64::from(RELEASE_REMINDER_SECONDS) * SECOND;
+        for (name, bypass) in &mut self.bypasses {
+            if bypass.noted_at.is_none_or(|at| (now.0 - at.0).abs() >= reminder_gap) {
+                note_lapse(&mut self.owed, name, bypass.since, None);
+                note_lapse(&mut self.owed, name, now, None);
+                (bypass.noted_at, bypass.from) = (Some(now), self.read_to);
             }
         }
-        for (&name, _) in sides.iter().filter(|it| *it.1 == Side::Stations) {
-            self.bypasses.entry(name.into()).or_insert_with(|| (since(), WallTime(0)));
-        }
-        for (name, (since, noted_at)) in &mut self.bypasses {
-            if (now.0 - noted_at.0).abs() >= i64::from(RELEASE_REMINDER_SECONDS) * SECOND {
-                // An earlier lapse may have ended after `since`, and readers would end this one there too.
-                let after_end = Some(WallTime(self.ended_at.0 + 1)).filter(|it| it > since);
-                for time in [*since].into_iter().chain(after_end).chain([now]) {
-                    note_lapse(&mut self.owed, &[name], BYPASSED, time, None);
-                }
-                *noted_at = now;
-            }
-        }
-        self.has_changed |= (self.owed.len(), self.bypasses.len()) != before;
     }
 
     /// Offers the new notes, and forgets those that the chain has.
@@ -350,7 +323,6 @@ impl Account {
             notes
         });
         if let Ok(left) = left.recv() {
-            self.has_changed |= left.len() < self.owed.len();
             self.owed = left;
         }
     }
@@ -358,52 +330,23 @@ impl Account {
 
 /// The note of an end comes with that of the beginning again, so that a reader of any time between
 /// finds both among the later records.
-fn note_lapse(
-    owed: &mut Vec<Note>,
-    names: &[&str],
-    cause: &str,
-    since: WallTime,
-    until: Option<WallTime>,
-) {
-    for names in names.chunks(NAMES_PER_NOTE).map(|it| it.join(" ")) {
-        let note = |topic, time, words| Note {
-            topic,
-            time,
-            text: format!("{names}: {words}"),
-            offered: None,
-        };
-        owed.push(note(Topic::Unguarded, since, cause));
-        owed.extend(until.map(|time| note(Topic::Guarded, time, BACK)));
-    }
+fn note_lapse(owed: &mut Vec<Note>, name: &str, since: WallTime, until: Option<WallTime>) {
+    let note =
+        |topic, time, words| Note { topic, time, text: format!("{name}: {words}"), offered: None };
+    owed.push(note(Topic::Unguarded, since, BYPASSED));
+    owed.extend(until.map(|time| note(Topic::Guarded, time, BACK)));
 }
 
-/// A node probes its addresses in turn. Each controller may have one, and each cell two of its own.
+/// How many microseconds before a node sees it a bypass may have begun. The node probes its
+/// addresses in turn. Each controller may have one, and each cell two of its own.
 fn seen_within(plant: &Plant, node: &str) -> i64 {
     let addresses = plant.cells_of(node).map(|it| it.controllers.len() as u32 + 2);
     State::age_max(addresses.sum()).as_micros() as i64
 }
 
-/// The side of each retrofitted controller. One that the cell has never guarded, or has released,
-/// belongs on the stations' network.
-fn sides<'a>(node: &Supervisor, addresses: &Watch, cell: &'a Cell) -> BTreeMap<&'a str, Side> {
-    let id = CellId::of(&cell.name);
-    let statuses = LazyCell::new(|| {
-        let all = node.loops.of(&cell.name).with_engine(move |engine, _| engine.addresses(id));
-        all.recv().unwrap_or_default()
-    });
-    let side = |address| {
-        let state = addresses.state(address);
-        let was_held = || statuses.iter().any(|it| it.was_held && it.address == address);
-        let is_isolated =
-            state.isolated_by.is_some() && state.standing.readiness >= Readiness::Ready;
-        match state.has_stranger {
-            true if !node.releases.contains(&cell.name) && was_held() => Side::Stations,
-            false if is_isolated => Side::Isolated,
-            _ => Side::Unknown,
-        }
-    };
-    let retrofitted = cell.controllers.iter().filter(|it| it.is_retrofit());
-    retrofitted.filter_map(|it| Some((&*it.name, side(it.floating_address?)))).collect()
+fn retrofitted(cell: &Cell) -> impl Iterator<Item = (&str, IpAddr)> {
+    let all = cell.controllers.iter().filter(|it| it.is_retrofit());
+    all.filter_map(|it| Some((&*it.name, it.floating_address?.to_canonical())))
 }
 
 /// The latest time before `limit` that the newest records of `cell` show a node to have run.
@@ -421,67 +364,103 @@ fn last_time_before(node: &Supervisor, cell: &str, limit: WallTime) -> Option<Wa
 mod tests {
     use super::*;
 
-    const TODAY: i64 = 1_800_000_000 * SECOND;
+    const OVEN: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 10));
 
-    /// The notes that a node owes after these lists, if it restarts between any two.
-    fn notes_after(lists: &[&str]) -> Vec<(i64, String)> {
-        let data = tempfile::tempdir().unwrap();
-        for (list, time) in lists.iter().zip(0..) {
-            let list = list.split(' ').filter_map(|it| it.split_once('='));
-            let list = list.map(|(name, address)| (name.into(), address.into())).collect();
-            let mut lapses = Lapses::load(data.path()).unwrap();
-            lapses.cells.entry("paint".into()).or_default().take_list(list, WallTime(time));
-            lapses.save(data.path()).unwrap();
+    impl Account {
+        fn see(&mut self, seen: i64) {
+            self.handle_sighting(("oven", OVEN), || WallTime(seen - 15), WallTime(seen), 0);
         }
-        let mut account = Lapses::load(data.path()).unwrap().cells.remove("paint").unwrap();
-        account.compare_lists(None, WallTime(100));
-        account.owed.into_iter().map(|it| (it.time.0, it.text)).collect()
-    }
 
-    #[test]
-    fn a_device_that_returns_was_absent_under_whatever_name_or_address() {
-        for (between, last) in
-            [("", "oven=x"), ("", "kiln=x"), ("", "oven=y"), ("oven=y", "oven=x")]
-        {
-            let began = (1, format!("oven: {ABSENT}"));
-            let wanted = [began.clone(), began, (2, format!("oven: {BACK}"))];
-            assert_eq!(notes_after(&["oven=x", between, last]), wanted, "{between}, {last}");
+        fn judge_as(&mut self, name: &str, isolated: &[IpAddr], now: i64) {
+            let sightings =
+                Sightings { committed: 0, has_own_list: true, isolated: isolated.into() };
+            self.judge(&[(name, OVEN)].into(), &sightings, WallTime(now));
+        }
+
+        fn hear_of(&mut self, [since, until]: [i64; 2]) {
+            let mut notes = Vec::new();
+            note_lapse(&mut notes, "oven", WallTime(since), Some(WallTime(until)));
+            for &Note { topic, time, ref text, .. } in &notes {
+                let origin = Origin { incarnation: 1, sequence: 1 };
+                self.handle_record(&Record::Note { origin, time, topic, node: "b", text });
+            }
+        }
+
+        /// The times of its owed notes, with those of ends negative.
+        fn take_times(&mut self) -> Vec<i64> {
+            let time = |it: Note| if it.topic == Topic::Guarded { -it.time.0 } else { it.time.0 };
+            self.owed.drain(..).map(time).collect()
         }
     }
 
     #[test]
     fn a_bypass_is_noted_as_it_is_seen_too_and_ends_after_a_restart() {
         let (data, mut lapses) = (tempfile::tempdir().unwrap(), Lapses::default());
-        let at = |time| WallTime(TODAY + time);
-        for (side, now) in [(Side::Stations, 20), (Side::Unknown, 25), (Side::Isolated, 30)] {
-            let account = lapses.cells.entry("paint".into()).or_default();
-            account.follow_bypasses(&[("oven", side)].into(), || at(5), at(now));
+        lapses.cells.entry("paint".into()).or_default().see(20);
+        let mut times = Vec::new();
+        for (isolated, now) in [(&[][..], 20), (&[], 25), (&[OVEN], 30)] {
+            let account = lapses.cells.get_mut("paint").unwrap();
+            account.judge_as("oven", isolated, now);
+            times.extend(account.take_times());
+            account.update_lines("paint");
             lapses.save(data.path()).unwrap();
             lapses = Lapses::load(data.path()).unwrap();
         }
-        let notes =
-            lapses.cells["paint"].owed.iter().map(|it| (it.topic.name(), it.time.0 - TODAY));
-        let wanted = [("unguarded", 5), ("unguarded", 20), ("unguarded", 5), ("guarded", 30)];
-        assert_eq!(Vec::from_iter(notes), wanted);
+        assert_eq!(times, [5, 20, 5, -30]);
+    }
+
+    #[test]
+    fn a_bypass_that_an_earlier_release_left_open_is_taken_up() {
+        let data = tempfile::tempdir().unwrap();
+        let lines = "paint\toven 5\npaint\toven\tx\npaint\tfan\ty\t3\tNoted\n";
+        let fill = |it: &mut std::fs::File| it.write_all(lines.as_bytes());
+        durable::replace(&data.path().join(FILE), durable::ORDINARY, fill).unwrap();
+        let mut account = Lapses::load(data.path()).unwrap().cells.remove("paint").unwrap();
+        account.judge_as("oven", &[OVEN], 30);
+        assert_eq!(account.take_times(), [5, -30]);
     }
 
     #[test]
     fn a_second_bypass_counts_from_the_end_of_the_first() {
-        let (mut account, at) = (Account::default(), |time| WallTime(TODAY + time));
-        for (side, now) in [(Side::Stations, 20), (Side::Isolated, 30), (Side::Stations, 40)] {
-            account.follow_bypasses(&[("oven", side)].into(), || at(now - 15), at(now));
-        }
-        assert!(account.owed.iter().any(|it| (it.topic, it.time) == (Topic::Unguarded, at(31))));
+        let mut account = Account::default();
+        account.see(20);
+        account.judge_as("oven", &[OVEN], 30);
+        account.see(40);
+        account.judge_as("oven", &[], 40);
+        assert_eq!(account.take_times(), [5, -30, 31, 40]);
     }
 
     #[test]
-    fn taking_a_bypassed_controller_off_the_list_ends_no_lapse() {
-        let (mut account, now) = (Account::default(), WallTime(TODAY));
-        account.take_list([("oven".into(), "x".into())].into(), now);
-        account.follow_bypasses(&[("oven", Side::Stations)].into(), || now, now);
-        account.take_list(BTreeMap::new(), now);
-        account.follow_bypasses(&BTreeMap::new(), || now, now);
-        assert!(account.owed.iter().all(|it| it.topic == Topic::Unguarded));
+    fn the_chains_end_holds_for_all_that_a_node_saw_in_its_time() {
+        for (seen, lapse, times) in [
+            (&[20, 25][..], [6, 30], &[][..]),
+            (&[20, 35], [6, 30], &[31, 50]),
+            (&[20], [22, 30], &[5, -30]),
+            (&[20], [1, 3], &[5, 50]),
+        ] {
+            let mut account = Account::default();
+            seen.iter().for_each(|&it| account.see(it));
+            account.hear_of(lapse);
+            account.judge_as("oven", &[], 50);
+            assert_eq!(account.take_times(), times, "{seen:?}, {lapse:?}");
+        }
+    }
+
+    #[test]
+    fn one_nodes_list_ends_no_bypass() {
+        let mut account = Account::default();
+        account.see(20);
+        let sightings = Sightings { committed: 0, has_own_list: false, isolated: vec![] };
+        account.judge(&BTreeMap::new(), &sightings, WallTime(30));
+        assert_eq!(account.take_times(), [5, 30]);
+    }
+
+    #[test]
+    fn a_silent_controllers_bypass_goes_on_under_its_new_name() {
+        let mut account = Account::default();
+        account.see(20);
+        account.judge_as("kiln", &[], 30);
+        assert_eq!(account.owed.last().unwrap().text, format!("kiln: {BYPASSED}"));
     }
 
     #[test]
@@ -492,55 +471,5 @@ mod tests {
         assert_eq!(seen_within(&plant, "a"), 15 * SECOND);
         plant.cells = vec![plant.cells[0].clone(); 40];
         assert!(seen_within(&plant, "a") > 160 * SECOND / 4);
-    }
-
-    #[test]
-    // Open bug 1361.
-    #[should_panic(expected = "a false lapse")]
-    fn a_new_controller_at_a_renamed_ones_former_address_is_no_return() {
-        let notes = notes_after(&["oven=x", "oven=y", "kiln=y", "kiln=y pump=x"]);
-        assert_eq!(notes, [], "a false lapse");
-    }
-
-    #[test]
-    // Open bug 1361.
-    #[should_panic(expected = "a false lapse")]
-    fn a_cut_off_node_with_an_old_list_notes_no_absence() {
-        // The other two served the oven throughout, and this node had no quorum.
-        assert_eq!(notes_after(&["oven=x", "", "oven=x"]), [], "a false lapse");
-    }
-
-    #[test]
-    fn an_absence_ends_only_when_the_chain_lists_the_device_again() {
-        let (mut account, at) = (Account::default(), |second| WallTime(second * SECOND));
-        let whole = || BTreeMap::from([("oven".into(), "x".into())]);
-        for (list, second) in [(whole(), 0), (BTreeMap::new(), 10), (whole(), 20)] {
-            account.take_list(list, at(second));
-            account.compare_lists(Some(0), at(second + 5));
-        }
-        account.compare_lists(Some(DeviceId::new("x", 0).tag_with("oven").into()), at(40));
-        let ends = account.owed.iter().filter(|it| it.topic == Topic::Guarded);
-        assert_eq!(Vec::from_iter(ends.map(|it| it.time)), [at(40)]);
-    }
-
-    #[test]
-    fn a_silent_controllers_bypass_goes_on_under_its_new_name() {
-        let (mut account, now) = (Account::default(), WallTime(TODAY));
-        for (name, side) in [("oven", Side::Stations), ("kiln", Side::Unknown)] {
-            account.take_list([(name.into(), "x".into())].into(), now);
-            account.follow_bypasses(&[(name, side)].into(), || now, now);
-        }
-        assert_eq!(account.owed.last().unwrap().text, format!("kiln: {BYPASSED}"));
-    }
-
-    #[test]
-    fn a_rename_or_a_new_address_is_no_absence() {
-        for lists in [
-            ["oven=x", "kiln=x", "oven=x"],
-            ["oven=x belt=y", "oven=y belt=x", "oven=x belt=y"],
-            ["oven=x", "oven=y", "oven=y pump=x"],
-        ] {
-            assert_eq!(notes_after(&lists), [], "{lists:?}");
-        }
     }
 }

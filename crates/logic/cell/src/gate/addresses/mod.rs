@@ -361,6 +361,14 @@ impl Addresses {
         self.floating.iter().any(|it| it.could_be_handed_over(host, consensus))
     }
 
+    pub(crate) fn isolated(&self, host: &Host, consensus: &Consensus) -> Vec<IpAddr> {
+        self.floating
+            .iter()
+            .filter(|it| it.is_isolated(host, consensus))
+            .map(|it| it.address)
+            .collect()
+    }
+
     pub(crate) fn statuses(
         &self,
         host: &Host,
