@@ -4,13 +4,14 @@
 2. The oven gets a new address and then a new name, and a pump gets its first address.
 3. It has returned from an absence, during which all three nodes were replaced.
 
-The right result is a report that calls each of those times guarded.
+The right result is a report that calls each of those times guarded, but for the pump before it came.
 """
 
+import re
 import time
 from signal import SIGHUP
 
-from ..bypass import is_guarded_since, now
+from ..bypass import is_guarded_since, now, report
 from ..case import Expect, require, verdict, within
 from ..modbus import Device, write
 from ..network import lose
@@ -60,8 +61,11 @@ def run(trigger: bool) -> None:
         start, oven = begin(), controller("kiln", ELSEWHERE)
         apply(controller(), controller(address=ELSEWHERE))
         apply(controller(address=ELSEWHERE), oven)
+        judge("a new address and name", start)
         apply(oven, oven + controller("pump", DEVICE, 6003))
-        judge("a former address", start)
+        plant.takes(write(4), port=6003)
+        if within(4, lambda: re.search("(oven|kiln) was not", report(plant, start)), 1):
+            found.append("a former address")
 
     apply(MIXER + oven, MIXER)
     time.sleep(3)

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use qgate_chain::{Names, Record};
+use qgate_config::Address;
 
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
 use crate::error::Error;
@@ -54,14 +55,17 @@ impl Guard {
         let newest = inquiry.wiring_before(inquiry.chain.range().end)?;
         let returned =
             newest.devices().filter(|it| ledger.devices.iter().any(|own| own.name == it.0));
-        let mut devices =
-            Vec::from_iter(wirings.iter().flat_map(|it| it.1.devices()).chain(returned));
-        devices.sort_by_key(|it| it.0);
-        devices.dedup_by_key(|it| it.0);
-        for (name, address) in devices {
-            let lacks = |it: &Wiring| !it.is_empty() && !it.has(name, address);
-            for span in spans(&Vec::from_iter(wirings.iter().map(|(from, it)| (*from, lacks(it)))))
-            {
+        let placed = wirings.iter().enumerate();
+        let listed = placed.flat_map(|(place, it)| it.1.devices().map(move |it| (it, place)));
+        let mut devices = Vec::from_iter(listed.chain(returned.map(|it| (it, wirings.len()))));
+        devices.sort_by_key(|it| it.0.0);
+        devices.dedup_by_key(|it| it.0.0);
+        for (device @ (name, _), place) in devices {
+            let (before, after) = wirings.split_at(place);
+            let mut steps = absences(device, before.iter().rev());
+            steps.reverse();
+            steps.extend(absences(device, after.iter()));
+            for span in spans(&steps) {
                 let cause = format!("{name} was not among the cell's controllers");
                 self.add_absence(calendar, span, (Doubt::Removed, Some(name.into())), cause)?;
             }
@@ -135,6 +139,20 @@ impl Guard {
         self.lapses.push(Lapse { doubt, times, records, controller, cause });
         Ok(())
     }
+}
+
+/// Whether each of these lists in turn lacks a controller, which may change its name in one and its
+/// address in another.
+fn absences<'a>(
+    mut device: (&'a str, &'a Address),
+    wirings: impl Iterator<Item = &'a (u64, Wiring)>,
+) -> Vec<(u64, bool)> {
+    let step = |(from, wiring): &'a (u64, Wiring)| {
+        let heir = wiring.heir(device);
+        device = heir.unwrap_or(device);
+        (*from, heir.is_none() && !wiring.is_empty())
+    };
+    wirings.map(step).collect()
 }
 
 /// From each index at which something begins to hold, to the next at which it doesn't.

@@ -127,9 +127,9 @@ impl Wiring {
         self.wires.iter().map(|(name, wire)| (&**name, &wire.address))
     }
 
-    /// Whether a controller has this name, or this address.
-    pub(crate) fn has(&self, name: &str, address: &Address) -> bool {
-        self.wires.contains_key(name) || self.devices().any(|it| it.1 == address)
+    /// The controller that has this name, or else this address.
+    pub(crate) fn heir(&self, (name, address): (&str, &Address)) -> Option<(&str, &Address)> {
+        self.devices().find(|it| it.0 == name).or_else(|| self.devices().find(|it| it.1 == address))
     }
 
     /// Whether the cell has controllers, and none of this name.
