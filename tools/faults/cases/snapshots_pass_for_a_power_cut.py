@@ -51,6 +51,7 @@ def run(trigger: bool) -> None:
         "state": [line["value"] for line in state(plant, "--at", end)] != [None],
         "report": GUARDED in report(plant, *times),
         "search": "no two nodes ran" not in notes,
-        "export": "no two nodes ran" not in plant.qgate("export", FILE, "--cell", CELL, *times).stderr,
+        "export": "no two nodes ran"
+        not in plant.qgate("export", FILE, "--cell", CELL, *times).stderr,
     }
     verdict(lost and any(claims.values()), f"{len(lost)} writes are gone; who vouches: {claims}")
