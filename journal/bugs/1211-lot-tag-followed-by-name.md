@@ -15,5 +15,5 @@ It follows the tag in each unit that was written. A controller whose name is gon
 ## Tests
 `each_unit_of_a_gateway_has_a_lot_of_its_own` and `a_lot_is_followed_through_its_controllers_new_name_but_not_past_a_missing_list` in `tests/audit/report.rs`.
 
-## What remains
-If one revision changes both a controller's name and its address, nothing shows that it is the same device. The running lot's page then says that it had not ended.
+## A new name and address at once
+Nothing then shows that it is the same device. If no tag of the new list can be matched to the old one, the page said that the lot had not ended. It now says that its end can't be shown (`a_lot_whose_controller_gets_a_new_name_and_address_has_no_end_that_can_be_shown`).

@@ -36,3 +36,7 @@ Another model found four holes in the first fix. Each now has a test in the stor
 - A service's boot memo vouched for its old folder after a run by hand on another. `NODE.ran` now overrules the memo.
 - A restore without the file `stamp` passed for a folder of 0.4.0. A log of format 6 must now have one.
 - Without times of birth, `cp -r` passed. The stamp now also states its time of modification.
+
+## What is an assumption, and what is fixed
+The power fails at noon and returns at one. Or the disks are snapshotted at noon and put back at one. The nodes find the same bytes, so the loss can't be prevented.
+But both are [a break](../reading-breaks.md), and no answer vouches for its time. `snapshots_pass_for_a_power_cut` now asks a state, a report, a search and an export about the lost time. On 0.6.0 all four vouched for it.

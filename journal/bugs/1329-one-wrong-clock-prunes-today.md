@@ -18,7 +18,7 @@ The tests in `prune/age.rs`, and `records_that_were_logged_under_a_slow_clock_ar
 
 ## Cost
 One slow clock stops a prune until it is put right. A step forward can keep older records for up to `--keep-days` longer. A plan that would delete something reads every block that has an event, and every block that has no outline.
-A clock that is put right while its node is stopped leaves no note, and looks like a plant that was switched off.
+Clocks that are put right while the nodes are stopped look like a plant that was switched off, so the time of a break adds no age (`time_in_a_break_adds_no_age`). A plant that rests for a month keeps its records a month longer.
 
 ## Attempts
 Adding every later step to a record's time would stop pruning for good on a machine that boots in 1970. So a step counts only if its clock had reached the record's time.

@@ -29,6 +29,11 @@ The test's quarter now counts both kinds, and it limits the new doubt to a quart
 
 The cost is that a setpoint which was corrected just after a timeout stays uncertain until its next write.
 
-## What remains
-`--changes` still goes by the confirmed write, so it can hide a repeat that undid the late one. It reads backwards and stops at the first write that gives a value, and would have to read a minute further for each. `a_repeat_may_undo_an_unanswered_write_that_ran_after_a_later_one` is expected to fail.
-A value that a state takes from an outline of 0.5.0 has no such list, which `an_outline_without_an_addendum_still_gives_its_stragglers` is expected to fail on.
+## The same in `--changes`, and in older outlines
+A search now looks at the minute before each block from which it takes a value, and keeps what it found for 256 blocks. A feed follows the same list forwards. `a_repeat_may_undo_an_unanswered_write_that_ran_after_a_later_one` asks from five places in the chain, and a feed.
+After one unanswered write, a station's repeats of another value show for a minute.
+
+An outline of 0.5.0 has no list of stragglers. A reader that has the whole chain passes over it for a time before the upgrade, and otherwise presumes a straggler before each of its values. After the upgrade's break, those values are uncertain anyway.
+I first meant to pass over it for any time. That would have made each state read the whole history until the node stored its next outline.
+
+A feed that starts, and an export, know of no write before their first record.

@@ -21,10 +21,12 @@ A gateway that isn't declared has many uncertain values, and `/api/log?unit=` ne
 ## Attempts that failed
 At first the setting came from each record's revision. A second model showed that this left a gateway's whole past uncertain for good.
 
-## What remains
-One device under two addresses, or in two cells, counts as two. `a_device_that_is_listed_under_two_addresses_is_one_device` and the case `device_in_two_cells_counts_as_two` are expected to fail.
+## Two ports, and two cells
+Ports 5020 and 5021 of a host may be one controller, or two drives behind a router. A write of 5 to the first and of 9 to the second is confirmed alike in both, and leaves 9 in one and 5 in the other.
+A first attempt took all the ports of a host for one device, and was undone: of four drives behind one router, each given its own setpoint 25 times, no value was certain. It is back, because doubt is the only answer that is true in both plants. `gateway = true` declares them separate, also for their past.
 
-Two plants look the same to the gate. In one, ports 5020 and 5021 of a host are one controller. In the other, they are two drives behind a router that forwards ports. A write of 5 to the first and of 9 to the second is confirmed alike in both, and leaves 9 in one and 5 in the other.
+`init` and `apply` refuse one address in two cells. In a plant that has it already, each value of that device is `other_cell` until it is written after that has ended, and a report can't be shown to be guarded.
+My first version still hid the first repeat after that revision, since its old value came from the shared time. `a_device_that_another_cell_lists_has_no_certain_value` found it.
 
-I tried taking all the ports of a host for one device, unless it is a gateway. The expected failure passed. But with four drives behind one router, each given its own setpoint 25 times, no value of the four was certain, and `--changes` listed all 100 writes instead of 4. That is a plain history, so I took the rule out. It also did nothing for a device with two network cards, or in two cells. Only the plant file could say which is meant.
-For two cells with one address the file does say it, but a reader would need the other cell's chain, which may be in another hall. I didn't try that.
+## What is an assumption
+Two addresses are two network cards of one device, or they are two devices. Both confirm each write alike. `a_device_that_is_listed_under_two_network_cards_is_one_device` is expected to fail.

@@ -10,11 +10,14 @@ A device that rounds a written value gets an `observed` event. After a restart, 
 The chain doesn't say what a device makes of a value. The summary lacks an unanswered write's addresses, and the ledger's fold doesn't know which controllers share a host.
 
 ## Fix
-None. For the rounding, I had the leader excuse a value that polls showed within the timeout of a write, if none showed the written one. Two existing tests then failed, in which a real change follows a write closely. The gate sees the same packets in both cases, so I took it out: a missed alarm is worse than a false one.
+Two histories look the same: a device takes 23 and holds 20, or it holds 23 until a panel sets 20 before the next poll. A first attempt excused the value, and lost real alarms.
+Now the event stays `observed`, and its author is "holds another value than was written". The record needs no new field. Its `since` is the write's own time until a poll has shown that value, so a reader can tell. A repeat no longer moves that time.
 
-So two histories look the same: a device takes 23 and holds 20, or it holds 23 until a panel sets 20 before the next poll.
+In the minute after a restart the leader logs what polls show. Readers judge the first poll by the unanswered write, whose addresses they know. A later change in that minute is only `polled`.
 
-The blind minute would need each unanswered write's addresses in the summary, and I didn't try that. A change that lasts is logged once the minute is over. I made no attempt at the third part either.
+## Not changed
+After a passed connection to another host, a restarted leader's first poll is still `polled`. That value is true, and its author "seen in a poll" claims nothing. The fold that outlines store knows no hosts, so a state and a search would have disagreed.
 
 ## Test
-`a_value_that_the_device_rounded_accuses_nobody` and `an_unanswered_write_elsewhere_leaves_a_restarted_watch_its_sight` are expected to fail.
+`a_value_that_the_device_may_have_rounded_accuses_nobody` in `tests/audit/polls.rs`, and in the watch's own tests `a_record_says_whether_any_poll_had_shown_the_written_value` and the one after it.
+They replace two expected failures, which asked the leader for no alarm and for no blindness.

@@ -23,7 +23,8 @@ await browse(async (page) => {
   assert.equal(await note(page, recorder, { lot: MARKUP, user: "ann", text: `</td>${MARKUP}` }), 200);
   await send([`100000000408${Buffer.from("<b>x</b>").toString("hex")}`, "0600280721"]);
   qgate("note", plant, "--cell", cell, "--lot", MARKUP, "--end", "done");
-  await send(["06002803e7", "0600c80007"]);
+  // The controller rejects function 22.
+  await send(["160029fffe0000", "06002803e7", "0600c80007"]);
 
   await theStateIsShownAtAnyTime(page);
   await aLotsReportCanBeReadAndSaved(page);
@@ -64,7 +65,7 @@ async function theStateIsShownAtAnyTime(page) {
   await page.getByLabel("Cell").fill(cell);
   await page.keyboard.press("Enter");
   assert.match(await row("setpoint"), /99\.9 °C/);
-  assert.match(await row("mode"), /auto \(1\)/);
+  assert.match(await row("mode"), /auto \(1\)[^]*not carried out[^]*of off \(0\), was rejected/);
   assert.match(await row("total"), /uncertain[^]*only some of its registers/);
   assert.match(await row("recipe"), /"<b>x<\/b>"/);
   assert.equal(await page.locator(":focus").getAttribute("name"), "cell");

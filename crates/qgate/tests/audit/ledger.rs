@@ -273,6 +273,17 @@ fn a_device_that_is_listed_under_two_addresses_is_one_device() {
 }
 
 #[test]
+// Open bug 1367.
+#[should_panic(expected = "the overwritten value is certain")]
+fn a_device_that_is_listed_under_two_network_cards_is_one_device() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 41, 5);
+    settle(&mut bodies, command("card2", 5 * SECOND, &[6, 0, 41, 0, 9]), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies).with_controller("card2", "127.0.0.8:5020");
+    assert!(crate::state::values(&site, 10) != "9 5", "the overwritten value is certain");
+}
+
+#[test]
 fn a_device_that_another_cell_lists_has_no_certain_value() {
     let mut chain = Revised::new();
     let wash = "[[cell]]\nname='wash'\nnodes=['a','b','c']\n\
