@@ -75,7 +75,7 @@ fn each_answer_on_a_time_that_meets_a_break_says_so_and_no_other_does() {
         let is_flagged = export.out.lines().next().map(|it| it.contains("\"break\":true"));
         assert!(is_flagged.is_none_or(|it| it == listed.is_some()), "{times}");
     }
-    site.qgate("log a --events").expect(0, "after a break");
+    assert!(!site.qgate("log a --events").expect(0, "after a break").out.contains("idle"));
 }
 
 #[test]
@@ -167,7 +167,6 @@ fn in_an_earlier_format_two_starts_in_one_gap_or_a_reload_end_a_values_certainty
 
 /// Bug 2100.
 #[test]
-#[should_panic(expected = "wanted 2")]
 fn a_time_that_a_fast_clock_once_showed_still_lies_in_a_break_or_beyond_a_folder() {
     let mut bodies = begun();
     [10, 100, 20].into_iter().for_each(|second| _ = set(&mut bodies, second, 41, 1));

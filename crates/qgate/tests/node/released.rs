@@ -288,10 +288,9 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
             other => Err(format!("{other:?}")),
         });
     }
-    // The older records don't say which device a name meant, and the upgrade may have swapped two.
+    // The upgrade is a break.
     let change = parse(&output(dir, "log a --cell paint --changes --last 1 --format jsonl"));
-    let old_values = if release.commit == "53f97479" { "[2]" } else { "[null]" };
-    assert_eq!(change[0]["old_values"].to_string(), old_values);
+    assert_eq!(change[0]["old_values"].to_string(), "[null]");
     let term = lines(dir, "a", "raw").into_iter().rfind(|line| line["kind"] == "term");
     let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
     assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));
@@ -300,7 +299,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let proof = output(dir, &format!("prove plant.toml --cell paint --index {}", old["index"]));
     fs::write(dir.join("proof.json"), proof).unwrap();
     assert!(output(dir, "verify plant.toml proof.json").contains(&old["pdu"].to_string()));
-    assert_eq!(output(dir, "log a --cell paint --events").matches("record format 7").count(), 1);
+    assert_eq!(output(dir, "log a --cell paint --events").matches("after a break").count(), 1);
     (release.while_running)(dir);
     drop(running);
 

@@ -16,7 +16,7 @@ use std::ops::Range;
 pub(crate) use breaks::is_break;
 pub(crate) use exposure::Exposure;
 pub use notes::ABSENT;
-pub(crate) use notes::{GuardNote, is_unguarded_at};
+pub(crate) use notes::{GuardNote, is_removed_at, is_unguarded_at};
 pub(crate) use passages::Passages;
 use qgate_chain::{Names, Record, Releases, Topic, WallTime, may_set_values};
 

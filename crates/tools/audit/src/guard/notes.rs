@@ -86,6 +86,23 @@ pub(crate) fn is_unguarded_at(
     })
 }
 
+/// Whether the cell was out of the plant file at `time`, by a layout that isn't in `told`. It then
+/// logs next to nothing, so that layout is in `runs`, which are the last before that time.
+pub(crate) fn is_removed_at(
+    chain: &Chain,
+    runs: &[u64],
+    time: WallTime,
+    told: &Range<u64>,
+) -> bool {
+    let mut last = None;
+    visit_events(chain, runs, |index, record| {
+        if let Record::Layout { time: at, deadline_us, .. } = *record {
+            last = last.max((at < time).then_some((index, deadline_us)));
+        }
+    });
+    last.is_some_and(|(index, deadline_us)| deadline_us == 0 && !told.contains(&index))
+}
+
 impl Guard {
     pub(super) fn add_noted(
         &mut self,

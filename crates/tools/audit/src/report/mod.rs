@@ -127,7 +127,11 @@ impl Question {
         let lot = self.lot.as_deref().map(str::trim).filter(|lot| !lot.is_empty());
         let window = self.window(inquiry, &calendar, now)?;
         let (period, later_notes) = match (lot, self.from) {
-            (Some(lot), _) => lot::find(inquiry, &calendar, lot, &window)?,
+            (Some(lot), _) => {
+                let found = lot::find(inquiry, &calendar, lot, &window);
+                // Damage may be why it wasn't.
+                inquiry.chain.check_whole().and(found)?
+            }
             (None, Some(_)) => (window.clone(), Vec::new()),
             (None, None) => {
                 return Err(Error::Refused("name a lot, or a time to start from".into()));

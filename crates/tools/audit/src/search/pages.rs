@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Names, Record, WallTime, Write};
+use qgate_chain::{Category, Names, Record, Topic, WallTime, Write};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
@@ -20,7 +20,7 @@ use super::tally::Tallies;
 use super::timeline::Timeline;
 use crate::chain::Chain;
 use crate::error::Error;
-use crate::guard::{GuardNote, Passages, is_unguarded_at};
+use crate::guard::{GuardNote, Passages, is_removed_at, is_unguarded_at};
 use crate::revisions::StoredRevisions;
 use crate::signers::Signers;
 use crate::source::Source;
@@ -165,7 +165,9 @@ impl Pages {
         else {
             return false;
         };
-        is_unguarded_at(&self.resolver.chain, &self.lapse_runs, times.start, told)
+        let chain = &self.resolver.chain;
+        is_unguarded_at(chain, &self.lapse_runs, times.start, told)
+            || is_removed_at(chain, &self.lead_in, times.start, told)
     }
 
     /// Adds the archive's records to its chain, and says whether that worked. It tries only once.
@@ -277,6 +279,8 @@ impl Pages {
             let is_match = match record {
                 _ if !self.request.covers_time_of(&record) => false,
                 _ if *kinds == Kinds::Raw => true,
+                // These would fill the list of a quiet cell's events.
+                Record::Note { topic: Topic::Idle, .. } => false,
                 Record::Write(write) => self.admits(
                     self.request.filter_among(places, linked.index),
                     &write,
