@@ -27,7 +27,7 @@ Now the file has only what the node saw, and changes only while no note is on it
 "The node still has a stranger" was no date for its last sighting, since a node that hears nothing can't count missed probes. It now keeps the time of the packet, and ignores those that waited through a pause.
 
 ## Absences
-The nodes no longer note that a controller left their list. A change with a quorum is in the layouts and revisions, and one without is a break. That deleted about 200 lines and a timing constant, and with them all three false lapses of [bug 1361](bugs/1361-guarded-without-evidence.md).
+The nodes no longer note that a controller left their list. A change with a quorum is in the layouts and revisions, and one without is a break. That deleted a timing constant and left the file 57 lines shorter, new rule included. It also ended all three false lapses of [bug 1361](bugs/1361-guarded-without-evidence.md).
 On real nodes one of those remained, from the reader: it took a new address and then a new name for two absences. It now follows a controller from list to list.
 
 A name that leads to another address and back is no lapse any more, though it puts that name's values in doubt.

@@ -1,5 +1,7 @@
 # Sealed exports and signed ends
 
+The verdicts on an export without a seal and on a folder's end have been [replaced](one-partys-word.md).
+
 ## Problem
 Anyone could take a release out of an export's first line, and one node's key could add an end to an archive or a folder. Both verifiers passed the result ([bug 1363](bugs/1363-verifiers-pass-edited-copies.md)).
 

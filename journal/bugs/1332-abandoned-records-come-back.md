@@ -13,10 +13,10 @@ Nothing set aside the segments beyond a history's end, and a salvage begins with
 A node moves such segments to `damaged` as it opens the history. Once records are known to be lost, it does the same with the later blocks of its growing segment.
 `archive` refuses to lengthen an archive from a folder that hasn't been through the last run in `NODE.ran`, or that a quorum of the cell contradicts.
 
-**One case is open.** A whole machine that comes back brings its old `NODE.ran`, and can still lengthen the archive if it reaches that but no quorum.
+A whole machine that comes back brings its old `NODE.ran`. So `archive` now lengthens an archive only if a quorum confirms the folder, or [a person gives `--without-quorum`](../one-partys-word.md).
 
 ## Test
-The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. Of its two twins for a whole machine, the one without peers still is.
+The store's `segments_that_a_restore_has_left_behind_are_set_aside_and_never_taken_up`, and `a_lost_disk_adds_nothing_to_an_archive_before_its_node_has_run`, which used to be expected to fail. So did its twin for a whole machine without peers.
 
 ## Cost
 Each run asks the node's peers how they stand, and waits some seconds for a silent one.
@@ -24,7 +24,7 @@ Each run asks the node's peers how they stand, and waits some seconds for a sile
 ## Attempts
 Holding back the archive until a peer has confirmed the folder was weighed, and not built. It would withhold a last survivor's only copy by default, to keep out records that are true, if abandoned.
 
-It was later built: `archive` refused to lengthen an archive unless the folder's cell had a quorum. The open case then passed, but 21 of the other 63 tests of archives, pruning and backups failed, each of which archives a folder whose nodes are off. It was undone.
+It was later built: `archive` refused to lengthen an archive unless the folder's cell had a quorum. The open case then passed, but 21 of the other 63 tests of archives, pruning and backups failed, each of which archives a folder whose nodes are off. It was undone, and came back with the flag.
 No finer rule can work. In one history a node loses both peers for good, and in the other it is cut off while they are restored and go on. In both, its folder, its marks and the archive have the same bytes, and no peer answers. The first needs those records archived, and the second doesn't.
 
 Asking the quorum at first also refused a node that its cell had left, with advice to start that running node. `a_former_node_adds_no_lost_records_to_the_archive` showed it in a full run.

@@ -59,3 +59,6 @@ Each of these has a test that is expected to fail.
 - Where an earlier release ran its own files, a cell's removal doesn't show, and a controller's only in a report that has both ends.
 - An absence that 0.5.0 passed over in an outage counts as guarded.
 - False lapses follow if all three nodes are replaced during an absence, if a cut-off node runs an old bundle, or if a controller changes both name and address and another gets the old address.
+
+## On real nodes
+The nodes [no longer note absences](../bypasses.md#absences). `absence_in_an_outage_counts_as_guarded` and `lapse_that_never_was` fail on 0.6.0. The second replaces two unit tests of the accounting that was deleted.

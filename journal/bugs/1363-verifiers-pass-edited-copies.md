@@ -17,11 +17,12 @@ Every check of an export says that it can't show the absence of a release, a los
 Two nodes now seal an export's first line, and an archive's readers stop where two signatures do. [Sealed exports and signed ends](../sealed-exports.md) has the options.
 An archive in which two nodes have signed nothing is no longer `Intact`. The test that edits every part found that, and that `tools/verify.py` checked no block's scope.
 
-**Two cases are open.** Whoever has one node's key can add up to 30 busy seconds to that node's folder, and the verdict says that they rest on one node's word. An export whose seal was removed passes with `NO SEAL`.
+An export without a seal is now `NOT PROVED` without `--records-only`, and so is an end that only one of a cell's three folders has. [The options](../one-partys-word.md) say why fewer folders still pass.
+That is an assumption. In one history a node is killed before its peers have signed its newest records. In the other, a thief writes the same bytes with its key.
 
 ## Test
 `no_edit_without_a_key_adds_or_hides_a_record` and `python_rejects_edits_without_a_key` in `tests/audit/forgeries.rs`. `tests/audit/edits.rs` edits every part of an export, a proof and an archive for both verifiers.
-`an_end_that_was_invented_with_one_nodes_key_is_not_proved` and `an_export_that_has_lost_its_seal_is_not_proved` are expected to fail.
+`an_end_that_was_invented_with_one_nodes_key_is_not_proved` and `an_export_that_has_lost_its_seal_is_not_proved` were expected to fail. The first now gives `verify` three folders. `true_ends_fail_verify` checks sound ones on real nodes.
 
 ## Cost
 One small part for each archive run of a busy cell. An older archive that ends at a full segment is `NOT PROVED` until `archive` has run again, and so is one whose run was cut off before that part.

@@ -22,4 +22,4 @@ A proof must be made again once both of its keys are retired. Old key files can 
 
 ## Attempts
 Failing a proof with just one retired key was dropped: every replaced disk would end two thirds of a cell's proofs, and a forger would still need a key that is in use.
-A pruned archive's `.start` is a proof too, and still counts with retired keys, since nobody could make it again after its note is pruned.
+A pruned archive's `.start` is a proof too, and at first still counted with retired keys. It now needs [its note under a current key](../one-partys-word.md) (`two_retired_keys_vouch_for_no_prune`).

@@ -18,5 +18,7 @@ The time comes from the number of the node's addresses, and allows for every oth
 ## Cost
 With 160 controllers a lapse begins about 90 s before the node saw it.
 
-## What remains
-A bypass that ends before its address's next probe is never seen, unless the controller sends an ARP broadcast meanwhile. `brief_bypass_leaves_no_record` is expected to fail. The nodes' packets are the same with and without it.
+## Brief bypasses
+One that ended before its address's next probe was never seen. A controller that misses a path check is now [probed at once](../bypasses.md). `brief_bypass_leaves_no_record` keeps the cable on the other switch for three path checks, where it used to demand a record of a few milliseconds.
+
+The rest is an assumption. In one history a cable is on the other switch between two probes. In the other it never moved, and the nodes get the same packets.

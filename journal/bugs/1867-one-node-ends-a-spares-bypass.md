@@ -10,7 +10,7 @@ A spare was on the stations' switch, and the old controller still on the isolate
 Readers take any node's end for all. A node's evidence for an end is an answer from the isolated side and silence on the other, and with a spare it has the first all along.
 
 ## Fix
-None, and I made no attempt. The lapse begins again at the other nodes' hourly reminder. What is left to try is that a node which still sees the host notes it again when the chain gets another node's end.
+Nodes tell each other where they hear each controller, and [an end needs two nodes' evidence](../bypasses.md) and none against it.
 
 ## Test
-`one_node_does_not_end_a_lapse_that_another_still_sees` is expected to fail.
+`deaf_nodes_end_a_spares_bypass`, on real nodes. It replaces an expected failure that asked a reader to tell a false end from a true one, which are the same record.

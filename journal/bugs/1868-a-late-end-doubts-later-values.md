@@ -10,7 +10,7 @@ One node's isolated link was down while a bypass was mended. When it returned, t
 Since that fix, a node keeps a bypass open until the controller answers it on the isolated side. Every `guarded` note ends the certainty of earlier values.
 
 ## Fix
-None. The error is only doubt, and the old rule called bypassed time guarded. The next write ends it.
+A node [reads the chain's notes before it adds any](../bypasses.md), and drops its own bypass if the chain has ended it since its last sighting.
 
 ## Test
-`a_nodes_late_end_of_a_mended_bypass_doubts_no_later_value` is expected to fail.
+`late_node_doubts_values_after_a_bypass`, on real nodes, for a lost link on either side, a pause and a kill. It replaces an expected failure whose two lapses a reader can't tell from a second bypass.

@@ -146,7 +146,7 @@ fn the_independent_verifier_accepts_the_exports_of_each_release() {
     for commit in ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479"] {
         let (copy, mut python) = (copy_of(commit), Command::new("python3"));
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
-        python.args(["export.jsonl", "--keys", "keys"]).current_dir(copy.path());
+        python.args(["export.jsonl", "--keys", "keys", "--records-only"]).current_dir(copy.path());
         assert!(python.status().unwrap().success(), "{commit}");
     }
 }
