@@ -79,6 +79,16 @@ impl Connection {
         if process == self.process { Some(&self.end) } else { former }
     }
 
+    /// How many bytes its station has sent that haven't come, as each of its segments shows.
+    fn in_flight(&self, now: Time) -> u64 {
+        let sent = self.backlog.iter().map_while(|segment| match segment {
+            Segment::Data(bytes, _) => Some(bytes.len() as u64),
+            Segment::Gap(until) => (*until <= now).then_some(0),
+            Segment::Fin => None,
+        });
+        sent.sum()
+    }
+
     /// Whether the node's kernel is done with it.
     pub(crate) fn is_over(&self) -> bool {
         let end = self.end.borrow();
@@ -112,12 +122,7 @@ impl Env {
         let state = &self.connections[connection];
         if self.network.stations_reach(state.node, self.now) {
             let mut end = state.end.borrow_mut();
-            let sent = state.backlog.iter().map_while(|segment| match segment {
-                Segment::Data(bytes, _) => Some(bytes.len() as u64),
-                Segment::Gap(until) => (*until <= self.now).then_some(0),
-                Segment::Fin => None,
-            });
-            (end.heard_at, end.announced) = (self.now, end.received + sent.sum::<u64>());
+            (end.heard_at, end.announced) = (self.now, end.received + state.in_flight(self.now));
             end.counts.bare_segments += 1;
             end.counts.duplicates += 1;
         } else {
@@ -210,7 +215,8 @@ impl Env {
         let busy_for = end.busy_for(self.now);
         end.counts.busy += busy_for;
         while let Some((written_at, bytes)) = end.outbox.pop_front() {
-            end.heard_at = self.now;
+            let in_flight = self.connections[connection].in_flight(self.now);
+            (end.heard_at, end.announced) = (self.now, end.received + in_flight);
             end.counts.bytes_acknowledged += bytes.len() as u64;
             end.counts.bare_segments += 1;
             self.handle_replies(connection, written_at, &bytes);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use qgate_chain::IdStyle::{Counting, Opening, Reused};
-use qgate_session::Settings;
+
+use qgate_session::{Freshness, Settings, TcpState};
 use qgate_types::{Reply, Snapshot};
 
 use crate::rig::{MS, Rig, SETTINGS, TRANSIT, both_clocks, command, poll, rtu};
@@ -138,9 +139,10 @@ fn one_that_came_straight_here_behind_it_has_its_deadline_but_reports_its_own_wa
 #[test]
 fn it_keeps_its_round_trip_although_its_new_socket_has_measured_none() {
     let mut old = Rig::new(SETTINGS);
-    old.wire.state.round_trip_min = 600 * MS;
+    let (now, state) = (old.wire.now, TcpState { round_trip_min: 250 * MS, ..old.wire.state });
+    old.session.freshness = Freshness::new(now, &state);
     let new = handed_over(handed_over(old));
-    assert_eq!(new.session.freshness.round_trip(), 600 * MS);
+    assert_eq!(new.session.freshness.round_trip(), 250 * MS);
 }
 
 /// Bug 1372. The new node knows only that the snapshot was made in the last `TRANSIT`.
