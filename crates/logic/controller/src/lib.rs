@@ -34,7 +34,7 @@ mod work;
 pub use acknowledged::Acknowledged;
 pub use barriers::Barrier;
 pub use config::{ControllerConfig, DeviceId, Meaning, RepeatRules};
-pub use controller::{Controller, Dropped, Legacy};
+pub use controller::{Controller, Dropped};
 pub use dispatch::*;
 pub use holds::{Cause, Hold, Holds, Transit, is_unanswered};
 pub use lag::Lag;

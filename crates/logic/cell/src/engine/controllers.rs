@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use qgate_chain::WriteRef;
+use qgate_chain::{PutOff, PutOffNews, Summary, Topic, Unread, WriteRef};
 use qgate_consensus::{
     CONNECT_TIME, CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros,
 };
 use qgate_controller::{
-    Accepts, Authority, Backlog, Controller, Destination, Dispatch, Legacy, Permit, Poll,
-    RequestId, RequestSource, Resolution, Succession, Supersedes, WriteResult,
+    Accepts, Authority, Backlog, Controller, Destination, Dispatch, Permit, Poll, RequestId,
+    RequestSource, Resolution, Succession, Supersedes, WriteResult,
 };
 use qgate_types::WriteSource;
 
@@ -117,6 +117,12 @@ impl Visit<'_> {
             || self.controller().queue.has_news()
     }
 
+    /// The summary of all that this node's log has, if it leads.
+    fn chain(&self) -> &Summary {
+        let consensus = &self.replica.consensus;
+        consensus.tip().unwrap_or(consensus.log().applied())
+    }
+
     fn controller(&self) -> &Controller {
         &self.replica.gate.controllers()[self.slot]
     }
@@ -181,9 +187,27 @@ impl RequestSource for Visit<'_> {
         }
     }
 
-    fn take_legacy(&mut self) -> Option<(Duration, Legacy)> {
-        let now = self.host.now.wall;
-        self.controller_mut().take_legacy(now)
+    fn may_owe_write(&self, unit: u8) -> bool {
+        let own_from = self.replica.consensus.term_start().unwrap_or(u64::MAX);
+        // The controller may have had another name.
+        let is_another_s = |write: &Unread| {
+            !write.is_for(&self.controller().config.name)
+                && self.replica.gate.controllers().listed().any(|it| write.is_for(&it.name))
+        };
+        let is_in_hand = |it: &Unread| it.write.index >= own_from && self.chain().is_open(it.write);
+        self.chain()
+            .owed_writes()
+            .any(|it| it.unit == unit && !is_in_hand(&it) && !is_another_s(&it))
+    }
+
+    fn put_off(&self) -> Vec<PutOff> {
+        let all = self.chain().put_off().iter();
+        all.filter(|it| it.device == self.controller().config.device).cloned().collect()
+    }
+
+    fn handle_put_off(&mut self, news: PutOffNews, unit: u8, function: u8) {
+        let text = news.text(&self.controller().config.device, unit, function);
+        self.control(|it, host, _| it.gate.ingress.note(host, Topic::Exception5, &text));
     }
 
     fn backlog(&self) -> Backlog {

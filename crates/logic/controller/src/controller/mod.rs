@@ -6,17 +6,15 @@
 
 mod demands;
 mod drops;
-mod legacies;
 mod sequels;
 
 use std::time::Duration;
 
-use qgate_chain::{Hash, WallTime, WriteRef};
+use qgate_chain::{Hash, WriteRef};
 use qgate_consensus::Host;
 use qgate_types::{Instant, SOURCE_PORTS, Timing};
 
 pub use self::drops::Dropped;
-pub use self::legacies::Legacy;
 use self::sequels::WayBack;
 use crate::acknowledged::Acknowledged;
 use crate::barriers::Barrier;
@@ -58,9 +56,6 @@ pub struct Controller {
     /// Its line has yet to hear whether its past is known.
     has_new_line: bool,
     acknowledged: Acknowledged<WayBack>,
-    /// The index of the last write that its own line was given.
-    last_sent: u64,
-    legacies: Vec<(WallTime, Legacy)>,
     /// The last term in which this node has led.
     led_in: u64,
 }
@@ -85,8 +80,6 @@ impl Controller {
 
             has_new_line: false,
             acknowledged: Acknowledged::default(),
-            last_sent: 0,
-            legacies: Vec::new(),
             led_in: 0,
         }
     }
@@ -194,8 +187,7 @@ impl Controller {
         let at = Readiness { now, timing: self.config.timing(), committed, barrier, leased_until };
         let dispatch = self.queue.next(&at, accepts);
         self.last_barrier = barrier;
-        if let Some(Dispatch::Write(permit)) = &dispatch {
-            self.last_sent = permit.write.index;
+        if let Some(Dispatch::Write(_)) = &dispatch {
             self.lag.note_start(now);
         }
         dispatch

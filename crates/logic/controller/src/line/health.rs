@@ -8,7 +8,7 @@ use qgate_modbus::{Exception, Span};
 use qgate_types::Instant;
 
 use crate::line::codec::Garbled;
-use crate::line::device::Losses;
+use crate::line::device::{Device, Losses};
 use crate::line::sockets::DialError;
 use crate::line::timing::{RETEST_AFTER, TURNAROUND};
 use crate::line::workload::TooSlow;
@@ -159,10 +159,39 @@ pub(crate) enum Trouble {
     )]
     OddReply(u8),
     #[error(
-        "unit {0} has put a read off with exception 5, and another read of that size has lost its \
-         answer for that; give the slow read a size of its own"
+        "unit {unit} sent no answer after exception 5; set timeout_ms = {}, or if it never does, \
+         after_exception_5 = \"nothing\"",
+        ample(3 * *timeout)
     )]
-    Deferred(u8),
+    Unfinished { unit: u8, timeout: Duration },
+}
+
+/// Something for which the line refuses requests or withholds answers, for as long as it lasts.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("{}", Controller::LACKS_ECHOES)]
+    Echoes,
+    #[error(
+        "unit {unit} gave exception 5, so function {function} is refused until its answer comes; \
+         set after_exception_5 = \"answer\" if one follows within timeout_ms, and otherwise \
+         after_exception_5 = \"nothing\""
+    )]
+    PutOff { unit: u8, function: u8 },
+    #[error(
+        "unit {0} may still owe a reply and ignores the probes that would show otherwise, so its \
+         answers go to nobody; set probe to a range that it has, with two registers to spare, or if \
+         every unit answers within timeout_ms or never, set answers_reads = false and declare echoes"
+    )]
+    Unproven(u8),
+}
+
+impl Refusal {
+    pub(crate) fn of(device: &Device) -> Option<Self> {
+        let put_off = |(unit, function)| Self::PutOff { unit, function };
+        (device.settings.lacks_echoes().then_some(Self::Echoes))
+            .or_else(|| device.slow_commands.refused().next().map(put_off))
+            .or_else(|| device.debts.stuck().next().map(Self::Unproven))
+    }
 }
 
 /// What was special about the moment of sending. If no answer comes, this hints at why.

@@ -16,7 +16,7 @@
 //! | `connection` | The requests in flight on one socket, their replies, their timers and their lost packets |
 //! | `stream` | How far a socket's bytes have got, and the fence's deadline for them |
 //! | `codec` | How a request is sent, and where a reply ends |
-//! | `device` | What the line learns about its controller: `adapter`, `debts`, `link`, `probe`, `reuse`, `shapes`, `speed`, `strays` and `units` |
+//! | `device` | What the line learns about its controller: `adapter`, `debts`, `link`, `probe`, `reuse`, `shapes`, `slow_commands`, `speed`, `strays` and `units` |
 //! | `health` | Counters, and the diagnosis that names a setting |
 
 mod channel;
@@ -46,7 +46,7 @@ use self::connection::DeviceConnection;
 use self::destination::Aim;
 use self::device::Device;
 use self::dialer::Dialer;
-use self::health::{LineState, Report, Trouble};
+use self::health::{LineState, Refusal, Report, Trouble};
 use self::onlookers::Onlookers;
 use self::pollers::Pollers;
 use self::readers::Readers;
@@ -231,7 +231,12 @@ impl Line {
             _ => LineState::Down,
         };
         let failing_for = writes.dialer.failing_since.map(|since| now.since(since));
-        let report = self.device.health.report(now, state, self.device.holds_writes());
+        let mut report = self.device.health.report(now, state, self.device.holds_writes());
+        if let Some(refusal) = Refusal::of(&self.device).filter(|_| state != LineState::Idle) {
+            let outage = report.diagnosis.filter(|_| state == LineState::Down);
+            let also = outage.map(|it| format!("; {it}")).unwrap_or_default();
+            (report.diagnosis, report.is_only_slow) = (Some(format!("{refusal}{also}")), false);
+        }
         let is_slow = self.device.speed.answer_time() + self.device.settings.gap >= OWN_TIME_MIN;
         Report { failing_for, is_slow, losses: self.device.link.losses, ..report }
     }

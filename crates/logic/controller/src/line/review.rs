@@ -15,7 +15,7 @@ use super::health::Trouble;
 use super::readers::Readers;
 use super::step::Step;
 use super::timing::{REACTION_MAX, UNREACHABLE_AFTER};
-use crate::{Accepts, Barrier, Legacy, Succession};
+use crate::{Accepts, Barrier, Succession};
 
 impl Connections {
     /// Looks at every connection that exists or should exist.
@@ -44,6 +44,9 @@ impl Connections {
                 break mode;
             }
         };
+        for (news, unit, function) in step.device.slow_commands.news.drain(..) {
+            step.queue.handle_put_off(news, unit, function);
+        }
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
         self.report_working(step);
@@ -84,19 +87,16 @@ impl Connections {
     /// The device may only just have answered an earlier leader. Without ids, this one may also get
     /// the replies that are still owed.
     fn watch_for_takeover(&mut self, step: &mut Step<'_>) {
-        while step.device.codec() != Codec::Ids
-            && let Some((age, Legacy { unit, pdu, is_acknowledged })) = step.queue.take_legacy()
-        {
-            match is_acknowledged {
-                true => step.device.deferred.inherit(step.now, age, unit, pdu),
-                false => step.device.debts.enter(unit, &pdu),
-            }
-        }
         let is_alone = self.is_wanted && step.authority.leads;
-        if !std::mem::replace(&mut self.is_alone, is_alone)
-            && is_alone
-            && step.queue.succession().has_predecessor
-        {
+        let was_alone = std::mem::replace(&mut self.is_alone, is_alone);
+        let Device { slow_commands, settings, .. } = &mut *step.device;
+        if is_alone != was_alone {
+            slow_commands.hand_over();
+        }
+        if is_alone && slow_commands.news.is_empty() {
+            slow_commands.follow(settings, step.queue.put_off());
+        }
+        if is_alone && !was_alone && step.queue.succession().has_predecessor {
             let Succession { overlap, transit_max, .. } = step.queue.succession();
             let (mut alone_at, device) = (step.now, &mut *step.device);
             if device.codec() != Codec::Ids {
@@ -181,7 +181,7 @@ impl Connections {
             self.aim = Aim::default();
         }
         if (&settings.address, Codec::of(&settings)) != (&device.settings.address, device.codec()) {
-            device.deferred = Default::default();
+            device.slow_commands = Default::default();
             (device.debts, device.shapes, device.adapter, self.is_alone) = Default::default();
         }
         device.former_backlog_max = device.backlog_max();
@@ -275,7 +275,6 @@ fn unreachable_after(step: &Step<'_>) -> Duration {
 /// One that is short of connections must show that it serves ours. An RTU gateway must show
 /// whether it echoes, since the echo of a write looks just like its confirmation.
 fn meet(device: &mut Device) {
-    device.adapter.forget_proof();
     if device.must_answer_first() || device.codec() == Codec::Rtu {
         device.probe.demand();
     }

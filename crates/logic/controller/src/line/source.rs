@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use qgate_chain::WriteRef;
+use qgate_chain::{PutOff, PutOffNews, WriteRef};
 use qgate_types::Instant;
 
 use crate::dispatch::{
     Accepts, Authority, Backlog, Dispatch, Permit, Poll, RequestId, Succession, Supersedes,
     WriteResult,
 };
-use crate::{Destination, Legacy, Resolution};
+use crate::{Destination, Resolution};
 
 /// The source of a line's requests: its cell in a node, and a script in the doctor and in tests.
 /// Only a cell needs the reports that have a default.
@@ -30,10 +30,18 @@ pub trait RequestSource {
     /// Reports what that name stands for on this node.
     fn handle_resolution(&mut self, _: Resolution) {}
 
-    /// The oldest write for which an earlier leader was still owed a reply, with its age.
-    fn take_legacy(&mut self) -> Option<(Duration, Legacy)> {
-        None
+    /// Whether `unit` may yet confirm a write that has ended, or that an earlier leader sent.
+    fn may_owe_write(&self, _unit: u8) -> bool {
+        false
     }
+
+    /// The functions that the chain says to be refused since the device has given exception 5.
+    fn put_off(&self) -> Vec<PutOff> {
+        Vec::new()
+    }
+
+    /// Reports a change in that.
+    fn handle_put_off(&mut self, _: PutOffNews, _unit: u8, _function: u8) {}
 
     /// What waits for it.
     fn backlog(&self) -> Backlog;

@@ -1,5 +1,6 @@
 //! `qgate init`
 
+mod slow_commands;
 mod survey;
 mod upgrade;
 
@@ -33,6 +34,10 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
+    // An earlier version's nodes can't be given the setting before their upgrade.
+    if !args.check {
+        refuse_shut_controllers(&plant)?;
+    }
     warn_about(&plant);
     check_rules(&plant, &args.plant)?;
     if !args.check {
@@ -87,6 +92,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Does all that the command does, but makes no key.
 pub(super) fn update_roster(plant: &Plant, file: &Path) -> anyhow::Result<()> {
+    refuse_shut_controllers(plant)?;
     warn_about(plant);
     check_rules(plant, file)?;
     PublicKeys::load(plant)?;
@@ -110,6 +116,12 @@ fn check_devices(plant: &Plant) -> anyhow::Result<()> {
             );
         }
     }
+    Ok(())
+}
+
+fn refuse_shut_controllers(plant: &Plant) -> anyhow::Result<()> {
+    let shut = plant.shut_controllers();
+    ensure!(shut.is_empty(), shut.join("\n"));
     Ok(())
 }
 

@@ -40,6 +40,9 @@ pub(super) fn check_files_in_force(plant: &Plant) -> anyhow::Result<()> {
     }
     let snapshots = Vec::from_iter(reports.into_values().flatten().map(|report| report.snapshot));
     let mute = compare(&Edition::load(plant)?, &snapshots)?;
+    if snapshots.iter().any(|it| it.version != env!("CARGO_PKG_VERSION")) {
+        super::slow_commands::warn(plant);
+    }
     if !mute.is_empty() {
         println!(
             "The version on {} doesn't say which files it has. Before the restart, copy a new \

@@ -75,7 +75,12 @@ impl Received {
 /// A healthy device's answer. Each register of a read holds the read's first address.
 pub(crate) fn answer_to(request: &[u8]) -> Vec<u8> {
     match *request {
-        [3, high, low, 0, count] => [vec![3, 2 * count], [high, low].repeat(count.into())].concat(),
+        [function @ (1 | 2), _, low, 0, count] => {
+            [vec![function, count.div_ceil(8)], vec![low; count.div_ceil(8).into()]].concat()
+        }
+        [function @ (3 | 4), high, low, 0, count] => {
+            [vec![function, 2 * count], [high, low].repeat(count.into())].concat()
+        }
         _ => request[..request.len().min(5)].to_vec(),
     }
 }

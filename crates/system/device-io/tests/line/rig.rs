@@ -2,16 +2,20 @@
 
 use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_cell::{Instant, Timing};
-use qgate_chain::{DropReason, Origin, WriteRef};
+use qgate_chain::{
+    DropReason, Origin, PutOff, PutOffNews, Record, Summary, Topic, WallTime, WriteRef,
+};
 use qgate_config::Controller;
 use qgate_controller::{
     self as real, Accepts, Authority, Backlog, Demand, Line, Poll, Queue, QueuedWrite, Readiness,
     Report, RequestId, RequestSource, Requester, SocketId, Sockets, Succession, Supersedes,
     WriteResult,
 };
+use qgate_priority::Mutex;
 
 use crate::requests::answer_to;
 
@@ -62,8 +66,13 @@ pub(crate) struct Script {
     pub(crate) is_working: bool,
     pub(crate) handshakes: Vec<Supersedes>,
     pub(crate) late: HashMap<Order, Duration>,
-    /// The writes whose silence may not be the device's own.
-    pub(crate) lost_answers: Vec<Order>,
+    /// The ids of the writes that the device has been shown never to have answered.
+    pub(crate) ignored: Vec<u64>,
+    /// It has only the line's notes on exception 5.
+    pub(crate) chain: Summary,
+    /// The writes of any leader since their units last answered one.
+    pub(crate) unanswered: Arc<Mutex<Vec<Order>>>,
+    in_flight: Vec<Order>,
     pub(crate) sequels: Vec<(u64, Vec<u8>)>,
     /// When the latest write that was answered had left.
     pub(crate) sent_at: Instant,
@@ -293,7 +302,11 @@ impl RequestSource for Script {
             pause();
         }
         Some(match dispatch {
-            Dispatch::Write(Permit(order, deadline)) => order.commit(deadline),
+            Dispatch::Write(Permit(order, deadline)) => {
+                self.unanswered.lock().push(order.clone());
+                self.in_flight.push(order.clone());
+                order.commit(deadline)
+            }
             Dispatch::Poll(order) => real::Dispatch::Poll(Poll {
                 turn: order.id(),
                 unit: order.unit,
@@ -307,8 +320,25 @@ impl RequestSource for Script {
         self.late.insert(Order::of(permit), late_by);
     }
 
-    fn handle_lost_answer(&mut self, permit: &real::Permit) {
-        self.lost_answers.push(Order::of(permit));
+    fn handle_ignored(&mut self, write: WriteRef) {
+        self.ignored.push(write.tag);
+    }
+
+    fn may_owe_write(&self, unit: u8) -> bool {
+        let count = |writes: &[Order]| writes.iter().filter(|it| it.unit == unit).count();
+        count(&self.unanswered.lock()) > count(&self.in_flight)
+    }
+
+    fn put_off(&self) -> Vec<PutOff> {
+        self.chain.put_off().to_vec()
+    }
+
+    fn handle_put_off(&mut self, news: PutOffNews, unit: u8, function: u8) {
+        let (origin, time) = (Origin { incarnation: 0, sequence: self.chain.len() }, WallTime(0));
+        let text = &news.text("device", unit, function);
+        let genesis = self.chain.is_empty().then_some(Record::Genesis { version: 7, cell: "cell" });
+        let note = Record::Note { origin, time, topic: Topic::Exception5, node: "a", text };
+        genesis.into_iter().chain([note]).for_each(|it| self.chain.apply(&it, self.chain.head()));
     }
 
     fn handle_handshake(&mut self, _: Instant, superseded: Supersedes) {
@@ -325,8 +355,15 @@ impl RequestSource for Script {
             WriteResult::NotSent(reason) => Fate::NotSent(reason),
             WriteResult::Unknown => Fate::Unknown,
         };
+        let order = Order::of(&permit);
+        self.in_flight.retain(|it| *it != order);
+        match fate {
+            Fate::AnsweredWith(_) => self.unanswered.lock().retain(|it| it.unit != order.unit),
+            Fate::NotSent(_) => _ = self.unanswered.lock().pop(),
+            _ => {}
+        }
         self.expired.extend((fate == Fate::NotSent(DropReason::Late)).then(|| permit.unit()));
-        self.settle(Order::of(&permit), fate);
+        self.settle(order, fate);
     }
 
     fn handle_poll_result(&mut self, poll: Poll, answer: Option<&[u8]>) {

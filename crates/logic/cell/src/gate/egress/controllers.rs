@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome};
 use qgate_consensus::{CellKey, InlineFifo, Instant, Log, Timing};
-use qgate_controller::{Controller, Legacy, QueuedWrite, Transit, is_unanswered};
+use qgate_controller::{Controller, QueuedWrite, Transit, is_unanswered};
 
 use self::identity::{FormerName, List};
 use self::listings::Listings;
@@ -99,7 +99,7 @@ impl Controllers {
         self.occupied &= !self.touched;
         for slot in slots_in(std::mem::take(&mut self.touched), self.slots.len()) {
             let controller = &mut self.slots[slot];
-            self.troubled |= if is_troubled(controller) { bit(slot) } else { 0 };
+            self.troubled |= if controller.holds.has_trouble() { bit(slot) } else { 0 };
             self.occupied |= if controller.is_occupied() { bit(slot) } else { 0 };
             if controller.queue.take_wakeup() {
                 host.events.push_back(Event::Attend(ControllerId { cell: self.cell, slot }));
@@ -129,7 +129,7 @@ impl Controllers {
     /// Whether such an outcome could change any controller's holds.
     pub(in crate::gate) fn may_resolve(&self, outcome: &Outcome<&[u8]>) -> bool {
         let mut suspects = slots_in(self.touched | self.troubled, self.slots.len());
-        Legacy::follows(outcome) || suspects.any(|slot| is_troubled(&self.slots[slot]))
+        is_unanswered(outcome) || suspects.any(|slot| self.slots[slot].holds.has_trouble())
     }
 
     pub(in crate::gate) fn slots(&self) -> Range<usize> {
@@ -187,9 +187,6 @@ impl Controllers {
         }
         let logged = log.write_at(index);
         let target = logged.and_then(|(_, write)| self.slot_of_logged(index, write.controller));
-        if let Some((slot, (_, write))) = target.zip(logged) {
-            self.slots[slot].note_outcome(index, &write, outcome);
-        }
         for (slot, Controller { queue, holds, .. }) in self.iter_mut().enumerate() {
             holds.resolve(index, outcome);
             match (logged.filter(|_| target == Some(slot)), outcome) {
@@ -244,10 +241,6 @@ impl IndexMut<usize> for Controllers {
         self.touched |= bit(slot);
         &mut self.slots[slot]
     }
-}
-
-fn is_troubled(controller: &Controller) -> bool {
-    controller.holds.has_trouble() || controller.has_legacies()
 }
 
 fn bit(slot: usize) -> u64 {

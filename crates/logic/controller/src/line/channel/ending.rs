@@ -25,7 +25,7 @@ impl Channel {
     pub(super) fn end(
         &mut self,
         step: &mut Step<'_>,
-        mut connection: DeviceConnection,
+        connection: DeviceConnection,
         ending: Ending,
     ) {
         let now = step.now;
@@ -36,24 +36,12 @@ impl Channel {
         let waiting_since = connection.flights().next().map(|flight| flight.sent_at);
         let was_probing = connection.flights().any(|flight| flight.job.is_probe());
         let ending = match ending {
-            Ending::Failed(_) if peer_closed && connection.checks_echo() => {
-                let (is_habit, is_proof) = step.device.adapter.note_hang_up(true);
-                if is_habit || !step.settings().reuse_connections {
-                    connection.end_echo_check(step, is_proof);
-                    // It would only hang up again.
-                    step.device.adapter.needs_retest = false;
-                }
-                Ending::Spent
-            }
             Ending::Failed(_) if peer_closed && connection.closes_by.is_some() => {
                 step.device.probe.note_close();
                 Ending::Spent
             }
             Ending::Failed(trouble) if peer_closed => {
                 step.device.probe.note_hang_up(now, was_probing);
-                if was_probing && step.device.probes_for_echo() {
-                    step.device.adapter.note_hang_up(false);
-                }
                 // A sound device may close on the probe, which matters only if writes wait for that.
                 if waiting_since.is_some() && (!was_probing || step.device.probe.is_draining()) {
                     step.device.health.note_cut_off();

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use qgate_types::{Instant, WriteSource};
 
 use self::ending::Ending;
-use self::probes::{probe, probe_for_echo};
+use self::probes::probe;
 use self::requests::keep_alive_at;
 use crate::Accepts;
 use crate::line::connection::{DeviceConnection, Shift};
@@ -98,7 +98,7 @@ impl Channel {
     /// Sends a probe now, if the connection has room.
     pub(crate) fn send_probe(&mut self, step: &mut Step<'_>) {
         let Some(mut connection) = self.connection.take() else { return };
-        self.send_own_read(step, &connection, |step| probe(step));
+        self.add_probe(step, &connection);
         match connection.send(step, &mut self.batch) {
             Ok(()) => self.connection = Some(connection),
             Err(trouble) => self.end(step, *connection, Ending::Failed(trouble)),
@@ -139,8 +139,7 @@ impl Channel {
         let is_settling = self.connection.as_deref().is_some_and(settles);
         probe.is_draining() && step.device.holds_writes() && !is_here && !is_settling
             || step.now < debts.silent_until()
-            || flights
-                .any(|it| it.job.is_probe() && !it.checks_echo && debts.is_owing(it.job.unit()))
+            || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
             || may_have_successor(step)
     }
 
@@ -230,10 +229,8 @@ impl Channel {
                 self.batch.push(restart);
             } else if connection.requests == 0 || !step.device.is_single_use() {
                 self.fill_batch(step, connection, accepts);
-            } else if connection.checks_echo() {
-                self.send_own_read(step, connection, probe_for_echo);
             } else if connection.is_idle() && is_on_trial(connection, now, step.device) {
-                self.send_own_read(step, connection, |step| probe(step));
+                self.add_probe(step, connection);
             } else if now >= spent_at(connection, step.device) {
                 return Ok(Some(Ending::Spent));
             }
@@ -248,14 +245,9 @@ impl Channel {
         Ok(connection.flights().all(|flight| flight.job.is_probe()).then_some(Ending::Retired))
     }
 
-    fn send_own_read(
-        &mut self,
-        step: &mut Step<'_>,
-        connection: &DeviceConnection,
-        read: fn(&mut Step<'_>) -> Option<Job>,
-    ) {
+    fn add_probe(&mut self, step: &Step<'_>, connection: &DeviceConnection) {
         if connection.room(step.now, step.device) > 0 {
-            self.batch.extend(read(step));
+            self.batch.extend(probe(step).filter(|it| !step.device.refuses(it)));
         }
     }
 
@@ -331,6 +323,8 @@ fn is_on_trial(connection: &DeviceConnection, now: Instant, device: &Device) -> 
         && settings.reuse_connections
         && settings.answers_reads
         && device.reuse.is_trial_due(now)
+        // A trial that failed would add to the debt, and pass for an ignored probe.
+        && device.probe_unit(None).is_none_or(|unit| !device.debts.is_owing(unit))
 }
 
 /// When to replace a connection that is good for only one request.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::DropReason;
+use qgate_modbus::Access;
 use qgate_modbus::function::RESTART_COMMUNICATIONS;
 
 use super::requests::accept;
@@ -46,7 +47,7 @@ impl Channel {
             }
         }
         let wants_read = self.needs_read(step, connection);
-        let read = probe_for_debts(step).or_else(|| probe_for_echo(step));
+        let read = probe_for_debts(step);
         if let Some(read) =
             read.or_else(|| (wants_read && !step.device.probe.has_failed()).then(|| probe(step))?)
         {
@@ -171,7 +172,7 @@ pub(super) fn must_spare(step: &Step<'_>, unit: u8) -> bool {
         && ![last_unit, polled_unit].contains(&Some(unit))
 }
 
-pub(super) fn can_probe_debts(step: &Step<'_>) -> bool {
+fn can_probe_debts(step: &Step<'_>) -> bool {
     step.device.codec() != Codec::Ids && step.settings().answers_reads && may_probe(step)
 }
 
@@ -183,9 +184,13 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     let Backlog { written_unit, polled_unit, last_unit, .. } = step.backlog();
     let [written, polled, last] = [written_unit, polled_unit, last_unit]
         .map(|it| it.filter(|&unit| !step.device.is_broadcast(unit)));
+    // A confirmation names its address, so only an earlier write's can pass for it.
+    let rewritten =
+        written.filter(|&it| step.device.debts.is_new(it) && step.queue.may_owe_write(it));
     let debts = &mut step.device.debts;
     let put_off = debts.take_put_off([written, polled]);
-    let unit = put_off.or_else(|| debts.take_probe([written, polled, last], polled))?;
+    let unit =
+        put_off.or_else(|| debts.take_probe([written, polled, last], [rewritten, polled]))?;
     // One that was only read has no watchdog to feed, and without its probe other units lose answers.
     if must_spare(step, unit) && step.device.units.was_written(unit) {
         step.device.debts.put_probe_off(unit);
@@ -194,11 +199,21 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
     Some(Job::Probe(unit, step.device.probe_pdu(unit)))
 }
 
-/// The echo of a write looks just like its confirmation, and an adapter echoes even a read that is ignored.
-pub(super) fn probe_for_echo(step: &mut Step<'_>) -> Option<Job> {
-    let is_due =
-        step.device.probes_for_echo() && may_probe(step) && step.device.adapter.take_test();
-    is_due.then(|| Job::Probe(step.settings().probe_unit.unwrap_or(1), step.settings().probe_pdu()))
+/// Whether `job` is a write that has got ahead of the probes by which its unit must first be tested.
+/// If so, they are now due.
+pub(super) fn is_premature(step: &mut Step<'_>, job: &Job) -> bool {
+    let (unit, debts) = (job.unit(), &step.device.debts);
+    let is_premature = job.is_write()
+        && debts.is_new(unit)
+        && !step.device.is_broadcast(unit)
+        && can_probe_debts(step)
+        && (debts.must_probe(unit)
+            || step.queue.may_owe_write(unit)
+            || step.settings().dialect().classify(job.pdu()) == Ok(Access::Read));
+    if is_premature {
+        step.device.debts.test(unit);
+    }
+    is_premature
 }
 
 /// Without ids, the leader could take the reply to another node's probe for its own.

@@ -4,12 +4,11 @@ use qgate_chain::DropReason;
 use qgate_types::Instant;
 
 use super::Channel;
-use super::probes::{Way, can_probe_debts, may_probe, obey, probe, probe_for_debts};
+use super::probes::{Way, is_premature, may_probe, obey, probe, probe_for_debts};
 use crate::line::codec::Codec;
 use crate::line::connection::DeviceConnection;
 use crate::line::device::Device;
 use crate::line::flight::Job;
-use crate::line::health::Trouble;
 use crate::line::step::Step;
 use crate::{Accepts, Demand, Dispatch, WriteResult};
 
@@ -29,28 +28,18 @@ impl Channel {
             let (units, now) = (&step.device.units, step.now);
             let backs_off = units.backs_off(job.unit(), job.is_write(), now)
                 || units.ignores(job.unit(), job.pdu(), now);
-            let (are_signed, can_repeat) =
-                (step.device.codec() == Codec::Rtu, !step.device.is_single_use());
-            let is_shadowed = step.device.deferred.shadows(now, &job, are_signed, can_repeat);
-            if is_shadowed {
-                step.note(Trouble::Deferred(job.unit()));
+            if step.device.refuses(&job) {
+                if job.is_probe() {
+                    break;
+                }
+                job.finish(step, WriteResult::NotSent(DropReason::Undeclared));
+                continue;
             }
-            if is_shadowed || backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
+            if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
                 continue;
             }
-            if can_repeat && step.device.deferred.take_leftover(&job) {
-                step.device.debts.enter(job.unit(), job.pdu());
-                step.device.debts.probe_next(job.unit());
-                connection.repeat(job);
-                continue;
-            }
-            // It has moved up past writes that had expired, and its answer would go to nobody.
-            if job.is_write()
-                && !is_broadcast
-                && can_probe_debts(step)
-                && step.device.debts.must_probe(job.unit())
-            {
+            if is_premature(step, &job) {
                 job.finish(step, WriteResult::NotSent(DropReason::ControllerBusy));
                 continue;
             }
@@ -64,7 +53,8 @@ impl Channel {
         let is_stale = step.now >= keep_alive_at(connection, step.device);
         if room > 0 && self.batch.is_empty() && is_stale && may_probe(step) {
             let unit = step.device.probe_unit(None).unwrap_or(1);
-            self.batch.push(Job::Probe(unit, step.device.probe_pdu(unit)));
+            let read = Job::Probe(unit, step.device.probe_pdu(unit));
+            self.batch.extend(Some(read).filter(|it| !step.device.refuses(it)));
         }
     }
 

@@ -3,7 +3,6 @@
 use qgate_chain::DropReason;
 
 use super::DeviceConnection;
-use super::order::Verdict;
 use crate::WriteResult;
 use crate::line::codec::Codec;
 use crate::line::step::Step;
@@ -24,7 +23,7 @@ impl DeviceConnection {
     /// its TCP stack had acknowledged.
     pub(crate) fn close(mut self, step: &mut Step<'_>, peer_reset: bool) -> Closed {
         self.date_requests(step.sockets);
-        self.end_any_doubt(step, Verdict::Unknown);
+        self.give_up_doubt(step);
         self.drop_repeats(step);
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut = !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now));

@@ -74,11 +74,6 @@ impl DeviceConnection {
         !self.repeats.is_empty()
     }
 
-    /// Keeps a read until the probes that are due have gone.
-    pub(crate) fn repeat(&mut self, read: Job) {
-        self.repeats.push(read);
-    }
-
     /// A read whose answer was given up. It goes before any other station's request.
     pub(crate) fn take_repeat(&mut self) -> Option<Job> {
         self.repeats.fresh = 0;
@@ -138,7 +133,7 @@ impl DeviceConnection {
         let is_plain = self.flights.iter().all(|it| device.link.answers_plainly(it.job.is_write()));
         // The missing bytes may be an earlier request's answer.
         let may_owe =
-            self.silences > 0 || self.sequels.awaits_any() || device.deferred.is_any_due(now);
+            self.silences > 0 || self.sequels.awaits_any() || device.slow_commands.awaits_any();
         if may_owe || self.codec != Codec::Ids && !is_plain {
             return;
         }
@@ -172,7 +167,7 @@ impl DeviceConnection {
 
     /// How many bytes are still to come for `flight`, if its answer's PDU has this length.
     fn wire_len(&self, flight: &Flight, pdu_len: usize, device: &Device) -> u64 {
-        let awaits_echo = self.codec == Codec::Rtu && device.adapter.echoes && !flight.is_echoed;
+        let awaits_echo = self.codec == Codec::Rtu && device.echoes() && !flight.is_echoed;
         let echo = if awaits_echo { flight.bytes.end - flight.bytes.start } else { 0 };
         echo + (self.codec.overhead() + pdu_len) as u64
     }

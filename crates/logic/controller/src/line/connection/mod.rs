@@ -4,7 +4,6 @@
 //! | --- | --- |
 //! | this one | Sending |
 //! | `replies`, `order`, `sequels` | What comes back, whose it is if it has no id, and what follows exception 5 |
-//! | `echoes` | Whether a confirmation is only an adapter's echo |
 //! | `shifts` | Whether the device may have left part of a request unread |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
@@ -16,7 +15,6 @@
 mod arrival;
 mod closing;
 mod datagrams;
-mod echoes;
 mod inquiry;
 mod lost_answers;
 mod order;
@@ -37,7 +35,6 @@ use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use qgate_prefetch::prefetch_end;
 use qgate_types::{Fifo, Instant};
 
-use self::echoes::EchoCheck;
 use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
 use self::lost_answers::{HELD_BACK_MAX, Repeats};
@@ -114,7 +111,6 @@ pub(crate) struct DeviceConnection {
     /// A write whose only reply may be a copy of the one before. A probe is to show whether
     /// another is coming.
     doubted: Option<Box<Flight>>,
-    echo_check: Option<EchoCheck>,
     pub(crate) shift: Shift,
     can_interject: bool,
     /// There is one while a request is overdue, and the device's segments are overheard.
@@ -161,7 +157,6 @@ impl DeviceConnection {
             unanswered_write: None,
             unanswered: Unanswered::default(),
             doubted: None,
-            echo_check: None,
             shift: Shift::No,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
@@ -298,19 +293,7 @@ impl DeviceConnection {
         };
         // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
         let is_trial = self.requests > 0 && device.is_single_use();
-        let awaits_only_echo = job.is_probe() && device.probes_for_echo();
-        let checks_echo = awaits_only_echo && std::mem::take(&mut device.adapter.is_check_due);
-        if checks_echo {
-            // Those were the confirmation's padding.
-            self.stray_bytes = 0;
-        }
-        let patience = match (is_trial, awaits_only_echo) {
-            // Its end would count as a cut if the device's TCP had yet to acknowledge it.
-            _ if checks_echo => Duration::MAX,
-            (true, _) => device.speed.answer_patience(),
-            (_, true) => device.settings.timeout / 2,
-            _ => Duration::MAX,
-        };
+        let patience = if is_trial { device.speed.answer_patience() } else { Duration::MAX };
         // If this process is paused, a read without an id must not come out among a successor's.
         let leaves_by = match self.codec == Codec::Ids || job.is_write() {
             true => job.send_by(),
@@ -331,7 +314,6 @@ impl DeviceConnection {
             arrived_by: Instant::NEVER,
             is_broadcast: device.is_broadcast(job.unit()),
             is_echoed: false,
-            checks_echo,
             odd_reply: None,
             needs_proof: false,
             circumstance,
@@ -345,8 +327,7 @@ impl DeviceConnection {
         }
         if self.codec != Codec::Ids {
             device.adapter.note_request(sent_at);
-            device.deferred.note_request(sent_at, &flight.job, self.codec == Codec::Rtu);
-            if !flight.is_broadcast && !awaits_only_echo {
+            if !flight.is_broadcast {
                 device.debts.meet(flight.job.unit());
             }
         }
@@ -392,7 +373,12 @@ impl DeviceConnection {
     /// Nothing is sent before this.
     fn ready_at(&self, device: &Device) -> Instant {
         let ready_at = device.quiet_until.max(self.opened_at + device.settings.settle);
-        if self.codec == Codec::Ids { ready_at } else { ready_at.max(device.debts.silent_until()) }
+        match self.codec {
+            Codec::Ids => ready_at,
+            _ => {
+                ready_at.max(device.debts.silent_until()).max(device.slow_commands.awaited_until())
+            }
+        }
     }
 
     fn unacknowledged(&self) -> impl Iterator<Item = &Flight> {

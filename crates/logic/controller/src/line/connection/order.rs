@@ -4,14 +4,12 @@ use qgate_modbus::function::sets_addresses;
 use qgate_modbus::{Exception, Frame};
 
 use super::DeviceConnection;
-use super::sequels::Claim;
 use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::Codec;
-use crate::line::device::{Fit, Lead, PROMPT_PART, Withheld};
+use crate::line::device::{Device, Fit, Lead, Withheld};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::step::Step;
-use crate::line::timing::ACK_POLL;
 
 /// What has become known of a reply that may have been a copy.
 pub(super) enum Verdict<'a> {
@@ -37,26 +35,21 @@ impl DeviceConnection {
         {
             return false;
         }
-        let is_second_copy = self.pass_echo_check(step, reply, fit);
-        let claim = self.sequels.claim(step, &self.flights[place].job, fit, reply);
-        match claim {
-            Claim::InFlight => {}
-            Claim::Sequel => return false,
-            _ => {
-                self.keep_possible_sequel(step, place, claim, reply);
-                return true;
-            }
-        }
-        let (flight, device) = (&mut self.flights[place], &mut *step.device);
         device.debts.meet(reply.unit);
-        if flight.job.is_write()
-            && fit == Fit::Exact
-            && device.owes_only_reads()
-            && sets_addresses(reply.pdu[0])
-        {
-            device.debts.rule_out_unknown(asked);
-        }
         let fits = |unit, pdu: &[u8]| device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
+        // The chain has every earlier leader's writes, and no read's reply looks like a confirmation.
+        if (device.debts.has_unknown(asked) || device.debts.is_unsure(asked))
+            && fit == Fit::Exact
+            && sets_addresses(reply.pdu[0])
+            && !step.queue.may_owe_write(asked)
+            && !device.debts.requests(asked).any(|(unit, pdu)| fits(unit, pdu))
+            && !device.debts.rule_out_unknown(asked, flight.sent_at)
+        {
+            let flight = self.flights.take(place);
+            self.note_answer(step, &flight, reply.pdu);
+            flight.finish_arrived(step, Some(reply.pdu));
+            return true;
+        }
         let debtor = device.debts.debtor(asked, reply.unit, fits);
         if may_be_copy {
             // A unit that clamps to the value of the last write confirms with these very bytes.
@@ -90,21 +83,13 @@ impl DeviceConnection {
         if is_proof {
             device.debts.clear(asked);
             self.end_doubt(step, asked, Verdict::Own);
-            let device = &mut *step.device;
-            if device.probes_for_echo()
-                && device.adapter.is_unknown()
-                && reply.pdu == flight.job.pdu()
-            {
-                self.begin_echo_check(step, flight, reply.pdu, is_second_copy);
-                return true;
-            }
             self.note_answer(step, &flight, reply.pdu);
             flight.finish_arrived(step, Some(reply.pdu));
             return true;
         }
         self.unanswered.note_stray_reply(reply.pdu);
         match debtor {
-            Some(other) if other != asked => device.note_lost(&flight.job),
+            Some(other) if other != asked => device.note_unsure(&flight.job),
             _ => device.debts.enter(asked, flight.job.pdu()),
         }
         // An exception, or a station's reply, is too much like what an earlier leader may be owed.
@@ -123,64 +108,43 @@ impl DeviceConnection {
         true
     }
 
-    /// Takes a reply that may be a sequel as well as that of the request at `place`.
-    fn keep_possible_sequel(
-        &mut self,
-        step: &mut Step<'_>,
-        place: usize,
-        claim: Claim,
-        reply: Frame<'_>,
-    ) {
-        let flight = &mut self.flights[place];
-        if claim == Claim::Unproven && flight.odd_reply.is_none() {
-            flight.needs_proof = step.device.can_vet_connections();
-            let wait = if flight.needs_proof { ACK_POLL } else { step.settings().timeout / 2 };
-            flight.timeout_at = flight.timeout_at.min(step.now + wait);
-            flight.odd_reply = Some(reply.pdu.to_vec());
-            return;
-        }
-        let flight = self.flights.take(place);
-        let unit = flight.job.unit();
-        match claim {
-            Claim::Unchecked => {
-                self.note_life(step, &flight);
-                self.repeats.push(flight.job);
-            }
-            Claim::Uncheckable => {
-                self.note_life(step, &flight);
-                step.note(Trouble::Deferred(unit));
-                flight.finish_arrived(step, None);
-            }
-            _ => {
-                step.device.debts.enter(unit, flight.job.pdu());
-                self.withhold(step, flight, unit, reply);
-            }
-        }
-    }
-
     /// Ends `flight` without `reply`, which `debtor` may have owed.
     fn withhold(&mut self, step: &mut Step<'_>, flight: Flight, debtor: u8, reply: Frame<'_>) {
         self.end_doubt(step, flight.job.unit(), Verdict::Unknown);
-        if flight.checks_echo {
-            self.end_any_doubt(step, Verdict::Unknown);
-        }
         let (device, job) = (&mut *step.device, &flight.job);
         let (now, timeout) = (step.now, device.settings.timeout);
+        let is_odd = flight.odd_reply.as_deref() == Some(reply.pdu);
         let withheld = Withheld {
             debtor,
-            lead: Lead::of(job.pdu(), reply.pdu),
+            lead: if is_odd && job.is_probe() {
+                Lead::Exception
+            } else {
+                Lead::of(job.pdu(), reply.pdu)
+            },
             was_probe: job.is_probe(),
-            is_odd: flight.odd_reply.as_deref() == Some(reply.pdu),
-            is_prompt: debtor == job.unit() && now <= flight.sent_at + timeout / PROMPT_PART,
             is_signed: reply.unit == job.unit(),
             rtu_unit: (self.codec == Codec::Rtu).then_some(reply.unit),
         };
         device.debts.await_silence(withheld, now, timeout);
         if is_acknowledgement(reply.pdu) {
-            device.deferred.enter(now, &flight, None, timeout);
+            let Device { slow_commands, settings, .. } = device;
+            slow_commands.note_exception(settings, now, (job.unit(), job.pdu()[0]), None);
         }
+        let is_stuck = device.debts.stuck().any(|it| it == job.unit());
         if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
+            if is_stuck && device.settings.back_off_dead_units {
+                device.units.note_vain_poll(
+                    job.unit(),
+                    now,
+                    2 * timeout,
+                    step.queue.backlog().expired_writes,
+                );
+            }
+        }
+        // The device serves this connection, and a write's confirmation may yet end the debt.
+        if is_stuck && !device.probe.is_draining() {
+            device.probe.note_answer(flight.turn, None, now);
         }
         self.shift.note_silence(device, job);
         self.note_life(step, &flight);
@@ -217,25 +181,19 @@ impl DeviceConnection {
         true
     }
 
-    /// Ends the doubted write, whichever unit it went to.
-    pub(super) fn end_any_doubt(&mut self, step: &mut Step<'_>, verdict: Verdict<'_>) {
+    /// Gives up the doubted write, whichever unit it went to.
+    pub(super) fn give_up_doubt(&mut self, step: &mut Step<'_>) {
         if let Some(unit) = self.doubted.as_ref().map(|it| it.job.unit()) {
-            if matches!(verdict, Verdict::Own) {
-                step.device.debts.clear(unit);
-            }
-            self.end_doubt(step, unit, verdict);
+            self.end_doubt(step, unit, Verdict::Unknown);
         }
     }
 
     /// Ends the write whose reply may have been a copy, if there is one to `unit`.
     pub(super) fn end_doubt(&mut self, step: &mut Step<'_>, unit: u8, verdict: Verdict<'_>) {
         let Some(mut flight) = self.doubted.take_if(|it| it.job.unit() == unit) else { return };
-        (self.echo_check, step.device.adapter.is_check_due) = (None, false);
         let kept = flight.odd_reply.take();
         let answer = match verdict {
             Verdict::Own => kept.as_deref(),
-            // A rejection may have been its own, and what follows a slow command's confirmation.
-            Verdict::Better(_) if kept.as_deref().and_then(Exception::of_reply).is_some() => None,
             Verdict::Better(reply) => Some(reply),
             Verdict::Unknown => None,
         };

@@ -9,8 +9,9 @@ use qgate_types::Instant;
 
 use super::DeviceConnection;
 use super::order::Verdict;
+use super::sequels;
 use crate::line::codec::{self, Codec, Garbled, Parsed};
-use crate::line::device::Adapter;
+use crate::line::device::{Device, Stray};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::sockets::SocketId;
@@ -88,9 +89,8 @@ impl DeviceConnection {
             // With nothing owed, padding or noise can't be the start of anything.
             let is_owed = !self.flights.is_empty()
                 || !self.abandoned.is_empty()
-                || self.sequels.may_begin(rest)
-                || step.device.deferred.may_begin(rest);
-            let length = match self.parse(rest, &step.device.adapter) {
+                || self.sequels.may_begin(rest);
+            let length = match self.parse(rest, step.device) {
                 Ok(Parsed::Reply { frame, length, padding }) => {
                     // A frame that was cut short ends with the start of the next, and garbage follows.
                     let is_next_owed = self.flights.len() + self.abandoned.len() > 1;
@@ -116,17 +116,11 @@ impl DeviceConnection {
                 Ok(Parsed::Echo(length)) => {
                     if self.flights.iter().any(|flight| !may_confirm_itself(flight.job.pdu())) {
                         step.device.adapter.note_echo();
-                        if step.device.probes_for_echo() {
-                            self.end_any_doubt(step, Verdict::Unknown);
-                        }
                     }
                     self.flights.iter_mut().for_each(|flight| flight.is_echoed = true);
                     length
                 }
-                Ok(Parsed::Noise(length)) => {
-                    self.sequels.take_noise(step, &rest[..length]);
-                    self.discard(step, &rest[..length])
-                }
+                Ok(Parsed::Noise(length)) => self.discard(step, &rest[..length]),
                 Ok(Parsed::Incomplete) | Err(_) if !is_owed => self.discard(step, rest),
                 Ok(Parsed::Incomplete) => break,
                 Err(garbled) => return Err(garbled),
@@ -136,7 +130,7 @@ impl DeviceConnection {
         Ok(input.len() - rest.len())
     }
 
-    fn parse<'a>(&self, input: &'a [u8], adapter: &Adapter) -> Result<Parsed<'a>, Garbled> {
+    fn parse<'a>(&self, input: &'a [u8], device: &Device) -> Result<Parsed<'a>, Garbled> {
         let mut awaited = self.flights.iter().filter(|flight| !flight.is_broadcast);
         let flight = match (self.codec, input) {
             (Codec::Ids, &[high, low, ..]) => {
@@ -151,13 +145,13 @@ impl DeviceConnection {
         match (self.codec, flight) {
             (Codec::Rtu, None) => Ok(Parsed::Noise(input.len())),
             (Codec::Rtu, Some(flight)) => {
-                let expects_echo = adapter.echoes && !flight.is_echoed;
+                let expects_echo = device.echoes() && !flight.is_echoed;
                 codec::parse_rtu(
                     input,
                     flight.request(),
                     &self.output,
                     expects_echo,
-                    adapter.padding(),
+                    device.adapter.padding(),
                 )
             }
             _ if self.padding > 0 && !starts_reply() => Ok(Parsed::Noise(1)),
@@ -259,9 +253,6 @@ impl DeviceConnection {
         if job.is_probe() {
             step.device.probe.note_own_answer(pdu);
         }
-        if flight.checks_echo {
-            self.end_any_doubt(step, if had_noise { Verdict::Unknown } else { Verdict::Own });
-        }
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
         if self.stream.socket == SocketId::WRITES {
             Self::count_for_probe(step, flight, pdu);
@@ -270,12 +261,12 @@ impl DeviceConnection {
         let device = &mut *step.device;
         device.health.note_answer(now, job.unit(), job.is_write(), pdu);
         device.health.note_answered_in(flight.circumstance);
-        if self.codec == Codec::Rtu && !may_confirm_itself(job.pdu()) && !flight.is_echoed {
-            if device.adapter.note_no_echo(had_noise) {
-                device.probe.demand();
-            } else if !had_noise {
-                device.adapter.note_proof();
-            }
+        if self.codec == Codec::Rtu
+            && !may_confirm_itself(job.pdu())
+            && !flight.is_echoed
+            && device.adapter.note_no_echo(had_noise)
+        {
+            device.probe.demand();
         }
         if reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual)
             || Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE)
@@ -349,7 +340,8 @@ impl DeviceConnection {
         device.link.note_oddity();
         device.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
-        for (debtor, reply) in device.note_stray(bytes, step.now) {
+        for Stray { signed, debtor, reply } in device.note_stray(bytes, step.now) {
+            sequels::take_without_id(step, signed, &reply);
             self.unanswered.note_stray_reply(&reply);
             debtor.inspect(|&unit| self.end_doubt(step, unit, Verdict::Better(&reply)));
         }

@@ -14,12 +14,7 @@ const ABANDONED_MAX: usize = 16;
 impl DeviceConnection {
     /// The oldest request has been acknowledged, but not answered in time.
     pub(super) fn time_out_oldest(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
-        if !self.flights[0].checks_echo && self.take_odd_reply(step) {
-            return Ok(());
-        }
-        if self.flights[0].job.is_probe() && step.device.probes_for_echo() && self.input.is_empty()
-        {
-            self.end_echo_test(step);
+        if self.take_odd_reply(step) {
             return Ok(());
         }
         self.silences += 1;

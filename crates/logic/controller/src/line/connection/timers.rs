@@ -21,7 +21,6 @@ impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
-        let ready_at = ready_at.min(self.echo_check_due_at(now, device));
         match self.is_idle() {
             true => ready_at,
             false => (ready_at.min(self.due_at(device)))
@@ -52,7 +51,11 @@ impl DeviceConnection {
             let Device { debts, settings, .. } = &mut *step.device;
             debts.advance(now, settings.timeout, settings.answers_reads);
         }
-        self.advance_echo_check(step)?;
+        while let Some((unit, request)) = step.device.slow_commands.pop_overdue(now) {
+            step.note(Trouble::Unfinished { unit, timeout: step.settings().timeout });
+            request.inspect(|pdu| step.device.debts.enter(unit, pdu));
+            step.device.debts.probe_next(unit);
+        }
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
         }

@@ -6,27 +6,15 @@ use qgate_types::Instant;
 
 /// Noise can spoil an echo, so only this many answers in a row without one show that there is none.
 const UNECHOED_MIN: u8 = 3;
-/// How often a device that answers no read is sent one in vain, to see whether that is echoed.
-const TESTS_MAX: u8 = 3;
 /// Padding follows its reply within this time.
 const PADDING_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Adapter {
-    /// Whether it sends each request back before the reply.
-    pub(crate) echoes: bool,
+    /// Whether it has been seen to send requests back before their replies.
+    pub(super) echoes: bool,
     /// Answers in a row that came without an echo.
     unechoed: u8,
-    /// How many of those reads have been sent.
-    tests: u8,
-    /// A serial line that was alive has been seen not to echo. A dead one doesn't either.
-    is_proven: bool,
-    /// How often the device has hung up under such a read, and how often just after a write's copy.
-    hang_ups: (u8, u8),
-    /// Another such read is to show whether a confirmation was only an echo.
-    pub(crate) is_check_due: bool,
-    /// One more is to follow once the line has been quiet.
-    pub(crate) needs_retest: bool,
     /// How many zeros follow a reply, once that has been seen.
     padding: Option<usize>,
     /// When the last reply of a known length ended, and how many zeros have followed it.
@@ -35,7 +23,7 @@ pub(crate) struct Adapter {
 
 impl Adapter {
     pub(crate) fn note_echo(&mut self) {
-        (self.echoes, self.unechoed, self.is_check_due) = (true, 0, false);
+        (self.echoes, self.unechoed) = (true, 0);
     }
 
     /// Notes that an unmistakable answer came with no echo. Says whether it takes another to be
@@ -44,35 +32,6 @@ impl Adapter {
         self.unechoed = self.unechoed.saturating_add(1);
         self.echoes &= self.unechoed < UNECHOED_MIN;
         had_noise && self.unechoed == 1 && !self.echoes
-    }
-
-    /// Notes that the line has shown itself alive, and without an echo.
-    pub(crate) fn note_proof(&mut self) {
-        (self.is_proven, self.is_check_due) = (true, false);
-    }
-
-    /// Notes such a hang-up. One may be chance, so this says whether it's a habit, and whether that is proven.
-    pub(crate) fn note_hang_up(&mut self, follows_copy: bool) -> (bool, bool) {
-        let (all, after_copies) = self.hang_ups;
-        self.hang_ups = (all.saturating_add(1), after_copies.saturating_add(follows_copy.into()));
-        (all > 0, self.hang_ups.1 >= UNECHOED_MIN)
-    }
-
-    /// Notes that another adapter may have taken its place.
-    pub(crate) fn forget_proof(&mut self) {
-        (self.is_proven, self.hang_ups.1) = (false, 0);
-    }
-
-    /// Whether a copy of a request may be an echo as well as a confirmation.
-    pub(crate) fn is_unknown(&self) -> bool {
-        !self.echoes && !self.is_proven
-    }
-
-    /// Whether to send a read only to see if it is echoed.
-    pub(crate) fn take_test(&mut self) -> bool {
-        let is_due = !self.echoes && self.unechoed == 0 && self.tests < TESTS_MAX;
-        self.tests += u8::from(is_due);
-        is_due || self.is_check_due
     }
 
     pub(crate) fn padding(&self) -> usize {

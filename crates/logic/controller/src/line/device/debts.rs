@@ -6,7 +6,11 @@
 //!
 //! Any other reply goes to nobody. It is struck off as the oldest that it could be, with all before
 //! that, so the list never lacks a reply that is still to come. Silence proves nothing, since a
-//! stall can be of any length. It ends a debt only where no request can be found that would.
+//! stall can be of any length. So a station's request that has had no reply stays owed for good.
+//!
+//! Silence stands in for proof only where the manual states that as an assumption: on a device that
+//! gets no probes, and for a unit that has replied to every station's request of this leader. That
+//! one is in doubt only for what an earlier leader or another unit may be owed, or for an ignored probe.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,13 +23,8 @@ use super::Lead;
 const TAKEOVER_TIMEOUTS: u32 = 3;
 /// Beyond this many requests, any reply of the unit is taken to be owed.
 const REQUESTS_MAX: usize = 64;
-/// A unit that can prove nothing is taken to owe nothing after this many silences in a row. One
-/// that still might gets twice as many, and one for each request that a probe is queued behind.
-const SILENCES_MIN: usize = 3;
-/// A unit that only confirms writes after so many lost probes is taken to ignore all reads.
-const DEAF_ROUNDS: u8 = 2;
-/// A reply is prompt within this part of a timeout. A late one comes just then only by chance.
-pub(crate) const PROMPT_PART: u32 = 16;
+/// Where silence must do, it takes so many in a row.
+const SILENCES: u8 = 3;
 /// More probes in a row than this make no progress, or little.
 const HURRIED_MAX: u8 = 6;
 /// A slow unit's backlog may prolong a pause to so many times its length.
@@ -59,24 +58,19 @@ struct Owed {
     /// The replies to `requests` may bear any unit's id, until another unit has been heard.
     is_unsigned: bool,
     /// How often in a row a withheld reply was all that came.
-    silences: usize,
-    /// How many of those end the debt of a unit that might yet prove something. It's worked out at the first.
-    silences_needed: usize,
+    silences: u8,
     /// Each request has had a reply, and only a better one might follow.
     is_faint: bool,
     /// How many probes have followed a withheld one at once, since the last silence.
     hurried: u8,
     /// A probe other than the usual one has gone unanswered since then.
     has_ignored_probe: bool,
-    /// Any probe has.
-    has_lost_probe: bool,
-    /// How many silences have followed a lost probe and then a write's confirmation.
-    deaf_rounds: u8,
-    /// Only a takeover has put it in doubt, and it has since confirmed each write in time and sent
-    /// nothing else. With any other unit, a probe that seems lost may be late.
-    may_be_deaf: bool,
-    /// How many silences in a row have followed a prompt reply.
-    prompt_rounds: usize,
+    /// A station's request has had no reply at all, or any request has had a late one.
+    needs_proof: bool,
+    /// A reply has been withheld since a station's request last went unanswered.
+    is_alive: bool,
+    /// It has since ignored a probe, and so may never prove anything.
+    is_stuck: bool,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -114,10 +108,6 @@ pub(crate) struct Withheld {
     pub(crate) was_probe: bool,
     /// Whether it bore the id of the unit that was asked.
     pub(crate) is_signed: bool,
-    /// Whether it had the wrong size, as from a unit whose replies all look alike.
-    pub(crate) is_odd: bool,
-    /// Whether it followed its request at once.
-    pub(crate) is_prompt: bool,
     /// The id that it bore, if it was an RTU frame.
     pub(crate) rtu_unit: Option<u8>,
 }
@@ -160,9 +150,7 @@ impl Debts {
     /// Notes that a request goes to `unit`, or that a reply bears its id.
     pub(crate) fn meet(&mut self, unit: u8) {
         if self.takeover.is_some() && self.met.as_mut().is_some_and(|it| it.insert(unit)) {
-            let may_be_deaf = !self.is_owing(unit);
-            let owed = self.by_unit.entry(unit).or_default();
-            (owed.unknown, owed.may_be_deaf) = (Unknown::Likely, may_be_deaf);
+            self.by_unit.entry(unit).or_default().unknown = Unknown::Likely;
         }
     }
 
@@ -205,13 +193,19 @@ impl Debts {
 
     pub(super) fn note_lost_probe(&mut self, unit: u8, was_usual: bool) {
         let owed = self.by_unit.entry(unit).or_default();
-        (owed.has_lost_probe, owed.has_ignored_probe) =
-            (true, owed.has_ignored_probe || !was_usual);
+        owed.has_ignored_probe |= !was_usual;
+        owed.is_stuck |= owed.is_alive && owed.needs_proof;
     }
 
-    /// Notes a late reply of `unit`, or a station's request that has had none in time.
-    pub(super) fn note_lateness(&mut self, unit: u8) {
-        self.by_unit.entry(unit).and_modify(|it| (it.may_be_deaf, it.prompt_rounds) = (false, 0));
+    /// Notes that a station's request has had no reply in time.
+    pub(super) fn note_lost_request(&mut self, unit: u8) {
+        let owed = self.by_unit.entry(unit).or_default();
+        (owed.needs_proof, owed.is_alive, owed.is_stuck) = (true, false, false);
+    }
+
+    /// The units whose replies go to nobody, and that ignore the probes which would end that.
+    pub(crate) fn stuck(&self) -> impl Iterator<Item = u8> {
+        self.by_unit.iter().filter(|it| it.1.is_stuck).map(|it| *it.0)
     }
 
     pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
@@ -313,9 +307,14 @@ impl Debts {
         self.by_unit.entry(unit).and_modify(|owed| owed.unknown = Unknown::Likely);
     }
 
-    /// Notes a reply that can be no unknown request's. The unit answers in order, so they are over.
-    pub(crate) fn rule_out_unknown(&mut self, unit: u8) {
-        self.by_unit.entry(unit).and_modify(|owed| owed.unknown = Unknown::No);
+    /// Notes a reply that can be no unknown request's, to one that was sent at `sent_at`. The unit
+    /// answers in order, so they are over unless one may have arrived after it. Says whether they are.
+    pub(crate) fn rule_out_unknown(&mut self, unit: u8, sent_at: Instant) -> bool {
+        let are_over = self.takeover.as_ref().is_none_or(|it| it.arrived_by <= sent_at);
+        if are_over {
+            self.by_unit.entry(unit).and_modify(|owed| owed.unknown = Unknown::No);
+        }
+        are_over
     }
 
     /// Says whether an unmistakable answer leaves room for doubt. It does so once.
@@ -371,12 +370,8 @@ impl Debts {
 
     /// Sends nothing until none of the debtor's replies has come for a `timeout`.
     pub(crate) fn await_silence(&mut self, withheld: Withheld, now: Instant, timeout: Duration) {
-        let mut length = timeout;
         if let Some(owed) = self.by_unit.get_mut(&withheld.debtor) {
-            // Rounds of one length could fall in with the pace of a unit that is one behind.
-            if owed.prompt_rounds == 1 && (owed.has_lost_probe || owed.deaf_rounds > 0) {
-                length += 4 * timeout / PROMPT_PART;
-            }
+            owed.is_alive = true;
             owed.lead = match (withheld.lead, owed.lead) {
                 (Lead::Read(_), Lead::Exception) if withheld.was_probe => Lead::None,
                 (Lead::Read(_), earlier) if withheld.was_probe => earlier,
@@ -385,7 +380,7 @@ impl Debts {
         }
         self.unheard.remove(&withheld.debtor);
         let silence = Silence { withheld, ends_at: now, ends_by: now, was_broken: false };
-        self.silence.insert(silence).restart(now, length);
+        self.silence.insert(silence).restart(now, timeout);
     }
 
     /// Notes bytes that went to no request, after which another reply may take a `timeout`.
@@ -417,9 +412,8 @@ impl Debts {
         timeout: Duration,
     ) {
         if let Some(owed) = debtor.and_then(|unit| self.by_unit.get_mut(&unit)) {
-            owed.silences = 0;
+            (owed.silences, owed.needs_proof) = (0, true);
         }
-        self.note_lateness(debtor.unwrap_or(signed));
         let silence =
             self.silence.as_mut().filter(|it| it.withheld.rtu_unit.is_none_or(|it| it == signed));
         if let Some(silence) = silence {
@@ -454,42 +448,27 @@ impl Debts {
         });
         let is_over = self.silence_ends_at().is_some_and(|at| now >= at);
         let Some(silence) = self.silence.take_if(|_| is_over) else { return };
-        let Withheld { debtor: unit, lead, was_probe, is_signed, is_odd, is_prompt, .. } =
-            silence.withheld;
+        let Withheld { debtor: unit, lead, was_probe, is_signed, .. } = silence.withheld;
         // A dead unit never proves anything, and mustn't keep the others in doubt.
         self.by_unit.values_mut().for_each(|owed| owed.is_unsigned &= !is_signed);
         let Some(owed) = self.by_unit.get_mut(&unit) else { return };
         (owed.hurried, owed.has_ignored_probe) = (0, false);
-        let was_lost = std::mem::take(&mut owed.has_lost_probe);
-        owed.may_be_deaf &= !was_probe && lead == Lead::None && !self.proofs.contains_key(&unit);
-        owed.deaf_rounds = owed.deaf_rounds.saturating_add(was_lost.into());
-        let is_deaf = owed.deaf_rounds >= DEAF_ROUNDS && owed.may_be_deaf;
-        let counts = is_prompt && !silence.was_broken && !self.proofs.contains_key(&unit);
-        owed.prompt_rounds = if counts { owed.prompt_rounds + 1 } else { 0 };
-        let keeps_time = owed.deaf_rounds >= DEAF_ROUNDS && owed.prompt_rounds >= SILENCES_MIN;
         if owed.unknown == Unknown::Likely {
             (owed.unknown, owed.silences) = (Unknown::Unlikely, 0);
         } else {
-            if owed.silences == 0 {
-                owed.silences_needed = 2 * SILENCES_MIN + owed.requests.len();
-            }
-            owed.silences += usize::from(!silence.was_broken);
+            owed.silences = owed.silences.saturating_add((!silence.was_broken).into());
             // Until then its list can only grow.
-            if owed.silences >= SILENCES_MIN - 1 {
+            if owed.silences >= SILENCES - 1 {
                 owed.unknown = Unknown::No;
             }
-            let needed = match has_probes && !is_odd && !is_deaf {
-                _ if owed.is_faint => 1,
-                true => owed.silences_needed,
-                false => SILENCES_MIN,
-            };
-            if owed.silences >= needed || keeps_time {
+            let needs_proof = has_probes && (owed.needs_proof || self.proofs.contains_key(&unit));
+            if owed.silences >= SILENCES && !needs_proof || owed.silences > 0 && owed.is_faint {
                 return self.clear(unit);
             }
             // A refused probe is followed by one of another function, and then stations get a turn.
             let follows_up = was_probe && lead == Lead::Exception && !owed.has_followed_up;
             owed.has_followed_up = follows_up;
-            if was_probe && !follows_up || is_deaf {
+            if was_probe && !follows_up {
                 return;
             }
         }
@@ -502,7 +481,8 @@ impl Debts {
         proof.or(self.by_unit.get(&unit).map(|it| it.lead)).unwrap_or_default()
     }
 
-    fn is_new(&self, unit: u8) -> bool {
+    /// Whether it has yet to be tested since the last takeover.
+    pub(crate) fn is_new(&self, unit: u8) -> bool {
         self.met.as_ref().is_some_and(|it| !it.contains(&unit))
     }
 
@@ -512,20 +492,33 @@ impl Debts {
     }
 
     /// The unit to probe, so that a station's request needn't lose its answer. Those in `wanted`
-    /// have been asked for, and `polled` has the next poll.
-    pub(crate) fn take_probe(&mut self, wanted: [Option<u8>; 3], polled: Option<u8>) -> Option<u8> {
+    /// have been asked for, and an earlier leader's reply could pass for that of one in `at_risk`.
+    pub(crate) fn take_probe(
+        &mut self,
+        wanted: [Option<u8>; 3],
+        at_risk: [Option<u8>; 2],
+    ) -> Option<u8> {
         if self.probe_due.is_some() || self.takeover.is_some() {
             let due = self.probe_due.take();
             return due.or(wanted.into_iter().flatten().find(|&it| self.must_probe(it)));
         }
-        // The takeover has been its silence. A write is spared the probes, since its reply has an address.
-        let unit = polled.filter(|&it| self.is_new(it))?;
-        self.met.as_mut()?.insert(unit);
+        let unit = at_risk.into_iter().flatten().find(|&it| self.is_new(it))?;
+        self.test(unit);
+        self.probe_due.take()
+    }
+
+    /// Has a [new](Self::is_new) unit show that it owes nothing to an earlier leader.
+    pub(crate) fn test(&mut self, unit: u8) {
+        self.probe_due = Some(unit);
+        if self.takeover.is_some() {
+            return;
+        }
+        // The takeover has been its silence.
+        self.met.get_or_insert_default().insert(unit);
         self.unheard.insert(unit, None);
         let owed = self.by_unit.entry(unit).or_default();
         if owed.unknown == Unknown::No {
             owed.unknown = Unknown::Unlikely;
         }
-        Some(unit)
     }
 }

@@ -2,11 +2,11 @@
 
 mod adapter;
 mod debts;
-pub(crate) mod deferred;
 mod link;
 mod probe;
 mod reuse;
 mod shapes;
+mod slow_commands;
 mod speed;
 mod strays;
 mod units;
@@ -16,12 +16,11 @@ use std::time::Duration;
 
 use qgate_config::{Controller, Protocol};
 use qgate_modbus::function::*;
-use qgate_modbus::{Exception, Frame, rtu};
+use qgate_modbus::{Access, Exception, Frame, rtu};
 use qgate_types::Instant;
 
 pub(crate) use self::adapter::Adapter;
-pub(crate) use self::debts::{Debts, PROMPT_PART, Withheld};
-use self::deferred::Deferred;
+pub(crate) use self::debts::{Debts, Withheld};
 use self::link::Link;
 pub use self::link::Losses;
 pub(crate) use self::link::RoundTrips;
@@ -29,8 +28,9 @@ use self::probe::probe_unlike;
 pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;
 pub(crate) use self::shapes::{Fit, Shapes};
+pub(crate) use self::slow_commands::SlowCommands;
 pub(crate) use self::speed::Speed;
-pub(crate) use self::strays::Strays;
+use self::strays::Strays;
 pub(crate) use self::units::Units;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
@@ -80,10 +80,19 @@ pub(crate) struct Device {
     pub(crate) read_whole: BTreeSet<(u8, usize)>,
     /// These five matter only without ids.
     pub(crate) debts: Debts,
-    pub(crate) deferred: Deferred,
+    pub(crate) slow_commands: SlowCommands,
     pub(crate) shapes: Shapes,
     pub(crate) adapter: Adapter,
-    pub(crate) strays: Strays,
+    pub(super) strays: Strays,
+}
+
+/// A reply that went to no request.
+pub(crate) struct Stray {
+    /// The unit id that it bore.
+    pub(crate) signed: u8,
+    /// The unit that owed it, if that is certain.
+    pub(crate) debtor: Option<u8>,
+    pub(crate) reply: Vec<u8>,
 }
 
 impl Device {
@@ -170,15 +179,15 @@ impl Device {
         self.has_unread_broadcast || self.holds_writes() && self.probe.is_draining()
     }
 
-    /// Whether the line's own reads expect nothing but an adapter's echo.
-    pub(crate) fn probes_for_echo(&self) -> bool {
-        !self.settings.answers_reads && self.codec() == Codec::Rtu
+    /// Whether its adapter sends each request back before the reply.
+    pub(crate) fn echoes(&self) -> bool {
+        self.settings.echoes == Some(true) || self.adapter.echoes
     }
 
-    /// Whether it seems to ignore reads, and earlier leaders can be owed no write's reply. If the chain
-    /// had an unanswered write, this line would have been told to drain the device.
-    pub(crate) fn owes_only_reads(&self) -> bool {
-        self.settings.answers_reads && self.probe.is_untried()
+    /// Whether the plant file lacks a setting without which the reply to `job` could be mistaken.
+    pub(crate) fn refuses(&self, job: &Job) -> bool {
+        self.settings.lacks_echoes()
+            || self.slow_commands.refuses(&self.settings, job.unit(), job.pdu()[0])
     }
 
     /// Whether writes wait for a read that the device has been told not to answer.
@@ -198,12 +207,18 @@ impl Device {
 
     /// Notes a request without an id that has ended while its reply may yet come.
     pub(crate) fn note_lost(&mut self, job: &Job) {
+        self.note_unsure(job);
+        if !job.is_probe() {
+            self.debts.note_lost_request(job.unit());
+        }
+    }
+
+    /// The same for one that has had a reply, which may have been another unit's.
+    pub(crate) fn note_unsure(&mut self, job: &Job) {
         let is_unsigned = self.codec() != Codec::Rtu || job.unit() > *rtu::UNITS.end();
         self.debts.note_lost(job.unit(), job.pdu(), is_unsigned, self.units.last_heard);
         if job.is_probe() {
             self.debts.note_lost_probe(job.unit(), job.pdu() == self.settings.probe_pdu());
-        } else {
-            self.debts.note_lateness(job.unit());
         }
         self.shapes.forget_replies();
     }
@@ -212,38 +227,28 @@ impl Device {
     /// owed it, if that is certain.
     pub(crate) fn strike_off(&mut self, senders: [u8; 2], reply: &[u8]) -> Option<u8> {
         let may_be_echo = self.debts.requests(senders[0]).any(|(_, request)| request == reply);
-        if self.adapter.echoes && may_be_echo {
+        if self.echoes() && may_be_echo {
             return None;
         }
         let (dialect, shapes) = (self.settings.dialect(), &self.shapes);
         self.debts.strike_off(senders, |unit, pdu| shapes.fit(dialect, unit, pdu, reply) > Fit::Odd)
     }
 
-    /// Notes bytes that went to no request. Returns the replies in them, each with the unit that
-    /// surely owed it.
-    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Vec<(Option<u8>, Vec<u8>)> {
+    /// Notes bytes that went to no request. Returns the whole replies in them.
+    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Vec<Stray> {
         let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
         self.adapter.note_stray(bytes);
-        // A gateway may keep the test for an echo until its unit has answered.
-        if self.probes_for_echo() && bytes.windows(5).any(|it| it == self.settings.probe_pdu()) {
-            self.adapter.note_echo();
-        }
-        // If it rejects a write that seemed confirmed, that was an echo.
-        let is_rejection = |it| {
-            let reply = rtu::Frame::parse_reply(it).ok().flatten();
-            reply.is_some_and(|it| matches!(it.pdu[0] ^ EXCEPTION_BIT, WRITE_COIL | WRITE_REGISTER))
-        };
-        if self.probes_for_echo() && bytes.windows(rtu::OVERHEAD + 2).any(is_rejection) {
-            self.adapter.forget_proof();
-        }
         self.debts.note_stray(bytes, now, timeout);
-        if !self.debts.awaits_any() {
+        let may_be_sequel = self.slow_commands.awaits_any();
+        if !self.debts.awaits_any() && !may_be_sequel {
             self.strays = Strays::default();
             return Vec::new();
         }
         self.strays.push(bytes);
         let mut replies = Vec::new();
-        while let Some((signed, reply)) = self.strays.pop(is_rtu, |it| self.debts.awaits(it)) {
+        while let Some((signed, reply)) =
+            self.strays.pop(is_rtu, |it| may_be_sequel || self.debts.awaits(it))
+        {
             let is_unsure = self.debts.is_unsure(signed);
             let debtor = if is_unsure { None } else { self.strike_off([signed; 2], &reply) };
             match debtor {
@@ -251,7 +256,7 @@ impl Device {
                 None => self.note_unexplained(signed, &reply, now),
             }
             self.debts.note_stray_reply(signed, debtor, now, timeout);
-            replies.push((debtor, reply));
+            replies.push(Stray { signed, debtor, reply });
         }
         replies
     }
@@ -275,10 +280,17 @@ impl Device {
     /// The line's own read for `unit`, which is unlike all that it owes unless such reads have failed.
     pub(crate) fn probe_pdu(&self, unit: u8) -> [u8; 5] {
         let lost = Vec::from_iter(self.debts.requests(unit).map(|(its, pdu)| (its == unit, pdu)));
-        match lost.is_empty() || self.debts.has_ignored_probe(unit) {
-            true => self.settings.probe_pdu(),
-            false => probe_unlike(&self.settings, &lost, self.debts.lead(unit)),
-        }
+        let is_allowed = |pdu: &[u8; 5]| {
+            self.settings.classify(pdu) == Ok(Access::Read)
+                && !self.slow_commands.refuses(&self.settings, unit, pdu[0])
+        };
+        let usual = self.settings.probe_pdu();
+        let unlike = |lead| probe_unlike(&self.settings, &lost, lead, is_allowed);
+        let best = match lost.is_empty() || self.debts.has_ignored_probe(unit) {
+            true => Some(usual).filter(is_allowed),
+            false => unlike(self.debts.lead(unit)),
+        };
+        best.or_else(|| unlike(Lead::Exception)).unwrap_or(usual)
     }
 
     /// The unit to probe. Each failure moves on to the next of those that might answer.

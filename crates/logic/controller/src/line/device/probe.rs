@@ -13,8 +13,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use qgate_config::Controller;
+use qgate_modbus::Exception;
 use qgate_modbus::function::{READ_COILS, READ_HOLDING_REGISTERS, READ_INPUT_REGISTERS};
-use qgate_modbus::{Access, Exception};
 use qgate_types::Instant;
 
 use crate::line::timing::{ACK_DELAY_USUAL, RETEST_AFTER};
@@ -32,8 +32,6 @@ pub(crate) struct Probe {
     turn: u64,
     /// Whether they are owed because of a write that may lie unread.
     is_draining: bool,
-    /// They ever have been.
-    has_drained: bool,
     /// Nothing shows that there is such a write, so after a round of failures a close will do.
     is_precaution: bool,
     /// The unit of that write, if it's known.
@@ -65,7 +63,6 @@ impl Probe {
 
     /// Holds them for this many `reads`, since a write to `suspect` may lie unread in the device.
     pub(crate) fn demand_drain(&mut self, suspect: Option<u8>, reads: usize) {
-        self.has_drained = true;
         self.demand();
         (self.owed, self.suspect) = (self.owed.max(reads), suspect.or(self.suspect));
         self.is_draining = true;
@@ -218,11 +215,6 @@ impl Probe {
         self.passed_over = if is_put_off { self.passed_over.saturating_add(1) } else { 0 };
     }
 
-    /// Whether no probe has ever been answered, and no write has been in question.
-    pub(super) fn is_untried(&self) -> bool {
-        !self.has_been_answered && !self.has_drained
-    }
-
     pub(super) fn is_ignored(&self) -> bool {
         self.passed_over > 1
     }
@@ -230,7 +222,12 @@ impl Probe {
 
 /// The read whose reply is the least like those of the `lost` requests, which are oldest first.
 /// Each comes with whether it went to the same unit.
-pub(super) fn probe_unlike(controller: &Controller, lost: &[(bool, &[u8])], lead: Lead) -> [u8; 5] {
+pub(super) fn probe_unlike(
+    controller: &Controller,
+    lost: &[(bool, &[u8])],
+    lead: Lead,
+    is_allowed: impl Fn(&[u8; 5]) -> bool,
+) -> Option<[u8; 5]> {
     let usual = controller.probe_pdu();
     let base @ [function, high, low, _, count] = match lead {
         Lead::Read(read) if !controller.dialect().may_read_records(&read) => read,
@@ -256,7 +253,9 @@ pub(super) fn probe_unlike(controller: &Controller, lost: &[(bool, &[u8])], lead
     let sized = |count| [function, high, low, 0, count];
     let reads = match lead {
         // Functions 1 and 2 read bits, and 3 and 4 read registers.
-        Lead::Exception => vec![base, [((function - 1) ^ 1) + 1, high, low, 0, count]],
+        Lead::Exception => {
+            Vec::from_iter((0..4).map(|it| [((function - 1) ^ it) + 1, high, low, 0, count]))
+        }
         _ => {
             let counts = if step > 1 { [1, 9, 17] } else { [1, 3, 5] };
             // Two sizes are enough for one unit, and the device may have no room for a third.
@@ -265,8 +264,7 @@ pub(super) fn probe_unlike(controller: &Controller, lost: &[(bool, &[u8])], lead
             (base == usual).then_some(usual).into_iter().chain(others.take(sizes)).collect()
         }
     };
-    let reads = reads.into_iter().filter(|pdu| controller.classify(pdu) == Ok(Access::Read));
-    reads.min_by_key(|read| Reverse(first_alike(read))).unwrap_or(usual)
+    reads.into_iter().filter(is_allowed).min_by_key(|read| Reverse(first_alike(read)))
 }
 
 /// What a unit's replies say about the reads that it would answer unmistakably.
@@ -277,7 +275,7 @@ pub(crate) enum Lead {
     None,
     /// It answers this poll, and so perhaps one that differs only in size.
     Read([u8; 5]),
-    /// It has sent an exception. That has no size, so only another function can differ from it.
+    /// It has sent an exception, or ignored the size that it was asked for. Only another function can differ from it.
     Exception,
 }
 

@@ -122,6 +122,20 @@ impl Units {
         self.failing.remove(&unit);
     }
 
+    /// Notes a poll whose reply has gone to nobody and cost the line `waited`, as the next will too.
+    /// A write that has expired since the last is as good a reason to back off as another unit's answer.
+    pub(crate) fn note_vain_poll(
+        &mut self,
+        unit: u8,
+        now: Instant,
+        waited: Duration,
+        expired_writes: u64,
+    ) {
+        self.answers +=
+            u64::from(std::mem::replace(&mut self.expired_writes, expired_writes) < expired_writes);
+        self.note_failure(unit, false, now, waited);
+    }
+
     /// Notes that a request held the line for `waited` in vain, and says whether that starts or
     /// prolongs a back-off.
     pub(crate) fn note_failure(

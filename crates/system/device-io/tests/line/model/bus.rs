@@ -3,15 +3,18 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_config::{Controller, MatchReplies, Protocol};
+use qgate_priority::Mutex;
 
 use super::Rig;
 use super::clock::{sleep, spawn, until};
 use super::device::Device;
 use super::network::Stream;
 use crate::requests::Received;
+use crate::rig::Order;
 
 /// The ids of the units that exist.
 pub(super) const UNITS: [u8; 2] = [1, 2];
@@ -19,6 +22,8 @@ pub(super) const UNITS: [u8; 2] = [1, 2];
 pub(super) struct Bus {
     pub(super) device: Device,
     protocol: Protocol,
+    /// Its leaders share a chain.
+    unanswered: Arc<Mutex<Vec<Order>>>,
 }
 
 impl Bus {
@@ -54,7 +59,7 @@ impl Bus {
                 }
             }
         });
-        Self { device, protocol }
+        Self { device, protocol, unanswered: Arc::default() }
     }
 
     /// A node that has just become the leader.
@@ -63,7 +68,7 @@ impl Bus {
             (it.protocol, it.match_replies) = (self.protocol, MatchReplies::Order);
             adjust(it);
         });
-        rig.queue.has_predecessor = true;
+        (rig.queue.has_predecessor, rig.queue.unanswered) = (true, self.unanswered.clone());
         rig
     }
 }

@@ -20,6 +20,8 @@ use crate::requests::{PROBE, Received, answer_to};
 use crate::rig::{Dispatch, Fate, MS, Order};
 
 const FRAMINGS: [Protocol; 2] = [RtuOverTcp, Tcp];
+/// The only read that a board of four coils answers.
+const BOARD: [u8; 5] = [1, 0, 0, 0, 4];
 
 /// A bus whose units answer in 5 ms, except for one request after each `set` of the cell.
 fn stalling(protocol: Protocol, buffers: bool) -> (Bus, Rc<Cell<Duration>>) {
@@ -138,8 +140,6 @@ fn one_long_stall_across_a_takeover_shifts_no_poll_s_answer() {
 }
 
 #[test]
-// Open bug 19.
-#[should_panic(expected = "an unheard write was confirmed")]
 fn nor_does_it_confirm_a_write_like_the_stalled_one() {
     const WRITE: [u8; 5] = [6, 0, 40, 0, 1];
     let (bus, pause) = stalling(Tcp, false);
@@ -253,7 +253,7 @@ fn two_stalls_in_a_row_confirm_no_rejected_write_on_a_line_without_reads() {
         Some(1 | 2) => (TIMEOUT * 3 / 2, Some(answer_to(&request.pdu))),
         Some(_) => (5 * MS, Some(vec![0x90, 3])),
     });
-    let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
+    let mut rig = bus.leader(|it| (it.answers_reads, it.echoes) = (false, Some(false))).in_step();
     let fates = Vec::from_iter((1..9).map(|it| rig.write_pdu(&[16, 0, 40, 0, 1, 2, 0, it])));
     assert!(!fates[2..].contains(&Fate::Answered), "{fates:?}");
     assert_eq!(fates[7], Fate::AnsweredWith(vec![0x90, 3]));
@@ -264,7 +264,7 @@ fn a_line_without_reads_gets_over_a_write_that_went_unheard() {
     let bus = Bus::new(RtuOverTcp, true, |request| {
         (5 * MS, request.pdu.get(7).filter(|&&it| it > 0).map(|_| answer_to(&request.pdu)))
     });
-    let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
+    let mut rig = bus.leader(|it| (it.answers_reads, it.echoes) = (false, Some(false))).in_step();
     let fates = Vec::from_iter((0..6).map(|it| rig.write_pdu(&[16, 0, 40, 0, 1, 2, 0, it])));
     assert_eq!(fates[4..], [Fate::Answered, Fate::Answered]);
 }
@@ -328,13 +328,13 @@ fn a_late_exception_does_not_pass_for_the_answer_to_the_probe() {
 #[test]
 fn a_late_reply_of_eight_coils_does_not_pass_for_a_probe_of_one() {
     let bus = Bus::new(RtuOverTcp, true, |request| {
-        let takes = if request.pdu[2] == 16 { TIMEOUT + 100 * MS } else { 5 * MS };
-        (takes, Some(vec![1, 1, request.pdu[2]]))
+        let takes = if request.pdu[1..3] == [0, 16] { TIMEOUT + 100 * MS } else { 5 * MS };
+        (takes, Some(answer_to(&request.pdu)))
     });
     let mut rig = bus.leader(|it| it.probe = Span::new(Table::Coils, 0, 1)).in_step();
+    assert_eq!(rig.read(1), Fate::Answered);
     let fates = [8, 16, 24, 32].map(|address| rig.write_pdu(&[1, 0, address, 0, 8]));
-    let own = |address| Fate::AnsweredWith(vec![1, 1, address]);
-    assert_eq!(fates, [own(8), Fate::Delivered, own(24), own(32)]);
+    assert_eq!(fates, [Fate::Answered, Fate::Delivered, Fate::Answered, Fate::Answered]);
 }
 
 #[test]
@@ -349,7 +349,7 @@ fn a_poll_of_an_absent_unit_costs_two_timeouts_even_if_only_the_usual_probe_is_a
 }
 
 #[test]
-fn writes_resume_after_an_unheard_poll_and_write_even_if_only_the_usual_probe_is_answered() {
+fn a_unit_that_answers_only_the_usual_probe_must_be_declared_after_an_unheard_poll_and_write() {
     for protocol in FRAMINGS {
         let bus = Bus::new(protocol, true, |it| {
             (5 * MS, (it.pdu.ends_with(&[0, 7]) || it.pdu == PROBE).then(|| answer_to(&it.pdu)))
@@ -359,6 +359,12 @@ fn writes_resume_after_an_unheard_poll_and_write_even_if_only_the_usual_probe_is
             (rig.read(1), rig.write_pdu(&[6, 0, 1, 0, 1])),
             (Fate::Silence, Fate::Delivered)
         );
+        rig.queue.waiting.push_back(Dispatch::Demand(Demand::Probe { unit: 1 }));
+        rig.run_for(10 * TIMEOUT);
+        rig.follow_advice("answers_reads");
+        rig.run_for(2 * TIMEOUT);
+        rig.follow_advice("echoes");
+        rig.run_for(2 * TIMEOUT);
         assert_eq!(rig.write(1), Fate::Answered);
     }
 }
@@ -385,7 +391,7 @@ fn a_line_without_reads_comes_back_into_step() {
         let takes = if request.pdu.get(7) == Some(&5) { TIMEOUT + 100 * MS } else { 5 * MS };
         (takes, (request.pdu[0] == 16).then(|| reply(&request.pdu)))
     });
-    let mut rig = bus.leader(|it| it.answers_reads = false).in_step();
+    let mut rig = bus.leader(|it| (it.answers_reads, it.echoes) = (false, Some(false))).in_step();
     for value in 0..20 {
         let expected = match value {
             5 | 6 => Fate::Delivered,
@@ -581,10 +587,56 @@ fn a_board_that_refuses_other_reads_shuts_the_line_for_no_longer_than_the_manual
     assert!(outage_beside_a_board(false) < OUTAGE_MAX);
 }
 
+/// Bug 19. It can't be told from a board that sends each reply only when the next request comes.
 #[test]
-fn three_prompt_replies_end_the_debt_of_a_board_that_ignores_them() {
-    let outage = outage_beside_a_board(true);
-    assert!(outage < 8 * TIMEOUT, "the line was shut for {outage:?}");
+fn no_silence_ends_the_debt_of_a_board_that_ignores_them_but_the_other_units_are_served() {
+    let heard = Cell::new(0);
+    let bus = Bus::new(RtuOverTcp, true, move |it| {
+        let is_heard = it.unit == 1 || it.pdu == BOARD && heard.replace(heard.get() + 1) != 1;
+        (5 * MS, is_heard.then(|| answer_to(&it.pdu)))
+    });
+    let mut rig = bus.leader(|_| {});
+    rig.queue.has_predecessor = false;
+    let (mut answers, mut confirmations) = (0, 0);
+    for _ in 0..400 {
+        let poll = Order { unit: 2, pdu: BOARD.to_vec() };
+        rig.queue.forget();
+        rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+        answers += usize::from(rig.fate(&poll) == Fate::Answered);
+        let write = rig.queue_write(1, 45 * MS);
+        confirmations += usize::from(rig.fate(&write) == Fate::Answered);
+        rig.run_for(TIMEOUT);
+    }
+    assert!(answers == 1 && confirmations > 370, "{answers}, {confirmations}");
+    rig.assert_advice("unit 2 may still owe a reply");
+}
+
+/// Bug 19.
+#[test]
+fn stalls_in_a_row_never_shift_the_answers_of_a_unit_whose_replies_all_look_alike() {
+    for (protocol, stalls) in FRAMINGS.into_iter().flat_map(|it| [(it, 5), (it, 20), (it, 200)]) {
+        let (left, owed) = (Cell::new(stalls), RefCell::new(None));
+        let device = Device::speaking(protocol, async move |peer, request| {
+            if request.pdu[..2] != [3, 0] || request.pdu[2] < 100 || request.pdu[4] != 1 {
+                return;
+            }
+            owed.take().inspect(|it| peer.answer(it));
+            match left.replace(0.max(left.get() - 1)) {
+                0 => peer.answer(&request),
+                _ => _ = owed.replace(Some(request)),
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.protocol, it.match_replies, it.probe_unit) =
+                (protocol, MatchReplies::Order, Some(1));
+        });
+        for address in (100..=255).cycle().take(300) {
+            let poll = Order { unit: 1, pdu: vec![3, 0, address, 0, 1] };
+            rig.queue.forget();
+            rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+            assert!(matches!(rig.fate(&poll), Fate::Answered | Fate::Silence), "{protocol:?}");
+        }
+    }
 }
 
 #[test]
@@ -708,8 +760,10 @@ fn run(seed: u64, calm: u32) {
     });
     let mut answered = 0;
     for _ in 0..6 {
-        let mut rig =
-            bus.leader(|it| (it.timeout, it.reuse_connections) = (TIMEOUT_MS * MS, reuses));
+        let mut rig = bus.leader(|it| {
+            (it.timeout, it.reuse_connections) = (TIMEOUT_MS * MS, reuses);
+            it.after_exception_5 = Some(qgate_config::AfterException5::Nothing);
+        });
         let mut queue = |rig: &mut Rig| match (UNITS[rng.usize(..2)], rng.u8(..4)) {
             (unit, 0) => rig.queue_write(unit, crate::rig::AMPLE),
             (unit, registers) => rig.queue_poll(unit, registers),

@@ -21,6 +21,7 @@ mod sequels;
 mod slow;
 mod slow_units;
 mod udp;
+mod unanswered;
 mod watchdogs;
 
 use std::net::SocketAddr;

@@ -39,7 +39,7 @@ fn one_damaged_echo_does_not_let_the_next_confirm_a_write() {
 }
 
 #[test]
-fn a_line_without_reads_finds_out_whether_its_adapter_echoes() {
+fn a_line_without_reads_is_told_whether_its_adapter_echoes() {
     for echoes in [true, false] {
         let gateway = Device::speaking(RtuOverTcp, async move |peer, request| {
             if echoes {
@@ -50,10 +50,11 @@ fn a_line_without_reads_finds_out_whether_its_adapter_echoes() {
                 peer.answer(&request);
             }
         });
-        let mut rig =
-            Rig::new(gateway.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
+        let mut rig = Rig::new(gateway.address, |it| {
+            (it.protocol, it.answers_reads, it.echoes) = (RtuOverTcp, false, Some(echoes))
+        });
         assert_eq!([rig.write(77), rig.write(1)], [Fate::Delivered, Fate::Answered]);
-        assert_eq!((gateway.log.all().len(), rig.report().timeouts), (3 + usize::from(!echoes), 1));
+        assert_eq!((gateway.log.all().len(), rig.report().timeouts), (2, 1));
     }
 }
 
@@ -110,7 +111,7 @@ fn nor_does_it_however_long_the_true_reply_takes() {
             peer.answer(&request);
         });
         let mut rig = Rig::new(gateway.address, |it| {
-            (it.protocol, it.answers_reads) = (RtuOverTcp, answers_reads)
+            (it.protocol, it.answers_reads, it.echoes) = (RtuOverTcp, answers_reads, Some(false))
         });
         assert_eq!(rig.write_pdu(&[6, 0, 40, 0, 100]), Fate::Answered);
         let expected =

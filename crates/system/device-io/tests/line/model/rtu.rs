@@ -138,235 +138,67 @@ fn a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection() {
     assert_eq!(rig.write(1), Fate::Answered);
 }
 
+fn write_only(device: &Device, echoes: Option<bool>, reuses: bool) -> Rig {
+    Rig::new(device.address, |it| {
+        (it.protocol, it.answers_reads, it.echoes, it.reuse_connections) =
+            (RtuOverTcp, false, echoes, reuses)
+    })
+}
+
+/// Bug 1500.
 #[test]
-fn the_echo_of_a_line_that_was_dead_when_it_was_tested_confirms_no_write() {
-    let protocol = qgate_config::Protocol::RtuOverTcp;
-    for reuse_connections in [true, false] {
-        let alive_from = now() + 5 * super::TIMEOUT;
-        let device = Device::speaking(protocol, async move |peer, request| {
-            if now() >= alive_from {
-                peer.answer_with(&request, &request.pdu);
-                sleep(10 * MS).await;
-            }
-            if request.pdu[0] == 6 {
-                peer.answer_with(&request, &[0x86, 3]);
-            }
-        });
-        let mut rig = Rig::new(device.address, |it| {
-            (it.protocol, it.answers_reads, it.reuse_connections) =
-                (protocol, false, reuse_connections)
-        });
-        rig.run_for(6 * super::TIMEOUT);
-        let fates = [(); 8].map(|()| rig.write(1));
-        assert!(!fates.contains(&Fate::Answered), "{fates:?}");
-        assert_eq!(fates[7], Fate::AnsweredWith(vec![0x86, 3]));
+fn a_device_that_answers_no_reads_gets_nothing_until_its_echo_is_declared() {
+    let device = Device::speaking(RtuOverTcp, async |peer, request| peer.answer(&request));
+    let mut rig = write_only(&device, None, true);
+    assert_eq!(rig.write(1), Fate::NotSent(qgate_chain::DropReason::Undeclared));
+    assert!(device.log.all().is_empty());
+    rig.follow_advice("echoes");
+    rig.run_for(MS);
+    assert_eq!(rig.write(1), Fate::Answered);
+}
+
+#[test]
+fn a_declared_echo_confirms_no_write_even_if_the_line_was_dead_or_the_unit_is() {
+    let rejection = Fate::AnsweredWith(vec![0x86, 3]);
+    for (tenths, fate) in [(Some(0), &rejection), (Some(9), &rejection), (None, &Fate::Delivered)] {
+        for reuses in [true, false] {
+            let alive_from = now() + 5 * super::TIMEOUT;
+            let device = Device::speaking(RtuOverTcp, async move |peer, request| {
+                if now() >= alive_from {
+                    peer.answer_with(&request, &request.pdu);
+                }
+                if let Some(tenths) = tenths {
+                    sleep(super::TIMEOUT * tenths / 10).await;
+                    peer.answer_with(&request, &[0x86, 3]);
+                }
+            });
+            let mut rig = write_only(&device, Some(true), reuses);
+            rig.run_for(6 * super::TIMEOUT);
+            (0..8).for_each(|_| assert_eq!(rig.write(1), *fate));
+        }
     }
 }
 
-/// Whether any of so many writes is confirmed, if the gateway keeps each request until its slow unit
-/// has rejected the last.
-fn is_confirmed_by_a_patient_gateway(writes: usize, takes: std::time::Duration) -> bool {
-    let alive_from = now() + 5 * super::TIMEOUT;
-    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
-        if now() >= alive_from {
-            peer.answer_with(&request, &request.pdu);
-        }
-        if request.pdu[0] == 6 {
-            sleep(takes).await;
-            peer.answer_with(&request, &[0x86, 3]);
-        }
-    });
-    let mut rig =
-        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
-    rig.run_for(6 * super::TIMEOUT);
-    let writes = Vec::from_iter((0..writes).map(|_| rig.queue_write(1, AMPLE)));
-    writes.iter().any(|it| rig.fate(it) == Fate::Answered)
-}
-
 #[test]
-fn nor_does_that_echo_confirm_a_write_that_others_follow() {
-    assert!(!is_confirmed_by_a_patient_gateway(4, 200 * MS));
-}
-
-#[test]
-// Open bug 1500.
-#[should_panic(expected = "its echo has confirmed it")]
-fn nor_does_that_echo_confirm_a_write_whose_unit_takes_most_of_the_timeout() {
-    assert!(
-        !is_confirmed_by_a_patient_gateway(1, super::TIMEOUT * 9 / 10),
-        "its echo has confirmed it"
-    );
-}
-
-#[test]
-fn a_device_that_only_takes_writes_loses_no_confirmation_to_the_check_for_an_echo() {
-    let habits = ["ignores reads", "hangs up on reads", "closes after one", "stops after one"];
+fn a_device_that_only_takes_writes_gets_no_read_and_no_confirmation_is_kept_back() {
+    let habits = ["stays", "closes after one", "stops after one"];
     for (habit, pause) in habits.into_iter().flat_map(|it| [(it, 0), (it, 100), (it, 1000)]) {
         let device = Device::speaking(RtuOverTcp, async move |peer, request| {
-            if request.pdu[0] == 6 {
-                peer.answer(&request);
-            }
+            sleep(210 * MS).await;
+            peer.answer(&request);
             match habit {
-                "hangs up on reads" if request.pdu[0] != 6 => peer.stream.hang_up(),
                 "closes after one" => peer.stream.hang_up(),
                 "stops after one" => while peer.request().await.is_some() {},
                 _ => {}
             }
         });
-        let mut rig = Rig::new(device.address, |it| {
-            (it.protocol, it.answers_reads) = (RtuOverTcp, false);
-            it.reuse_connections = !habit.ends_with("after one");
-        });
-        rig.run_for(6 * super::TIMEOUT);
-        let writes = [(); 6].map(|()| {
+        let mut rig = write_only(&device, Some(false), habit == "stays");
+        for _ in 0..6 {
             rig.run_for(pause * MS);
-            rig.queue_write(1, AMPLE)
-        });
-        let fates = writes.map(|it| rig.fate(&it));
-        assert!(fates.iter().all(|it| *it == Fate::Answered), "{habit}, {pause} ms: {fates:?}");
+            let (start, write) = (now(), rig.queue_write(1, 35 * MS));
+            assert_eq!(rig.fate(&write), Fate::Answered, "{habit}, {pause} ms");
+            assert!(now() < start + 230 * MS);
+        }
+        assert!(device.log.all().iter().all(|it| it.pdu[0] == 6));
     }
-}
-
-#[test]
-fn its_first_confirmation_comes_within_300_ms_and_costs_the_next_write_nothing() {
-    let device = Device::speaking(RtuOverTcp, async |peer, request| {
-        if request.pdu[0] == 6 {
-            peer.answer(&request);
-        }
-    });
-    for count in [1, 2] {
-        let mut rig = Rig::new(device.address, |it| {
-            (it.protocol, it.answers_reads, it.timeout) = (RtuOverTcp, false, 1000 * MS)
-        })
-        .in_step();
-        let start = now();
-        let writes = Vec::from_iter((0..count).map(|_| rig.queue_write(1, 35 * MS)));
-        assert!(writes.iter().all(|it| rig.fate(it) == Fate::Answered));
-        assert!(now() < start + 300 * MS);
-        let next = rig.queue_write(1, 35 * MS);
-        assert_eq!(rig.fate(&next), Fate::Answered);
-    }
-}
-
-#[test]
-fn one_hang_up_of_an_echoing_gateway_confirms_no_write() {
-    let (alive_from, has_hung_up) = (now() + 5 * super::TIMEOUT, Cell::new(false));
-    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
-        if now() >= alive_from {
-            peer.answer_with(&request, &request.pdu);
-            sleep(10 * MS).await;
-            match has_hung_up.replace(true) {
-                false => peer.stream.hang_up(),
-                true if request.pdu[0] == 6 => peer.answer_with(&request, &[0x86, 3]),
-                true => {}
-            }
-        }
-    });
-    let mut rig =
-        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
-    rig.run_for(6 * super::TIMEOUT);
-    assert!((0..6).all(|_| rig.write(1) != Fate::Answered));
-}
-
-#[test]
-fn a_check_that_a_busy_gateway_discards_is_made_again_once_the_line_is_quiet() {
-    let (alive_from, is_awake) = (now() + 5 * super::TIMEOUT, Cell::new(false));
-    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
-        if now() >= alive_from {
-            peer.answer_with(&request, &request.pdu);
-        }
-        if request.pdu[0] == 6 {
-            sleep(200 * MS).await;
-            peer.stream.read();
-            if is_awake.replace(true) {
-                peer.answer_with(&request, &[0x86, 3]);
-            }
-        }
-    });
-    let mut rig =
-        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
-    rig.run_for(6 * super::TIMEOUT);
-    rig.write(1);
-    rig.run_for(super::TIMEOUT * 3 / 2);
-    assert!((0..5).all(|_| rig.write(1) != Fate::Answered));
-}
-
-/// A line whose gateway echoes only from now on, and discards requests while it awaits a dead unit.
-fn behind_a_dead_unit(idle_close: std::time::Duration) -> (Device, Rig) {
-    let alive_from = now() + 5 * super::TIMEOUT;
-    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
-        if now() >= alive_from {
-            peer.answer_with(&request, &request.pdu);
-        }
-        if request.pdu[0] == 6 {
-            sleep(350 * MS).await;
-            peer.stream.read();
-        }
-    });
-    let mut rig = Rig::new(device.address, |it| {
-        (it.protocol, it.answers_reads, it.idle_close) = (RtuOverTcp, false, idle_close)
-    });
-    rig.run_for(6 * super::TIMEOUT);
-    (device, rig)
-}
-
-/// What becomes of a write that follows another by one and a half timeouts.
-fn second_write_behind_a_dead_unit(idle_close: std::time::Duration) -> Fate {
-    let (_device, mut rig) = behind_a_dead_unit(idle_close);
-    rig.write(1);
-    rig.run_for(super::TIMEOUT * 3 / 2);
-    rig.write(1)
-}
-
-#[test]
-fn so_it_is_if_the_unit_is_dead() {
-    assert_eq!(second_write_behind_a_dead_unit(std::time::Duration::ZERO), Fate::Delivered);
-}
-
-#[test]
-// Open bug 1500.
-#[should_panic(expected = "its echo has confirmed it")]
-fn so_it_is_if_the_idle_connection_has_been_closed() {
-    let fate = second_write_behind_a_dead_unit(super::TIMEOUT * 4 / 5);
-    assert_ne!(fate, Fate::Answered, "its echo has confirmed it");
-}
-
-/// The gateway has no echo, and is deaf while it awaits a read.
-#[test]
-// Open bug 1500.
-#[should_panic(expected = "the last check has cost a write")]
-fn the_last_check_for_an_echo_costs_a_sound_gateway_no_write() {
-    let device = Device::speaking(RtuOverTcp, async move |peer, request| {
-        if request.pdu[0] != 3 {
-            return peer.answer(&request);
-        }
-        sleep(super::TIMEOUT * 7 / 10).await;
-        peer.stream.read();
-    });
-    let mut rig =
-        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false));
-    rig.run_for(6 * super::TIMEOUT);
-    for tenths in [9, 13, 13, 13, 13] {
-        let start = now();
-        assert_eq!(rig.write(1), Fate::Answered, "the last check has cost a write");
-        rig.run_for((start + super::TIMEOUT * tenths / 10).since(now()));
-    }
-}
-
-#[test]
-// Open bug 1500.
-#[should_panic(expected = "that is too late for run_once")]
-fn the_check_does_not_delay_a_slow_unit_s_first_confirmation_past_300_ms() {
-    let device = Device::speaking(RtuOverTcp, async |peer, request| {
-        if request.pdu[0] == 6 {
-            sleep(210 * MS).await;
-            peer.answer(&request);
-        }
-    });
-    let mut rig =
-        Rig::new(device.address, |it| (it.protocol, it.answers_reads) = (RtuOverTcp, false))
-            .in_step();
-    let start = now();
-    assert_eq!(rig.write(1), Fate::Answered);
-    assert!(now() < start + 300 * MS, "that is too late for run_once");
 }

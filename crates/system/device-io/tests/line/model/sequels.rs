@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use qgate_config::{Controller, MatchReplies, Protocol};
+use qgate_chain::DropReason;
+use qgate_config::{AfterException5, Controller, MatchReplies, Protocol};
 
 use super::clock::{now, sleep, spawn, until};
 use super::device::Device;
@@ -15,6 +16,7 @@ use crate::rig::{AMPLE, Dispatch, Fate, MS, Order};
 
 const ACKNOWLEDGE: [u8; 2] = [0x86, 5];
 const SLOW_VALUE: [u8; 4] = [3, 2, 0, 9];
+const REFUSED: Fate = Fate::NotSent(DropReason::Undeclared);
 const LINES: [(Protocol, MatchReplies); 3] = [
     (Protocol::Tcp, MatchReplies::Id),
     (Protocol::Tcp, MatchReplies::Order),
@@ -23,6 +25,31 @@ const LINES: [(Protocol, MatchReplies); 3] = [
 
 fn rig_on(device: &Device, line: (Protocol, MatchReplies)) -> Rig {
     Rig::new(device.address, |it: &mut Controller| (it.protocol, it.match_replies) = line).in_step()
+}
+
+fn declaring(
+    device: &Device,
+    line: (Protocol, MatchReplies),
+    next: Option<AfterException5>,
+) -> Rig {
+    Rig::new(device.address, |it| {
+        ((it.protocol, it.match_replies), it.after_exception_5) = (line, next)
+    })
+    .in_step()
+}
+
+/// Has another node take the device over, with the same chain.
+fn succeed(
+    old: Rig,
+    device: &Device,
+    line: (Protocol, MatchReplies),
+    next: Option<AfterException5>,
+) -> Rig {
+    let mut new = Rig::new(device.address, |it| {
+        ((it.protocol, it.match_replies), it.after_exception_5) = (line, next)
+    });
+    (new.queue.chain, new.queue.has_predecessor) = (old.queue.chain, true);
+    new
 }
 
 /// It acknowledges each write twice, and then confirms it byte by byte.
@@ -87,7 +114,7 @@ fn a_command_that_gets_no_sequel_is_not_given_a_copy_of_a_later_one_s_answer() {
             [6, ..] => (0..2).for_each(|_| peer.answer(&request)),
             _ => peer.answer(&request),
         });
-        let mut rig = rig_on(&device, line);
+        let mut rig = declaring(&device, line, Some(AfterException5::Nothing));
         assert_eq!(rig.write_pdu(&[6, 0, 9, 0, 1]), Fate::AnsweredWith(ACKNOWLEDGE.into()));
         assert_eq!(rig.write_pdu(&[6, 0, 9, 0, 2]), Fate::Answered);
         rig.run_for(TIMEOUT);
@@ -125,8 +152,9 @@ fn a_slow_command_s_confirmation_never_confirms_the_next_write() {
                 [5, 3].map(|code| Fate::AnsweredWith(vec![start[0] | 0x80, code]));
             assert_eq!(rig.write_pdu(&slow), later);
             let fate = rig.write_pdu(&rejected);
-            assert!(fate == refusal || fate == Fate::Delivered, "{line:?}: {fate:?}");
-            assert_eq!(rig.read(1), Fate::Answered);
+            let with_ids = if is_deaf { Fate::Delivered } else { refusal };
+            assert_eq!(fate, if line == LINES[0] { with_ids } else { REFUSED }, "{line:?}");
+            assert!((0..2).any(|_| rig.read(1) == Fate::Answered));
             assert!(rig.queue.sequels.iter().all(|it| it.1 == answer_to(&slow)), "{line:?}");
         }
     }
@@ -161,7 +189,7 @@ fn a_value_that_is_ready_for_the_next_read_does_not_shut_other_reads_out_for_goo
                 false => peer.answer(&request),
             }
         });
-        let mut rig = rig_on(&device, line);
+        let mut rig = declaring(&device, line, Some(AfterException5::Nothing));
         for _ in 0..3 {
             assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
             assert_eq!(
@@ -179,10 +207,10 @@ fn nor_does_a_read_that_never_gets_more_than_exception_5() {
             [0, 9] => peer.answer_with(&request, &[0x83, 5]),
             _ => peer.answer(&request),
         });
-        let mut rig = rig_on(&device, line);
-        for second in 0..90 {
+        let mut rig = declaring(&device, line, Some(AfterException5::Nothing));
+        for _ in 0..90 {
             assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
-            assert!(rig.read(1) == Fate::Answered || second == 0, "{line:?}");
+            assert_eq!(rig.read(1), Fate::Answered, "{line:?}");
             rig.run_for(1000 * MS);
         }
     }
@@ -205,252 +233,108 @@ fn a_sequel_outlasts_a_whole_round_of_the_line_s_ids() {
     assert_eq!(rig.queue.sequels, [(write.id(), write.pdu)]);
 }
 
-#[test]
-fn a_confirmation_that_takes_over_30_s_confirms_no_other_write() {
-    let device = slow_at_address_9(Protocol::RtuOverTcp, true);
-    let mut rig = rig_on(&device, LINES[2]);
-    rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 1]);
-    rig.run_for(31_000 * MS);
-    let fate = rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 99]);
-    assert_ne!(fate, Fate::Answered, "the rejected write was confirmed");
+/// It puts off each request for address 9, and answers the last when `finish` is called.
+fn finishing_on_cue(protocol: Protocol) -> (Device, impl Fn()) {
+    let (newest, slow) =
+        (Rc::new(RefCell::new(Stream::default())), Rc::new(RefCell::new(Vec::new())));
+    let (stream, sequel) = (newest.clone(), slow.clone());
+    let device = Device::speaking(protocol, async move |peer, request| {
+        newest.replace(peer.stream.clone());
+        if request.pdu[1..3] != [0, 9] {
+            return peer.answer(&request);
+        }
+        peer.answer_with(&request, &[request.pdu[0] | 0x80, 5]);
+        slow.replace(peer.frame(&request, &answer_to(&request.pdu)));
+    });
+    (device, move || stream.borrow().write(&sequel.borrow()))
 }
 
-/// It acknowledges the first request for address 9, and rejects the value 99. Once `is_done` is set,
-/// the later answer comes just before the next reply, or `in_its_place`.
-fn finishing_on_cue(protocol: Protocol, is_done: Rc<Cell<bool>>, in_its_place: bool) -> Device {
-    let (slow, has_begun) = (Cell::new(None), Cell::new(false));
-    Device::speaking(protocol, async move |peer, request| {
-        if is_done.take() {
-            peer.answer(&slow.take().unwrap());
-            sleep(10 * MS).await;
-            if in_its_place {
-                return;
-            }
-        }
-        match request.pdu[..] {
-            [function, .., 99] => peer.answer_with(&request, &[function | 0x80, 3]),
-            [function, 0, 9, ..] if !has_begun.replace(true) => {
-                peer.answer_with(&request, &[function | 0x80, 5]);
-                slow.set(Some(request));
-            }
-            _ => peer.answer(&request),
-        }
-    })
-}
-
+/// Bugs 1309 and 1625.
 #[test]
-fn like_reads_are_served_while_a_slow_one_is_owed_and_never_get_its_values() {
-    for (line, in_its_place) in LINES[1..].iter().flat_map(|&it| [(it, false), (it, true)]) {
-        for seconds in [5, 100] {
-            let is_done = Rc::new(Cell::new(false));
-            let device = finishing_on_cue(line.0, is_done.clone(), in_its_place);
-            let mut rig = rig_on(&device, line);
-            assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
-            for second in 0..seconds + 5 {
-                rig.run_for(1000 * MS);
-                is_done.set(second == seconds);
-                for poll in [(); 3].map(|()| rig.queue_poll(1, 1)) {
-                    assert_eq!(rig.fate(&poll), Fate::Answered, "{line:?} at {second} s");
-                }
-            }
-        }
-    }
-}
-
-#[test]
-fn a_slow_read_s_failure_shifts_no_answers_of_another_size() {
-    for &line in &LINES[1..] {
-        let device = Device::speaking(line.0, async |peer, mut request| {
-            if request.pdu[1..3] == [0, 9] {
-                peer.answer_with(&request, &[0x83, 5]);
-                request = peer.request().await.unwrap();
-                peer.answer_with(&request, &[0x83, 4]);
-            }
-            sleep(10 * MS).await;
-            peer.answer(&request);
-        });
+fn an_undeclared_function_is_refused_until_its_answer_comes_however_long_and_whoever_leads() {
+    for (&line, has_new_leader) in LINES[1..].iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (device, finish) = finishing_on_cue(line.0);
         let mut rig = rig_on(&device, line);
-        poll_of_address_9(&mut rig);
-        rig.run_for(100_000 * MS);
-        let fates = [(); 3].map(|()| rig.queue_poll(1, 4)).map(|it| rig.fate(&it));
-        assert_eq!(fates, [Fate::Silence, Fate::Answered, Fate::Answered]);
-    }
-}
-
-/// What becomes of a write of `value` to the address of a command that was put off long ago.
-fn write_long_after(
-    line: (Protocol, MatchReplies),
-    value: u8,
-    ends: bool,
-    is_missed: bool,
-) -> Fate {
-    let is_done = Rc::new(Cell::new(false));
-    let device = finishing_on_cue(line.0, is_done.clone(), is_missed);
-    let mut rig = rig_on(&device, line);
-    rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 1]);
-    rig.run_for(100_000 * MS);
-    assert_eq!(rig.read(1), Fate::Answered);
-    is_done.set(ends);
-    let (start, fate) = (now(), rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, value]));
-    assert!(now() < start + TIMEOUT / 4);
-    fate
-}
-
-#[test]
-fn a_command_that_was_put_off_long_ago_neither_confirms_a_like_write_nor_costs_it_its_answer() {
-    for line in LINES {
-        assert_eq!(write_long_after(line, 2, false, false), Fate::Answered);
-        for ends in [false, true] {
-            assert_eq!(write_long_after(line, 99, ends, false), Fate::AnsweredWith(vec![0x90, 3]));
-        }
-    }
-}
-
-#[test]
-// Open bug 1309.
-#[should_panic(expected = "the unheard write was confirmed")]
-fn nor_does_it_confirm_a_write_that_its_unit_misses_just_then() {
-    let fate = write_long_after(LINES[2], 99, true, true);
-    assert_ne!(fate, Fate::Answered, "the unheard write was confirmed");
-}
-
-#[test]
-fn the_reply_that_a_sequel_has_displaced_goes_neither_to_the_slow_read_nor_to_its_next_try() {
-    for (line, gap) in LINES[1..].iter().flat_map(|&it| [(it, 0), (it, 30)]) {
-        let is_done = Rc::new(Cell::new(false));
-        let (cue, slow) = (is_done.clone(), Cell::new(None));
-        let device = Device::speaking(line.0, async move |peer, request| {
-            if cue.take() {
-                peer.answer(&slow.take().unwrap());
-            }
-            sleep(10 * MS).await;
-            if request.pdu[1..3] != [0, 9] {
-                return peer.answer(&request);
-            }
-            peer.answer_with(&request, &[0x83, 5]);
-            slow.set(Some(request));
-        });
-        let mut rig = Rig::new(device.address, |it| {
-            ((it.protocol, it.match_replies), it.gap) = (line, gap * MS)
-        });
-        poll_of_address_9(&mut rig);
-        rig.run_for(2000 * MS);
-        is_done.set(true);
-        assert_eq!(rig.read(1), Fate::Answered);
         assert_eq!(poll_of_address_9(&mut rig), Fate::AnsweredWith(vec![0x83, 5]));
-        assert_eq!(rig.queue.sequels, []);
-    }
-}
-
-#[test]
-fn no_write_waits_for_a_poll_s_repeats() {
-    for seconds in [2, 40] {
-        let device = Device::speaking(LINES[2].0, async |peer, request| {
-            sleep(25 * MS).await;
-            match request.pdu[1..3] {
-                [0, 9] => peer.answer_with(&request, &[0x83, 5]),
-                _ => peer.answer(&request),
-            }
-        });
-        let mut rig = rig_on(&device, LINES[2]);
-        poll_of_address_9(&mut rig);
-        rig.run_for(seconds * 1000 * MS);
-        let (_, write) = (rig.queue_poll(1, 1), rig.queue_write(1, 45 * MS));
-        assert_eq!(rig.fate(&write), Fate::Answered);
-    }
-}
-
-#[test]
-fn several_sequels_in_a_row_shift_no_poll_s_answer() {
-    for (line, count) in LINES[1..].iter().flat_map(|&it| [(it, 2), (it, 3), (it, 5)]) {
-        let device = Device::speaking(line.0, {
-            let slow = RefCell::new(Vec::new());
-            async move |peer, request| {
-                if request.pdu[1..3] == [0, 9] {
-                    peer.answer_with(&request, &[0x83, 5]);
-                    return slow.borrow_mut().push(request);
-                }
-                for request in slow.take().into_iter().chain([request]) {
-                    sleep(10 * MS).await;
-                    peer.answer(&request);
-                }
-            }
-        });
-        let mut rig = rig_on(&device, line);
-        (0..count).for_each(|_| _ = poll_of_address_9(&mut rig));
-        rig.run_for(2000 * MS);
-        let fates = [(); 20].map(|()| rig.queue_poll(1, 1)).map(|it| rig.fate(&it));
-        assert!(fates.iter().all(|it| matches!(it, Fate::Answered | Fate::Silence)), "{fates:?}");
-        rig.run_for(30_000 * MS);
-        assert_eq!(rig.read(1), Fate::Answered);
-    }
-}
-
-/// A poll's fate so many `seconds` after a like read was put off, if its value changes with each read.
-/// That read's sequel comes before the reply to the poll's try of this number.
-fn poll_of_a_live_value(seconds: u32, sequel_at: u8, has_new_leader: bool) -> Fate {
-    let tries = Cell::new(0);
-    let device = Device::speaking(LINES[2].0, async move |peer, request| match request.pdu[1..3] {
-        [0, 0] => peer.answer(&request),
-        [0, 9] => peer.answer_with(&request, &[0x83, 5]),
-        _ => {
-            tries.update(|it| it + 1);
-            if tries.get() == sequel_at {
-                peer.answer_with(&request, &SLOW_VALUE);
-                sleep(10 * MS).await;
-            }
-            peer.answer_with(&request, &[3, 2, 1, tries.get()]);
+        let heard = device.log.all().len();
+        if has_new_leader {
+            rig = succeed(rig, &device, line, None);
         }
+        for _ in 0..100 {
+            assert_eq!([rig.read(1), poll_of_address_9(&mut rig)], [Fate::Silence, Fate::Silence]);
+            rig.run_for(1000 * MS);
+        }
+        assert_eq!(rig.write(1), Fate::Answered, "{line:?}");
+        assert!(device.log.all()[heard..].iter().all(|it| it.pdu[0] != 3), "not even as a probe");
+        rig.assert_advice("after_exception_5 = ");
+        finish();
+        rig.run_for(10 * MS);
+        assert_eq!((rig.read(1), rig.queue.chain.put_off()), (Fate::Answered, &[][..]), "{line:?}");
+        assert_eq!(
+            (rig.queue.sequels.len(), rig.report().diagnosis),
+            (usize::from(!has_new_leader), None)
+        );
+    }
+}
+
+#[test]
+fn other_units_keep_that_function_only_if_their_replies_are_signed() {
+    for (line, fate) in [(LINES[1], REFUSED), (LINES[2], Fate::Answered)] {
+        let (device, _) = finishing_on_cue(line.0);
+        let mut rig = rig_on(&device, line);
+        rig.write_pdu(&[6, 0, 9, 0, 1]);
+        assert_eq!([rig.write(1), rig.write(2), rig.read(1)], [REFUSED, fate, Fate::Answered]);
+    }
+}
+
+#[test]
+fn the_advised_setting_ends_the_refusal_for_every_leader() {
+    let (device, _) = finishing_on_cue(LINES[2].0);
+    let mut rig = rig_on(&device, LINES[2]);
+    rig.write_pdu(&[6, 0, 9, 0, 1]);
+    rig.follow_advice("after_exception_5");
+    rig.run_for(10 * MS);
+    assert_eq!((rig.write(1), rig.queue.chain.put_off()), (Fate::Answered, &[][..]));
+}
+
+#[test]
+fn no_answer_ends_it_if_the_exception_may_have_been_another_request_s() {
+    let device = Device::speaking(LINES[2].0, async |peer, request| {
+        if request.pdu[..3] == [6, 0, 9] {
+            sleep(TIMEOUT + 50 * MS).await;
+            peer.answer_with(&request, &ACKNOWLEDGE);
+            sleep(50 * MS).await;
+        }
+        peer.answer(&request);
     });
     let mut rig = rig_on(&device, LINES[2]);
-    poll_of_address_9(&mut rig);
-    if has_new_leader {
-        rig = Rig::new(device.address, |it| it.protocol = LINES[2].0);
-        rig.queue.has_predecessor = true;
+    assert_eq!(rig.write_pdu(&[6, 0, 9, 0, 1]), Fate::Delivered);
+    rig.run_for(5 * TIMEOUT);
+    assert_eq!((rig.write(1), rig.queue.sequels.len()), (REFUSED, 0));
+}
+
+#[test]
+fn a_declared_answer_holds_the_line_and_costs_no_request() {
+    for &line in &LINES[1..] {
+        let device = slow_at_address_9(line.0, false);
+        let mut rig = declaring(&device, line, Some(AfterException5::Answer));
+        let [slow, rejected] = [1, 99].map(|it| rig.queue_pdu(1, &[16, 0, 9, 0, 1, 2, 0, it]));
+        assert_eq!(rig.fate(&slow), Fate::AnsweredWith(vec![0x90, 5]));
+        assert_eq!(rig.fate(&rejected), Fate::AnsweredWith(vec![0x90, 3]));
+        assert_eq!(rig.queue.sequels, [(slow.id(), answer_to(&slow.pdu))]);
+        assert!(rig.queue.chain.is_empty());
     }
-    rig.run_for(seconds * 1000 * MS);
-    rig.read(1)
 }
 
 #[test]
-// Open bug 1309.
-#[should_panic(expected = "it got no answer")]
-fn a_like_poll_of_a_live_value_is_served_while_a_sequel_is_due() {
-    assert_ne!(poll_of_a_live_value(5, 0, false), Fate::Silence, "it got no answer");
-}
-
-#[test]
-// Open bug 1309.
-#[should_panic(expected = "it got the sequel")]
-fn it_does_not_get_a_sequel_that_takes_over_30_s() {
-    let fate = poll_of_a_live_value(40, 3, false);
-    assert_ne!(fate, Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
-}
-
-#[test]
-// Open bug 1309.
-#[should_panic(expected = "it got the sequel")]
-fn nor_one_that_an_earlier_leader_was_owed() {
-    let fate = poll_of_a_live_value(5, 1, true);
-    assert_ne!(fate, Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
-}
-
-#[test]
-// Open bug 1309.
-#[should_panic(expected = "it got the sequel")]
-fn nor_one_of_a_read_that_was_once_waited_for_in_vain() {
-    let device = Device::speaking(LINES[2].0, async |peer, request| match request.pdu[..3] {
-        [3, 0, 9] => peer.answer_with(&request, &[0x83, 5]),
-        [3, 0, 0] | [6, ..] => peer.answer(&request),
-        _ => peer.answer_with(&request, &SLOW_VALUE),
-    });
-    let mut rig = rig_on(&device, LINES[2]);
-    for seconds in [31, 2] {
-        poll_of_address_9(&mut rig);
-        rig.run_for(seconds * 1000 * MS);
-    }
-    let (poll, _) = (rig.queue_poll(1, 1), rig.queue_write(1, AMPLE));
-    assert_ne!(rig.fate(&poll), Fate::AnsweredWith(SLOW_VALUE.into()), "it got the sequel");
+fn one_that_fails_to_come_holds_it_for_a_timeout() {
+    let (device, _) = finishing_on_cue(LINES[2].0);
+    let mut rig = declaring(&device, LINES[2], Some(AfterException5::Answer));
+    rig.write_pdu(&[6, 0, 9, 0, 1]);
+    let start = now();
+    assert_eq!(rig.write(1), Fate::Answered);
+    assert!((TIMEOUT..TIMEOUT + 30 * MS).contains(&now().since(start)));
+    rig.assert_advice("after_exception_5 = \"nothing\"");
 }
 
 /// Set `CHAOS_SEEDS` for a longer run.
@@ -464,56 +348,44 @@ fn sequels_at_random_times_give_nobody_another_s_values() {
     }
 }
 
-#[test]
-// Open bug 1625.
-#[should_panic(expected = "AnsweredWith([3, 2, 0, 9])")]
-fn nor_do_they_if_one_crosses_a_repeat_of_its_own_read() {
-    let tries = Cell::new(0);
-    let device = Device::speaking(LINES[2].0, async move |peer, request| {
-        tries.update(|it| it + u8::from(request.pdu[1..3] != [0, 0]));
-        if request.pdu[1..3] != [0, 0] && matches!(tries.get(), 2 | 3) {
-            peer.answer_with(&request, &SLOW_VALUE);
-            sleep(10 * MS).await;
-        }
-        match request.pdu[1..3] {
-            [0, 9] => peer.answer_with(&request, &[0x83, 5]),
-            _ => peer.answer(&request),
-        }
-    });
-    let mut rig = rig_on(&device, LINES[2]);
-    (0..2).for_each(|_| _ = poll_of_address_9(&mut rig));
-    rig.run_for(3000 * MS);
-    assert_eq!(rig.read(1), Fate::Answered);
-}
-
-/// The device works on one read of address 9 at a time, and serves other requests meanwhile.
+/// The device serves other requests while it works on a read of address 9. That may be repeated
+/// meanwhile, and the lead may move.
 fn poll_amid_sequels(seed: u64) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let (line, gap, takes) = (LINES[rng.usize(1..3)], rng.u32(..2) * 15 * MS, rng.u32(..12) * MS);
-    let owed = Rc::new(RefCell::new(None::<(Stream, Vec<u8>)>));
-    let (job, job_in_hand, mut dice) = (owed.clone(), owed.clone(), rng.fork());
+    let owed = Rc::new(RefCell::new(None::<Vec<u8>>));
+    let (job, mut dice) = (owed.clone(), rng.fork());
+    let next = rng.bool().then_some(AfterException5::Answer);
+    let newest = Rc::new(RefCell::new(Stream::default()));
+    let stream = newest.clone();
     spawn(async move {
         loop {
             until(|| job.borrow().is_some()).await;
-            sleep(dice.u32(1..1500) * MS).await;
-            job.take().inspect(|(stream, sequel)| stream.write(sequel));
+            sleep(dice.u32(1..if next.is_some() { 380 } else { 1500 }) * MS).await;
+            job.take().inspect(|sequel| stream.borrow().write(sequel));
         }
     });
     let device = Device::speaking(line.0, async move |peer, request| {
+        newest.replace(peer.stream.clone());
         sleep(takes).await;
         if request.pdu[1..3] != [0, 9] {
             return peer.answer(&request);
         }
         peer.answer_with(&request, &[0x83, 5]);
-        owed.replace(Some((peer.stream.clone(), peer.frame(&request, &SLOW_VALUE))));
+        owed.replace(Some(peer.frame(&request, &SLOW_VALUE)));
     });
-    let mut rig =
-        Rig::new(device.address, |it| ((it.protocol, it.match_replies), it.gap) = (line, gap));
+    let mut rig = Rig::new(device.address, |it| {
+        ((it.protocol, it.match_replies), it.gap, it.after_exception_5) = (line, gap, next)
+    });
     let mut answered = 0;
     for _ in 0..300 {
         let fate = match rng.u8(..20) {
-            0 if job_in_hand.borrow().is_none() => poll_of_address_9(&mut rig),
-            0 | 1 => {
+            0 => poll_of_address_9(&mut rig),
+            4 if rng.u8(..4) == 0 => {
+                rig = succeed(rig, &device, line, next);
+                continue;
+            }
+            1 => {
                 rig.run_for(rng.u32(..500) * MS);
                 continue;
             }
@@ -529,5 +401,6 @@ fn poll_amid_sequels(seed: u64) {
         assert!(!is_wrong, "seed {seed}: {fate:?}");
     }
     assert!(rig.queue.sequels.iter().all(|it| it.1 == SLOW_VALUE), "seed {seed}: a wrong sequel");
-    assert!(answered > 0, "seed {seed}: nothing was answered");
+    let is_refused = !rig.queue.chain.put_off().is_empty();
+    assert!(answered > 0 || is_refused, "seed {seed}: nothing was answered");
 }

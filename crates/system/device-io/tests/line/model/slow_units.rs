@@ -90,7 +90,11 @@ fn a_slow_sensor_does_not_pass_for_prompt_at_any_steady_pace() {
             assert!((0..20).any(|_| rig.read(1) == Fate::Answered));
             left.set(4);
             let fates = Vec::from_iter((0..30).map(|_| rig.read(1)));
-            assert_own_answers(&fates, &format!("{protocol:?}, {pace:?}"));
+            let is_right = fates.iter().all(|it| matches!(it, Fate::Answered | Fate::Silence));
+            assert!(is_right, "{protocol:?}, {pace:?}: {fates:?}");
+            if fates[29] != Fate::Answered {
+                rig.assert_advice("answers_reads = false");
+            }
         };
         let paces = (0..80).map(|it| TIMEOUT * 3 / 2 + TIMEOUT / 40 * it + MS);
         thread::scope(|scope| paces.for_each(|it| _ = scope.spawn(move || run(it))));

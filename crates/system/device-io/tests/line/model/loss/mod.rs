@@ -13,6 +13,7 @@ use qgate_controller::{Losses, Supersedes};
 
 use self::link::{Kind, Link};
 use self::tcp::{LINUX, LWIP, NAGLE, Stack};
+use super::TIMEOUT;
 use super::clock::{now, sleep};
 use super::device::{Device, Peer};
 use crate::rig::{Dispatch, FIXED_ID_UNIT, Fate, MS, Order};
@@ -295,22 +296,34 @@ fn without_ids_lost_noise_as_long_as_an_answer_shifts_no_answer() {
     assert_eq!(rig.report().losses.answers, 1);
 }
 
+/// Bug 1303.
 #[test]
 fn a_stall_that_uses_up_a_write_s_time_does_not_pass_for_the_device_s_silence() {
-    for stall in [0, 100, 800] {
-        let device = Device::on_request(async |peer, request| {
-            if request.unit == 1 {
+    for (stall, answers_reads) in [10, 30, 100].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        for is_missed in [false, true] {
+            let device = Device::on_request(async move |peer, request| {
+                if (request.unit, request.pdu[0]) == (2, 6) {
+                    if is_missed {
+                        return;
+                    }
+                    sleep(TIMEOUT - 5 * MS).await;
+                }
                 peer.answer(&request);
-            }
-        });
-        let mut rig = Rig::warm(&device, LINUX, |_| {});
-        rig.network.delay = stall * MS;
-        let write = rig.queue_write(2, CUTOFF);
-        rig.run_for(stall * MS / 8);
-        rig.network.delay = Duration::ZERO;
-        rig.network.loses = Box::new(|kind| kind == Kind::Ping);
-        assert_eq!(rig.fate(&write), Fate::Delivered);
-        assert_eq!(rig.queue.lost_answers.contains(&write), stall > 0);
+            });
+            let mut rig = Rig::warm(&device, LINUX, |it| {
+                (it.timeout, it.answers_reads) = (TIMEOUT, answers_reads)
+            });
+            rig.network.delay = stall * MS;
+            let write = rig.queue_write(2, CUTOFF);
+            rig.run_for(stall * MS / 8);
+            rig.network.delay = Duration::ZERO;
+            rig.network.loses = Box::new(|kind| kind == Kind::Ping);
+            rig.fate(&write);
+            assert_eq!(rig.read(2), Fate::Answered);
+            let case = format!("{stall} ms, {answers_reads}");
+            assert_eq!(rig.queue.ignored.contains(&write.id()), is_missed, "{case}");
+        }
     }
 }
 

@@ -35,7 +35,9 @@ const CONTROLLERS: Controllers = [
     ("without ids", |it| it.match_replies = MatchReplies::Order),
     ("serial", |it| it.protocol = Protocol::RtuOverTcp),
     ("echoing", |it| it.protocol = Protocol::RtuOverTcp),
-    ("write-only", |it| (it.protocol, it.answers_reads) = (Protocol::RtuOverTcp, false)),
+    ("write-only", |it| {
+        (it.protocol, it.answers_reads, it.echoes) = (Protocol::RtuOverTcp, false, Some(false))
+    }),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
