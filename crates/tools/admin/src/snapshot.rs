@@ -241,6 +241,8 @@ pub struct ControllerSnapshot {
     pub hung: bool,
     /// Whether it answered the latest writes with a gateway's word that the device is out of reach.
     pub gateway_fails: bool,
+    /// Whether its connection was lately ended for one station's loss, perhaps at another's cost.
+    pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
     /// What is wrong with it at present and what to do, such as the setting to change.

@@ -204,6 +204,7 @@ impl System {
             is_slow: report.is_slow,
             is_only_slow: report.is_only_slow && stations.advice.is_none(),
             gateway_fails: report.gateway_fails,
+            has_hung_up: report.has_hung_up,
             diagnosis: report
                 .diagnosis
                 .into_iter()

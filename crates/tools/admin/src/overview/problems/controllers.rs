@@ -80,6 +80,14 @@ impl Found {
                           these have in common.";
             self.add(Warning, title, advice).controller(views, &view.name).node(node);
         }
+        if view.has_hung_up {
+            let title = "Connection ended, since a station that had written left or fell silent";
+            let advice = "That stops a drive, and can cost a write. If the device has no watchdog, \
+                          set commanded_by = []. Otherwise list the stations that command it, as in \
+                          commanded_by = [\"NAME\"], and if they pause for 3 s while screens poll, \
+                          set max_connections = 2.";
+            self.add(Warning, title, advice).controller(views, &view.name);
+        }
         if let Some(refusal) = &view.tls_refusal {
             let advice = "If it should have access, see docs/tls.md for the certificates it needs.";
             // The node is not at fault, and `doctor` would fail one that is named.
