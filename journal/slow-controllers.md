@@ -1,5 +1,7 @@
 # Slow controllers
 
+A slow controller no longer needs `max_connections` for [a second connection](second-connection.md).
+
 ## Problem
 A controller that serves one request on each connection in each scan gives eight screens eight answers
 a scan directly, and one through a gate with one connection. A write also waits out the poll before it.

@@ -1,5 +1,7 @@
 # Letting a device's watchdog trip
 
+The rules here for who is in command, and for `keep_alive_ms`, have been replaced by [Writers aren't ranked](writers-are-not-ranked.md).
+
 ## The problem
 A drive stops when the station that commands it is lost. A model that had written none of the product put two mock drives behind 0.4.0, and both still ran 8 s after their station had left (bug 551).
 

@@ -30,18 +30,19 @@ A second round took three more ways. [The design](../watchdogs.md#who-may-be-in-
 
 A third round removed the ranking of steady writers, after a further model had turned it round with one pause of a second. The loss of any steady writer now ends the connection, whoever writes on.
 
-**Still open:** a station that hangs while a screen that wrote later polls, and one that doesn't write steadily and is lost while another does. Each has a twin with the same bytes at the same times, in which the drive must not stop.
-In the first, the silent writer is a screen that changed a parameter, and the later one is the commander, which feeds the watchdog by polls. In the second, the lost one is that screen, and the steady one commands.
+A fourth round [removed all ranking](../writers-are-not-ranked.md), which ended a hang behind a later writer, the loss of one that writes seldom, and the three ways under "Attempts".
+
+**Still open:** a second host's writes feed a watchdog that goes by the address. That entry has the attempt on it.
 
 ## Test
 `lost_station_keeps_drive_running` and `successors_probes_feed_a_drive` show their faults on 0.5.0, and pass. So do `polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent` and `a_device_that_was_slow_to_start_gets_its_second_connection`.
 The second round's are `a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay`, `a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last` and `a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed`. Each fails without its fix.
-The third round's are `so_it_is_while_an_earlier_one_does`, `a_commander_s_pause_does_not_hide_its_loss` and `such_a_screen_does_not_hide_the_commander_s_loss`.
-`a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later` and `the_loss_of_a_station_that_wrote_once_is_shown_while_a_screen_writes_steadily` are expected to fail.
+The fourth round's are `a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later`, `the_loss_of_a_station_that_wrote_once_is_shown_while_a_screen_writes_steadily`, `the_loss_of_any_of_twelve_steady_writers_is_shown_while_the_others_write_on`, `so_it_does_in_its_first_moment_and_beside_another_writer` and `a_station_that_connects_again_does_not_hide_the_loss_of_one_that_left_with_it`. They replace the third's.
+`a_second_host_s_writes_do_not_feed_a_watchdog_that_goes_by_the_address` is expected to fail.
 
 ## Cost
 A follower sends one small message a second for each connection that has written. A pause of 5 s of the station's node ended its drive's connection, and one of 2 s didn't.
-A screen that wrote first and then closes now stops a drive whose station only polls, and one that writes steadily stops any ([bug 1780](1780-closing-a-screen-stops-a-drive.md)). A device with `settle_ms` serves nobody for that long after a hang-up ([bug 1624](1624-hang-up-costs-a-settling-device-writes.md)).
+Any screen that has written stops a drive when it closes ([bug 1780](1780-closing-a-screen-stops-a-drive.md)). A device with `settle_ms` serves nobody for that long after a hang-up ([bug 1624](1624-hang-up-costs-a-settling-device-writes.md)).
 
 ## Attempts
 - Sparing only the units that this line had written missed a drive whose last write went by an earlier leader. A second model found that.
@@ -50,5 +51,5 @@ A screen that wrote first and then closes now stops a drive whose station only p
 - Seniority alone first decided between two steady writers. Another model showed that the closing of a screen which wrote a sign of life each second then stopped a drive that was commanded ten times a second. The senior then had to write about as often.
 - That pace was first the mean of a whole run. A further model showed that one recipe of 500 writes then hid the commander's loss for over a minute. It then became the longest recent pause, which one hiccup turned round.
 
-A testing model found that the third round fails with over eight steady writers, since a node remembers no more and forgets each before it counts as steady. `the_loss_of_one_of_twelve_steady_writers_is_shown` is expected to fail. The third round's own tests were not run without the fix, though its first script was.
-That model also showed two ways that have no test. A new leader doesn't know who wrote steadily, so a loss in its first 3 s is missed beside another writer. And a node remembers only one station that has left, so one that connects again can hide a second loss.
+A testing model found that the third round fails with over eight steady writers, since a node remembers no more and forgets each before it counts as steady. The third round's own tests were not run without the fix, though its first script was.
+That model also showed two more ways. A new leader doesn't know who wrote steadily, so a loss in its first 3 s is missed beside another writer. And a node remembers only one station that has left, so one that connects again can hide a second loss.

@@ -7,10 +7,10 @@ A model that had written none of the product, on real processes. The fix of bug 
 With `settle_ms = 500`, a script wrote, polled for a second and left, and ran again 0.4 s later. Five of its ten writes ran.
 
 ## Cause
-The line now hangs up for a station that has stayed, and its next connection must settle.
+The line now hangs up for any station that has stayed and then leaves or falls silent, and its next connection must settle.
 
 ## Fix
-None, since a drive that runs on is the worse fault. `keep_alive_ms` says that a device has no watchdog, and keeps the connection.
+None, since a drive that runs on is the worse fault. `commanded_by = []` or `keep_alive_ms` says that a device has no watchdog, and keeps the connection. `status` names the first after each such hang-up.
 
 ## Test
 `that_costs_the_next_station_no_write` is expected to fail.

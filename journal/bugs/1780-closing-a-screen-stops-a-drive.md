@@ -7,13 +7,13 @@ A model that tried the fix of bug 1311, on real processes.
 A screen wrote to a drive, and a station then wrote and went on polling. When the screen closed, the gate ended the drive's connection.
 
 ## Cause
-That fix ends the connection when a station that has written leaves, unless another writes steadily. Polls don't count. If the one that leaves writes steadily too, nothing does.
+The connection for writes ends when [any station that has written](../writers-are-not-ranked.md) leaves, or is silent for 3 s while others use it.
 
 ## Fix
-None yet.
+None for the default, since a drive that runs on is worse. `commanded_by` names the stations that count, and `status` advises it after each such end.
 
 ## Test
-`closing_a_screen_that_wrote_first_stops_no_drive_whose_station_only_polls` and `nor_does_that_of_a_screen_that_came_first_and_wrote_a_sign_of_life` are expected to fail.
+`closing_a_screen_that_wrote_first_stops_no_drive_whose_station_only_polls` is expected to fail. `commanded_by_spares_that_drive_and_still_shows_its_station_s_loss` passes.
 
 ## Cost
 None.

@@ -1,0 +1,47 @@
+# A second connection by default
+
+## The problem
+With default settings and a scan of 50 ms, a write that came just after a screen's poll missed its deadline. A batch server that goes on after an error then started 7 of 11 lots on a mixed recipe, with no fault at all (bug 1548). `max_connections = 2` cured it, but a default must be right.
+
+The gate doesn't know what a further connection does to a device. It may be refused or left unread. The device may close its oldest for it, which loses a write and stops a drive. A serial gateway takes it, and then runs a write late that used to be dropped. And a paused leader that holds the last slot locks its successor out.
+
+## Options
+
+| design | why not, or why |
+| --- | --- |
+| Take `max_connections` for 2 | It fails on each of those devices. It also moves a writer's own polls away, which trips a watchdog that they feed. |
+| Give the writes the new connection | A device that evicts then loses only polls, but one that refuses loses a write, and that kind is more common. |
+| Try every device when the leader first connects, before any write | It never risks a drive. But quick devices would get further connections too, and after a failover the first write doesn't wait. Telling slow from quick while idle takes reads, behind which a device that ignores them would lose its first write. |
+| Try only while nobody has written | A commander that writes first would shut the trial out for good. |
+| **Try while nobody has written, or when as many stations are seen at once as the trial makes connections** | Chosen. Without the gate, each of those would have had its own. |
+
+Only the last was built. `line/readers.rs` has its steps. Three choices in it matter.
+
+- **The trial takes a poll's turn.** It starts when the connection is idle, no write waits and a poll would have gone. So a write waits behind it about as it would have behind that poll.
+- **Only a device that is losing writes is tried.** Its answers must keep taking half of the time that a write has. One that has been quick needs eight slow reads first, so a hiccup starts nothing.
+- **Side by side is measured, and twice.** Both connections get the same probe at once. A device that scans answers both together, and a gateway takes as long again for the second. One stall of the node can make two answers seem to come together.
+
+We first meant to go by the existing sign of an eviction, a close within 50 ms of a new connection. A device accepts only at its next scan, and its close can be read before the handshake's end, so any close of the first connection during that step now counts.
+
+## Results
+One run of 30 s for each version, side by side on an overloaded machine, with a source address. Each controller had a lone writer and three screens that poll without a pause, and its scan varied by a fifth. These are the writes lost of those sent, by 0.6.0 and now. A lost write costs the writer 0.5 s, so fewer are sent.
+
+| device | 10 and 20 ms | 50 ms, 0.6.0 | now | 100 ms, 0.6.0 | now |
+| --- | --- | --- | --- | --- | --- |
+| Takes four | None by either | 17 of 79 | 0 of 113 | 29 of 55 | 0 of 107 |
+| Takes two | The same | 11 of 84 | 0 of 113 | 25 of 57 | 0 of 108 |
+| Takes two, and evicts | The same | 14 of 81 | 0 of 122 | 34 of 53 | 0 of 107 |
+| Takes one | The same | 16 of 80 | 11 of 85 | 30 of 53 | 28 of 58 |
+| Takes one, and evicts | The same | 13 of 84 | 15 of 77 | 29 of 59 | 31 of 53 |
+| Serves its connections in turn | The same | 19 of 79 | 14 of 85 | 32 of 53 | 30 of 56 |
+
+No poll was lost, and no connection that had written was ended. The screens, which started first, got about a tenth more answers with the second connection, and up to 6% fewer where the trial failed.
+In the recipe's script, 44 of 44 lots started on their own recipe.
+
+`qgate plant run --cells 8 --controllers 1 --scan-ms N --screens 3 --writes 24 --polls 0 --seconds 15` has no source address, and several writers that don't wait for each other. Of 388 writes, 0.6.0 lost 0, 1, 83 and 245 at 10, 20, 50 and 100 ms, and this design 0, 0, 12 and 46. Those are about what `max_connections = 2` leaves, since writes also wait for each other.
+
+## What it costs
+- A slow drive that evicts, and has more stations than it takes connections, loses its connection once under each leader (bug 2060). No such plant can have run without a proxy.
+- With a source address the leader may hold both of two slots, so a cut-off node's polls can evict it (bug 443).
+- Each new leader makes its own trial, and takes every station for a writer until it has heard a whole roll call. For a second or two it loses writes as 0.6.0 did.
+- The polls of a station that has written stay with the writes, and can keep another station's waiting.
