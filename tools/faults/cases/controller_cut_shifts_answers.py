@@ -14,7 +14,7 @@ from ..modbus import read, usual_answer, write
 from ..network import lose
 
 BUG = 403
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -2,7 +2,8 @@
 their order. Its first two are equal, and the second comes 0.2 s late, while the device is still at
 work on the first. It sends a third once it has the first confirmation.
 
-The right result is that it doesn't take the third's confirmation for the second's.
+The right result is that it doesn't take the third's confirmation for the second's. The late frame
+may be a retry or a new command, so the connection must close, with no reply and no second run.
 """
 
 import time
@@ -14,11 +15,12 @@ from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 621
 EXPECT = Expect.SOUND
+SETTINGS = "deadline_ms = 3000\nstation_timeout_ms = 5000"
 
 
 def run(trigger: bool) -> None:
     device, oven = Device(DEVICE), controller(settings="timeout_ms = 10000")
-    plant = Plant(cell(controllers=oven), settings="deadline_ms = 3000").start_all()
+    plant = Plant(cell(controllers=oven), settings=SETTINGS).start_all()
     require(plant.station().ask(write(1)), "a healthy cell took no write")
 
     def answer(request: Frame) -> bytes | None:
@@ -26,12 +28,16 @@ def run(trigger: bool) -> None:
         return usual_answer(request)
 
     device.answer, station = answer, plant.station()
-    if trigger:
-        station.send(write(100), 0)
-        time.sleep(0.2)
-        first = station.ask(write(100), transaction=0)
-    else:
+    if not trigger:
         first = station.ask_together([write(100), write(100)], transaction=0)
-    require(first == write(100), "the first write got no confirmation")
-    second = station.ask(write(300), 5, transaction=0)
-    verdict(second == write(300), f"the second reply is {second!r}, of {device.values()}")
+        require(first == write(100), "the first write got no confirmation")
+        second = station.ask(write(300), 5, transaction=0)
+        verdict(second != write(100), f"the second reply is {second!r}, of {device.values()}")
+    station.send(write(100), 0)
+    time.sleep(0.2)
+    station.send(write(100), 0)
+    try:
+        got = station.sock.recv(300)
+    except ConnectionResetError:
+        got = b""
+    verdict(got != b"" or device.values() != [1, 100], f"it reads {got!r}, of {device.values()}")

@@ -15,7 +15,7 @@ from ..case import Expect, require, verdict, within
 from ..network import inside, lose
 from ..plant import PORT
 
-BUG, EXPECT = 1806, Expect.FAULT
+BUG, EXPECT = 1806, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

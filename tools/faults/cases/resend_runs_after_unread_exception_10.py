@@ -13,7 +13,7 @@ from ..case import Expect, require, verdict, within
 from ..modbus import read, write
 from ..network import lose
 
-BUG, EXPECT = 1807, Expect.FAULT
+BUG, EXPECT = 1807, Expect.SOUND
 EXCEPTION_10 = b"\x86\x0a"
 
 

@@ -16,7 +16,7 @@ from ..modbus import Station, read, usual_answer, write
 from ..network import inside
 from ..plant import NETWORK_DEVICE, PORT
 
-BUG, EXPECT = 1810, Expect.FAULT
+BUG, EXPECT = 1810, Expect.SOUND
 WORK, STALL_MS = 0.1, 112
 # With its headers, such a datagram takes the link for a millisecond.
 FILLER = bytes(958)
