@@ -1,5 +1,6 @@
 """A station keeps writing to a node's own address while `qgate move` takes the cell off that node.
-The node is draining a slow write. Each write that the node reads must be logged or counted."""
+The node is draining a slow write. Each write that the node reads must be logged or counted,
+and those writes must not keep it from leaving."""
 
 import contextlib
 import re
@@ -65,8 +66,9 @@ def run(trigger: bool) -> None:
     end = closed[0] if closed else time.time()
     # Only those sent at least 100 ms before the node closed the connection.
     owed = sum(at < end - 0.1 for at in sent)
+    is_cut_short = "without a full handover" in (plant.folder / "c.log").read_text()
     verdict(
-        logged + counted < owed,
+        logged + counted < owed or is_cut_short,
         f"sent {len(sent)}, {owed} well before the close; {len(quick.values())} ran; "
-        f"{logged} logged, {counted} counted; notes: {done.stderr.strip()[:300]!r}",
+        f"{logged} logged, {counted} counted; the handover was cut short: {is_cut_short}",
     )

@@ -73,7 +73,7 @@ impl Replica {
             Route::Direct => false,
         };
         !is_needed
-            && self.gate.is_drained(host)
+            && self.gate.is_drained(host, &self.consensus)
             && !self.gate.addresses.has_address_to_hand_over(host, &self.consensus)
     }
 

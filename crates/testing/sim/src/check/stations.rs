@@ -158,6 +158,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let excuses = |why, applies| evidence.excuses(why, number, applies);
     excuses("lost poll: overload", history.may_overload)
         || excuses("lost poll: its node was leaving the cell", history.met_a_leaving_node(poll))
+        || excuses("lost poll: its cell had not begun", began.is_none())
         || excuses("lost poll: its station had left", is_deserted)
         || excuses(
             "lost poll: its id was in use",

@@ -86,3 +86,20 @@ fn no_wait_for_a_device_excuses_an_answer_that_misses_its_station_s_timeout() {
         assert_eq!(Promise::TrueReceipts.check(&history).is_ok(), earned.is_empty());
     }
 }
+
+/// Bug 1312. Every answer misses its station's timeout, so no write is settled.
+#[test]
+fn a_host_that_fills_the_room_for_unsettled_writes_loses_its_own_and_no_other_host_s() {
+    let usual = Settings { wire_time: ms(80), window: 256, ..Settings::default() };
+    let load = Load { patience: ms(100), ..usual.load };
+    let mut world = plant(Settings { load, controller_timeout: ms(1_000), ..usual }, 0);
+    world.run_for(ms(2_000));
+    for _ in 0..3_500 {
+        (0..10).for_each(|_| _ = world.write(B, 0));
+        world.run_for(ms(10));
+    }
+    world.run_for(ms(1_000));
+    let writes = [B, C].map(|node| world.write(node, 0).unwrap());
+    world.run_for(ms(500));
+    assert_eq!(writes.map(|it| crate::deliveries(world.history(), it)), [0, 1]);
+}

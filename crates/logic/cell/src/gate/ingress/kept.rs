@@ -65,6 +65,10 @@ pub(super) struct OnDisk {
 }
 
 impl OnDisk {
+    pub(super) fn has_kept_until(&self, sequence: u64) -> bool {
+        sequence <= self.refusals_until
+    }
+
     pub(super) fn is_slow_to_leave(&mut self, now: Instant, is_leaving: bool) -> bool {
         is_leaving && now.since(*self.leaving_since.get_or_insert(now)) > HANDOVER_TIME
     }
