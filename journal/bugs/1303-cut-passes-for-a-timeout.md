@@ -1,5 +1,7 @@
 # 1303: a cut passed for the controller's timeout
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 Several models that tested 0.5.0 on real processes.
 
@@ -23,3 +25,8 @@ A UDP controller, or a node without `CAP_NET_RAW`, has no such evidence. There, 
 The first fix asked in the last eighth of the timeout, so as not to lengthen it. A cut that began after that question still passed.
 
 Another model then showed a double run after a stall of 70 ms before an answer that took 970, in four of four runs. With 90 and 950 ms it ran once, so the threshold for a lag is the likely cause. `nor_is_a_brief_stall` is expected to fail.
+
+## In 0.7.0
+A timeout earns its receipt only once that unit has answered a later request on the same unbroken connection. A late answer would have come first, so no threshold is left.
+
+The test is `nor_is_a_stall_of_any_length_that_leaves_the_controller_too_little_time`. The older tests muted the controller, which is a true timeout, so they now have it answer.

@@ -1,5 +1,7 @@
 # 1305: a write and its resend both ran
 
+Fixed in 0.7.0 for every probed connection, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that reviewed the known issues. It joins bugs 91, 1262 and 1263.
 
@@ -27,3 +29,10 @@ Programs on one host that send the same frame are served one at a time. For abou
 [The design](../receipts-need-evidence.md) says why the exemption stays on a connection that has lost nothing.
 Dating every such request early was rejected by reasoning, since each lost probe would then close a pipeline under one id. Keeping all settled writes for 400 ms broke the bound on memory in a flood.
 In 10,000 seeds of `--repeats`, the double runs at `run_once` addresses after a kept first try fell from 51 to 37.
+
+## In 0.7.0
+A first try that a loss has kept for its station's timeout is dropped for its age, and spends its id. Equal writes that come together on a connection that has had a segment out of order close it.
+
+For a host in `unprobed_hosts`, this is an assumption. A station sends a write that a cut keeps, resends it on a new connection, and the first try arrives after that has run. Or two programs on its host each send the frame once, at the times at which those arrive.
+
+The tests are `write_under_a_fixed_id_that_is_held_up_until_its_retry_runs_once_at_most` and `so_do_those_that_a_loss_may_have_brought_together`. `so_it_does_if_its_station_is_not_probed` shows the assumption.

@@ -1,5 +1,7 @@
 # 1306: exception 10 for a command that ran
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 Several models that tested 0.5.0 on real processes.
 
@@ -26,3 +28,8 @@ Stations get silence without a quorum, in overload, for a write that is dropped 
 
 ## Attempts
 [An earlier design](../receipts-need-evidence.md) has the attempt to repeat the refusal. The first fix stopped at the receipts, and the manual assumed the rest away, which was no fix.
+
+## In 0.7.0
+Exception 10 spends its id, so the next frame under it doesn't run, whether or not the connection is probed. [The design](../receipts-and-spent-ids.md) has the costs.
+
+The tests are `nor_does_it_if_its_station_is_not_probed` and `a_write_under_the_id_of_a_refusal_does_not_run`.

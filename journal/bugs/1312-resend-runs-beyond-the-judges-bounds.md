@@ -1,5 +1,7 @@
 # 1312: a resend runs again beyond the judge's bounds
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that reviewed the known issues.
 
@@ -22,3 +24,8 @@ At a `run_once` address, a command that gets exception 5 can't be repeated for a
 ## Attempts
 Exception 5 was denied a receipt wherever the write had an id. A testing model then showed a script that reads, writes and leaves, and of whose four runs only one got through. A receipt for the later answer would not help a device that sends none, so that was undone.
 Nothing was built for the long queue. Refusing new writes at the bound would let one station that takes no answers stop its cell.
+
+## In 0.7.0
+A receipt counts from the write's earliest sending, and no wait is excused. Exception 5 earns none. No unsettled write is forgotten, and at the bound a host with more than its share has its new writes dropped. [The design](../receipts-and-spent-ids.md) has the costs.
+
+The tests are `no_wait_for_a_device_excuses_an_answer_that_misses_its_station_s_timeout`, the case `acknowledged_resend_runs_again`, `nor_does_one_that_has_a_connection_for_each_write` and `a_host_that_fills_the_room_for_unsettled_writes_loses_its_own_and_no_other_host_s`.

@@ -1,5 +1,7 @@
 # 1313: a station without ids takes another request's reply
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 The simulator, as bugs 403 and 621.
 
@@ -21,3 +23,8 @@ A station under one id with a timeout below 300 ms loses its connection if it go
 
 ## Attempts
 A reviewing model closed the connection after each silent write. That held back 12% more new commands, and broke two cases' stations.
+
+## In 0.7.0
+A request without an id of its own that gets no reply spends its id, and so does an open write that may have been given up. The next frame under it closes the connection. [The design](../receipts-and-spent-ids.md) has the costs.
+
+The tests are `nor_does_it_if_its_period_could_be_a_timeout`, `new_command_with_the_id_and_bytes_of_an_open_one_does_not_get_its_answer` and `a_request_that_the_gate_loses_sees_a_timeout_and_spends_an_id_that_is_not_its_own`.

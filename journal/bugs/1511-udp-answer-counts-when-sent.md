@@ -1,5 +1,7 @@
 # 1511: a UDP answer counted as taken once it was sent
 
+In 0.7.0 this is fixed for a count and assumed for a fixed id, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that tested 0.5.0 on real processes.
 
@@ -27,3 +29,10 @@ A UDP write's receipt comes up to 300 ms later. A station that counts 16 ids and
 Demanding a prompt next request everywhere would stop every slow heartbeat.
 The receipt of a counting station could wait for its next request, which would carry the guard to another node. Each fault would then mark its next equal command as a retry, and a planned move would wait for it. We didn't build that.
 The first version took one step of ids for a count. A testing model's station read under id 1 and had a heartbeat under id 2, and lost 16 of those.
+
+## In 0.7.0
+A datagram that ends a count of 16 is settled only by a next request that differs. The chain then holds its resend back on any port and node, and the session's own rule for that is gone. A heartbeat that ends a long table looks the same, and needs `repeat_window_ms`.
+
+The rest is an assumption. A UDP station with a fixed id loses an answer, and resends a second later. Or it gets the answer, and sends its next heartbeat.
+
+The tests are the case `lost_udp_answer_frees_counted_resend` and `a_datagram_that_ends_a_count_is_settled_only_by_a_next_request_that_differs`. `a_datagram_that_a_cut_has_lost_settles_nothing` shows the assumption.

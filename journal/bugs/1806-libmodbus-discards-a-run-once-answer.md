@@ -1,5 +1,7 @@
 # 1806: libmodbus discards the answer to a `run_once` command, which then runs twice
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that had written none of the product, on real processes. 0.5.0 has it too.
 
@@ -14,3 +16,8 @@ The bug is open, and no fix has been tried. The first request after a late reply
 
 ## Test
 The case `libmodbus_discards_run_once_answer` is expected to show it.
+
+## In 0.7.0
+At a `run_once` address, the first answer after a late or repeated reply earns no receipt.
+
+The tests are the case and `so_is_the_first_write_after_a_late_or_repeated_reply`.

@@ -1,5 +1,7 @@
 # 1807: a station with counted ids reads exception 10 for a resend that runs
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that had written none of the product, on real processes. 0.5.0 has it too.
 
@@ -14,3 +16,8 @@ The bug is open, and no fix has been tried. A write that is dropped in doubt cou
 
 ## Test
 The case `resend_runs_after_unread_exception_10` is expected to show it.
+
+## In 0.7.0
+Exception 10 spends its id, even a counted one, so the resend doesn't run and its connection closes.
+
+The tests are the case and `a_write_under_the_id_of_a_refusal_does_not_run`.

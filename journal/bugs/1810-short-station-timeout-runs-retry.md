@@ -1,5 +1,7 @@
 # 1810: with a short `station_timeout_ms`, a brief stall makes a `run_once` command run twice
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that had written none of the product, on real processes. The setting is newer than 0.5.0.
 
@@ -14,3 +16,8 @@ The bug is open, and no fix has been tried. At least 150 ms could be left for th
 
 ## Test
 The case `short_timeout_runs_dose_twice` is expected to show it.
+
+## In 0.7.0
+The acknowledgement must come within the timeout of the write's proved earliest sending, so no share is left for the network.
+
+The tests are the case and `the_station_s_timeout_counts_from_the_earliest_sending_whoever_took_the_time`.

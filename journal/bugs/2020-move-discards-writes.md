@@ -17,4 +17,7 @@ The same function discarded the polls of a cell that was being left or released,
 The case `move_discards_writes`. The simulator's `Accounted` and `OneReply` now see these requests, and the planted bug `leaving-node-discards-writes` shows that they fail.
 
 ## Cost
-A node that is leaving also waits for those records to commit.
+A node that is leaving keeps those writes on its disk as well, until the chain has them.
+
+## Attempts
+The first fix had the node wait until each was committed. A station that wrote every 20 ms then kept it for the whole 5 s that a drain may take, so the case now checks that too.

@@ -1,5 +1,7 @@
 # 403: A leader's cut counts as the device's time
 
+Fixed in 0.7.0, as the last section says. The others describe 0.6.0.
+
 ## Found by
 A model that had written none of the product, as it tried the rule for late answers on real nodes.
 
@@ -26,3 +28,8 @@ Leaving out only the cut itself would excuse the wait for the device's TCP to tr
 
 A cut of the controller's own cable leaves no trace on a node. The request has been acknowledged, and the repeated answer looks like a slow one. A direct connection is delayed just as much.
 Keeping back every slow answer would shut out slow devices. A node could see such a cut only by probing each controller throughout each request, which was not built, since it would load small devices all the time.
+
+## In 0.7.0
+No reply without an id leaves later than four fifths of `station_timeout_ms`, whoever took the time, so the cause of a delay no longer matters. The exception is a connection's first request, if its id isn't 0 and no timeout is stated. [The design](../receipts-and-spent-ids.md) has the costs.
+
+The tests are the case and `answer_is_kept_back_from_four_fifths_of_the_timeout_whoever_took_the_time`.

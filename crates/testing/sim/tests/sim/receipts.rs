@@ -3,7 +3,7 @@
 use qgate_cell::Timing;
 use qgate_chain::{Receipt, Record};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Load, Moment, Settings, World, ms};
+use qgate_sim::{Fault, History, Load, Moment, Settings, World, ms, us};
 
 use crate::resends::write_in_flight;
 use crate::{A, B, C, FOR_GOOD, logged, on_one_cell, outcomes, passes, plant, records, write};
@@ -90,16 +90,22 @@ fn no_wait_for_a_device_excuses_an_answer_that_misses_its_station_s_timeout() {
 /// Bug 1312. Every answer misses its station's timeout, so no write is settled.
 #[test]
 fn a_host_that_fills_the_room_for_unsettled_writes_loses_its_own_and_no_other_host_s() {
-    let usual = Settings { wire_time: ms(80), window: 256, ..Settings::default() };
+    let usual = Settings {
+        timing: Timing::new(ms(2_000)),
+        flush_time: ms(150),
+        service_time: us(100),
+        wire_time: us(50),
+        ..Settings::default()
+    };
     let load = Load { patience: ms(100), ..usual.load };
     let mut world = plant(Settings { load, controller_timeout: ms(1_000), ..usual }, 0);
     world.run_for(ms(2_000));
-    for _ in 0..3_500 {
-        (0..10).for_each(|_| _ = world.write(B, 0));
-        world.run_for(ms(10));
+    for _ in 0..7_000 {
+        (0..5).for_each(|_| _ = world.write(B, 0));
+        world.run_for(ms(7));
     }
     world.run_for(ms(1_000));
     let writes = [B, C].map(|node| world.write(node, 0).unwrap());
-    world.run_for(ms(500));
+    world.run_for(ms(2_000));
     assert_eq!(writes.map(|it| crate::deliveries(world.history(), it)), [0, 1]);
 }

@@ -65,10 +65,9 @@ fn answered_command_runs_again_at_once_on_any_connection() {
     }
 }
 
-/// Only a node that may repair its lines can ask whether a silent controller is in reach.
 #[test]
 fn retry_runs_after_the_timeout_of_a_controller_in_reach_unless_its_address_runs_once() {
-    for (pdu, repairs, expected) in [(DOSE, true, 1), (SETPOINT, true, 2), (SETPOINT, false, 1)] {
+    for (pdu, repairs, expected) in [(DOSE, true, 1), (SETPOINT, true, 2), (SETPOINT, false, 2)] {
         let mut world = plant(Settings { run_once: true, repairs, ..Settings::default() }, 0);
         let first = received(&mut world, B, &pdu, Some((Fault::MuteController(0), 20)));
         world.run_for(ms(1_000));
@@ -107,38 +106,29 @@ fn cut_in_the_last_eighth_of_a_timeout_is_none_either() {
 }
 
 #[test]
-fn nor_is_a_stall_that_leaves_the_controller_too_little_time() {
-    let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
-    let poll = world.poll(B, 0).unwrap();
-    world.run_for(ms(20));
-    world.inject(Fault::StallSide(0), ms(300));
-    world.inject(Fault::MuteController(0), ms(350));
-    let first = world.follow(poll, &SETPOINT).unwrap();
-    world.run_for(ms(3_000));
-    world.resend(first);
-    assert_eq!(runs(world, first), 1);
+fn nor_is_a_stall_of_any_length_that_leaves_the_controller_too_little_time() {
+    for share in [0.05, 0.3, 0.9] {
+        let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
+        let (poll, timeout) = (world.poll(B, 0).unwrap(), world.history().timeout);
+        world.run_for(ms(20));
+        world.inject(Fault::StallSide(0), timeout.mul_f64(share));
+        world.inject(Fault::StallController(0), timeout.mul_f64(share + 0.97));
+        let first = world.follow(poll, &SETPOINT).unwrap();
+        world.run_for(ms(3_000));
+        world.resend(first);
+        assert_eq!(runs(world, first), 1, "{share}");
+    }
 }
 
-#[test]
-// Open bug 1303.
-#[should_panic(expected = "the resend ran")]
-fn nor_is_a_brief_stall() {
+/// How often a write and its resend run, if a cut begins after this share of its timeout, and keeps
+/// the answer that its controller then gives.
+fn runs_with_a_cut_after(share: f64) -> usize {
     let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
     let (poll, timeout) = (world.poll(B, 0).unwrap(), world.history().timeout);
     world.run_for(ms(20));
-    world.inject(Fault::StallSide(0), timeout.mul_f64(0.05));
-    world.inject(Fault::MuteController(0), timeout.mul_f64(0.1));
+    world.inject(Fault::StallController(0), timeout.mul_f64(share) + ms(2));
     let first = world.follow(poll, &SETPOINT).unwrap();
-    world.run_for(ms(3_000));
-    world.resend(first);
-    assert_eq!(runs(world, first), 1, "the resend ran");
-}
-
-/// How often an unanswered write and its resend run, if a cut begins after this share of its timeout.
-fn runs_with_a_cut_after(share: f64) -> usize {
-    let mut world = plant(Settings { repairs: true, ..Settings::default() }, 0);
-    let first = received(&mut world, B, &SETPOINT, Some((Fault::MuteController(0), 20)));
-    world.run_for(world.history().timeout.mul_f64(share));
+    world.run_for(timeout.mul_f64(share));
     world.inject(Fault::StallSide(0), ms(600));
     world.run_for(ms(3_000));
     world.resend(first);
@@ -325,16 +315,16 @@ fn run_without_a_receipt_is_found() {
         &[
             |history| drop(history.connections[0].replies.remove(0)),
             // The station's network kept the answer, or the gate did.
-            |history| history.connections[0].replies[0].at += ms(310),
+            |history| history.connections[0].replies[0].at += ms(510),
             |history| {
                 let seen = &mut history.connections[0].replies[0];
-                (seen.at, seen.written_at) = (seen.at + ms(310), seen.written_at + ms(310));
-                history.requests[0].replies[0].0 += ms(310);
+                (seen.at, seen.written_at) = (seen.at + ms(510), seen.written_at + ms(510));
+                history.requests[0].replies[0].0 += ms(510);
             },
             // A timeout would settle it, but for `run_once`.
             |history| {
                 history.connections[0].replies.clear();
-                history.deliveries[0].returned_at = None;
+                history.deliveries[0].answer = None;
                 Promise::RepeatsHeldBack.check(history).unwrap();
                 history.requests.iter_mut().for_each(|it| it.runs_once = true);
                 history.requests[1].ticket.transaction += 1;
