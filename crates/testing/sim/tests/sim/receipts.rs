@@ -99,6 +99,8 @@ fn a_host_that_fills_the_room_for_unsettled_writes_loses_its_own_and_no_other_ho
     };
     let load = Load { patience: ms(100), ..usual.load };
     let mut world = plant(Settings { load, controller_timeout: ms(1_000), ..usual }, 0);
+    // A connection's first request has no id, and would not be sent so late.
+    [B, C].into_iter().for_each(|node| _ = world.poll(node, 0));
     world.run_for(ms(2_000));
     for _ in 0..7_000 {
         (0..5).for_each(|_| _ = world.write(B, 0));
