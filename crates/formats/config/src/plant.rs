@@ -372,8 +372,8 @@ pub struct Controller {
     /// retry is held back under any transaction id. It doesn't cover vendors' functions.
     #[serde(with = "spans")]
     pub run_once: Vec<Span>,
-    /// The shortest timeout of the stations that write to `run_once` addresses, by default 500. Only an
-    /// answer that arrives within three fifths of it lets the same command run again within a minute.
+    /// The shortest time for which its stations wait for an answer, by default 500. A write is dropped
+    /// unless it is proved younger than four fifths of it, and a later answer may have been missed.
     #[serde(rename = "station_timeout_ms", with = "optional_millis")]
     pub station_timeout: Option<Duration>,
     /// Setpoints, such as `["holding 40-59", "coil 7"]`, where the log gets an `observed` event if a
