@@ -1,16 +1,16 @@
 //! What a node does when it may have missed a revision, or can't run one.
 
-use std::io::Read;
-use std::net::{TcpListener, UdpSocket};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::thread;
 use std::time::Duration;
 
 use qgate_admin::Client;
-use qgate_config::Plant;
+use qgate_config::{Node, Plant};
 use qgate_plant::Signal;
 
 use crate::office::Office;
-use crate::rig::{QGATE, Station, eventually, read};
+use crate::rig::{QGATE, Running, Station, eventually, frame, read, write};
 
 /// A plant with one revision, whose devices each give their own number from register 7.
 fn start() -> Office {
@@ -46,6 +46,14 @@ fn a_node_that_starts_alone_polls_nothing_until_an_administrator_has_applied() {
 fn swap_ports(office: &mut Office) {
     let [one, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
     std::mem::swap(&mut one.port, &mut other.port);
+}
+
+/// Applies until all nodes and chains have it.
+fn await_apply(office: &Office, reason: &str) {
+    eventually(|| match office.apply(reason) {
+        ran if ran.code == 0 => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    });
 }
 
 const REFUSED: &str = "only once all three nodes of its cell have that";
@@ -149,6 +157,64 @@ fn nodes_on_empty_disks_and_their_first_bundles_poll_nothing_without_the_third()
     office.await_status(1, |it| it["cells"][0]["incomplete_disks"][1].is_string());
     office.qgate("accept-loss plant.toml --all").succeeds();
     eventually(|| polled_device(&office).map(|it| assert_eq!(it, 0)).ok_or("silence".into()));
+}
+
+#[test]
+fn a_node_that_returns_on_an_image_from_before_a_swap_serves_no_wrong_device() {
+    let (mut office, mut values) = (start(), 1..);
+    let (node, port) = (office.name(2), office.rig.plant.cells[0].controllers[0].port);
+    for round in 1..=4 {
+        office.run_only(0..2);
+        office.shell(&format!("cp -a data/{node} image"));
+        office.run_only(0..3);
+        let [one, other] = &mut office.rig.plant.cells[0].controllers[..] else { unreachable!() };
+        match round % 2 {
+            0 => std::mem::swap(&mut one.port, &mut other.port),
+            _ => std::mem::swap(&mut one.address, &mut other.address),
+        }
+        await_apply(&office, "swap");
+        office.run_only(0..2);
+        office.rig.cluster.nodes[2].lose_memo().unwrap();
+        office.shell(&format!("rm -r data/{node} && mv image data/{node}"));
+
+        let (right, wrong) = (round % 2, &office.rig.devices[1 - round % 2]);
+        let before = wrong.values();
+        office.rig.cluster.nodes[2].start().unwrap();
+        eventually(|| {
+            let address = office.rig.address(2, port);
+            let mut socket = TcpStream::connect(address).map_err(|it| it.to_string())?;
+            _ = socket.write_all(&frame(1, &write(values.next().unwrap())));
+            let polled = polled_at(&office, 2, port);
+            assert_ne!(polled, Some(1 - right as u8), "the wrong device answers");
+            polled.map(drop).ok_or("silence".into())
+        });
+        office.rig.cluster.wait_until_ready().unwrap();
+        Station::connect(office.rig.address(2, port)).set(values.next().unwrap());
+        assert_eq!(wrong.values(), before, "the wrong device got a write");
+    }
+}
+
+#[test]
+fn a_dark_hall_catches_up_with_a_new_signer_although_a_newer_node_lacks_the_steps() {
+    let mut office = Office::plan("--cells 2 --halls 2 --controllers 1", |plant| {
+        let (like, first) = (plant.nodes[0].clone(), "a-spare".to_owned());
+        let [peer_port, admin_port] = [like.peer_port + 50, like.admin_port + 50];
+        plant.nodes.push(Node { name: first, peer_port, admin_port, ..like });
+    });
+    office.run_only(0..6);
+    office.apply("commissioned").ends(1, "6 of 7");
+    office.run_only(0..3);
+    office.qgate("key replace-admin plant.toml").succeeds();
+    office.apply("signer").ends(1, "3 of 7");
+    office.set_scale("2");
+    office.apply("tags").ends(1, "3 of 7");
+    office.qgate("bundle plant.toml --to etc --node a-spare").succeeds();
+    let mut spare = office.command("run etc/a-spare/plant.toml --node a-spare --data data/a-spare");
+    let _spare = Running(spare.spawn().unwrap());
+    office.rig.await_snapshot(6, |it| it.revision.is_some());
+    office.run_only(0..6);
+    await_apply(&office, "again");
+    office.await_revisions(&[3; 7]);
 }
 
 #[test]
