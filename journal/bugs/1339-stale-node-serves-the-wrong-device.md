@@ -19,7 +19,7 @@ Since 0.7.0, [a port gets a new meaning only when all three nodes have it](../po
 Before a plant's first revision, each node's own plant file still says what its ports mean.
 
 ## Test
-The first nine tests in `crates/qgate/tests/node/missed_revisions.rs` cover the start, the refusal, the leader's wait and empty disks. The planted bug `open-a-port-without-the-third-node` covers the leader in the simulator.
+The first ten tests in `crates/qgate/tests/node/missed_revisions.rs` cover the start, the refusal, the leader's wait empty disks and old images. The planted bug `open-a-port-without-the-third-node` covers the leader in the simulator.
 The five cases of this bug used to force a change of ports past a node. They now demand its refusal, and stage a stale node by a rename or a UDP port.
 `each_write_reaches_the_device_that_the_chains_revision_names_or_none` exchanges ports, addresses and names under 16 stations, and judges by the chain.
 

@@ -15,8 +15,9 @@ BUG, EXPECT = 1367, Expect.SOUND
 
 
 def run(trigger: bool) -> None:
-    device = Device(DEVICE)
-    other = controller(address=(DEVICE[0], DEVICE[1] + 1), port=PORT + 1)
+    second = (DEVICE[0], DEVICE[1] + 1)
+    device, _second = Device(DEVICE), Device(second)
+    other = controller(address=second, port=PORT + 1)
     plant = Plant(cell() + cell("wash", controllers=other))
     # A roster would refuse the second cell by itself.
     shutil.rmtree(plant.folder / "keys")
