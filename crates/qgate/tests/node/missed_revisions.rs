@@ -214,7 +214,7 @@ fn a_dark_hall_catches_up_with_a_new_signer_although_a_newer_node_lacks_the_step
     office.rig.await_snapshot(6, |it| it.revision.is_some());
     office.run_only(0..6);
     await_apply(&office, "again");
-    office.await_revisions(&[3; 7]);
+    office.qgate("diff plant.toml").ends(0, "The nodes run these files");
 }
 
 #[test]
