@@ -2,6 +2,8 @@
 
 The nodes' notes of absences are gone, and [a bypass now ends on two nodes' evidence](bypasses.md).
 
+[Breaks](reading-breaks.md) have replaced the nodes' notes of absences, and the guesses from layouts.
+
 ## Problem
 Models that tested 0.5.0 got reports which said "Guarded throughout" and "No confirmed write changed a value" of lots in which an oven had gone to 260 °C (bugs 1361 to 1376).
 States and reports each had their own list of what breaks the guard, and reports kept their own values. Each took the lack of a record for proof.

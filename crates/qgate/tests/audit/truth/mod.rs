@@ -294,9 +294,12 @@ impl Audit {
 fn every_certain_value_is_true_and_every_change_and_lapse_is_told() {
     let seeds = std::env::var("QGATE_STATE_SEEDS").map_or(4, |it| it.parse().unwrap());
     let mut all = BTreeMap::<_, u32>::new();
-    for seed in 0..seeds {
-        let counts = audit(seed, Mix::Eventful).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-        counts.into_iter().for_each(|(kind, count)| *all.entry(kind).or_default() += count);
+    for some in Vec::from_iter(0..seeds).chunks(4) {
+        let start = |&seed: &u64| (seed, thread::spawn(move || audit(seed, Mix::Eventful)));
+        for (seed, run) in Vec::from_iter(some.iter().map(start)) {
+            let counts = run.join().unwrap().unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+            counts.into_iter().for_each(|(kind, count)| *all.entry(kind).or_default() += count);
+        }
     }
     println!("{all:?}");
     assert!(["certain", "guarded", "hidden"].iter().all(|it| u64::from(all[it]) > 20 * seeds));
