@@ -11,13 +11,14 @@ It takes a connection that the node's probes don't cover: a first or brief one o
 The node takes a write's time in the network for zero where it doesn't know it. The first try's answer is acknowledged promptly, and so earns a receipt.
 
 ## Fix
-None stands.
+Fixed. Every TCP connection that may write is probed, and a receipt counts from the write's proved earliest sending. A write that nothing dates is dropped, or is logged as undated and earns no `run_once` receipt. [Its design](../a-write-proves-its-age.md) has the rule.
+Over UDP, a request that got no answer no longer dates the next.
 
 ## Test
-`dose_that_a_loss_has_kept_runs_once_though_its_station_is_not_probed` is expected to fail.
+The case `kept_dose_runs_twice` ran each of four doses twice on 0.6.0, and runs each once now. `unproved_host_goes_unnamed` covers an undated dose. The simulator has `dose_that_a_loss_has_kept_runs_once`, and the session's tests have the datagrams.
 
 ## Attempts
-[A patch](1804-unprobed-dose-runs-twice.patch) dated such a write by the request before it, as [bug 1801](1801-kept-datagram-earns-a-receipt.md) does for datagrams. It cured all six variants of the first script. A second model then tried it on healthy cells:
+A patch for 0.6.0 dated such a write by the request before it, as [bug 1801](1801-kept-datagram-earns-a-receipt.md) does for datagrams. It cured all six variants of the first script. A second model then tried it on healthy cells:
 
 | stations | with the patch | without |
 | --- | --- | --- |

@@ -10,15 +10,14 @@ A transfer slowly filled the queue of a Linux station's link, to between 260 and
 No round of probes was silent, so the node took the write for fresh. The queue had drained when the answer left, so its acknowledgement was prompt and earned a receipt.
 
 ## Fix
-Partly fixed. The station reports each probe, and the reports of that time lie behind the write in the same queue. The node counts how many it lacked as the write came and has had since, and takes that many rounds off the time for the receipt.
-
-**Still open, with no test:** a station without DSACK reports nothing, and on a machine with over eight connections the dosing one may not be probed. A second model showed both on real nodes. Outside `run_once`, a resend of the same frame also still runs.
+Fixed. Each connection's answers are counted against its probes, so a queue makes its proof as old as the queue is long. A write that has lain there for four fifths of its station's timeout is dropped, and a younger one's receipt counts from its proved sending. [Its design](../a-write-proves-its-age.md) has the rule.
+The first fix counted DSACK reports, and missed stations without them and machines with over eight connections.
 
 ## Test
-`a_write_that_runs_once_earns_no_receipt_if_it_lay_in_a_queue_ahead_of_many_reports`. The first script showed the fault before the fix, and passes with it.
+The case `queued_dose_runs_twice` ran each of four doses twice on 0.6.0, and runs each once now. `a_queue_is_never_proved_shorter_than_it_is` tests the count.
 
 ## Cost
-Such a command can't be given again for a minute. Healthy stations lost nothing in 32 patterns of repeats, in 40 pairs of programs and in 18 stalls.
+None beyond that of the design.
 
 ## Attempts
 It was built on top of the patch for [bug 1804](1804-unprobed-dose-runs-twice.md), and tried by the second model in that form. Those scripts were then run again on this fix alone.

@@ -10,10 +10,10 @@ A station without SACK polled a prompt device for 10 s with pauses of 2 ms or le
 By reading: without DSACK, a machine is known to answer probes only after two idle rounds in a row on one connection. This station is never idle for so long, so its silence raises no doubt.
 
 ## Fix
-The bug is open, and no fix has been tried. The count of bare segments rises with each probe even on a busy connection, and might serve as evidence.
+Fixed. Silence is no longer excused, whatever is known of a machine, and answers are counted as bare segments, with no need of DSACK. [Its design](../a-write-proves-its-age.md) has the rule.
 
 ## Test
-The case `busy_poller_without_sack_runs_abandoned` is expected to show it.
+The case `busy_poller_without_sack_runs_abandoned` showed it on 0.6.0, and passes now.
 
 ## Attempts
 The case's first form healed the cut 0.3 s before TCP's repeat, and the write never ran. Presumably an answer to a probe showed the missing bytes first. So the repeat must be about the first packet to get through.

@@ -10,7 +10,7 @@ Linux stations waited 3.2 s for a write and then closed. With 30% of packets los
 By reading: after three lapses a machine is taken to doze or to ignore probes, and every doubt about its writes is discarded. That includes the doubt from answers which show the same bytes missing for seconds. Those answers also prevent the reset after 2.5 s of silence.
 
 ## Fix
-The bug is open, and no fix has been tried. A connection whose bytes have been missing for 2.5 s could be reset, whatever is known of its machine.
+Fixed. No history of a machine discards a doubt any more. A write runs only while its own connection has a proof. [Its design](../a-write-proves-its-age.md) has the rule.
 
 ## Test
-The case `flapping_link_runs_abandoned` is expected to show the late run. The second run and the one after exception 10 have no test.
+The case `flapping_link_runs_abandoned` showed the late run on 0.6.0, and passes now. The second run and the one after exception 10 began with that late run, and have no test of their own.

@@ -29,4 +29,6 @@ Making the file before the first checkpoint needs no flag at start. But old file
 could no longer start. My first case on real processes failed its own control: it counted only `forwarded` writes, and the kill had left the write in
 doubt.
 
-The control of `missing_log_loses_writes`, which keeps the log files, once took no write for 60 s. Side by side, 2 of 16 runs then hadn't passed within 25 s, and 1 of 16 on commit 1d70ba0d. A run that passes takes 3 s. That is untraced.
+The control of `missing_log_loses_writes` now and then took no write for 60 s, which 0.6.0 listed as an unexplained stop. It was a fault of the test. That stopped node a first, so a often missed records, and fetched and flushed them in its next run.
+The test then put an older `history` back, which no power cut does. Two disks had so lost flushed records, and the cell rightly waited for `accept-loss`.
+It stuck in 18 of 48 runs as it was, in 16 of 16 if node a was made to miss a write, and in none of 48 if node a was stopped last or got a true power cut. The case now stops node a last.

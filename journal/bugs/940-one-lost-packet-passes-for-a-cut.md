@@ -20,11 +20,8 @@ We read that in the code, and wrongly took it for the cause of all those failure
 Only the old holder's cable was captured. By the code, a node that first sees bytes missing takes them for two probes old, so a new holder doubts 150 ms after its first look.
 
 ## Fix
-None. A write that is sent just after one probe and repeated after 301 ms brings the same packets as one that is sent just before the next, and repeated after 227.
-So only more probes would narrow the span, and they would load slow links (bug 700).
-The old holder could say since when the bytes have been missing. We left that, since it takes a loss in the 200 ms before a move.
-
-No fix would let the test run at Linux's usual wait. A run loses about 12 requests, so about one in nine loses one twice. Its stations therefore repeat after 30 ms, and still lose packets.
+Fixed with the rule that replaced the watch. By default a proof lasts for at least 230 ms, and an answer that shows the missing bytes draws an acknowledgement that hastens the repeat. [Its design](../a-write-proves-its-age.md) has the figures: none of 3,000 writes was lost on a link that loses 1% of packets.
+A request that is lost twice still comes after 400 ms and is dropped, unless `station_timeout_ms` says that its station waits for longer.
 
 ## Test
-The simulator's `write_that_tcp_repeats_in_under_300_ms_runs` has TCP repeat a write after 270 ms, and is marked as expected to fail.
+The simulator's `write_that_tcp_repeats_in_under_300_ms_runs` has TCP repeat a write after 270 ms at eight moments. It failed on 0.6.0, and passes now. At the worst moment, which it doesn't meet, such a repeat is still dropped.

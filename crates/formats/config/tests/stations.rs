@@ -1,6 +1,6 @@
 //! Who may read, and who may write what.
 
-use qgate_config::{Attempt, Caller, Draft, Plant, PlantError, RuleMode, Rules};
+use qgate_config::{Attempt, Caller, Draft, Node, Plant, PlantError, RuleMode, Rules};
 use qgate_modbus::{Span, Table};
 
 const PLANT: &str = include_str!("plant.toml");
@@ -38,6 +38,31 @@ fn admits(plant: &Plant, host: &str, (name, unit): (&str, u8), pdu: &[u8]) -> bo
     let controller = plant.cells[0].controller(name).unwrap();
     let grant = rules(plant).grant(Caller::Host(host.parse().unwrap()), "paint", name);
     grant.judge(controller, controller.classify(pdu).unwrap(), attempt(unit, pdu)).is_ok()
+}
+
+#[test]
+fn a_node_needs_probes_unless_its_writers_are_on_its_machine_or_listed() {
+    let needs = |host: &str, listed: &[&str], stations| {
+        let mut plant = parse(stations).unwrap();
+        plant.unprobed_hosts = listed.iter().map(|it| it.parse().unwrap()).collect();
+        plant.needs_probes(&Node { host: host.into(), ..Node::default() })
+    };
+    assert!(needs("10.0.0.1", &[], "") && needs("node-a.plant", &[], STATIONS));
+    assert!(!needs("127.0.1.1", &[], STATIONS) && !needs("localhost", &[], ""));
+    assert!(needs("10.0.0.1", &["10.0.3.7", "10.0.4.9"], STATIONS));
+    assert!(!needs("10.0.0.1", &["10.0.3.7", "10.0.4.0/23"], STATIONS));
+    assert!(!needs("10.0.0.1", &["10.0.3.7"], ""));
+}
+
+#[test]
+fn a_plant_is_asked_for_timeouts_until_each_controller_or_each_writer_states_one() {
+    let is_asked = |top: &str, stations: &str| {
+        let plant = Plant::parse(&format!("{top}\n{PLANT}{stations}"), "plant.toml").unwrap();
+        plant.question_about_timeouts().is_some()
+    };
+    let stated = |count| STATIONS.replacen("write =", "station_timeout_ms = 900\nwrite =", count);
+    assert!(is_asked("", "") && is_asked("", &stated(1)));
+    assert!(!is_asked("station_timeout_ms = 500", "") && !is_asked("", &stated(2)));
 }
 
 /// Function 16, with `width` bytes to a register.

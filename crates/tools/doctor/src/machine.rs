@@ -21,6 +21,11 @@ pub(crate) fn examine(plant: &Plant, node: &Node, files_needed: usize) -> Vec<Fi
     // This comes first, since it adds the routes to controllers that share a floating address.
     findings.extend(addresses(plant, node));
     findings.push(fence(plant, node));
+    findings.extend((plant.needs_probes(node) && !qgate_address::can_probe()).then(|| {
+        let detail = "the node won't start, since it can't date a station's writes; grant \
+                      CAP_NET_ADMIN and CAP_NET_RAW, or list the stations in unprobed_hosts";
+        Finding::new(Verdict::Fail, "probes", detail)
+    }));
     findings
 }
 
