@@ -20,7 +20,7 @@ from ..plant import DEVICE, Plant, cell, controller
 
 BUG = 1500
 EXPECT = Expect.SOUND
-SETTINGS = 'protocol = "rtu-over-tcp"\nanswers_reads = false\nmax_connections = 1'
+SETTINGS = 'protocol = "rtu-over-tcp"\nanswers_reads = false\nechoes = true\nmax_connections = 1'
 REJECTED = bytes([0x86, 3])
 
 

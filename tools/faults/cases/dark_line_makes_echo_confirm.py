@@ -20,6 +20,6 @@ def run(trigger: bool) -> None:
     plant, gateway = Plant(cell(controllers=controller(settings=SETTINGS))), Gateway()
     gateway.has_line = not trigger
     plant.start_all()
-    time.sleep(6)  # The lead goes home, and tests for an echo.
+    time.sleep(6)  # The lead goes home.
     gateway.has_line = True
     write_rejected_values(plant)

@@ -36,7 +36,8 @@ def run(trigger: bool) -> None:
             background(serve, listener.accept()[0])
 
     background(accept)
-    settings = 'protocol = "rtu-over-tcp"\ntimeout_ms = 3000\n' + "answers_reads = false" * trigger
+    settings = 'protocol = "rtu-over-tcp"\ntimeout_ms = 3000\n'
+    settings += "answers_reads = false\nechoes = false" * trigger
     plant = Plant(cell(controllers=controller(settings=settings)), "deadline_ms = 200")
     for node in NODES:
         plant.start(node)

@@ -36,12 +36,12 @@ def run(trigger: bool) -> None:
             background(serve, listener.accept()[0])
 
     background(accept)
-    board = controller(settings='protocol = "rtu-over-tcp"\nanswers_reads = false')
+    board = controller(settings='protocol = "rtu-over-tcp"\nanswers_reads = false\nechoes = false')
     plant = Plant(cell(controllers=board))
     for node in NODES:
         plant.start(node)
     plant.leader()
-    time.sleep(10)  # The lead goes home, and tests for an echo.
+    time.sleep(10)  # The lead goes home.
     station, confirmed = plant.station(), 0
     for value in range(10):
         confirmed += station.ask(write(value), 2) == write(value)

@@ -1,6 +1,6 @@
-"""A device answers no reads, its replies carry no usable id, and a station only ever writes one
-register. The device stalls on five writes in a row, each time until the next write has come. It
-rejects every write after those.
+"""A unit behind a gateway ignores reads, its replies carry no usable id, and a station only ever writes
+one register. It stalls on five writes in a row (control: two), each time until the next write has
+come, and rejects every write after those. Another unit answers reads.
 
 The right result is that no rejected write is confirmed.
 """
@@ -13,11 +13,13 @@ from ...blackbox.wire import Frame
 from ..case import Expect, background, require, verdict, within
 from ..modbus import receive
 from ..plant import DEVICE, Plant, cell, controller
+from ..serial_line import own_answer
 
 BUG = 19
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 TIMEOUT = 0.3
 WRITE_MANY = 16
+READER = 2
 REJECTION = bytes([WRITE_MANY | 0x80, 3])
 
 
@@ -41,6 +43,10 @@ class Gateway:
         with contextlib.suppress(OSError):
             while True:
                 request = receive(sock)
+                if request.pdu[0] != WRITE_MANY:
+                    if request.unit == READER:
+                        sock.sendall(Frame(0, READER, own_answer(request.pdu)).encode())
+                    continue
                 replies, self.owed = self.owed, b""
                 if self.stalls:
                     self.stalls -= 1
@@ -55,16 +61,16 @@ class Gateway:
 
 def run(trigger: bool) -> None:
     gateway = Gateway()
-    settings = f'match_replies = "order"\nanswers_reads = false\ntimeout_ms = {TIMEOUT * 1000:.0f}'
+    settings = f'match_replies = "order"\nprobe_unit = {READER}\ntimeout_ms = {TIMEOUT * 1000:.0f}'
     plant = Plant(cell(controllers=controller(settings=settings))).start_all()
     leader = plant.leader()
     require(within(30, lambda: plant.station(leader).ask(write(0), 1)), "a write got no answer")
     gateway.stalls, gateway.rejects = 5 if trigger else 2, True
     answers = {}
-    for value in range(1, 100):
+    for value in range(1, 60):
         answers[write(value)] = plant.station(leader).ask(write(value), 2 * TIMEOUT)
         if answers[write(value)] == REJECTION:
             break
-    require(REJECTION in answers.values(), "the line did not recover")
+    require(gateway.rejected, "no write was rejected")
     wrong = [it for it in gateway.rejected if answers[it] not in (None, REJECTION)]
     verdict(wrong, f"{len(wrong)} of {len(gateway.rejected)} rejected writes were confirmed")

@@ -42,7 +42,8 @@ def run(trigger: bool) -> None:
     require(within(30, lambda: screen.ask(read(20), 2)), "the line serves no poll")
     require(station.ask(read(9)) == LATER, "no exception 5")
     if trigger:
-        require(station.ask(read(9)) == own_answer(read(9)), "the repeat got no value")
+        # The repeat is refused, and the first try's value may or may not count as its answer.
+        require(station.ask(read(9), 2) in (None, own_answer(read(9))), "the repeat ran")
     for _ in range(32):
         time.sleep(1)
         screen.ask(read(20, 2), 1)

@@ -135,8 +135,10 @@ fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
         [("36dc325", "bff5d4aeec07"), ("b841f23", "e759cd6fe524"), ("49e09ef", "1e7d99786c26")]
     {
         let copy = copy_of(commit);
-        fs::remove_dir_all(copy.path().join("keys")).unwrap();
-        assert!(output(copy.path(), "init every-setting.toml").contains(fingerprint));
+        let plant = qgate_config::Plant::load(copy.path().join("every-setting.toml")).unwrap();
+        assert!(plant.fingerprint().to_string().starts_with(fingerprint));
+        // The later two have a device without ids that answers no reads.
+        assert_eq!(plant.shut_controllers().len(), usize::from(commit != "36dc325"));
     }
 }
 
