@@ -378,6 +378,10 @@ impl Debts {
                 (lead, _) => lead,
             };
         }
+        // What once passed for its answer to such a probe must have been another request's.
+        if withheld.was_probe && withheld.lead == Lead::Exception {
+            self.proofs.remove(&withheld.debtor);
+        }
         self.unheard.remove(&withheld.debtor);
         let silence = Silence { withheld, ends_at: now, ends_by: now, was_broken: false };
         self.silence.insert(silence).restart(now, timeout);

@@ -730,6 +730,11 @@ fn nor_do_they_if_the_stalls_come_in_a_row() {
     run_seeds(0);
 }
 
+#[test]
+fn a_unit_that_refuses_probes_gets_over_a_reply_that_passed_for_a_probe_s() {
+    run(12_164, 0);
+}
+
 fn run_seeds(calm: u32) {
     let seeds = std::env::var("CHAOS_SEEDS").map_or(128, |seeds| seeds.parse().unwrap());
     for seeds in Vec::from_iter(0..seeds).chunks(16) {
