@@ -23,6 +23,12 @@ Only the last was built. `line/readers.rs` has its steps. Three choices in it ma
 
 We first meant to go by the existing sign of an eviction, a close within 50 ms of a new connection. A device accepts only at its next scan, and its close can be read before the handshake's end, so any close of the first connection during that step now counts.
 
+A model that had written none of it then showed that the trial cost a lone station a write, at a device that takes 800 ms. Requests can't wait out two such answers, so a device that takes 250 ms or more isn't tried.
+
+## One connection
+Where the trial fails, the same station's next write used to find a poll in its way almost every time. So after a write's answer the polls wait a third of an answer's time for the next, which costs a device that scans nothing. The usual turn for a poll after eight writes would put a hole into every longer recipe, so polls wait until their own `timeout_ms` is nearly over.
+That holds only if one answer takes longer than a write can wait. At a scan of 30 ms a writer and the screens take turns with no loss, and this rule would starve the screens. A download's first write can still meet a poll, and so can one in each `timeout_ms`.
+
 ## Results
 One run of 30 s for each version, side by side on an overloaded machine, with a source address. Each controller had a lone writer and three screens that poll without a pause, and its scan varied by a fifth. These are the writes lost of those sent, by 0.6.0 and now. A lost write costs the writer 0.5 s, so fewer are sent.
 

@@ -142,7 +142,8 @@ impl Env {
     fn carry_out(&mut self, socket: usize, arrived: Time, segment: &Segment) {
         let Segment { sent, stalled, write, .. } = *segment;
         let request = Frame::parse(&segment.frame).ok().flatten().expect("it is a whole frame");
-        let (now, service_time) = (self.now, self.service_time());
+        let service_time = self.service_time() * u32::from(!self.settings.side_by_side);
+        let now = self.now;
         let controller = self.field.sockets[socket].controller;
         let device = &mut self.field.controllers[controller];
         device.busy_until = device.busy_until.max(now) + service_time;

@@ -212,6 +212,9 @@ impl Controller {
                 let way = (RequestId::Write(permit.write), sent.requester, sent.station);
                 self.expect_sequel(clock, way, pdu);
                 self.reach.note_served();
+                if self.config.max_in_flight == 1 {
+                    self.queue.expect_next_write(clock.now, sent.station, &self.config.timing());
+                }
                 clock.held_up_by_cut(sent_at)
             }
             WriteResult::NotSent(_) => None,

@@ -26,7 +26,7 @@ use crate::line::onlookers::FAILURES_MAX;
 use crate::line::pollers::has_poll;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
-use crate::line::timing::RETEST_AFTER;
+use crate::line::timing::{ACK_DELAY_MAX, RETEST_AFTER};
 
 const SERVE: ChannelMode = ChannelMode::Serve(Accepts::Readers(SocketId::POLLS.0), None);
 /// One stall of this node can make two answers seem to come together.
@@ -169,6 +169,8 @@ impl Readers {
         speed.is_slow()
             && (self.proofs >= PROOFS_MIN || speed.keeps_taking(step.timing().fair_chance()))
             && step.now >= self.retry_at
+            // A new connection's first answer can take two scans, and requests wait no longer for it.
+            && speed.answer_patience() < ACK_DELAY_MAX.min(step.settings().timeout / 2)
             && is_allowed(step)
     }
 
@@ -195,8 +197,10 @@ impl Readers {
             _ if backlog.polls > 0 || has_poll(writes) => backlog.stations,
             _ => 0,
         };
-        let has_risk = backlog.has_writers && !self.keeps_first;
-        let stations_min = if has_risk { 2 + usize::from(needs_spare) } else { 1 };
+        let stations_min = match backlog.has_writers {
+            true => 2 + usize::from(needs_spare && !self.keeps_first),
+            false => 1,
+        };
         if stations < stations_min || !is_settled(step, writes) {
             return State::Closed;
         }

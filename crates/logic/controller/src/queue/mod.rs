@@ -54,6 +54,8 @@ pub struct Queue {
     /// The round of the latest poll that was sent.
     round: u64,
     write_streak: u32,
+    /// The station whose write has just been answered, and until when polls wait for its next.
+    download: Option<(StationKey, Instant)>,
     expired_writes: u64,
     expired_unit: Option<u8>,
     /// Until then the controller counts as too busy for all its writes.
@@ -299,6 +301,14 @@ impl Queue {
         self.in_flight.remove_write(write).expect("this queue gave it out")
     }
 
+    /// Notes the answer to a write of `station`, which may be one of a recipe's. A poll that slipped
+    /// in now would cost the next write, if the controller takes one request at a time and is slow.
+    pub(crate) fn expect_next_write(&mut self, now: Instant, station: StationKey, timing: &Timing) {
+        self.download = (self.answer_time)
+            .filter(|&it| it > timing.cutoff() - timing.wire_margin() && !self.has_writes())
+            .map(|it| (station, now + it / 3));
+    }
+
     pub(crate) fn set_answer_time(&mut self, time: Duration) {
         self.answer_time = (time >= SLOW).then_some(time);
     }
@@ -359,6 +369,7 @@ impl Queue {
         };
         if accepts.connection() == 0 {
             self.writers.note_use();
+            self.download = None;
         }
         Some(request)
     }
@@ -373,6 +384,7 @@ impl Queue {
         let writes_have_the_turn = match accepts {
             Accepts::Writes => return None,
             Accepts::Polls(_) | Accepts::Readers(_) => false,
+            _ if self.is_amid_download(at.now, is_write_free) => true,
             _ if is_write_free => self.write_streak < WRITE_STREAK_MAX,
             _ => self.saves_turn_for_write(at),
         };
@@ -426,6 +438,17 @@ impl Queue {
         self.in_flight.push_write(SentWrite { write, requester, arrival, station, worked });
         let send_by = deadline.min(at.leased_until);
         Some(Permit { write, deadline, send_by, unit, pdu, has_own_id })
+    }
+
+    /// Whether polls wait for a station's next write. None waits for its own, or past its last turn.
+    fn is_amid_download(&mut self, now: Instant, is_write_free: bool) -> bool {
+        let (Some((station, until)), Some(poll)) = (self.download, self.polls.front()) else {
+            return false;
+        };
+        let has_come = is_write_free && self.writes[0].station == station;
+        poll.station() != station
+            && !self.has_expired_poll(now + 2 * self.answer_time.unwrap_or_default())
+            && (has_come || !self.has_come(now, until))
     }
 
     /// Whether a write is about to commit that couldn't wait out a poll on its connection. One that

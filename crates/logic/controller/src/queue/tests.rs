@@ -41,6 +41,7 @@ struct Rig {
     queue: Queue,
     now: Instant,
     requests: u64,
+    poll_timeout: Option<Duration>,
     /// The stations that `commanded_by` leaves out.
     screens: Vec<u8>,
 }
@@ -66,7 +67,11 @@ impl Rig {
             outlasts_route: false,
         };
         let poll = Poll { unit: 1, pdu: pdu.into(), turn: self.requests };
-        self.queue.push_poll(poll, asker, Instant::NEVER)
+        self.queue.push_poll(
+            poll,
+            asker,
+            self.poll_timeout.map_or(Instant::NEVER, |it| self.now + it),
+        )
     }
 
     fn write(&mut self, station: u8) {
@@ -305,6 +310,64 @@ fn other_stations_polls_leave_the_connection_for_writes_while_the_last_writer_is
     assert_eq!(rig.serve(Accepts::Commands, MS), [4]);
     rig.poll(2, &BLOCK);
     assert_eq!(rig.serve(Accepts::Commands, MS), [6]);
+}
+
+#[test]
+fn readers_pass_a_writer_s_polls_which_stay_with_its_writes() {
+    let (mut rig, aside) = (Rig::new(50 * MS), Accepts::Readers(3));
+    rig.send_write(1);
+    [(1, BLOCK), (12, OTHER_BLOCK)].iter().for_each(|(station, pdu)| _ = rig.poll(*station, pdu));
+    assert_eq!(rig.queue.backlog().stations, 2);
+    assert_eq!(rig.serve(aside, MS), [3]);
+    // The writer's poll shares no reader's request, and waits for none.
+    rig.poll(12, &BLOCK);
+    let readers = rig.next(aside).unwrap();
+    assert_eq!(rig.serve(Accepts::Writers, MS), [2]);
+    assert_eq!(rig.answer(readers), [4]);
+    rig.now = rig.now + SECOND;
+    rig.poll(12, &BLOCK);
+    assert!(rig.next(Accepts::Writers).is_none());
+}
+
+#[test]
+fn a_new_leader_takes_nobody_for_a_reader_until_every_node_has_named_its_writers() {
+    let mut rig = Rig::new(50 * MS);
+    rig.queue.handle_takeover();
+    rig.poll(12, &BLOCK);
+    for _ in 0..2 {
+        assert!(rig.next(Accepts::Readers(3)).is_none());
+        rig.call_roll(&[], None);
+    }
+    assert_eq!(rig.serve(Accepts::Readers(3), MS), [1]);
+}
+
+/// How many writes a station gets through, each after the last one's answer, before a waiting poll goes.
+fn writes_before_a_poll(answer_time: Duration, recipe: u32) -> u32 {
+    let mut rig = Rig { poll_timeout: Some(SECOND), ..Rig::new(answer_time) };
+    rig.send_write(1);
+    rig.poll(12, &BLOCK);
+    for sent in 1.. {
+        rig.now = rig.now + answer_time;
+        rig.queue.expect_next_write(rig.now, address_of(1), &Timing::new(50 * MS));
+        if rig.next(Accepts::Anything).is_some() {
+            return sent;
+        }
+        match sent < recipe {
+            true => rig.write(1),
+            false => rig.now = rig.queue.backlog().due_at,
+        }
+        if matches!(rig.next(Accepts::Anything).unwrap(), Dispatch::Poll(_)) {
+            return sent;
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn polls_keep_out_of_a_download_that_they_would_spoil_for_as_long_as_they_may_wait() {
+    assert_eq!(writes_before_a_poll(50 * MS, 11), 11);
+    assert_eq!(writes_before_a_poll(50 * MS, 100), 18);
+    assert_eq!(writes_before_a_poll(30 * MS, 11), 1);
 }
 
 #[test]

@@ -2,25 +2,40 @@
 
 use qgate_sim::{Settings, ms};
 
-use crate::{A, forwards, hall, passes, plant};
+use crate::{A, B, hall, passes, plant};
 
-#[test]
-// Open bug 1548.
-#[should_panic(expected = "a write was lost")]
-fn a_controller_with_a_slow_scan_gets_its_writes_under_the_default_settings() {
+/// Has each of 20 writes come just after another station's poll, once that has polled for a while.
+fn write_behind_polls(one_connection: bool) {
     let settings = Settings {
         service_time: ms(100),
         window: 1,
         controller_timeout: ms(1_000),
+        one_connection,
+        scans: true,
+        side_by_side: true,
         ..Settings::default()
     };
     let mut world = plant(settings, 0);
-    for _ in 0..20 {
-        world.run_for(ms(500));
-        world.poll(A, 0);
+    for round in 0..30 {
+        world.poll(B, 0);
         world.run_for(ms(5));
-        assert!(forwards(&mut world, A), "a write was lost");
+        let write = (round >= 10).then(|| world.write(A, 0).unwrap());
+        world.run_for(ms(400));
+        let is_answered = |it: usize| world.history().requests[it].answer().is_some();
+        assert!(write.is_none_or(is_answered), "a write was lost");
     }
+}
+
+#[test]
+fn a_controller_with_a_slow_scan_gets_its_writes_under_the_default_settings() {
+    write_behind_polls(false);
+}
+
+#[test]
+// Open bug 1548.
+#[should_panic(expected = "a write was lost")]
+fn so_does_one_that_takes_a_single_connection() {
+    write_behind_polls(true);
 }
 
 #[test]

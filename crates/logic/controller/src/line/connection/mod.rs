@@ -179,7 +179,7 @@ impl DeviceConnection {
         let settings = &device.settings;
         let is_alone =
             self.codec != Codec::Ids || !settings.gap.is_zero() || device.is_single_use();
-        let limit = if is_alone { 1 } else { settings.max_in_flight };
+        let limit = if is_alone { 1 } else { device.speed.window(settings) };
         if self.is_idle() {
             return limit;
         }

@@ -19,6 +19,7 @@ impl DeviceConnection {
         }
         self.silences += 1;
         let flight = &self.flights[0];
+        step.device.speed.note_timeout(flight.sent_at, flight.timeout_at);
         let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
         let has_stopped = self.codec != Codec::Ids
             && self.silences == 1

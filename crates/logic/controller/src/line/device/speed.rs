@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qgate_config::Controller;
 use qgate_types::Instant;
 
 use crate::line::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL, faded};
@@ -26,6 +27,10 @@ pub(crate) struct Speed {
     /// of the device or of this node can't have slowed both.
     latest: [Duration; 2],
     latest_at: Instant,
+    /// When the very last answer came, and for how long the device had had that request to itself.
+    last_turn: (Instant, Duration),
+    /// What a request takes, once one has timed out for no cause but those before it.
+    turn_time: Option<Duration>,
     answers: u64,
     slowness: Slowness,
     /// That of its reads, and of its writes once it has answered one.
@@ -48,6 +53,7 @@ impl Default for Slowness {
 impl Speed {
     pub(crate) fn note_answer(&mut self, now: Instant, took: Duration, was_write: bool) {
         self.answers += 1;
+        self.last_turn = (now, took.min(now.since(self.last_turn.0)));
         if now - took >= self.latest_at {
             let (reads, writes) = &mut self.quickness;
             let quickness =
@@ -76,6 +82,22 @@ impl Speed {
             // The record fades with each answer.
             *longest = faded(*longest, 16).max(time);
         }
+        self.turn_time = self.turn_time.min(self.answer_times[0].max(self.answer_times[1]));
+    }
+
+    /// Notes that a request has timed out. It may only have waited its turn inside the device.
+    pub(crate) fn note_timeout(&mut self, sent_at: Instant, timeout_at: Instant) {
+        let (answered_at, turn) = self.last_turn;
+        if sent_at < answered_at && timeout_at < answered_at + turn {
+            self.turn_time = Some(turn);
+        }
+    }
+
+    /// How many requests it may have in flight, so that the last is answered with a turn to spare.
+    pub(crate) fn window(&self, settings: &Controller) -> usize {
+        let Some(turn) = self.turn_time else { return settings.max_in_flight };
+        let turns = settings.timeout.div_duration_f64(turn) as usize;
+        turns.saturating_sub(1).clamp(1, settings.max_in_flight)
     }
 
     pub(crate) fn answers(&self) -> u64 {

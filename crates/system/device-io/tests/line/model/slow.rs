@@ -226,3 +226,42 @@ fn keep_alive_reads_keep_no_further_connection_open() {
         assert_eq!(open.get(), connections);
     }
 }
+
+/// Sends three polls and a write at once, 20 times. Returns how many were answered of the last 40.
+fn answers_of_a_pipeline(device: &Device) -> usize {
+    let mut rig = Rig::new(device.address, |it| (it.max_in_flight, it.timeout) = (4, 200 * MS));
+    let mut fates = Vec::new();
+    for _ in 0..20 {
+        let polls = [(); 3].map(|()| rig.queue_poll(1, 1));
+        fates.push(rig.write(1));
+        fates.extend(polls.map(|it| rig.fate(&it)));
+    }
+    fates[40..].iter().filter(|&it| *it == Fate::Answered).count()
+}
+
+/// Bug 2061.
+#[test]
+fn a_device_gets_no_more_requests_at_once_than_it_answers_within_its_timeout() {
+    for each in [60, 110, 190] {
+        let device = Device::on_request(async move |peer, request| {
+            sleep(each * MS).await;
+            peer.answer(&request);
+        });
+        assert_eq!(answers_of_a_pipeline(&device), 40, "{each} ms");
+    }
+}
+
+#[test]
+fn one_that_answers_them_all_together_keeps_its_pipeline_through_a_stall() {
+    let stalls_at = now() + 500 * MS;
+    let device = Device::on_request(async move |peer, request| {
+        if peer.unread.len() == 3 * 12 {
+            let has_stalled = (stalls_at..stalls_at + 110 * MS).contains(&now());
+            sleep(if has_stalled { 300 * MS } else { 110 * MS }).await;
+        }
+        peer.answer(&request);
+    });
+    assert_eq!(answers_of_a_pipeline(&device), 40);
+    let log = device.log.all();
+    assert!(log[log.len() - 1].at.since(log[log.len() - 4].at) >= 110 * MS, "they came one by one");
+}
