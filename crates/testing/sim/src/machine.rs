@@ -24,6 +24,8 @@ pub(crate) struct Machine {
     pub(crate) roster: Members,
     /// Whether it has been told to leave its cell, which a crash makes it forget.
     pub(crate) has_left: bool,
+    /// It was still running as it was replaced.
+    pub(crate) owes_bequest: bool,
     /// Its last word, if it was a full member as it left. It counts only while `has_left` holds.
     pub(crate) parting: Option<Parting>,
     pub(crate) clock: Clock,
@@ -50,6 +52,7 @@ impl Machine {
             name,
             roster: first_members(),
             has_left: false,
+            owes_bequest: false,
             parting: None,
             clock: Clock::boot(env.now, env.settings.wall_error, &mut env.rng),
             disk: Disk::default(),

@@ -110,7 +110,16 @@ impl World {
             self.env.history.moves.push(self.env.now..self.env.now + ORDER_GAP);
         }
         let mut operator = self.operator.take().expect("only a move schedules this");
-        let gap = self.env.about(if is_done { STEP_TIME_MAX } else { ORDER_GAP });
+        // A replaced node that ran on hands over what it has kept once it has stopped.
+        for old in self.machines.iter_mut().filter(|it| it.owes_bequest && it.process.is_none()) {
+            old.owes_bequest = false;
+            let restored = old.disk.open(&self.env.cell_ids, &mut Rng::with_seed(0)).remove(0);
+            operator.bequests.push(restored.kept);
+        }
+        let is_idle = is_done
+            && operator.bequests.is_empty()
+            && self.machines.iter().all(|it| !it.owes_bequest);
+        let gap = self.env.about(if is_idle { STEP_TIME_MAX } else { ORDER_GAP });
         self.env.after(gap, Action::Operate);
         self.retire_old_node(&mut operator);
         self.share_members(&mut operator.known);
@@ -270,6 +279,7 @@ impl World {
             old.start(&mut self.env);
         }
         if old.process.is_some() {
+            old.owes_bequest = true;
             self.machines.push(old);
             return Bequest::new();
         }

@@ -375,5 +375,8 @@ fn move_loses_no_refusal_that_the_old_node_has_kept() {
     world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
     world.run_for(ms(400));
     move_away_from(&mut world, C);
+    // The old node may have started again, and hands nothing over until it knows of the move.
+    world.tell_replaced_of_move();
+    world.run_for(ms(100));
     assert!(crate::logged(&world.finish(), refused).is_some(), "the chain lacks it");
 }
