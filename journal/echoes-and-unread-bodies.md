@@ -1,5 +1,7 @@
 # Echoes and unread bodies
 
+The check for an echo was replaced in 0.7.0 by [a line that never guesses](a-line-never-guesses.md).
+
 Two checks guard a line against devices that nobody here has met, and each had cost sound devices something that 0.5.0 gave them (bugs 1500 and 1349).
 
 ## When a copy is a confirmation

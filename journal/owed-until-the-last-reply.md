@@ -1,5 +1,7 @@
 # Without ids, a request is owed until its last reply
 
+The part on exception 5 was replaced in 0.7.0 by [a line that never guesses](a-line-never-guesses.md).
+
 ## Problem
 [The rule for replies without ids](replies-without-ids.md) knew only of requests that had timed out. Two more kinds can still get a reply: one that had exception 5, and one whose answer was given up as lost. Both gave wrong answers in plain use (bug 1309).
 

@@ -1,5 +1,7 @@
 # Replies without ids
 
+The counting of silences was replaced in 0.7.0 by [a line that never guesses](a-line-never-guesses.md).
+
 ## Problem
 On a serial line, or with a device whose ids mean nothing, a reply is known only by its function, its size
 and a write's address. An exception has only the function. A gateway may deliver a late reply on any later

@@ -51,3 +51,13 @@ The pause adds 50 ms to that, or twice the time of an answer, up to a quarter of
   confirmation withheld after every change of leader, so that a retry would run twice. A write with the default deadline also expired behind the probes. We took it out as the worse fault.
 - A whole `timeout_ms` in place of that pause would also cover a unit that falters in its backlog for less than that. We didn't build it, since a line of 30 units would then serve nobody for 30 s after each change of leader.
 - Having the leader tell its peers what it is owed was not built. It would leave only the requests of its last moments unknown, and narrow the case of a takeover without ending it.
+
+## In 0.7.0
+Silence no longer ends the debt of a request that had no reply, so a unit whose replies all look alike loses its answers until it is declared. The chain's summary keeps each unit's unanswered write, and that unit's first write waits for two probes. [A line that never guesses](../a-line-never-guesses.md) has the rules and the last attempt.
+
+`many_stalls_confirm_wrong_write`, `stalls_in_a_row_never_shift_the_answers_of_a_unit_whose_replies_all_look_alike` and `nor_does_it_confirm_a_write_like_the_stalled_one` now pass. The first has a device that is not declared, since the declared one is an assumption.
+
+Two things remain as assumptions.
+
+- **A device with `answers_reads = false`.** It misses one request and answers the rest at once. Or it sends each reply only when the next request comes.
+- **An earlier leader's reads.** A sound unit answers a new leader's probes. Or a stalled one lets out its replies to the old leader's like probes at just those times. Seeds 6981, 18579 and 26737 of `nor_do_they_if_the_stalls_come_in_a_row` do that, and no other of the first 30,000.

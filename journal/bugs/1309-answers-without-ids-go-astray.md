@@ -44,3 +44,8 @@ A model then found eight regressions on real processes in half an hour, so it wa
 - After a change of leader, a slow command never got its later answer again.
 - After one exception 5, 19% of writes were dropped if two reads gave exception 2.
 - Each write that had once got exception 5 later silenced the line for a timeout.
+
+## In 0.7.0
+Fixed, by giving up the guess. `after_exception_5` says what follows the exception. Without it the function is refused until the answer comes, and the chain keeps that for later leaders. [A line that never guesses](../a-line-never-guesses.md) has the design.
+
+`an_undeclared_function_is_refused_until_its_answer_comes_however_long_and_whoever_leads` replaces the expected failures, and `successor_misplaces_slow_answer` now also restarts every node.

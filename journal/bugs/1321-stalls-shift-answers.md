@@ -23,3 +23,6 @@ After a change of leader, the first write like one that went unanswered can lose
 
 ## Attempts
 A read before each unit's first write wasn't tried again, since a write with the default deadline would still expire behind it.
+
+## In 0.7.0
+The summary now keeps each unit's unanswered write, so a restart no longer forgets it, and `nor_does_it_confirm_a_write_like_the_stalled_one` passes. The rest is among the assumptions of [bug 19](019-late-reply-shifts-answers.md).

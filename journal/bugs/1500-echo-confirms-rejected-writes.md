@@ -33,3 +33,6 @@ On such a line, each leader's first confirmation waits for up to 270 ms, and so 
 - The same model showed that a sound gateway which discards requests lost the write behind the second read, so we took that read out again. And a gateway's exception 11 to the read itself passed for a rejection, so that the check never ended and 3 of 12 writes were confirmed. Only a write's exception counts now.
 
 A later testing model found two more ways, and each has an expected failure. In `so_it_is_if_the_idle_connection_has_been_closed`, echoes go on confirming writes. In `the_last_check_for_an_echo_costs_a_sound_gateway_no_write`, the check that this fix added costs a write. An unfinished attempt kept the check due across a closed connection, and skipped it once a gateway had shown that it has no echo. Two tests in virtual time passed with it, but it never ran on real processes, and was left out. No timing can spare the write: if a gateway waits 0.7 s and a write comes every 1.3 s, an echo shows only to a read after 0.7 s, and any read after 0.6 s costs the next write.
+
+## In 0.7.0
+Fixed. Such a device gets no request until `echoes` is declared, and no read is sent to find out. [A line that never guesses](../a-line-never-guesses.md) has the design. `a_declared_echo_confirms_no_write_even_if_the_line_was_dead_or_the_unit_is` and `a_device_that_only_takes_writes_gets_no_read_and_no_confirmation_is_kept_back` replace the expected failures.

@@ -20,3 +20,6 @@ None.
 
 ## Attempts
 None. An exception 5 that goes to nobody should make every owed request of its function wait for a later answer.
+
+## In 0.7.0
+Fixed with [bug 1309](1309-answers-without-ids-go-astray.md): no repeat is sent while its first try's answer may come. `sequels_at_random_times_give_nobody_another_s_values` now has such repeats and changes of leader, and passes 20,000 seeds.

@@ -57,3 +57,6 @@ The rule of prompt replies was judged on 40,000 seeds for each row, in the line'
 | is that of the suite's seeds, with stalls in a row | | | 3 | 3 |
 
 The counts of "after" include the fix of bug 399. They fall by chance, as the requests come at other times, so they show only that the rule adds few or none.
+
+## In 0.7.0
+A lost frame now costs such a unit its answers until it is declared, since no silence ends its debt. Its polls are backed off, so the other units keep about 93% of their writes or more. See [A line that never guesses](../a-line-never-guesses.md).

@@ -30,6 +30,24 @@ fn import_gives_a_new_cell_on_a_real_network_a_source_address_unless_told_not_to
     assert_eq!(import("10.0.2.1", &["--onto", "old.toml"]), Ok(without));
 }
 
+/// Bug 1500.
+#[test]
+fn a_write_only_device_without_ids_must_declare_its_echo_but_an_older_file_passes_the_check() {
+    let rig = Rig::on_loopback(Recorder::new().address);
+    fs::write(rig.folder().join("list.csv"), "Cell;Name;IP\npaint;oven;10.0.2.1\n").unwrap();
+    let nodes = "a=127.0.0.1,b=127.0.0.2,c=127.0.0.3";
+    let text = rig.succeed(&["import", "list.csv", "--nodes", nodes, "--no-source-address"]);
+    let init = |echoes: &str, options: &[&str]| {
+        let text = format!("{text}protocol = \"rtu-over-tcp\"\nanswers_reads = false\n{echoes}");
+        fs::write(rig.folder().join(PLANT_FILE), text).unwrap();
+        let output = rig.qgate(&[&["init", PLANT_FILE], options].concat());
+        (output.status.success(), String::from_utf8_lossy(&output.stderr).contains("echoes = "))
+    };
+    assert_eq!(init("", &[]), (false, true));
+    assert_eq!(init("echoes = false", &[]), (true, false));
+    assert_eq!(init("", &["--check"]), (true, true));
+}
+
 #[test]
 fn an_imported_list_passes_init_and_a_mistake_gets_one_line() {
     let rig = Rig::on_loopback(Recorder::new().address);

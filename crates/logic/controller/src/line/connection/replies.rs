@@ -11,7 +11,7 @@ use super::DeviceConnection;
 use super::order::Verdict;
 use super::sequels;
 use crate::line::codec::{self, Codec, Garbled, Parsed};
-use crate::line::device::{Device, Stray};
+use crate::line::device::Device;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::sockets::SocketId;
@@ -340,10 +340,10 @@ impl DeviceConnection {
         device.link.note_oddity();
         device.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
-        for Stray { signed, debtor, reply } in device.note_stray(bytes, step.now) {
-            sequels::take_without_id(step, signed, &reply);
-            self.unanswered.note_stray_reply(&reply);
-            debtor.inspect(|&unit| self.end_doubt(step, unit, Verdict::Better(&reply)));
+        for stray in device.note_stray(bytes, step.now) {
+            sequels::take_without_id(step, &stray);
+            self.unanswered.note_stray_reply(&stray.reply);
+            stray.debtor.inspect(|&unit| self.end_doubt(step, unit, Verdict::Better(&stray.reply)));
         }
         bytes.len()
     }

@@ -8,7 +8,7 @@ use qgate_modbus::Frame;
 
 use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::may_bear_id;
-use crate::line::device::{Device, Fit};
+use crate::line::device::{Device, Fit, Stray};
 use crate::line::flight::Flight;
 use crate::line::step::Step;
 use crate::{Acknowledged, RequestId};
@@ -45,8 +45,13 @@ impl Sequels {
     }
 }
 
-/// The same for a reply of `unit` that has no id.
-pub(super) fn take_without_id(step: &mut Step<'_>, unit: u8, reply: &[u8]) {
+/// The same for a reply that has no id.
+pub(super) fn take_without_id(step: &mut Step<'_>, stray: &Stray) {
+    let (unit, reply) = (stray.signed, &stray.reply[..]);
+    // A lost request's late reply doesn't show that a slow command is over.
+    if stray.debtor.is_some() && !is_acknowledgement(reply) {
+        return;
+    }
     let Device { slow_commands, settings, shapes, .. } = &mut *step.device;
     if let Some((request, Some(id))) =
         slow_commands.note_stray_reply(settings, step.now, unit, reply)

@@ -288,6 +288,28 @@ fn other_units_keep_that_function_only_if_their_replies_are_signed() {
 }
 
 #[test]
+fn another_unit_s_late_reply_does_not_pass_for_the_answer() {
+    let lost = Cell::new(None);
+    let device =
+        Device::on_request(async move |peer, request| match (request.unit, request.pdu[0]) {
+            (2, 6) => lost.set(Some(request)),
+            (2, _) => {}
+            (_, 6) => {
+                peer.answer_with(&request, &ACKNOWLEDGE);
+                sleep(TIMEOUT).await;
+                peer.answer(&lost.take().unwrap());
+            }
+            _ => peer.answer(&request),
+        });
+    let mut rig = rig_on(&device, LINES[1]);
+    assert_eq!(rig.write(2), Fate::Delivered);
+    assert!((0..5).any(|_| rig.read(1) == Fate::Answered));
+    assert_eq!(rig.write(1), Fate::AnsweredWith(ACKNOWLEDGE.into()));
+    rig.run_for(2 * TIMEOUT);
+    assert_eq!(rig.write(1), REFUSED);
+}
+
+#[test]
 fn the_advised_setting_ends_the_refusal_for_every_leader() {
     let (device, _) = finishing_on_cue(LINES[2].0);
     let mut rig = rig_on(&device, LINES[2]);
