@@ -219,7 +219,6 @@ impl Setup {
         };
         let contested: BTreeSet<_> =
             plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
-        let settled = running.map(|it| &it.settled & &contested).unwrap_or_default();
         let marks = Marks::of(&plant, keys.plant_id(), &name).path;
         let needs_consent = !(qgate_config::keys::is_administrators(&plant) && can_write(&marks));
         let has_read_token = qgate_config::keys::has_stray_token(&plant);
@@ -242,8 +241,8 @@ impl Setup {
             has_read_token,
             left: BTreeMap::new(),
             moves,
+            settled: running.map(|it| &it.settled & &contested).unwrap_or_default(),
             contested,
-            settled,
             keys,
             known_keys,
             signer: Arc::new(Signer::new(&secret)),
