@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use crate::rig::{Device, QGATE, Running, Station, await_snapshot, eventually};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
+const COMMITS: [&str; 6] = ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479", "400764ed"];
 
 /// What a release left in its folder under `tests/released`.
 struct Release {
@@ -86,6 +87,23 @@ fn commit_53f97479_opens_whole_and_takes_more_writes() {
     });
 }
 
+#[test]
+fn commit_400764ed_opens_whole_and_takes_more_writes() {
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "400764ed",
+        writes: 4165,
+        fingerprint: "f9b95c417a60",
+        last_record: (4242, "dd2c6c65ad02e1a76ba256ed32e0fa11fb77810dc0723ecbded432de662a158b"),
+        while_running: |dir| {
+            take_up_readers_files(dir);
+            take_up_revisions(dir);
+            output(dir, "export --check export.jsonl");
+            let lot = output(dir, "report plant.toml --cell paint --lot L1");
+            assert!(lot.contains("4159"), "{lot}");
+        },
+    });
+}
+
 fn take_up_revisions(dir: &Path) {
     output(dir, "verify plant.toml released-proof.json");
     output(dir, "init bundles/a/plant.toml --check");
@@ -131,9 +149,12 @@ fn a_node_that_missed_the_end_of_a_release_before_the_upgrade_does_not_pass_it_o
 
 #[test]
 fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
-    for (commit, fingerprint) in
-        [("36dc325", "bff5d4aeec07"), ("b841f23", "e759cd6fe524"), ("49e09ef", "1e7d99786c26")]
-    {
+    for (commit, fingerprint) in [
+        ("36dc325", "bff5d4aeec07"),
+        ("b841f23", "e759cd6fe524"),
+        ("49e09ef", "1e7d99786c26"),
+        ("400764ed", "cd314be908a9"),
+    ] {
         let copy = copy_of(commit);
         let plant = qgate_config::Plant::load(copy.path().join("every-setting.toml")).unwrap();
         assert!(plant.fingerprint().to_string().starts_with(fingerprint));
@@ -145,7 +166,7 @@ fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
 #[test]
 #[ignore = "needs Python with cryptography and zstandard"]
 fn the_independent_verifier_accepts_the_exports_of_each_release() {
-    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479"] {
+    for commit in COMMITS {
         let (copy, mut python) = (copy_of(commit), Command::new("python3"));
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
         python.args(["export.jsonl", "--keys", "keys", "--records-only"]).current_dir(copy.path());
@@ -155,7 +176,7 @@ fn the_independent_verifier_accepts_the_exports_of_each_release() {
 
 #[test]
 fn the_state_of_each_releases_folders_is_that_of_their_last_writes() {
-    for commit in ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479"] {
+    for commit in COMMITS {
         let copy = copy_of(commit);
         let writes = lines(copy.path(), "a", "jsonl");
         for cut in [writes.len() / 2, writes.len() - 1] {
@@ -240,7 +261,7 @@ fn backup_of(commit: &str) -> TempDir {
     // From format 3 on, a log file that lacks its zeros counts as cut.
     let logs = NODES
         .iter()
-        .filter(|_| matches!(commit, "49e09ef" | "ba558648" | "53f97479"))
+        .filter(|_| matches!(commit, "49e09ef" | "ba558648" | "53f97479" | "400764ed"))
         .map(|it| copy.path().join(it));
     for entry in logs.flat_map(|node| fs::read_dir(node.join("log")).unwrap()) {
         let path = entry.unwrap().path();
@@ -260,8 +281,8 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     assert_holds_the_released_chain(dir, release);
 
     let plant = Plant::load(dir.join("plant.toml")).unwrap();
-    let controller = &plant.cells[0].controllers[0];
-    let device = Device::start(controller);
+    let devices = Vec::from_iter(plant.cells[0].controllers.iter().map(Device::start));
+    let (controller, device) = (&plant.cells[0].controllers[0], &devices[0]);
     let start = |node| {
         let mut run = qgate(dir, &format!("run plant.toml --node {node} --data {node}"));
         Running(run.spawn().unwrap())
@@ -281,7 +302,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let reads = device.received().iter().take_while(|pdu| pdu[0] == 3).count();
     // Format 4 lists the writes that may lie unread.
     assert!(
-        reads >= 3 || matches!(release.commit, "ba558648" | "53f97479"),
+        reads >= 3 || matches!(release.commit, "ba558648" | "53f97479" | "400764ed"),
         "an unread write from before the upgrade could pass after {reads} reads"
     );
     for node in NODES {
