@@ -153,6 +153,8 @@ pub struct Standing {
     pub revision: Option<RevisionId>,
     /// A later one that it can't run, and whose keys and tokens it goes by.
     pub heeded: Option<RevisionId>,
+    /// Equal on two nodes that run the same plant file.
+    pub plant_digest: Option<String>,
     /// The keys that may sign the next.
     pub signers: Vec<PublicKey>,
     /// Equal on two nodes that keep the same revisions.

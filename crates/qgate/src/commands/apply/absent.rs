@@ -33,8 +33,11 @@ impl Outlook {
                     None => self.unsigned_plant(nodes),
                 };
                 // Before the first revision, each cell's nodes may have other files.
-                let plant: &Option<Plant> =
-                    plants.entry((id, id.is_none().then_some(nodes))).or_insert_with(read);
+                let file = nodes.iter().filter(|_| id.is_none()).find_map(|node| {
+                    let theirs = self.standings.get(node)?.as_ref().ok()?;
+                    theirs.revision.is_none().then(|| theirs.plant_digest.as_ref().unwrap_or(node))
+                });
+                let plant: &Option<Plant> = plants.entry((id, file)).or_insert_with(read);
                 let before = plant.as_ref().and_then(|it| it.cell(&cell.name));
                 known.extend(before.into_iter().flat_map(Cell::meanings));
             }

@@ -35,7 +35,8 @@ pub(super) async fn standing(State(shared): Node) -> Result<Json<Standing>, Refu
     let kept = call(&shared.backend, |it| it.shelf()?.ids().map_err(failed)).await.ok();
     let kept = kept.map(|ids| BuildHasherDefault::<DefaultHasher>::new().hash_one(ids).to_string());
     let heeded = heeded_id(&shared).await;
-    Ok(Json(Standing { revision: own.revision, heeded, signers, kept, chains }))
+    let plant_digest = Some(own.plant_digest.clone());
+    Ok(Json(Standing { revision: own.revision, heeded, plant_digest, signers, kept, chains }))
 }
 
 pub(super) async fn list(State(shared): Node) -> Result<Json<Vec<Heading>>, Refusal> {
