@@ -24,6 +24,8 @@ A controller that misses one path check gets every other turn of the ARP probes,
 I first kept unlogged notes on disk, as before. The case with four ways of being away then failed for a kill: the node had been killed just after its note was committed, logged it again at its start, and so doubted the later value.
 Now the file has only what the node saw, and changes only while no note is on its way. The next run learns the rest from the chain.
 
+I also took a follower for caught up if it was attached to the stream and had any peer. That passed 25 rounds on end, and then failed in at least four of eight runs with another order of faults. After a cut, the other follower's link can come back first, with its word that the controller is isolated, while the records are still on their way from the leader. It now needs the leader's link, and reads up to its log's end. Those eight runs then passed.
+
 "The node still has a stranger" was no date for its last sighting, since a node that hears nothing can't count missed probes. It now keeps the time of the packet, and ignores those that waited through a pause.
 
 ## Absences

@@ -77,8 +77,8 @@ pub enum Side {
 /// What a node knows of a cell once it has caught up with the cell's leader.
 #[derive(Clone, Debug)]
 pub struct Sightings {
-    /// How many records are committed.
-    pub committed: u64,
+    /// How many records its log has, committed or not.
+    pub len: u64,
     /// Whether the chain has this node's list of controllers.
     pub has_own_list: bool,
     /// The floating addresses whose controllers two nodes hear on the isolated side, and none on the other.

@@ -254,7 +254,9 @@ impl Speaker {
             if !is_known {
                 self.nodes = [Some(mac), self.nodes[0]];
             }
-            self.stranger.take_if(|stranger| stranger.id == mac);
+            if self.stranger.take_if(|stranger| stranger.id == mac).is_some() {
+                self.sighting = None;
+            }
             self.is_the_cells = true;
         }
         match arp.epoch() {

@@ -7,6 +7,7 @@ use qgate_types::{AddressConfig, AddressStatus, Parcel, Sightings, Standing, Wri
 
 use super::Engine;
 use crate::config::ControllerId;
+use crate::gate::Route;
 use crate::host::Host;
 use crate::replica::Replica;
 
@@ -86,14 +87,20 @@ impl<J: Journal> Engine<J> {
     pub fn sightings(&self, cell: CellId) -> Option<Sightings> {
         let Replica { consensus, gate, .. } = self.cells.find(cell)?;
         let host: &Host = &self.host;
-        let (committed, chain) = (consensus.log().commit_len(), consensus.log().applied());
-        let has_caught_up = match consensus.term_start() {
-            Some(first) => committed > first,
-            None => consensus.phase() == Phase::Active && consensus.is_attached(),
+        let (log, chain) = (consensus.log(), consensus.log().applied());
+        // Only the leader's link brings the records, and the other may come back first.
+        let has_caught_up = match (consensus.term_start(), gate.route()) {
+            (Some(first), _) => log.commit_len() > first && consensus.present(host).count() > 0,
+            (None, Route::Leader { peer: Some(leader), .. }) => {
+                consensus.is_alive(host, leader)
+                    && consensus.phase() == Phase::Active
+                    && consensus.is_attached()
+            }
+            _ => false,
         };
         let own_list = gate.controllers().digest();
-        (has_caught_up && consensus.present(host).next().is_some()).then(|| Sightings {
-            committed,
+        has_caught_up.then(|| Sightings {
+            len: log.len(),
             has_own_list: chain.layout_at(chain.len()).is_none_or(|it| it.digest == own_list),
             isolated: gate.addresses.isolated(host, consensus),
         })

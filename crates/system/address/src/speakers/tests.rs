@@ -466,6 +466,24 @@ fn a_retrofit_holds_the_address_only_while_the_controller_was_last_heard_on_the_
 }
 
 #[test]
+fn a_missed_controller_is_looked_for_each_second_and_a_brief_sighting_is_kept() {
+    let mut network = Network::retrofit();
+    network.other_host = Some(ISOLATED);
+    network.claim(0, Claim::Holder { epoch: 1 });
+    network.run(2000);
+    network.other_host = None;
+    network.nodes[1].set_missed(&[ADDRESS.into()].into());
+    network.run(2000);
+    network.other_host = Some(FRONT);
+    network.run(1300);
+    network.other_host = Some(ISOLATED);
+    network.run(5000);
+    let state = network.state(1);
+    assert_eq!(state.standing.side, qgate_types::Side::Isolated);
+    assert!(state.stranger_heard_at.is_some() && network.state(2).stranger_heard_at.is_none());
+}
+
+#[test]
 fn a_node_whose_second_cable_leads_to_the_stations_says_so_until_it_is_moved() {
     for place in [FRONT, ISOLATED] {
         let mut network = Network::retrofit();

@@ -48,8 +48,8 @@ struct Account {
     ended: BTreeMap<String, WallTime>,
     /// The next record to read for other nodes' notes.
     read_to: u64,
-    /// How many records were committed at the last look, if the node had caught up.
-    committed: Option<u64>,
+    /// How many records the log had at the last look, if the node had caught up.
+    len: Option<u64>,
     owed: Vec<Note>,
     /// Its part of the file. That stays as it was while notes are owed, since only the chain can tell
     /// the next run whether they were logged.
@@ -230,10 +230,10 @@ impl Account {
     /// Reads the other nodes' notes. A node that may lack some must note nothing, since a late note
     /// puts all earlier values in doubt.
     fn catch_up(&mut self, node: &Supervisor, cell: &str) -> Option<Sightings> {
-        let (id, earlier) = (CellId::of(cell), self.committed.take());
+        let (id, earlier) = (CellId::of(cell), self.len.take());
         let sightings = node.loops.of(cell).with_engine(move |engine, _| engine.sightings(id));
         let sightings = sightings.recv().ok()??;
-        self.committed = Some(sightings.committed);
+        self.len = Some(sightings.len);
         let chain = Source::of_store(node.store()).and_then(|it| it.chain(cell));
         // Damage hides at most an end, and then this node logs another.
         let Ok(chain) = chain else { return Some(sightings) };
@@ -246,7 +246,7 @@ impl Account {
         }
         self.read_to = records.end;
         // The folder is always a little behind a busy cell.
-        (self.read_to >= earlier.unwrap_or(sightings.committed)).then_some(sightings)
+        (self.read_to >= earlier.unwrap_or(sightings.len)).then_some(sightings)
     }
 
     fn handle_record(&mut self, record: &Record<'_>) {
@@ -372,8 +372,7 @@ mod tests {
         }
 
         fn judge_as(&mut self, name: &str, isolated: &[IpAddr], now: i64) {
-            let sightings =
-                Sightings { committed: 0, has_own_list: true, isolated: isolated.into() };
+            let sightings = Sightings { len: 0, has_own_list: true, isolated: isolated.into() };
             self.judge(&[(name, OVEN)].into(), &sightings, WallTime(now));
         }
 
@@ -450,7 +449,7 @@ mod tests {
     fn one_nodes_list_ends_no_bypass() {
         let mut account = Account::default();
         account.see(20);
-        let sightings = Sightings { committed: 0, has_own_list: false, isolated: vec![] };
+        let sightings = Sightings { len: 0, has_own_list: false, isolated: vec![] };
         account.judge(&BTreeMap::new(), &sightings, WallTime(30));
         assert_eq!(account.take_times(), [5, 30]);
     }
