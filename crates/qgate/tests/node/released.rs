@@ -106,7 +106,6 @@ fn commit_400764ed_opens_whole_and_takes_more_writes() {
 
 fn take_up_revisions(dir: &Path) {
     output(dir, "verify plant.toml released-proof.json");
-    output(dir, "init bundles/a/plant.toml --check");
     let tags = fs::read_to_string(dir.join("tags.csv")).unwrap();
     fs::write(dir.join("tags.csv"), tags.replace("9000", "8000")).unwrap();
     for (person, may_apply) in [("bob", false), ("ann", true)] {
@@ -318,6 +317,10 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let body = hex::decode(term.unwrap()["body"].as_str().unwrap()).unwrap();
     assert!(matches!(Record::decode(&body), Ok(Record::Term { seed: Some(_), .. })));
     let old = lines(dir, "a", "jsonl").swap_remove(release.writes - 1);
+    // An old bundle asks the nodes with the old token.
+    if dir.join("bundles").exists() {
+        output(dir, "init bundles/a/plant.toml --check");
+    }
     replace_bundled_token(dir, &running);
     let proof = output(dir, &format!("prove plant.toml --cell paint --index {}", old["index"]));
     fs::write(dir.join("proof.json"), proof).unwrap();
