@@ -18,7 +18,7 @@ Any new port counts, and not only one that changes hands. A port can be closed i
 | --- | --- |
 | Stop a lone node's polls | It blinds the screens whenever two nodes die. |
 | Compare with every revision that a silent node might run | It allows a port that was never used. But the files from before the first revision are unknown, and the leader could not check it without the whole shelf. |
-| Let the third node merely have heard of the revision | A node with a busy port would then hold nothing up, and twelve tests could have stayed as they were. It needs a new word in the protocol, and a heeded revision isn't always stored. |
+| Let the third node merely have heard of the revision | A node with a busy port would then hold nothing up, and the tests that force a change past one could have stayed as they were. It needs a new word in the protocol, and a heeded revision isn't always stored. |
 | Have the first revision always wait for all three | It would also cover nodes whose plant files differ. But one dead node would then block a plant's first revocation. |
 | Refuse a reload unless both peers are heard | A restart on the new file gets round it. Before the first revision, each node's own file is what the operator has declared for it. |
 | Let a cell without records serve no poll | It is simpler than "while it hears both", but a new cell would be dark until an administrator's first `status`. |
