@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 from collections import Counter
@@ -16,6 +17,11 @@ from .plant import CELL, FILE, PATIENCE, Plant
 def writes_in(text: str) -> list[Any]:
     lines = map(json.loads, text.splitlines())
     return [line for line in lines if "values" in line]
+
+
+def admits_a_gap(diagnostics: str) -> bool:
+    """A break only says that no two nodes ran, and excuses no write that the chain has."""
+    return any("no two nodes ran" not in line for line in diagnostics.splitlines())
 
 
 def values_in(text: str) -> set[int]:
@@ -41,7 +47,7 @@ class Readers:
     def search(self) -> None:
         received = set(self.device.values())
         done = self.plant.qgate("log", "--plant", FILE, "--format", "jsonl")
-        if done.returncode == 0 and not done.stderr:
+        if done.returncode == 0 and not admits_a_gap(done.stderr):
             self.compare("search", received, values_in(done.stdout))
         lines = writes_in(done.stdout)
         if any(it["outcome"] == "dropped" and it["values"][0] in received for it in lines):
@@ -57,7 +63,7 @@ class Readers:
         unsealed = ["--records-only"] * ("NO SEAL" in done.stderr)
         if self.plant.qgate("export", "--check", "export", *unsealed).returncode:
             self.findings.append("an export fails its own check")
-        elif "note:" not in done.stderr and "Left out" not in done.stderr:
+        elif not admits_a_gap("\n".join(re.findall(".*(?:note:|Left out).*", done.stderr))):
             shown = self.plant.qgate("log", "export", "--format", "jsonl").stdout
             self.compare("export", received, values_in(shown))
 

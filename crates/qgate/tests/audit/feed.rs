@@ -15,7 +15,7 @@ use qgate_config::Plant;
 use serde_json::{Value, json};
 
 use crate::nodes::FolderNodes;
-use crate::records::{CONFIRMED, DROPPED, command, note, release_note, settle, write};
+use crate::records::{CONFIRMED, DROPPED, command, note, settle, write};
 use crate::site::{NODES, Site, traffic};
 
 /// A site, and its folders as nodes.
