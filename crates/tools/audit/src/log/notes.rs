@@ -40,6 +40,9 @@ const UNREADABLE: &str = "the archive is damaged, as `qgate verify` will show, s
     the records from";
 const DAMAGED: &str = "damage in this copy may hide that a controller was not guarded, or that records \
     of this time were lost. Run `qgate verify`, and read another node's copy";
+const OLD_VALUES: &str = "some old values are unknown, since earlier records are archived, damaged or \
+    not in this copy. To find them, search a whole copy with its archive";
+const BEHIND: &str = "these copies lack the newest committed records. Read another node's";
 const EXTRAS: &str = "nobody has signed the tags and old values in this export, so they are ignored. For \
     tags, add --tags or --plant";
 const PASSED: &str = "connections in other protocols were passed during this time, and the log doesn't \
@@ -217,11 +220,7 @@ impl fmt::Display for Note {
                 "addresses count from 0, as on the wire. If {register} is from a manual that calls \
                  the first holding register 40001, search for {on_wire}"
             ),
-            Gap::OldValues { .. } => write!(
-                f,
-                "some old values are unknown, since earlier records are archived, damaged or not in \
-                 this copy. To find them, search a whole copy with its archive"
-            ),
+            Gap::OldValues { .. } => f.write_str(OLD_VALUES),
             Gap::Forgotten { .. } => f.write_str(FORGOTTEN),
             Gap::Passed => f.write_str(PASSED),
             Gap::Crowded => f.write_str(CROWDED),
@@ -236,9 +235,7 @@ impl fmt::Display for Note {
                 "this copy has only {held} of {owed} committed records, so the newest are missing. \
                  Read another node's"
             ),
-            Gap::Behind { .. } => {
-                write!(f, "these copies lack the newest committed records. Read another node's")
-            }
+            Gap::Behind { .. } => f.write_str(BEHIND),
             Gap::Removed => f.write_str(REMOVED),
             Gap::Added => f.write_str(ADDED),
             Gap::Break => f.write_str(BREAK),
