@@ -167,7 +167,7 @@ impl Readers {
     fn is_worth_opening(&self, step: &Step<'_>) -> bool {
         let speed = &step.device.speed;
         speed.is_slow()
-            && (self.proofs >= PROOFS_MIN || speed.keeps_taking(step.timing().fair_chance()))
+            && (self.proofs >= PROOFS_MIN || costs_writes(step))
             && step.now >= self.retry_at
             // A new connection's first answer can take two scans, and requests wait no longer for it.
             && speed.answer_patience() < ACK_DELAY_MAX.min(step.settings().timeout / 2)
@@ -307,6 +307,14 @@ impl Readers {
         }
         self.close(step);
     }
+}
+
+/// Whether a write can't wait out a poll, or has failed to where that leaves it little time.
+fn costs_writes(step: &Step<'_>) -> bool {
+    let (speed, timing) = (&step.device.speed, step.timing());
+    speed.keeps_taking(timing.fair_chance())
+        && (speed.keeps_taking(timing.cutoff() - timing.wire_margin())
+            || step.backlog().expired_writes > 0)
 }
 
 /// Drives a connection that gets its first probe and nothing else. Says whether it's still there.

@@ -185,7 +185,7 @@ fn nor_does_the_trial_stop_one_that_has_more_stations_than_it_takes() {
 }
 
 #[test]
-fn a_quick_device_keeps_one_connection_through_a_hiccup() {
+fn a_device_that_costs_no_writes_keeps_one_connection_even_through_a_hiccup() {
     let answer_time = Rc::new(Cell::new(Duration::ZERO));
     let time = answer_time.clone();
     let device = Device::on_request(async move |peer: &mut Peer, request| {
@@ -194,7 +194,7 @@ fn a_quick_device_keeps_one_connection_through_a_hiccup() {
     });
     let mut rig = Rig::new(device.address, |_| {});
     rig.queue.stations = 3;
-    for (ms, count) in [(0, 20), (100, 5), (0, 20), (20, 50)] {
+    for (ms, count) in [(0, 20), (100, 5), (0, 20), (35, 50)] {
         answer_time.set(ms * MS);
         assert!((0..count).all(|_| rig.read(WATCHED) == Fate::Answered));
     }
