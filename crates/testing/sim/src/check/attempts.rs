@@ -139,11 +139,21 @@ impl<'a> Attempt<'a> {
         let looks_so = other.earlier < write.earlier
             && other.earlier + 1 < other.ticket.transaction.into()
             && write.arrived <= logged_by
-            && has_id(self.history(), self.number);
+            && self.tries().any(|it| has_id(history, it));
         let has_overlapped = write.sent <= other.sent
             || other.replies.first().is_some_and(|it| write.arrived <= it.0);
         write.command == other.command && has_overlapped
             || write.connection() != other.connection() && looks_so
+    }
+
+    /// Itself, and the unanswered equal frames before it on its connection. It has their kind of id.
+    fn tries(self) -> impl Iterator<Item = usize> {
+        let (requests, write) = (&self.history().requests, self.request);
+        (0..=self.number).filter(move |&it| {
+            requests[it].connection() == write.connection()
+                && likeness(&requests[it]) == likeness(write)
+                && (it == self.number || requests[it].answer().is_none())
+        })
     }
 
     /// When its station began to connect.

@@ -9,8 +9,7 @@ use qgate_sim::{
 use rayon::prelude::*;
 
 /// The excuses for a wrong reply or a double run, each of which at most one seed in 50 may need.
-const RARE_EXCUSES: [&str; 4] =
-    ["reply:", "exception 10:", "run_once: a cut", "run_once: the station's TCP"];
+const RARE_EXCUSES: [&str; 2] = ["reply:", "run_once: the station's TCP"];
 
 fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<String> {
     let census =
