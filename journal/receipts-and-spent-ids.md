@@ -6,7 +6,7 @@ After three rounds of fixes, 0.6.0 still listed eleven ways in which a resend ra
 A receipt went by the gate's *own* delay, with an excuse for the device's time, and by a different rule at `run_once` addresses. Each excuse could be wrong by a few milliseconds (1312), or blind to a cut (403, 1810). And after a missing reply, the gate guessed from the time to the next frame whether a station had timed out or sends on a timer (1313).
 
 ## The rules
-**An answer earns a receipt only if TCP acknowledges it within `station_timeout_ms` of the write's proved earliest sending.** That holds at every address, whoever took the time. The session alone judges it, so a write's four deadlines in the cell became one.
+**An answer earns a receipt only if TCP acknowledges it within `station_timeout_ms` of the write's proved earliest sending.** That holds at every address, whoever took the time. The session alone judges it, so a write's four deadlines in the cell became two.
 
 **An id that isn't a request's own is spent once that request lacks a timely reply.** The next frame under it closes the connection. [repeats.md](../docs/internals/repeats.md) has the details.
 
@@ -28,7 +28,7 @@ A connection's first request may be that of a station with ids, which a slow dev
 - Sending it and spending the id is worse than a cable, since the stale answer then confirms a write that didn't run.
 - We built the third way. **Where the plant states a timeout, the limit applies to first requests too.**
 
-Only the unstated case still needs to know whose time a delay was. All of `worked_us` could go with it.
+Only the unstated case and the rule for resets still need to know whose time a delay was.
 
 ## What it costs
 The machine was overloaded, and both versions ran in the same minutes.
@@ -54,7 +54,7 @@ Those first losses are `run_once` at work, in both versions. Thirty equal doses 
 `send_and_close` runs 1 of 10 at a `run_once` address in both versions too, since a program that never reads looks like one that has lost its answer.
 
 ## Wrong guesses
-- We dropped the rule that a reset counts only if the gate had added under 100 ms, as the formula seemed to cover it. A script then ran a command twice: a cut of the node's cable lost the station's close, and the answer drew a reset. No reset counts now if its node has had a fault since the write came.
+- We dropped the rule that a reset counts only if the gate had added under 100 ms, as the formula seemed to cover it. A script then ran a command twice: a cut of the node's cable lost the station's close, and the answer drew a reset. We then counted no reset after a fault of its node, which reopened bug 474 in a planned stop. The old rule is back.
 - The prototype forgot a refusal after 16 requests, like an answer. A resend behind 20 polls then ran after its station had read exception 10. It is now kept for 256, like an unanswered request.
 - Seed 3591 of `--repeats` was the checker's fault. The reply before that dose's had been repeated, so the rule of bug 1806 rightly gave no receipt.
 

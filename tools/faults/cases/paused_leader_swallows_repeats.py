@@ -12,7 +12,7 @@ from ..plant import Plant
 from .planned_stop_swallows_repeats import stage
 
 BUG = 477
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 
 
 def pause(plant: Plant, leader: str) -> None:

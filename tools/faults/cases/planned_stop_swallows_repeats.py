@@ -25,7 +25,8 @@ def run(trigger: bool) -> None:
 
 def stage(trigger: bool, disturb: Callable[[Plant, str], None]) -> None:
     device = Device(DEVICE)
-    plant = Plant(cell(controllers=controller(settings="timeout_ms = 5000"))).start_all()
+    oven = controller(settings="timeout_ms = 5000\nstation_timeout_ms = 10000")
+    plant = Plant(cell(controllers=oven)).start_all()
     leader = plant.leader()
     station = plant.station(max(set(NODES) - {leader}))
 

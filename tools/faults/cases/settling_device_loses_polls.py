@@ -1,5 +1,5 @@
 """A healthy controller needs half a second after each connection, and a station with one
-transaction id and a long timeout polls it now and then.
+transaction id and a long timeout, which the plant states, polls it now and then.
 
 The right result is that each poll is answered.
 """
@@ -17,7 +17,7 @@ EXPECT = Expect.SOUND
 def run(trigger: bool) -> None:
     Device(DEVICE)
     oven = controller(settings="timeout_ms = 2000\nsettle_ms = 500\nidle_close_ms = 200")
-    plant = Plant(cell(controllers=oven)).start_all()
+    plant = Plant(cell(controllers=oven), settings="station_timeout_ms = 5000").start_all()
 
     def are_answered() -> bool:
         station, answers = plant.station(), []

@@ -243,7 +243,7 @@ impl Pipeline {
             polls.for_each(|it| it.late_at.excuse(now, worked_us));
             self.waiting_writes()
                 .take(EXCUSED_MAX)
-                .for_each(|it| records[it].late_at.excuse(now, worked_us));
+                .for_each(|it| records[it].excuse(now, worked_us));
         }
     }
 
