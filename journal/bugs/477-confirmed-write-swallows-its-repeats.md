@@ -27,3 +27,7 @@ Bug 466 is open again.
 
 ## Attempts
 The node could stop looking for the retry when it hands over the answer. A retry that crosses that answer on the wire would then run twice, so the change needs a tester's time, and there was none left.
+
+## In 0.7.0
+An answer that is acknowledged within `station_timeout_ms` earns its receipt whatever fault delayed it. Both cases have a device that takes 1.5 s, so they now state that timeout, and both pass.
+It stays open if the write's own node dies with the receipt, which `confirmed_command_runs_again_though_its_node_died_with_the_receipt` is expected to show.

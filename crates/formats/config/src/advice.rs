@@ -7,7 +7,7 @@ use qgate_modbus::rtu;
 
 use crate::check::DEADLINE_MS;
 use crate::values::{canonical_host, ip_of};
-use crate::{Cell, Controller, FencePolicy, Node, Plant};
+use crate::{Cell, Controller, FencePolicy, Node, Plant, Protocol};
 
 impl Plant {
     /// One sentence for each setting that deserves a second look, with what to do about it.
@@ -39,6 +39,7 @@ impl Plant {
             let name = format!("{}/{}", cell.name, controller.name);
             warnings.extend(self.slow_serial_line(controller).map(|why| format!("{name}: {why}")));
             warnings.extend(self.missed_deadline(controller).map(|why| format!("{name}: {why}")));
+            warnings.extend(self.late_answers(controller).map(|why| format!("{name}: {why}")));
             if let Some(other) = devices.insert(controller.address.canonical(), name.clone()) {
                 warnings.push(format!(
                     "{name} has the same address as {other}, and writes are in order only within \
@@ -82,6 +83,26 @@ impl Plant {
                  closely follows another request, and such writes are dropped; lower gap_ms, or \
                  give this controller deadline_ms = {}",
                 Controller::deadline_for(controller.gap).as_millis()
+            )
+        })
+    }
+
+    /// A station without ids gets no answer after four fifths of its timeout, by default 500 ms.
+    fn late_answers(&self, controller: &Controller) -> Option<String> {
+        const ANSWER_TIME_MAX: Duration = Duration::from_millis(400);
+        // A serial device gets a long deadline because its requests queue for so long.
+        let is_serial = controller.protocol == Protocol::RtuOverTcp;
+        let queue = if is_serial { self.deadline_of(controller) } else { Duration::ZERO };
+        let wait = queue.max(controller.settle).max(controller.gap);
+        let is_stated = controller.station_timeout.is_some()
+            || self.stations.iter().any(|it| it.station_timeout.is_some());
+        (wait > ANSWER_TIME_MAX && !is_stated).then(|| {
+            format!(
+                "a request may wait for {} ms, and a station without transaction ids gets no \
+                 answer that takes over 400; state how long the stations wait, as in \
+                 station_timeout_ms = {}",
+                wait.as_millis(),
+                (2 * wait).as_millis()
             )
         })
     }

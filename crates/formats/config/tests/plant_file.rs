@@ -186,6 +186,15 @@ fn a_gap_that_outlasts_the_deadline_is_reported() {
 }
 
 #[test]
+fn a_controller_whose_answers_may_be_late_is_told_to_state_its_stations_timeout() {
+    for slow in ["settle_ms = 500", "protocol = 'rtu-over-tcp'\ndeadline_ms = 500"] {
+        let warnings = |more| edited("6001", &format!("6001\n{slow}\n{more}")).unwrap().warnings();
+        assert!(warnings("")[0].ends_with("station_timeout_ms = 1000"), "{:?}", warnings(""));
+        assert!(warnings("station_timeout_ms = 1000").is_empty());
+    }
+}
+
+#[test]
 fn a_plant_past_a_limit_is_refused_by_that_limit() {
     let with_cells = |count| {
         let cell = |n| format!("[[cell]]\nname = 'c{n}'\nnodes = ['a', 'b', 'c']\n");

@@ -75,10 +75,6 @@ pub trait RequestSource {
     /// may have delayed that, so the chain says only that it may have been late.
     fn handle_maybe_late(&mut self, _: &Permit, _within: Duration) {}
 
-    /// Reports that the line is about to give up a write's answer, which a direct connection would
-    /// still have got. The station's retry is then a resend, and no new command.
-    fn handle_lost_answer(&mut self, _: &Permit) {}
-
     /// Reports proof that the device never answered a write that has ended as
     /// [delivered](WriteResult::Delivered). No answer was lost on the way, so a resend may run.
     fn handle_ignored(&mut self, _: WriteRef) {}

@@ -227,11 +227,6 @@ impl Queue {
         self.in_flight.write(write).is_some()
     }
 
-    /// Where the answer to a write in flight goes.
-    pub fn requester_of(&self, permit: &Permit) -> Requester {
-        self.in_flight.write(permit.write).expect("this queue gave it out").requester
-    }
-
     /// The earliest deadline among the first writes. Those that came by a slower way are older.
     pub fn next_deadline(&self) -> Option<Instant> {
         self.writes.iter().take(LOOKAHEAD).map(|queued| queued.deadline).min()

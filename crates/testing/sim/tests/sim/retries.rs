@@ -286,6 +286,21 @@ fn repeat_whose_follower_died_with_the_receipt_waits_out_its_controllers_window(
     }
 }
 
+/// The chain is the same as if the answer had been lost with that node.
+#[test]
+// Open bug 477.
+#[should_panic(expected = "the new command was held back")]
+fn confirmed_command_runs_again_though_its_node_died_with_the_receipt() {
+    let mut world = plant_with(&[Ids::Constant]);
+    let first = opening_write(&mut world, B);
+    assert!(world.run_until(ms(50), |it| it.history().requests[first].heard));
+    world.inject(Fault::Kill(B, Moment::Now), FOR_GOOD);
+    world.run_for(ms(1_500));
+    world.repeat(first);
+    world.run_for(ms(100));
+    assert_eq!(deliveries(&passes(world), first), 2, "the new command was held back");
+}
+
 /// A plant whose controller takes 300 ms.
 fn slow_plant(usual: Settings) -> World {
     let (service_time, controller_timeout) = (ms(300), ms(2_000));
