@@ -35,8 +35,10 @@ The machine was overloaded, and both versions ran in the same minutes.
 
 | an RTU station that tries four times, on a line that loses a tenth of its frames | 0.6.0 | now |
 | --- | --- | --- |
-RTUROWS
-| The unit takes 450 ms, and nothing is stated | It is served. | **No answer leaves.** `status` names the line. |
+| The unit takes 30 ms, and the station waits 0.5 s: commands that ran once, of 60 | 58 | 58 |
+| It waits 1 s: of 190 | 188 | 188 |
+| It waits 1.5 s: of 190 | 189 | 188 |
+| The unit takes 450 ms, and nothing is stated | It is served. | **No answer leaves,** though its writes run. `status` names the line. |
 | The same with `station_timeout_ms = 1500`: commands that ran once, of 30 | 30 | 30 |
 
 A station that repeats one frame at a device slower than about 300 ms needs the same line. So does a UDP station that repeats a `run_once` command without polling steadily.
@@ -59,4 +61,24 @@ Those first losses are `run_once` at work, in both versions. Thirty equal doses 
 - Seed 3591 of `--repeats` was the checker's fault. The reply before that dose's had been repeated, so the rule of bug 1806 rightly gave no receipt.
 
 ## The simulator's excuses
-CENSUS
+These are 4,000 seeds of `--repeats`, before on the prototype. A quarter of the later seeds have `unprobed_hosts`, and none of the earlier had.
+
+| what the checkers excused or counted | before | after |
+| --- | --- | --- |
+| A station on a timer took another's reply | 1 | The excuse is gone. |
+| A new command got the answer of an open one with its id and bytes | 0 | Gone |
+| A `run_once` command ran twice after a cut had held its first try up | 0 | Gone |
+| A late receipt after the device's work, a write held back as it seemed kept, and a request that a leaving node discarded | Not counted | Gone |
+| An id was reused while the station's own link kept a reply or a request | 1 | 4 |
+| At `run_once`, a station left before its timeout, and its close crossed the answer | 3 | 1 |
+| A poll was lost with a connection that had closed for its id | 984 | 1,081 |
+| A poll met a node that was leaving its cell | Hidden | 151 |
+| A poll came before its cell had begun | | 88 |
+| A poll's answer was too late for a station without ids | | 0, and 1 in as many ordinary seeds |
+| A command ran again under a new id, and under the same | 474 and 486 | 357 and 492 |
+| A new command was held back, and never ran | 20,221 | 22,344 |
+
+`TrueReceipts` now demands that a controller with `timed_out` gave no answer at all. It allowed one that was late.
+`OnlyRepeatsHeldBack` demands a receipt for an answer within half the stated timeout, in place of 280 ms, and none for an undated dose or one after a stale reply.
+
+Fresh seeds found two faults of the simulator. It lost what a replaced node had kept if that node still ran (`--lossy 5002987`). And its checker didn't know that a retry keeps its first try's kind of id (`--repeats 6002403`).
