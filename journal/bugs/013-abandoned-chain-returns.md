@@ -30,3 +30,5 @@ and each streamed record takes about 7 bytes more. A skip leaves up to one segme
 With the era alone, three nodes that recovered together still stopped, because the halted one answered nobody.
 One case is left: the loss was accepted under a clock that had gone back, and a survivor is recovering as the lost node returns.
 The survivors then halt, or move their records to `evidence`, and delete nothing.
+
+Eras now come from [the median of the clocks](../median-of-clocks.md). So that case takes two wrong clocks, or two survivors that have both just started, disagree, and are led by the wrong one. No test stages it.

@@ -21,7 +21,7 @@ and `a_peer_that_missed_the_end_of_a_release_does_not_pass_it_on`. `partial_rele
 
 ## Cost
 Up to 20 bytes in a status, as part of protocol 4. A node with a new disk takes no writes while it can't hear one of its peers.
-The two times come from different nodes' clocks. If a release is ended sooner than those differ, a node that missed the end may pass the release on.
+The two times come from different nodes, which go by [the median of their clocks](../median-of-clocks.md), and so differ by half a second at most. If a release is ended sooner than that, a node that missed the end may pass the release on.
 
 ## Attempts
 The first fix needed both peers' word, since one may only have missed the end of a release. The chain's last note is no guide either, as such a node goes on noting its release.

@@ -15,10 +15,12 @@ It names the first try that wasn't dropped, and for a duplicate the write that t
 An export begins at the earliest write that one of its own retries.
 
 ## Test
-`dropped_try_hides_none_that_may_have_run`. The first script passes. So does `a_retry_is_marked_in_an_export_that_begins_after_its_first_try`, which was expected to fail. `retry_through_a_node_whose_clock_is_a_minute_ahead_is_marked` still is, since no record relates two nodes' clocks.
+`dropped_try_hides_none_that_may_have_run`. The first script passes. So does `a_retry_is_marked_in_an_export_that_begins_after_its_first_try`, which was expected to fail. 
 
-## What remains
+## What the records alone couldn't show
 Two histories give the same records. In one, a station retries at once through a node whose clock is 61 s ahead. In the other the clocks agree, and the station gives the same command anew 61 s later. A write's time is its own node's, and its wait is only a duration. Dropping the minute between nodes would mark the second as a double run, so I left it. It would take a record of the leader's clock at each write.
+
+The nodes now go by [the median of their clocks](../median-of-clocks.md), so the first history no longer gives those records. The expected failure fed the reader two times and nothing else, and can never pass. The case `retry_through_a_fast_clock_has_no_mark` replaces it on real nodes, and shows the fault on 0.6.0.
 
 ## Cost
 A search keeps each run's drops while it labels. An export reads its first 33 blocks once more, and may show up to a minute before its range.

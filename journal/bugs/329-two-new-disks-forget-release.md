@@ -22,3 +22,5 @@ Up to 10 bytes in a status. A cell that is restored to a moment inside a release
 ## Attempts
 The chain's word could count in every recovery. But a release stays open there if its only node was moved out, and any later new disk would then release the cell.
 A release that never had a quorum is in no chain, and is lost with the disks that held it.
+
+Its time is [a break](../breaks.md), though, since no two nodes ran through it, so no answer vouches for it. The case `release_is_lost_with_its_disk` has that. On 0.6.0, `state` was certain of the value from before the release.

@@ -1,15 +1,15 @@
 """Nodes whose wall clocks are wrong, and what readers then say of a time."""
 
-import json
 import struct
 import time
-from datetime import UTC, datetime
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+from .answers import now, state
 from .case import folder, require, shell, within
 from .modbus import write
-from .plant import CELL, FILE, Plant
+from .plant import FILE, Plant
 
 SHIM = Path(__file__).parents[2] / "crates/testing/plant/src/faults/clock_shim.c"
 CHANGE = struct.Struct("4q")
@@ -34,10 +34,6 @@ class Clock:
             file.write(struct.pack("q", len(self.changes)))
 
 
-def now() -> str:
-    return datetime.now(UTC).isoformat()
-
-
 def seconds(line: Any) -> float:
     """The time of a line of the log."""
     return datetime.fromisoformat(line["time"]).timestamp()
@@ -60,10 +56,9 @@ def hold(plant: Plant, value: int, node: str) -> str:
     return middle
 
 
-def state(plant: Plant, at: str) -> int | None:
+def value_at(plant: Plant, at: str) -> int | None:
     """The value of register 0 at that time, if `state` is certain of one."""
-    lines = plant.succeed("state", FILE, "--cell", CELL, "--at", at, "--format", "jsonl")
-    values = [it["value"] for it in map(json.loads, lines.splitlines()) if it.get("address") == 0]
+    values = [it["value"] for it in state(plant, "--at", at) if it.get("address") == 0]
     return values[0] if values else None
 
 

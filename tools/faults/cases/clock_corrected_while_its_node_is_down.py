@@ -7,7 +7,7 @@ The right result is that `state` has the write in its true time, and that no rec
 import time
 
 from ..case import Expect, require, verdict
-from ..clocks import Clock, hold, seconds, start_with_wrong_c, state
+from ..clocks import Clock, hold, seconds, start_with_wrong_c, value_at
 from ..modbus import Device, write
 from ..plant import CELL, DEVICE, FILE, Plant
 
@@ -25,7 +25,7 @@ def run(trigger: bool) -> None:
     plant.stop("c")
     plant.start("c")
     require(plant.takes(write(2, 9), "c"), "c did not return")
-    states, events = [state(plant, at) for at in times], plant.log("--events")
+    states, events = [value_at(plant, at) for at in times], plant.log("--events")
     require(any("released" in it.values() for it in events), "the log has no release")
     ahead = max(seconds(it) for it in events if it["time"]) - time.time()
     verdict(

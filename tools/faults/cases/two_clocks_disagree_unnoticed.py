@@ -5,7 +5,7 @@ The right result is that `state` is certain of no wrong value, and that `status`
 """
 
 from ..case import Expect, require, verdict
-from ..clocks import Clock, hold, state, status_says
+from ..clocks import Clock, hold, status_says, value_at
 from ..modbus import Device, write
 from ..plant import DEVICE, Plant
 
@@ -20,7 +20,7 @@ def run(trigger: bool) -> None:
     plant.start("a")
     plant.start("c", under=Clock(7 * trigger).under)
     times = {value: hold(plant, value, "c") for value in range(1, 5)}
-    states = {value: state(plant, at) for value, at in times.items()}
+    states = {value: value_at(plant, at) for value, at in times.items()}
     if not trigger:
         verdict(list(states.values()) != list(times), f"state gave {states}")
     is_wrong = any(given not in (value, None) for value, given in states.items())

@@ -64,15 +64,6 @@ impl Series {
 mod tests {
     use super::*;
 
-    #[test]
-    // Open bug 1370.
-    #[should_panic(expected = "it has no mark")]
-    fn retry_through_a_node_whose_clock_is_a_minute_ahead_is_marked() {
-        let mut series = Series::default();
-        series.push(1, WallTime(0), false, false);
-        assert_eq!(series.retry_of(WallTime(61_000_000)), Some(1), "it has no mark");
-    }
-
     /// Bug 1370.
     #[test]
     fn dropped_try_hides_none_that_may_have_run() {

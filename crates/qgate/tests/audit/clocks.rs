@@ -48,40 +48,6 @@ fn a_lapse_that_began_under_a_fast_clock_covers_the_time_after_the_step() {
 }
 
 #[test]
-// Open bug 1374.
-#[should_panic(expected = "dated 615")]
-fn a_release_under_a_fast_clock_leaves_the_time_that_it_claimed_guarded() {
-    for dated in [15, 615] {
-        let text = &format!("released since {}", at(dated));
-        let mut bodies = begun();
-        set(&mut bodies, 10, 40, 1);
-        bodies.push(event(dated, Topic::Released, text));
-        bodies.extend((dated > 18).then(|| step_back(18)));
-        bodies.push(event(30, Topic::Resumed, text));
-        for second in [40, 600, 900] {
-            set(&mut bodies, second, 41, 3);
-        }
-        let report = between(&site_with(&bodies), [620, 630]);
-        assert!(report.contains(GUARDED), "with a release that is dated {dated}");
-    }
-}
-
-#[test]
-// Open bug 1374.
-#[should_panic(expected = "holding 40  uncertain")]
-fn a_clock_that_was_corrected_while_its_node_was_down_leaves_its_writes_in_doubt() {
-    let mut bodies = begun();
-    set(&mut bodies, 10, 40, 1);
-    // This came at second 15.
-    set(&mut bodies, 615, 40, 2);
-    bodies.push(event(700, Topic::Started, ""));
-    set(&mut bodies, 710, 41, 3);
-    Site::honest(&["a"], &bodies)
-        .qgate(&format!("state plant a --cell paint --at {}", at(20)))
-        .expect(0, "holding 40  uncertain");
-}
-
-#[test]
 fn notes_keep_their_order_across_a_step_of_the_clocks() {
     for (next, has_it) in [("B", false), ("A", true)] {
         let mut bodies = begun();

@@ -333,10 +333,7 @@ impl Consensus {
         };
         // The commit of a loss's note changes the status, and ends the need for a new era.
         let ballot = self.storage.ballot();
-        has_leader
-            && self.is_warm()
-            && self.storage.flushed_ballot() == ballot
-            && !ballot.flags.owes_loss_note
+        has_leader && self.storage.flushed_ballot() == ballot && !ballot.flags.owes_loss_note
     }
 
     /// The link that leads to `peer`.

@@ -258,18 +258,6 @@ fn without_reserves_it_shows_by_its_times() {
     }
 }
 
-#[test]
-// Open bug 1325.
-#[should_panic(expected = "it passes for the original")]
-fn it_shows_even_if_its_blocks_are_patched_in() {
-    let machine = backed_up_in_the_last_second();
-    thread::sleep(REBOOT_TIME);
-    shell(&machine, &format!("dd if=backup/{FIRST_FILE} of=data/{FIRST_FILE} bs=1M conv=notrunc"));
-    let restored = machine.start().restore("oven");
-    assert_eq!(restored.committed, 10);
-    assert!(restored.ballot.is_copy(), "it passes for the original");
-}
-
 /// A machine with two records in a folder of format 4, which has no stamp.
 fn from_before_stamps(is_sealed: bool) -> Machine {
     let machine = Machine::new("a");

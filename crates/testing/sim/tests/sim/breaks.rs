@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_chain::{IDLE_NOTE_GAP, Record, Topic};
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, History, Moment, NODES, Settings, World, ms};
+use qgate_sim::{Fault, History, LinkQuality, Moment, NODES, Settings, World, ms, us};
 
 use crate::checkers::append;
 use crate::{A, B, C, forwards, on_one_cell, passes, plant, records};
@@ -48,16 +48,21 @@ fn no_single_fault_makes_one_however_long_it_lasts() {
     }
 }
 
+/// With a disk that is quicker than the network, a node follows before it has its leader's term.
 #[test]
-fn nor_does_a_rolling_restart_that_waits_only_for_a_write() {
-    on_one_cell(|mut world| {
+fn nor_does_a_rolling_restart_that_hardly_waits() {
+    for (seed, flush_time) in (0..8).zip([us(20), ms(1)].into_iter().cycle()) {
+        let (links, flush_wait) = (LinkQuality::clear(ms(1)), Duration::ZERO);
+        let mut world =
+            plant(Settings { flush_time, flush_wait, links, ..Settings::default() }, seed);
         for node in [A, B, C, C, B, A] {
             world.inject(Fault::Shutdown(node), ms(200));
-            world.run_for(ms(200));
-            assert!((0..50).any(|_| forwards(&mut world, node)));
+            world.run_for(ms(201));
+            assert!(world.run_until(ms(1_000), World::is_writable));
+            world.run_for(ms(20));
         }
         assert_eq!(breaks(&passes(world)), 0);
-    });
+    }
 }
 
 #[test]
