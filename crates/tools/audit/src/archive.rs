@@ -417,15 +417,8 @@ impl<'a> Archiver<'a> {
         let has_left = self.has_left(cell);
         check_may_archive((&chain, &folder), has_left, &storage, &present)?;
         // A node that the cell has left adds no records anyway.
-        let confirmed = self.confirmed.get(cell).copied();
-        if !has_left && !present.is_empty() && (self.is_outdated() || confirmed == Some(false)) {
-            return Err(Failure::Outdated { cell: cell.to_owned() });
-        }
-        if !has_left && self.needs_quorum && confirmed != Some(true) {
-            let signed_len = reach(claimed_heads(&chain)?.iter().map(|head| head.len));
-            if signed_len > archived_len_of(&storage, &present) {
-                return Err(Failure::Unconfirmed { cell: cell.to_owned() });
-            }
+        if !has_left {
+            self.check_confirmed(&chain, &storage, &present)?;
         }
         // No hash can then show whether this is the archive's chain.
         if !has_left && (1..=pruned_len).contains(&chain.range().end) {
@@ -508,6 +501,27 @@ impl<'a> Archiver<'a> {
             _ => Kept::Unsealed(chain.range().end - archived_len),
         });
         Ok(Archived { copied, recent, released, kept })
+    }
+
+    /// Refuses a folder that the cell has gone on without, or may have.
+    fn check_confirmed(
+        &self,
+        chain: &Chain,
+        storage: &Arc<dyn Storage>,
+        present: &BTreeSet<FileName>,
+    ) -> Result<(), Failure> {
+        let cell = chain.cell().to_owned();
+        let confirmed = self.confirmed.get(&cell).copied();
+        if !present.is_empty() && (self.is_outdated() || confirmed == Some(false)) {
+            return Err(Failure::Outdated { cell });
+        }
+        if self.needs_quorum && confirmed != Some(true) {
+            let signed_len = reach(claimed_heads(chain)?.iter().map(|head| head.len));
+            if signed_len > archived_len_of(storage, present) {
+                return Err(Failure::Unconfirmed { cell });
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the segments that the archive is meant to lack, with their outlines, which tell of
