@@ -27,6 +27,7 @@ We first let no silence end any debt. Then 11 of the line's tests failed, and th
 Two things mended that.
 
 - **The chain is evidence about writes.** It has every one, so a confirmation can only be mistaken if the chain shows an unanswered write to that unit. The summary now keeps those, which replaced the list that each node kept in memory and lost in a restart. The plan was to make every first write wait for two probes. That takes about 130 ms, so with the default deadline each failover would have cost every unit that nobody polls a command.
+  We guessed that the two probes covered all that the list had. A test of the simulator showed a write that outlasted `transit_max_ms` and came in after them, so the next confirmation now waits for a probe too.
 - **Silence still ends a doubt that rests only on the takeover,** which is an assumption anyway. It never ends the debt of a station's request that had no reply.
 
 With only that distinction, seed 1578 gave a wrong answer. So a unit that has been seen late, or has ever answered a probe of another size, also needs proof.

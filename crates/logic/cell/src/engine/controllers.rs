@@ -123,6 +123,22 @@ impl Visit<'_> {
         consensus.tip().unwrap_or(consensus.log().applied())
     }
 
+    /// The open and unanswered writes to `unit`. The controller may have had another name.
+    fn owed_writes(&self, unit: u8) -> impl Iterator<Item = WriteRef> {
+        let is_own = |write: &Unread| {
+            write.is_for(&self.controller().config.name)
+                || self.replica.gate.controllers().listed().all(|it| !write.is_for(&it.name))
+        };
+        self.chain()
+            .owed_writes()
+            .filter(move |it| it.unit == unit && is_own(it))
+            .map(|it| it.write)
+    }
+
+    fn is_inherited(&self, write: WriteRef) -> bool {
+        self.replica.consensus.term_start().is_none_or(|first| write.index < first)
+    }
+
     fn controller(&self) -> &Controller {
         &self.replica.gate.controllers()[self.slot]
     }
@@ -188,16 +204,11 @@ impl RequestSource for Visit<'_> {
     }
 
     fn may_owe_write(&self, unit: u8) -> bool {
-        let own_from = self.replica.consensus.term_start().unwrap_or(u64::MAX);
-        // The controller may have had another name.
-        let is_another_s = |write: &Unread| {
-            !write.is_for(&self.controller().config.name)
-                && self.replica.gate.controllers().listed().any(|it| write.is_for(&it.name))
-        };
-        let is_in_hand = |it: &Unread| it.write.index >= own_from && self.chain().is_open(it.write);
-        self.chain()
-            .owed_writes()
-            .any(|it| it.unit == unit && !is_in_hand(&it) && !is_another_s(&it))
+        self.owed_writes(unit).any(|it| self.is_inherited(it) || !self.chain().is_open(it))
+    }
+
+    fn inherits_write(&self, unit: u8) -> bool {
+        self.owed_writes(unit).any(|it| self.is_inherited(it))
     }
 
     fn put_off(&self) -> Vec<PutOff> {

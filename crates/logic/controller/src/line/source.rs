@@ -35,6 +35,11 @@ pub trait RequestSource {
         false
     }
 
+    /// Whether that write is an earlier leader's, and so may still be on its way.
+    fn inherits_write(&self, _unit: u8) -> bool {
+        false
+    }
+
     /// The functions that the chain says to be refused since the device has given exception 5.
     fn put_off(&self) -> Vec<PutOff> {
         Vec::new()

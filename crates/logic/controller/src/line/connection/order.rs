@@ -69,6 +69,16 @@ impl DeviceConnection {
             }
             return false;
         }
+        // That write may have come in after the unit's probes, and then this one's own reply follows.
+        if flight.job.is_write()
+            && !device.debts.is_owing(asked)
+            && device.can_vet_connections()
+            && step.queue.inherits_write(asked)
+        {
+            (flight.odd_reply, flight.needs_proof) = (Some(reply.pdu.to_vec()), true);
+            flight.timeout_at = step.now;
+            return true;
+        }
         device.shapes.note_reply(reply, fit);
         let flight = self.flights.take(place);
         let now = step.now;
@@ -192,8 +202,14 @@ impl DeviceConnection {
     pub(super) fn end_doubt(&mut self, step: &mut Step<'_>, unit: u8, verdict: Verdict<'_>) {
         let Some(mut flight) = self.doubted.take_if(|it| it.job.unit() == unit) else { return };
         let kept = flight.odd_reply.take();
+        let Device { shapes, settings, .. } = &*step.device;
+        let fits_exactly = |reply: &[u8]| {
+            shapes.fit(settings.dialect(), unit, flight.job.pdu(), reply) == Fit::Exact
+        };
         let answer = match verdict {
             Verdict::Own => kept.as_deref(),
+            // Two replies that both fit show that the line is out of step.
+            Verdict::Better(_) if kept.as_deref().is_some_and(fits_exactly) => None,
             Verdict::Better(reply) => Some(reply),
             Verdict::Unknown => None,
         };
