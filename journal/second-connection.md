@@ -18,7 +18,7 @@ The gate doesn't know what a further connection does to a device. It may be refu
 Only the last was built. `line/readers.rs` has its steps. Three choices in it matter.
 
 - **The trial takes a poll's turn.** It starts when the connection is idle, no write waits and a poll would have gone. So a write waits behind it about as it would have behind that poll.
-- **Only a device that is losing writes is tried.** Its answers must keep taking half of the time that a write has. One that has been quick needs eight slow reads first, so a hiccup starts nothing.
+- **Only a device that is losing writes is tried.** Its answers must keep taking longer than a write can wait, or about half of that once a write has expired. Half alone came first, and evicted a drive with a scan of 20 ms that had lost nothing. One that has been quick needs eight slow reads first, so a hiccup starts nothing.
 - **Side by side is measured, and twice.** Both connections get the same probe at once. A device that scans answers both together, and a gateway takes as long again for the second. One stall of the node can make two answers seem to come together.
 
 We first meant to go by the existing sign of an eviction, a close within 50 ms of a new connection. A device accepts only at its next scan, and its close can be read before the handshake's end, so any close of the first connection during that step now counts.
@@ -28,6 +28,7 @@ A model that had written none of it then showed that the trial cost a lone stati
 ## One connection
 Where the trial fails, the same station's next write used to find a poll in its way almost every time. So after a write's answer the polls wait a third of an answer's time for the next, which costs a device that scans nothing. The usual turn for a poll after eight writes would put a hole into every longer recipe, so polls wait until their own `timeout_ms` is nearly over.
 That holds only if one answer takes longer than a write can wait. At a scan of 30 ms a writer and the screens take turns with no loss, and this rule would starve the screens. A download's first write can still meet a poll, and so can one in each `timeout_ms`.
+In the recipe's script with a device that takes one connection, 12 of 33 downloads then started on their own recipe, and none of 15 with 0.6.0. Its screen got 213 answers in place of 303.
 
 ## Results
 One run of 30 s for each version, side by side on an overloaded machine, with a source address. Each controller had a lone writer and three screens that poll without a pause, and its scan varied by a fifth. These are the writes lost of those sent, by 0.6.0 and now. A lost write costs the writer 0.5 s, so fewer are sent.
@@ -42,6 +43,7 @@ One run of 30 s for each version, side by side on an overloaded machine, with a 
 | Serves its connections in turn | The same | 19 of 79 | 14 of 85 | 32 of 53 | 30 of 56 |
 
 No poll was lost, and no connection that had written was ended. The screens, which started first, got about a tenth more answers with the second connection, and up to 6% fewer where the trial failed.
+With the writer first, the devices that take two or four lost 1 to 3 of about 120 writes around the trial, and the one that evicts lost its connection once (bug 2060).
 In the recipe's script, 44 of 44 lots started on their own recipe.
 
 `qgate plant run --cells 8 --controllers 1 --scan-ms N --screens 3 --writes 24 --polls 0 --seconds 15` has no source address, and several writers that don't wait for each other. Of 388 writes, 0.6.0 lost 0, 1, 83 and 245 at 10, 20, 50 and 100 ms, and this design 0, 0, 12 and 46. Those are about what `max_connections = 2` leaves, since writes also wait for each other.

@@ -291,8 +291,9 @@ pub struct Controller {
     /// How many requests may be outstanding on a connection. Raise it only for a device that runs
     /// them in order.
     pub max_in_flight: usize,
-    /// How many connections the device serves side by side. Without it, a healthy cell holds one.
-    /// Set 1 if the device takes no second. Some watchdogs need 2 or more.
+    /// How many connections the device serves side by side. Without it, a healthy cell holds one,
+    /// and tries a second on a slow device. Set 1 if the device takes no second. Some watchdogs need
+    /// 2 or more.
     pub max_connections: Option<usize>,
     /// It takes the place of the plant's deadline. Raise it for a slow controller.
     ///
