@@ -35,7 +35,7 @@ async fn next_scan() {
 }
 
 impl Plc {
-    /// In each scan it takes connections, and answers one request on each, or one `in_turn`.
+    /// It takes a connection after half a scan. Each scan answers one request on each, or one `in_turn`.
     fn new(slots: usize, when_full: WhenFull, in_turn: bool) -> Self {
         let served = Rc::new(RefCell::new(VecDeque::new()));
         let (all, is_busy) = (Rc::clone(&served), Cell::new(false));
@@ -44,7 +44,7 @@ impl Plc {
                 all.borrow_mut().retain(Stream::is_open);
                 all.borrow().len() == slots
             };
-            next_scan().await;
+            sleep(SCAN / 2).await;
             match when_full {
                 _ if !is_full() => {}
                 WhenFull::Refuses => return peer.stream.reset(),
