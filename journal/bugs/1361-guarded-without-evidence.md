@@ -55,3 +55,4 @@ That test showed an older fault. A period's records begin at its first write, so
 ## The end of it
 Three ways were left: a removal while all three nodes were off, one under an earlier release on its own files, and one that 0.5.0 passed over in an outage. The first is now [a break](../reading-breaks.md), and no record from before 0.7.0 gets the good verdict.
 A write to a controller ends its noted absence, so one whose nodes were replaced no longer lasts. The tests are in `tests/audit/breaks.rs`, and the case `single_faults_leave_a_lot_guarded` shows that the doubt stays rare.
+The nodes [no longer note absences](../bypasses.md#absences), which ends the false lapses. On real nodes, `absence_in_an_outage_counts_as_guarded` and `lapse_that_never_was` fail on 0.6.0. The second replaces two unit tests of the accounting that was deleted.
