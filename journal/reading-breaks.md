@@ -26,7 +26,29 @@ The plan was to end all values' certainty in that time too. I found no false val
 
 ## The model
 `tests/audit/truth` now has rollbacks, power cuts and a node with a wrong clock. It asks a damaged folder and a lagging one too, searches three nodes of which those are two, and searches by time as well as by index.
-MODEL
+Its first run with a lagging node found bug 2100. Then 24 histories passed, with 3,945 certain values, 1,040 guarded reports and 1,937 refusals by the two copies that lack records.
+
+It can fail. A chain that lacks the break after a rollback fails it, and so does one whose wrong clock is never corrected. I also took three fixes out of the readers in turn:
+
+| without | first failing history |
+| --- | --- |
+| Any heed of breaks | 0 |
+| The note on a search that begins while its cell is removed, which the nodes' notes of absences used to give | 4 |
+| The memory of damage | 5 |
+
+The usual run has only the first four histories, so `tests/audit/damage.rs` and `guard.rs` test the last two directly. Set `QGATE_STATE_SEEDS` for more.
 
 ## Cost
 After a full stop or an upgrade, each value is uncertain until it is written or polled again. On real nodes, a setpoint that was written once stayed certain, and its lot guarded, through a rolling restart, the leader's kill, pause, reboot and lost disk, and 12 s without a follower (`single_faults_leave_a_lot_guarded`).
+
+On a synthetic chain of 4 million writes in an hour, in format 1, debug builds on a busy machine took these seconds of CPU, in two alternate runs each:
+
+| question | before | after |
+| --- | --- | --- |
+| A state | 0.14 | 0.13 |
+| A report on 10 s | 0.44 | 0.47 |
+| A search of 10 s | 0.15 | 0.15 |
+| The same with `--changes`, which now reads the minute before (bug 1366) | 0.21 | 0.47 |
+| `--changes` on the whole chain | 52 | 50 |
+
+That chain has few events, so it doesn't show the cost of the older records' hints.

@@ -284,6 +284,19 @@ fn a_device_that_is_listed_under_two_network_cards_is_one_device() {
 }
 
 #[test]
+fn a_search_without_a_plant_file_knows_a_devices_ports_from_the_revisions() {
+    let mut chain = Revised::new();
+    let second = "[[cell.controller]]\nname='port2'\naddress='127.0.0.9:5021'\nport=6002\n";
+    chain.apply(1, &(chain.plant.clone() + second), TAGS);
+    for (second, name) in (5..).zip(["oven", "oven", "port2", "oven"]) {
+        let pdu = [6, 0, 41, 0, name.len() as u8];
+        settle(&mut chain.bodies, command(name, second * SECOND, &pdu), CONFIRMED);
+    }
+    let lines = chain.site().qgate("log a --changes --format jsonl").json();
+    assert_eq!(lines.len(), 3, "only the first repeat is known to change nothing");
+}
+
+#[test]
 fn a_device_that_another_cell_lists_has_no_certain_value() {
     let mut chain = Revised::new();
     let wash = "[[cell]]\nname='wash'\nnodes=['a','b','c']\n\

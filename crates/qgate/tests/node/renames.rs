@@ -92,7 +92,8 @@ fn stations_stay_connected_to_their_devices_when_two_swap_names() {
 
 #[test]
 fn searches_and_drafts_tell_of_a_change_of_names_and_of_no_other_change() {
-    let mut rig = Rig::start();
+    // The two are on one host, and might otherwise be one device.
+    let mut rig = Rig::start_with(|plant| plant.cells[0].controllers[1].gateway = true);
     let (leader, _) = rig.keep_two_nodes();
     let run = |rig: &Rig, [command, options]: [&str; 2]| {
         let mut qgate = Command::new(QGATE);

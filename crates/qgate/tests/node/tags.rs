@@ -36,7 +36,8 @@ fn every_reader_has_the_tags_of_each_records_day() {
                        0, 1: speed 5, 0, 1: setpoint 18";
     const BY_TAG: &str =
         "0: setpoint 0.1, 0: setpoint 0.2, 0: setpoint 30, 1: setpoint 8, 1: setpoint 18";
-    let mut office = Office::start(|_| {});
+    // The two controllers are on one host, and an export can't show that they were never one device.
+    let mut office = Office::start(|plant| plant.cells[0].controllers[1].gateway = true);
     let followed = office.folder.join("followed");
     let mut follow = office.command("log --plant plant.toml --format jsonl --tag setpoint -f");
     let _follower = Running(follow.stdout(fs::File::create(&followed).unwrap()).spawn().unwrap());

@@ -18,6 +18,7 @@ use super::request::{Bounds, Kinds, Request};
 use super::room::Budget;
 use super::scan::Scan;
 use super::slices::{Reading, Slices};
+use super::twins;
 use super::unsigned::first_unsigned;
 use super::{Items, Searcher};
 use crate::chain::Chain;
@@ -103,6 +104,9 @@ impl<'a> Local<'a> {
                 let mut pages = Pages::new(chain, request.clone(), signers, batch_len);
                 (pages.wiring, pages.budget) = (wiring.clone(), budget);
                 pages.revisions = source.revisions();
+                if pages.wiring.is_empty() && request.filter.changes {
+                    pages.wiring = twins::newest(&pages.revisions, &pages.resolver.chain)?;
+                }
                 let place = archive.clone().filter(|_| !request.stops_at_archive);
                 pages.archive = place.map(|place| (source.clone(), place));
                 if !is_on_node && source.export().is_none() {

@@ -35,6 +35,13 @@ pub(super) fn shared_in(
     Ok(all)
 }
 
+/// The wiring of a chain's newest revision, for a search that has no plant file.
+pub(super) fn newest(stored: &StoredRevisions, chain: &Chain) -> Result<Wiring, Error> {
+    let last = chain.range().end.saturating_sub(1);
+    let id = Timeline::of(chain, last..last + 1).at(last).revision();
+    Ok(id.map(|id| wiring_in(stored, id, chain.cell())).transpose()?.flatten().unwrap_or_default())
+}
+
 /// A cell's wiring in a revision, if that is at hand. It is empty unless a device is listed twice.
 pub(super) fn wiring_in(
     stored: &StoredRevisions,

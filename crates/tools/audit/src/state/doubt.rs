@@ -46,7 +46,10 @@ impl Doubt {
             Self::Masked => "only some of its bits were written",
             Self::Read => "a logged read may have cleared it",
             Self::UnknownEffect => "a command had an unknown effect",
-            Self::OtherUnit => "it may have been written under another unit id or controller name",
+            Self::OtherUnit => {
+                "it may have been written under another unit id or controller name, which \
+                 `gateway = true` declares to be another device"
+            }
             Self::Overtaken => "a late write may have run out of order",
             Self::Released => "the cell was released",
             Self::Lost => "records were lost",
