@@ -42,6 +42,8 @@ fn every_reader_has_the_tags_of_each_records_day() {
     let mut follow = office.command("log --plant plant.toml --format jsonl --tag setpoint -f");
     let _follower = Running(follow.stdout(fs::File::create(&followed).unwrap()).spawn().unwrap());
     write_both(&office, 1);
+    // The follower must have read the plant file before that is written again.
+    eventually(|| (followed.metadata().unwrap().len() > 0).then_some(()).ok_or("no line".into()));
     office.apply("first").succeeds();
     write_both(&office, 2);
     let lists = [("setpoint", 0, 10), ("setpoint", 1, 2), ("speed", 1, 1), ("setpoint", 1, 3)];
