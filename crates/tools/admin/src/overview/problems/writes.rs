@@ -191,7 +191,8 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "it may have resent a write that was carried out",
             "Its `retry_of` in the log names the write that may have run. If the device answers \
              slowly, state how long the stations wait, as in station_timeout_ms = 1000. If the \
-             write is a heartbeat, give its controller repeat_window_ms = 0.",
+             write is a heartbeat, or the device loses frames and takes one request on each \
+             connection, give its controller repeat_window_ms = 0.",
         ),
         DropReason::Replayed => (
             "it resent a write, and got that write's answer",
