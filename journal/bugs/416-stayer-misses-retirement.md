@@ -26,3 +26,6 @@ Letting a full member stay one without the record ends the outage in that test, 
 A machine that was replaced under its name before the move, and wakes later, lacks the record too. A new node that joined one peer alone has never met the true machine, so it would believe the old one, and those two would be a second quorum.
 
 A safe fix has the new node take the absent one's recovery id from its witness. That races with a replacement of the absent node during the two rounds, and the model check covers neither.
+
+## The first test passes by its seeds
+`node_that_missed_the_record_makes_a_quorum_with_the_new_one` has 100 seeds, and fails in 5 of the first 1,000. In the one that was traced, the node had the record, was killed 3 ms after it heard of the move, and came back recovering, which is the open case above. Why it recovers wasn't found. Any change to the simulator's draws can bring such a seed among the hundred.

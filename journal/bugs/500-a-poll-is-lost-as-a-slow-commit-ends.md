@@ -26,3 +26,5 @@ A write passes a poll only in a sweep. If that poll waits for another write, the
 ## What is left
 Three requests that an idle node reads together are dated from when it last looked, up to 10 ms early. The write's 27 ms then end before the commit counts as slow, and a stall of 20 or 23 ms can cost the poll.
 The simulator dated each request exactly until it ran real sessions, so the test now sends them 0.1 ms apart. The rest belongs to [bug 501](501-a-write-and-a-poll-cost-each-other.md).
+
+The test also kept three seeds in which the requests are read together, and those passed only by luck, beside an expected failure on the same steps. It now runs 24, and excuses only those two stalls.

@@ -301,8 +301,10 @@ fn a_node_that_soon_leads_again_does_not_wait_on_the_connection_that_its_success
         world.run_for(ms(130));
         let successor = world.leader(0).filter(|&node| node != A).expect("the lead has moved");
         world.withhold_source(B + C - successor, Readiness::Unable);
+        // Otherwise the lead may go there first.
+        world.run_for(ms(5));
         world.withhold_source(successor, Readiness::Unable);
-        assert!(world.run_until(ms(50), |world| world.leader(0) == Some(A)));
+        assert!(world.run_until(ms(45), |world| world.leader(0) == Some(A)));
         world.run_for(ms(10));
         assert!(forwards(&mut world, A));
         passes(world);
