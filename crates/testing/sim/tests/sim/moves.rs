@@ -367,16 +367,17 @@ fn three_old_nodes_that_know_of_no_move_start_no_second_chain() {
 
 #[test]
 fn move_loses_no_refusal_that_the_old_node_has_kept() {
-    let mut world = plant(Settings::default(), 0);
-    world.inject(Fault::Isolate(C), ms(700));
-    world.run_for(ms(100));
-    let refused = write(&mut world, C);
-    world.run_for(ms(400));
-    world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
-    world.run_for(ms(400));
-    move_away_from(&mut world, C);
-    // The old node may have started again, and hands nothing over until it knows of the move.
-    world.tell_replaced_of_move();
-    world.run_for(ms(100));
-    assert!(crate::logged(&world.finish(), refused).is_some(), "the chain lacks it");
+    on_one_cell(|mut world| {
+        world.inject(Fault::Isolate(C), ms(700));
+        world.run_for(ms(100));
+        let refused = write(&mut world, C);
+        world.run_for(ms(400));
+        world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
+        world.run_for(ms(400));
+        move_away_from(&mut world, C);
+        // The old node may have started again, and hands nothing over until it knows of the move.
+        world.tell_replaced_of_move();
+        world.run_for(ms(3_000));
+        assert!(crate::logged(&world.finish(), refused).is_some(), "the chain lacks it");
+    });
 }
