@@ -1,5 +1,7 @@
 # Commands that a station gave up on
 
+**Its watch for short cuts was replaced in 0.7.0** by [a proof for each connection](a-write-proves-its-age.md). Its two rules that reset a connection still stand.
+
 ## Problem
 A node was unplugged for 3 s under load. After the heal, its stations' TCP delivered what they had sent meanwhile: 378 of 417
 abandoned commands ran after newer ones, up to 3.4 s old. Each was within 50 ms of its arrival, so the deadline saw nothing wrong.

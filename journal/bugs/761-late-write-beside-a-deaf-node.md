@@ -25,9 +25,21 @@ In the run that we kept, the write was alone on its connection, and 204 ms is TC
 So the address lost packets for a moment, about 100 ms after it had moved. We guess that the deaf node, which can still send, drew them back by ARP. We captured no packets.
 
 ## Fix
-None for the lost packets. The checker took a floating address to be cut off for the whole fault, though it moves within 100 ms. It now lets a write run that came that way within 300 ms, as the manual does, if the controller had it within a deadline of its logged arrival.
-At first that was all, and a second reader rejected it, since it would miss a node that dates a write too late. The station must now also have seen the write unacknowledged within a deadline before the controller had it.
-A delayed acknowledgement gives that evidence for up to 40 ms, so a write like the first above can still pass.
+The checker guessed from a fault's times whether the network had kept a write. `plant faults` now captures the packets at each node and at the controllers, and dates both arrivals by the kernel's stamps.
+A write must reach its controller within a deadline of reaching its node. It must not run at all if it took over 430 ms to get there, whatever the fault. A write like the first above is now either shown to have come late, or is a finding.
+
+The two later writes reached their node late, which P2 allows, as in [bug 90](90-*.md). The first can't be settled any more, since its files are gone.
 
 ## Test
-None shows the lost packets. `a_write_to_a_floating_address_may_run_only_if_a_long_cut_held_it_briefly` tests the checker.
+`a_captured_write_is_judged_by_its_age_at_the_node_and_by_its_time_from_there` tests the checker, and `a_write_has_arrived_once_it_and_all_before_it_have` the capture.
+
+We then tried to repeat it, and two more late writes that a prototype's campaign had shown on starved cores. Seven campaigns ran the nodes of 0.6.0 through 144 pauses, kills, partitions, pulled cables, restarts and deaf spells.
+Each had one core for its nodes, stations and controllers, alone or shared with one or two other campaigns. They lost up to a fifth of their writes. Of the million that ran, none was late, by the old checker or the new.
+So we have no evidence that 0.6.0 has the fault, and no explanation of those two. The hardest of them kept a cell's stations out for 3.4 s beside a deaf node, which we didn't trace.
+
+Two campaigns of 0.7.0 with cuts of the stations were clean, and the capture showed 52 writes to have been held up before their node.
+
+## Attempts
+The first fix let a write run that came to a floating address within 300 ms, if the controller had it within a deadline of its logged arrival. A second model rejected that, since it would miss a node that dates a write too late.
+It then also asked that the station had seen the write unacknowledged, which a delayed acknowledgement fakes for 40 ms. The capture replaced both.
+The stamps of sending at the station were no option, by reasoning: a repeat may be spurious, so the last sending is no bound on the arrival.
