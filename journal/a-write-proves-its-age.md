@@ -34,9 +34,12 @@ These ran side by side with 0.6.0 on a loaded machine. The rows on CPU compare 0
 | For 6,000 with 3 s stated, or read-only | | 15.7, or 3.4 |
 | For 200 connections that poll 20 times a second | 6.8, 6.5 | 9.2, 8.8 |
 
-With 6,000, each connection's first write ran, and 4,641 of them were undated. FLOOD
+With 6,000, each connection's first write ran, and 4,641 of them were undated.
 
-Four idle connections take 26% of a link of 19,200 bit/s. Connections no longer take turns there, so about fifteen would fill it unless their timeout is stated.
+A third of a hall's flood took 10.9, 11.1 and 10.3 CPU seconds against 9.6, 9.0 and 8.8, both with fat LTO. It lost 126, 1 and 0 of 44,064 writes against 0, 2 and 0. That build had all other changes of 0.7.0 so far.
+The event loops were level, at 5,041 samples against 5,168, and sending probes took 0.01%, since replies replace them. The difference was in the thread for addresses, which this rule doesn't use.
+
+Four idle connections take 22% of a link of 19,200 bit/s. We worked out that fifteen would fill it, and then measured that twelve made it collapse. So each host has a budget too (bug 2003).
 
 ## The budget
 Unbounded, 5,000 idle connections took 70% of a loop. Now a loop spends 8,000 probes a second, counted as if every connection were idle, and each sweep shares them out anew. Keeping no state between sweeps avoided a second set of rules for connections that close, move or change their rights.

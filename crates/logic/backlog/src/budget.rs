@@ -1,4 +1,4 @@
-//! Which connections get probes of their own, when a loop can't afford them for all.
+//! Which connections get probes of their own, when a loop or a link can't afford them for all.
 //!
 //! The others go by their host's latest proof. That shows a cut of the whole machine and not one of
 //! their own, so their writes are undated.
@@ -36,6 +36,8 @@ pub struct Claim {
     pub need: Need,
     /// How long it goes without a probe, if it's idle.
     pub interval: Duration,
+    /// The shortest that it has had, or zero.
+    pub round_trip: Duration,
     /// When its own proof ends.
     pub doubt_at: Instant,
     /// It is the one that keeps its host's proof going.
@@ -47,14 +49,26 @@ pub struct Claim {
 /// Chooses the connections to probe: first one for each host, and then by [`Need`].
 pub fn share_probes(claims: &mut [Claim]) {
     claims.sort_unstable_by_key(|it| (it.host, Reverse(it.doubt_at), it.id));
-    for of_host in claims.chunk_by_mut(|one, next| one.host == next.host) {
-        of_host[0].is_witness = true;
-    }
+    claims.chunk_by_mut(|one, next| one.host == next.host).for_each(share_link);
     claims.sort_unstable_by_key(|it| (!it.is_witness, it.need, it.id));
     let mut left = f64::from(PROBES_PER_SECOND_MAX);
-    for it in claims.iter_mut().filter(|it| it.is_witness || it.need != Need::Reader) {
+    for it in claims.iter_mut().filter(|it| it.is_probed) {
         left -= it.interval.as_secs_f64().recip();
         it.is_probed = left >= 0.0;
+    }
+}
+
+/// Chooses among one host's connections, the freshest of which comes first. All that is known of its
+/// link is that it carries a probe in each round trip. More could fill it, and draw yet more probes.
+fn share_link(claims: &mut [Claim]) {
+    let round_trip = claims.iter().map(|it| it.round_trip).min().unwrap_or_default();
+    let Some((witness, others)) = claims.split_first_mut() else { return };
+    (witness.is_witness, witness.is_probed) = (true, true);
+    others.sort_unstable_by_key(|it| (it.need, it.id));
+    let mut share = 0.0;
+    for it in others.iter_mut().filter(|it| it.need != Need::Reader) {
+        share += round_trip.div_duration_f64(it.interval + round_trip);
+        it.is_probed = share <= 1.0;
     }
 }
 
@@ -93,12 +107,17 @@ mod tests {
 
     /// Numbers the connections from 0, and returns those that are probed.
     fn probed(groups: &[(u8, Need, usize)]) -> Vec<u64> {
+        probed_at(Duration::ZERO, groups)
+    }
+
+    fn probed_at(round_trip: Duration, groups: &[(u8, Need, usize)]) -> Vec<u64> {
         let each = groups.iter().flat_map(|&(host, need, count)| vec![(host, need); count]);
         let mut claims = Vec::from_iter(each.zip(0..).map(|((host, need), id)| Claim {
             id,
             host: [10, 0, 0, host].into(),
             need,
             interval: INTERVAL,
+            round_trip,
             doubt_at: at(0),
             is_witness: false,
             is_probed: false,
@@ -119,6 +138,16 @@ mod tests {
         let chosen = probed(&[(1, Need::Idle, 6000), (1, Need::Writer, 2), (2, Need::Idle, 2)]);
         assert!(chosen.len().abs_diff(1360) <= 1, "{}", chosen.len());
         assert!(chosen.ends_with(&[6000, 6001, 6002]));
+    }
+
+    /// Bug 2003.
+    #[test]
+    fn a_slow_link_carries_a_probe_in_each_round_trip_beside_its_witness() {
+        let on_link =
+            |ms, need| probed_at(Duration::from_millis(ms), &[(1, Need::Idle, 20), (1, need, 1)]);
+        assert_eq!(on_link(80, Need::Writer), [0, 1, 2, 20]);
+        assert_eq!(on_link(300, Need::Uncovered), [0, 20]);
+        assert_eq!(on_link(5, Need::Idle).len(), 21);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{Instant, Now, SocketState, Stragglers};
+use qgate_config::Plant;
 use qgate_shard::Network;
 pub(crate) use qgate_shard::Room;
 use socket2::{Domain, Socket, TcpKeepalive, Type};
@@ -26,8 +27,8 @@ pub(crate) use self::port::StationPort;
 use self::socket::StationSocket;
 use self::tcp::TcpSocket;
 pub(crate) use self::tls::{Greeter, HANDSHAKES_MAX};
-use crate::clock;
 use crate::source::EventSource;
+use crate::{Error, clock};
 
 const BACKLOG: i32 = 1024;
 
@@ -173,6 +174,12 @@ impl Network for StationSockets {
         set_connection_options(&socket)?;
         wrap(socket.into()).map(StationSocket::Tcp)
     }
+}
+
+/// Fails if the node would have to drop its stations' writes for want of probes.
+pub(crate) fn check_privileges(plant: &Plant, node: &str) -> Result<(), Error> {
+    let needs_probes = plant.node(node).is_some_and(|it| plant.needs_probes(it));
+    if needs_probes && !qgate_address::can_probe() { Err(Error::CannotProbe) } else { Ok(()) }
 }
 
 /// Looks for a step of the wall clock, so that an old one doesn't discredit later requests' stamps.

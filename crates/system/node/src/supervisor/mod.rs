@@ -134,11 +134,7 @@ impl Supervisor {
         addresses.set_plant(&setup.plant, &setup.name);
         addresses.remove_leftovers();
         addresses.keep_blocks_in(&options.data)?;
-        let needs_probes =
-            setup.plant.node(&setup.name).is_some_and(|it| setup.plant.needs_probes(it));
-        if needs_probes && !qgate_address::can_probe() {
-            return Err(Error::CannotProbe);
-        }
+        crate::stations::check_privileges(&setup.plant, &setup.name)?;
         let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = own_ports::listen(address, "peers")?;

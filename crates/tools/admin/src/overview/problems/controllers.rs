@@ -104,7 +104,7 @@ impl Found {
             self.add(Warning, &title, &advice).controller(views, &view.name);
         }
         if view.past_budget > 0 {
-            let title = "Too many connections to probe, so some writes are logged as undated";
+            let title = "Too many connections for a node or a slow link to probe, so some writes are undated";
             let advice = "Those earn no run_once receipt. Raise station_timeout_ms to the time for \
                           which the stations wait, and give each host that only reads a \
                           [[station]] without `write`.";
