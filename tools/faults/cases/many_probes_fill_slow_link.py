@@ -21,7 +21,9 @@ SPEED = 19_200
 def run(trigger: bool) -> None:
     site = Abandoning()
     sizes = plug_slow("panel", "10.9.0.22/24", SPEED, 0.02)
-    panels = [Station((site.plant.address("a"), PORT), "panel") for _ in range(12 if trigger else 1)]
+    panels = [
+        Station((site.plant.address("a"), PORT), "panel") for _ in range(12 if trigger else 1)
+    ]
     time.sleep(1)
     start, first = time.monotonic(), len(sizes)
     time.sleep(3)
