@@ -43,10 +43,12 @@ One run of 30 s for each version, side by side on an overloaded machine, with a 
 | Serves its connections in turn | The same | 19 of 79 | 14 of 85 | 32 of 53 | 30 of 56 |
 
 No poll was lost, and no connection that had written was ended. The screens, which started first, got about a tenth more answers with the second connection, and up to 6% fewer where the trial failed.
-With the writer first, the devices that take two or four lost 1 to 3 of about 120 writes around the trial, and the one that evicts lost its connection once (bug 2060).
+With the writer first, the devices that take two or four lost up to 6 of about 120 writes, in runs of which several had a change of leader, and the one that evicts lost its connection once (bug 2060).
 In the recipe's script, 44 of 44 lots started on their own recipe.
 
 `qgate plant run --cells 8 --controllers 1 --scan-ms N --screens 3 --writes 24 --polls 0 --seconds 15` has no source address, and several writers that don't wait for each other. Of 388 writes, 0.6.0 lost 0, 1, 83 and 245 at 10, 20, 50 and 100 ms, and this design 0, 0, 12 and 46. Those are about what `max_connections = 2` leaves, since writes also wait for each other.
+
+Three campaigns of 20 faults at a scan of 50 ms gave no wrong answer. The one with a source address was clean. Of two without, one reported an outage of 2.4 s in one cell during a follower's one-way cut, which we didn't trace. The other was clean, and lost 333 of 953 writes where 0.6.0 lost 406 of 955.
 
 ## What it costs
 - A slow drive that evicts, and has more stations than it takes connections, loses its connection once under each leader (bug 2060). No such plant can have run without a proxy.
