@@ -100,15 +100,7 @@ impl Supervisor {
         let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
         roster::check_former_addresses(&setup, &options.data)?;
         let cores = thread::available_parallelism()?.get();
-        let cells = setup.plant.cells_of(&setup.name).count();
-        let floats = |cell: &&Cell| cell.controllers.iter().any(|it| it.floating_address.is_some());
-        let floating = setup.plant.cells_of(&setup.name).filter(floats).count();
-        let wanted = options.loops.unwrap_or(qgate_config::default_loops(cells, floating, cores));
-        // Loops that share a core only wait for each other, and send more packets.
-        let count = usize::from(wanted).min(cores) as u8;
-        if count < wanted {
-            tracing::warn!(wanted, cores, "running only one event loop for each core");
-        }
+        let count = count_loops(&setup, options.loops, cores);
         let is_restored = roster::is_restored(&options.data)?;
         let shared = SharedSetup::new(setup.clone());
         let folder = qgate_store::Options {
@@ -204,12 +196,16 @@ impl Supervisor {
             supervisor.surroundings.clone();
         peer_port::open(peer_port, shared, supervisor.loops.clone(), history, store)?;
 
+        supervisor.announce_start(&setup, fence.mode());
+        Ok(supervisor)
+    }
+
+    fn announce_start(&mut self, setup: &Setup, fence: qgate_fence::Mode) {
         let (version, plant) = (env!("CARGO_PKG_VERSION"), &setup.edition.plant.digest);
         let revision = setup.revision_id().map(tracing::field::display);
-        supervisor.note_start(&format!("qgate {version}, {}", editions::at_start(&setup)));
-        let (node, cells, fence) = (&setup.name, supervisor.cells.len(), fence.mode());
+        self.note_start(&format!("qgate {version}, {}", editions::at_start(setup)));
+        let (node, cells, count) = (&setup.name, self.cells.len(), self.loops.count());
         tracing::info!(%node, version, cells, loops = count, %plant, revision, ?fence, "started");
-        Ok(supervisor)
     }
 
     /// Serves until it's told to stop, and then hands over the cells and closes the data folder.
@@ -461,4 +457,18 @@ impl Supervisor {
         tracing::info!("stopped");
         Ok(())
     }
+}
+
+/// How many event loops to run, if so many were `asked` for.
+fn count_loops(setup: &Setup, asked: Option<u8>, cores: usize) -> u8 {
+    let cells = setup.plant.cells_of(&setup.name).count();
+    let floats = |cell: &&Cell| cell.controllers.iter().any(|it| it.floating_address.is_some());
+    let floating = setup.plant.cells_of(&setup.name).filter(floats).count();
+    let wanted = asked.unwrap_or(qgate_config::default_loops(cells, floating, cores));
+    // Loops that share a core only wait for each other, and send more packets.
+    let count = usize::from(wanted).min(cores) as u8;
+    if count < wanted {
+        tracing::warn!(wanted, cores, "running only one event loop for each core");
+    }
+    count
 }
