@@ -5,6 +5,8 @@ use crate::{Dialect, word};
 
 /// The last sub-function of [`DIAGNOSTICS`] that the specification defines.
 pub(crate) const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;
+/// How the echo test begins. Its data may have any length, and usually has two bytes.
+pub(crate) const ECHO_TEST: [u8; 3] = [DIAGNOSTICS, 0, 0];
 
 /// The length of some requests that the specification leaves open.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
@@ -41,6 +43,16 @@ impl Layouts<'_> {
             None if self.dialect.is_wide_write(start) => Length::Known(7),
             None => Length::of_request(start),
         }
+    }
+
+    /// The `begins` of the entry that may be missing, if the request at `start` can't be read.
+    pub fn missing_entry<'s>(&self, start: &'s [u8]) -> Option<&'s [u8]> {
+        start.first().filter(|it| (1..EXCEPTION_BIT).contains(it))?;
+        let is_missing = |begins: &&[u8]| {
+            self.declared.iter().all(|it| !it.may_fit(begins))
+                && (*begins == ECHO_TEST || Length::of_request(begins) == Length::Open)
+        };
+        (1..=start.len()).map(|len| &start[..len]).find(is_missing)
     }
 }
 

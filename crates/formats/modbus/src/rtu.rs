@@ -6,7 +6,7 @@ use std::time::Duration;
 use crc::{CRC_16_MODBUS, Crc};
 
 use crate::function::*;
-use crate::layout::PUBLIC_DIAGNOSTICS_MAX;
+use crate::layout::{ECHO_TEST, PUBLIC_DIAGNOSTICS_MAX};
 use crate::{Layouts, Length, PDU_LEN_MAX, word};
 
 /// The bytes around the PDU: the unit id and the CRC.
@@ -72,7 +72,12 @@ impl<'a> Frame<'a> {
         layouts: Layouts<'_>,
         stream: &'a [u8],
     ) -> Result<Option<Self>, Error> {
-        Self::parse(stream, |pdu| layouts.length(pdu))
+        match Self::parse(stream, |pdu| layouts.length(pdu)) {
+            Err(Error::Crc) if stream[1..].starts_with(&ECHO_TEST) => {
+                Self::parse(stream, |_| Length::Open)
+            }
+            parsed => parsed,
+        }
     }
 
     /// Reads the request at the start of `stream`, whose length `layouts` must give.
@@ -81,7 +86,7 @@ impl<'a> Frame<'a> {
             [_, pdu @ ..] if stream.len() > OVERHEAD && layouts.length(pdu) == Length::Open => {
                 Err(Error::UnknownLength(pdu[0]))
             }
-            _ => Self::recognise_request(layouts, stream),
+            _ => Self::parse(stream, |pdu| layouts.length(pdu)),
         }
     }
 

@@ -207,6 +207,9 @@ fn a_vendor_command_of_unknown_length_is_refused_and_status_names_the_setting() 
     station.socket.write_all(&rtu_frame(&[66, 1, 2, 3, 4])).unwrap();
     assert_eq!(station.socket.read(&mut [0]).unwrap(), 0);
     await_advice(&rig, "begins = [66]", true);
+    let mut station = rig.station(follower, 0);
+    station.socket.write_all(&rtu_frame(&[8, 0, 0, 1, 2, 3, 4])).unwrap();
+    await_advice(&rig, "begins = [8, 0, 0]", true);
     assert!(has_heard.try_iter().all(|function| function == 3));
 }
 

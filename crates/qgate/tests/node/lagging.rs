@@ -22,8 +22,8 @@ fn await_words(office: &Office, node: usize, path: &str, words: &[&str]) {
     });
 }
 
-/// The second revision adds the second hall's cell, and the nodes that `refuse` it stay on the first.
-fn with_a_cell_added(refuse: &[usize]) -> (Office, Vec<UdpSocket>) {
+/// The second revision adds a cell to `hall`, and the nodes that `refuse` it stay on the first.
+fn with_a_cell_added(hall: &str, refuse: &[usize]) -> (Office, Vec<UdpSocket>) {
     let mut later = None;
     let mut office = Office::plan("--cells 2 --halls 2 --controllers 2", |plant| {
         std::fs::remove_file(plant.keys.join("roster")).unwrap();
@@ -32,7 +32,7 @@ fn with_a_cell_added(refuse: &[usize]) -> (Office, Vec<UdpSocket>) {
     office.run_only(0..6);
     office.apply("first").succeeds();
     let mut cell = later.unwrap();
-    cell.controllers[0].name = "kiln".into();
+    (cell.hall, cell.controllers[0].name) = (Some(hall.into()), "kiln".into());
     office.rig.plant.cells.push(cell);
     office.copy_to("old");
     let taken = office.block(refuse);
@@ -42,7 +42,7 @@ fn with_a_cell_added(refuse: &[usize]) -> (Office, Vec<UdpSocket>) {
 
 #[test]
 fn a_name_that_only_a_later_revision_may_have_is_not_denied() {
-    let (office, _taken) = with_a_cell_added(&[0]);
+    let (office, _taken) = with_a_cell_added("h2", &[0]);
     let words = ["That goes by revision 1, and the plant has revision 2"];
     for question in ["log?controller=kiln", "log?station=panel", "log?tag=heat", "state?hall=h2"] {
         await_words(&office, 0, &format!("/api/{question}"), &words);
@@ -54,10 +54,25 @@ fn a_name_that_only_a_later_revision_may_have_is_not_denied() {
 
 #[test]
 fn a_search_names_its_revision_and_the_cells_of_one_that_the_node_has_refused() {
-    let (mut office, _taken) = with_a_cell_added(&[0, 1, 2]);
+    let (mut office, _taken) = with_a_cell_added("h2", &[0, 1, 2]);
     office.run_only(0..3);
     let words = ["qgate-revision: 1", "h2-c02", "has added the cell"];
     await_words(&office, 0, "/api/log?format=jsonl&partial=true", &words);
+}
+
+/// Bug 2201.
+#[test]
+fn a_halls_state_names_a_cell_that_a_later_revision_has_added() {
+    let words = ["h2-c02", "has added the cell"];
+    for refuse in [&[0][..], &[0, 1, 2]] {
+        let (office, _taken) = with_a_cell_added("h1", refuse);
+        await_words(&office, 0, "/api/state?hall=h1", &words);
+        let current = get(&office, 3, "/api/state?hall=h1");
+        assert!(current.contains("200 OK") && !current.contains(words[1]), "{current}");
+        if refuse.len() == 1 {
+            office.qgate("state old/plant.toml --hall h1").ends(0, words[1]);
+        }
+    }
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub(crate) enum Framing {
 }
 
 /// Why a station's bytes can't be split into requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFraming {
     /// They are no Modbus TCP.
     #[error(transparent)]
@@ -30,6 +30,9 @@ pub enum BadFraming {
     /// They are no RTU.
     #[error(transparent)]
     Rtu(#[from] rtu::Error),
+    /// They may be an RTU request that begins so, and that `request_lengths` lacks.
+    #[error("the length of an RTU request that begins with {0:?} is unknown")]
+    Unlisted(Vec<u8>),
     /// They are RTU, for a controller that takes only Modbus TCP.
     #[error("the station sends RTU frames, which this controller doesn't take")]
     UnexpectedRtu,
@@ -107,9 +110,14 @@ impl Framing {
         layouts: Layouts<'_>,
         stream: &'a [u8],
     ) -> Result<Option<(Frame<'a>, usize)>, BadFraming> {
+        let explain = |error: rtu::Error| match layouts.missing_entry(&stream[1..]) {
+            Some(begins) => BadFraming::Unlisted(begins.into()),
+            None => error.into(),
+        };
         Ok(match self {
             Self::Mbap => Frame::parse(stream)?.map(|frame| (frame, frame.wire_len())),
-            Self::Rtu => rtu::Frame::parse_request(layouts, stream)?
+            Self::Rtu => rtu::Frame::parse_request(layouts, stream)
+                .map_err(explain)?
                 .map(|it| (Frame { transaction: 0, unit: it.unit, pdu: it.pdu }, it.wire_len())),
         })
     }

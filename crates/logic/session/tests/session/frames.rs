@@ -59,17 +59,41 @@ fn an_rtu_station_s_vendor_command_ends_where_its_next_request_begins() {
     }
 }
 
-#[test]
-fn a_request_of_unknown_length_is_refused() {
-    for pdu in [&[67, 1, 0, 0x50][..], &[66, 2, 0], &[8, 1, 0, 0, 0], &[43, 13, 1]] {
-        let mut rig = with_vendor_functions();
-        rig.send(&rtu(1, pdu));
-        let (now, scratch) = (both_clocks(rig.wire.now), &mut Scratch::default());
-        let result =
-            rig.session.read(now, &mut rig.wire, scratch, |it| -> Taken { panic!("{it:?}") });
-        let expected = BadFraming::Rtu(UnknownLength(pdu[0]));
-        assert!(matches!(result, Err(ReadError::Framing(it)) if it == expected), "{result:?}");
+fn refusal(mut rig: Rig, bytes: &[u8]) -> BadFraming {
+    rig.send(bytes);
+    let (now, scratch) = (both_clocks(rig.wire.now), &mut Scratch::default());
+    match rig.session.read(now, &mut rig.wire, scratch, |it| -> Taken { panic!("{it:?}") }) {
+        Err(ReadError::Framing(why)) => why,
+        other => panic!("{other:?}"),
     }
+}
+
+/// Bug 2200.
+#[test]
+fn a_request_of_unknown_length_is_refused_with_the_entry_that_it_needs() {
+    let echo = &[8, 0, 0, 1, 2, 3, 4][..];
+    for (pdu, len) in [
+        (echo, 3),
+        (&[67, 1, 0, 0x50], 1),
+        (&[66, 2, 0], 2),
+        (&[8, 1, 0, 0, 0], 3),
+        (&[43, 13, 1], 2),
+    ] {
+        for is_first in [true, false] {
+            let mut rig = with_vendor_functions();
+            if !is_first {
+                rig.exchange(&rtu(1, &WRITE));
+            }
+            assert_eq!(refusal(rig, &rtu(1, pdu)), BadFraming::Unlisted(pdu[..len].into()));
+        }
+    }
+}
+
+#[test]
+fn no_entry_is_named_for_what_is_no_function() {
+    let mut rig = with_vendor_functions();
+    rig.exchange(&rtu(1, &WRITE));
+    assert_eq!(refusal(rig, &[0; 8]), BadFraming::Rtu(UnknownLength(0)));
 }
 
 /// Bug 1308. Each request's first seven bytes make a broadcast with the zero.

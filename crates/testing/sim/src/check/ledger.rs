@@ -87,8 +87,11 @@ pub(super) fn true_outcomes(evidence: &Evidence<'_>) -> Finding {
                 );
                 let (stated, waited) = (us((*waited_us).into()), got.sent - sent.arrived);
                 let most = waited.mul_f64(1.02) + error_of_wait(evidence, logged, sent, got.sent);
-                // A wait counts from the record's time, which says how much too late it may be.
-                let unsure = sent.stamp_lag.max(ms(write.version.early_ms().into()));
+                // A moved write's wait counts from its record's time, which says how late it may be.
+                let adoptions = &evidence.history.connections[sent.connection()].adoptions;
+                let has_moved = adoptions.iter().any(|it| (sent.sent..got.sent).contains(&it.0));
+                let early = ms(write.version.early_ms().into()) * u32::from(has_moved);
+                let unsure = sent.stamp_lag.max(early);
                 let plausible = waited.saturating_sub(unsure).mul_f64(0.98)
                     ..=most.min(evidence.history.deadline);
                 ensure!(

@@ -3,12 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::iter;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use qgate_chain::WallTime;
-use qgate_config::Plant;
 use qgate_config::keys::Roster;
 use qgate_config::revision::{Revision, RevisionId};
+use qgate_config::{Cell, Plant};
 
 use super::item::{Gap, Item, Position};
 use super::parts::{Choices, gather};
@@ -32,16 +32,16 @@ pub struct Remote {
     listed: BTreeMap<String, Option<String>>,
     /// The revision that its plant is, if that is known.
     own: Option<RevisionId>,
-    /// The last revision whose cells it has compared with its own, and those that it lacks.
-    compared: (Option<RevisionId>, Vec<String>),
+    /// The last revision that it knows of, and that one's cells if it is later than its own.
+    latest: Mutex<(Option<RevisionId>, Vec<Cell>)>,
 }
 
 impl Remote {
     /// Asks whichever nodes are best.
     pub fn new(plant: &Plant, nodes: Arc<dyn Nodes>) -> Result<Self, Error> {
-        let (only, halls, own, compared) = Default::default();
+        let (only, halls, own, latest) = Default::default();
         let listed = plant.cells.iter().map(|it| (it.name.clone(), it.hall.clone())).collect();
-        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, listed, own, compared })
+        Ok(Self { nodes, homes: Homes::of(plant)?, only, halls, listed, own, latest })
     }
 
     /// Reads only the copies on `node`, which may also hold cells that the roster lacks.
@@ -63,12 +63,12 @@ impl Remote {
 
     /// Says which revision its plant is, so that this needn't be fetched to compare their cells.
     pub fn as_of(self, revision: Option<RevisionId>) -> Self {
-        Self { own: revision, compared: (revision, Vec::new()), ..self }
+        Self { own: revision, latest: Mutex::new((revision, Vec::new())), ..self }
     }
 
     /// Takes in a revision that may be later than its plant, although no node runs it.
-    pub fn knowing(mut self, revision: Option<&Revision>) -> Self {
-        revision.into_iter().for_each(|it| self.compare(it));
+    pub fn knowing(self, revision: Option<&Revision>) -> Self {
+        revision.into_iter().for_each(|it| self.take_in(it));
         self
     }
 
@@ -78,7 +78,7 @@ impl Remote {
         let (Error::Refused(problem) | Error::UnknownCell(problem)) = &error else { return error };
         self.standings(&Vec::from_iter(self.homes.cells.keys().map(String::as_str)));
         let running = self.homes.newest.lock().expect("no holder panics").as_ref().map(|it| it.0);
-        let later = running.max(self.compared.0).map(|it| it.number);
+        let later = running.max(self.latest().0).map(|it| it.number);
         let own = self.own.map(|it| it.number);
         let Some(later) = later.filter(|_| later > own) else { return error };
         let own = own.map_or("a plant file".into(), |it| format!("revision {it}"));
@@ -88,20 +88,33 @@ impl Remote {
         ))
     }
 
-    /// Notes the cells that `revision` has and this lacks, if that is the latest so far.
-    fn compare(&mut self, revision: &Revision) {
-        if Some(revision.id()) > self.compared.0
+    fn latest(&self) -> MutexGuard<'_, (Option<RevisionId>, Vec<Cell>)> {
+        self.latest.lock().expect("no holder panics")
+    }
+
+    /// Notes the cells of `revision`, if that is the latest so far.
+    fn take_in(&self, revision: &Revision) {
+        let mut latest = self.latest();
+        if Some(revision.id()) > latest.0
             && let Ok(plant) = revision.plant()
         {
             let removed = Roster::of_revision(revision).unwrap_or_default().removed_cells(&plant);
-            let cells =
-                plant.cells.into_iter().chain(removed).filter(|it| self.wants(it.hall.as_ref()));
-            let lacks = |cell: &String| {
-                !self.homes.cells.contains_key(cell)
-                    || self.listed.get(cell).is_some_and(|hall| !self.wants(hall.as_ref()))
-            };
-            self.compared = (Some(revision.id()), cells.map(|it| it.name).filter(lacks).collect());
+            *latest = (Some(revision.id()), plant.cells.into_iter().chain(removed).collect());
         }
+    }
+
+    /// The names of the `picked` cells of any later revision, among those that its reader may see.
+    pub(crate) fn later_cells(&self, picked: impl Fn(&Cell) -> bool) -> Vec<String> {
+        let newest = self.homes.newest.lock().expect("no holder panics").take();
+        // If it can't be had now, the next round tries again.
+        if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.latest().0)
+            && let Some(revision) = self.nodes.revision(&node, id)
+        {
+            self.take_in(&revision);
+        }
+        let latest = self.latest();
+        let cells = latest.1.iter().filter(|it| self.wants(it.hall.as_ref()) && picked(it));
+        cells.map(|it| it.name.clone()).collect()
     }
 
     /// Gets revisions from a cell's nodes, or from others, since a new machine has no old ones.
@@ -161,14 +174,10 @@ impl Searcher for Remote {
     }
 
     fn unknown_cells(&mut self) -> Vec<String> {
-        let newest = self.homes.newest.get_mut().expect("no holder panics").take();
-        // If it can't be had now, the next round tries again.
-        if let Some((id, node)) = newest.filter(|it| Some(it.0) > self.compared.0)
-            && let Some(revision) = self.nodes.revision(&node, id)
-        {
-            self.compare(&revision);
-        }
-        self.compared.1.clone()
+        self.later_cells(|cell| {
+            !self.homes.cells.contains_key(&cell.name)
+                || self.listed.get(&cell.name).is_some_and(|hall| !self.wants(hall.as_ref()))
+        })
     }
 
     fn search(&mut self, request: &Request) -> Result<Items, Error> {

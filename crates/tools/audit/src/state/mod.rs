@@ -33,7 +33,7 @@ pub(crate) use point::{Point, PointId};
 pub(crate) use polls::judge_polls;
 use qgate_chain::WallTime;
 
-use qgate_config::Plant;
+use qgate_config::{Cell, Plant};
 use qgate_history::BLOCK_RECORDS;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -204,6 +204,13 @@ fn gather(
             }
         }
     }
+    if let Chains::OnNodes(remote) = chains
+        && question.hall.is_some()
+    {
+        let is_new = |it: &Cell| !it.controllers.is_empty() && !cells.contains(&it.name);
+        let added = remote.later_cells(|it| question.is_on_hall_of(it) && is_new(it));
+        notes.extend(added.iter().map(|cell| Note::new(cell, Gap::Added)));
+    }
     if let Some(name) = question.controller.as_ref().filter(|_| all.is_empty()) {
         let listed = plant.cells.iter().filter(|cell| cells.contains(&cell.name));
         let mut known = Vec::from_iter(listed.flat_map(|it| &it.controllers).map(|it| &it.name));
@@ -250,10 +257,7 @@ impl Question {
             }
             (Some(cell), None) => Ok(vec![chains.named_cell(cell.trim())?]),
             (None, Some(hall)) if self.before.is_none() => {
-                let is_in = |it: &&qgate_config::Cell| {
-                    it.hall.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(hall.trim()))
-                };
-                let cells = Vec::from_iter(plant.cells.iter().filter(is_in));
+                let cells = Vec::from_iter(plant.cells.iter().filter(|it| self.is_on_hall_of(it)));
                 if cells.is_empty() {
                     let halls = plant.cells.iter().filter_map(|cell| cell.hall.as_ref());
                     let halls = std::collections::BTreeSet::from_iter(halls);
@@ -263,6 +267,11 @@ impl Question {
             }
             _ => Err(Error::Refused("name a cell, or a hall and no index".into())),
         }
+    }
+
+    fn is_on_hall_of(&self, cell: &Cell) -> bool {
+        let halls = cell.hall.as_ref().zip(self.hall.as_ref());
+        halls.is_some_and(|(own, asked)| own.eq_ignore_ascii_case(asked.trim()))
     }
 
     fn answer(&self, inquiry: &Inquiry<'_>) -> Result<Answer, Error> {
