@@ -19,3 +19,6 @@ The case `caught_up_node_counts_as_a_copy`, which shows the fault on 0.6.0.
 Noting the run before the recovery's last flush is reported would close the gap too. It puts two flushes of another disk into the log's flush thread, and a slow first flush makes a node count as unfit to lead.
 
 My first fix simply added the noted run to the folder's own. `archive` reads that list to tell a lost disk that has come back, so one start of such a disk would have let it lengthen the archive. Reading found that.
+
+## The checker's other findings
+The campaign that ended in this stop also reported writes that ran unlogged, and its raw record was lost. The stop was staged again on 0.6.0 under the same load. With the cell left stopped, the checker reported 16 such writes. With the loss accepted it reported none, in three runs. In two of those, 9 and 6 writes had run and showed on no stopped node, and all were in the log afterwards. A stopped node shows only the records that it knows to be committed, so nothing was lost.

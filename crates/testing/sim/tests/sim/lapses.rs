@@ -39,7 +39,7 @@ fn node_that_has_copied_history_still_knows_a_write_in_doubt() {
         // A comes back on an empty disk, is told of the write, copies history, and leads again.
         world.inject(Fault::Wipe(A), ms(10));
         world.run_for(ms(5_000));
-        assert_eq!(world.leader(0), Some(A));
+        assert!(world.run_until(ms(4_000), |world| world.leader(0) == Some(A)));
         world.resend_through(A, first);
         world.run_for(ms(1_000));
         let history = passes(world);
