@@ -20,7 +20,7 @@ def cut_power(plant: Plant) -> None:
         shell(
             f"while ip rule del table {table}; do :; done; ip route flush table {table} || :", "a"
         )
-    shell(f"ip address flush dev lo to {OVEN[0]}; nft flush ruleset", "a")
+    shell(f"ip address flush dev lo to {OVEN[0]}; nft flush ruleset; ip xfrm policy flush", "a")
     require(len(shell("ip rule", "a").splitlines()) == 3, "a rule is left")
 
 

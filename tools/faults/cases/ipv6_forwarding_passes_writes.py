@@ -1,6 +1,7 @@
 """The oven has an IPv6 address behind the nodes. Once they run, other software has one machine
-forward IPv6 (control: it doesn't). Its firewall is reloaded, its node is killed, and it boots. A
-station sends datagrams to the oven by way of that machine all along.
+forward IPv6 (control: it doesn't). Its node is killed, and it boots. Its firewall is reloaded
+before and after each, and at last its IPsec policies are flushed. A station sends datagrams to the
+oven by way of that machine all along.
 
 The right result is that none arrives, and that the node doesn't start again while any interface
 forwards, even by `force_forwarding`.
@@ -49,8 +50,16 @@ def run(trigger: bool) -> None:
     plant.kill("a")
     faults["after a reload and a kill"] = arrives()
     shell("nft flush ruleset", "a")
+    faults["after a kill and a reload"] = arrives()
+    shell("ip xfrm policy flush", "a")
+    require(not trigger or arrives(PATIENCE), "the machine doesn't forward even without blocks")
     run_boot_unit(plant)
     faults["after a boot"] = arrives(6)
+    shell("nft flush ruleset", "a")
+    faults["after a boot and a reload"] = arrives()
+    run_boot_unit(plant)
+    shell("ip xfrm policy flush", "a")
+    faults["after a boot and a flush of IPsec's policies"] = arrives(6)
     if trigger and shell(f"sysctl --ignore {FORCED}", "a"):
         shell(f"sysctl net.ipv6.conf.all.forwarding=0 {FORCED}=1", "a")
         plant.start("a")

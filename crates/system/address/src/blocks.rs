@@ -1,6 +1,7 @@
 //! Keeps a machine from forwarding packets to its node's controllers, which they would reach unlogged.
 //!
-//! The blocks are a table of nftables, which no routing rule overtakes, and which outlasts the node.
+//! The blocks are laid twice, and outlast the node. A firewall's reload removes their table of
+//! nftables, and address translation gets past their IPsec policies, but neither does both.
 //! They are also saved in its data folder. A boot takes them out of the kernel, and they must be
 //! back before the network is up, when no name resolves yet.
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use qgate_durable as durable;
-use qgate_netlink::Firewall;
+use qgate_netlink::{Firewall, Policies};
 use qgate_priority::channel::{Receiver, RecvTimeoutError, Sender, channel};
 
 use crate::plan::{Plan, Purpose};
@@ -48,7 +49,13 @@ impl Blocks {
         self.from.extend(isolated);
     }
 
-    pub(crate) fn lay(&self, firewall: &Firewall) -> io::Result<()> {
+    /// Either kind does on a kernel that lacks the other.
+    pub(crate) fn lay(&self) -> io::Result<()> {
+        let table = Firewall::open().and_then(|it| self.lay_table(&it));
+        Policies::open().and_then(|it| it.block(self.metric, &self.to)).or(table)
+    }
+
+    fn lay_table(&self, firewall: &Firewall) -> io::Result<()> {
         firewall.block(&self.table(), &self.to, &self.from)
     }
 
@@ -95,7 +102,7 @@ impl Blocks {
 /// Lays the blocks that a node has saved in `file`, and returns their number.
 pub fn restore_blocks(file: &Path) -> io::Result<usize> {
     let blocks = Blocks::load(file)?;
-    blocks.lay(&Firewall::open()?)?;
+    blocks.lay()?;
     Ok(blocks.count())
 }
 
@@ -103,10 +110,12 @@ pub fn restore_blocks(file: &Path) -> io::Result<usize> {
 /// disk can hang.
 pub(crate) struct Keeper {
     blocks: Blocks,
-    /// A kernel can lack even the socket.
+    /// A kernel can lack even these sockets.
+    policies: io::Result<Policies>,
     firewall: io::Result<Firewall>,
     /// How the kernel described them once they were laid, unless that failed.
     laid: Option<Vec<u8>>,
+    has_policies: bool,
     changes: Sender<Blocks>,
 }
 
@@ -124,8 +133,10 @@ impl Keeper {
         thread::Builder::new()
             .name("blocks".to_owned())
             .spawn(move || keep(&data, &inbox, unsaved))?;
-        let mut keeper = Self { blocks, firewall: Firewall::open(), laid: Some(vec![]), changes };
-        keeper.lay();
+        let (policies, firewall, laid) = (Policies::open(), Firewall::open(), Some(vec![]));
+        let mut keeper = Self { blocks, policies, firewall, laid, has_policies: true, changes };
+        keeper.lay_table();
+        keeper.lay_policies();
         Ok(keeper)
     }
 
@@ -137,8 +148,9 @@ impl Keeper {
             _ = self.changes.send(self.blocks.clone());
         }
         if self.blocks != former || self.laid.is_none() || self.is_outdated() {
-            self.lay();
+            self.lay_table();
         }
+        self.lay_policies();
     }
 
     /// Whether other software has removed or replaced the table, as a firewall's reload does.
@@ -147,29 +159,43 @@ impl Keeper {
         self.blocks.count() > 0 && self.laid.as_ref().is_some_and(is_gone)
     }
 
-    fn lay(&mut self) {
-        let laid = self.firewall().and_then(|it| self.blocks.lay(it));
+    fn lay_policies(&mut self) {
+        let Blocks { metric, to, .. } = &self.blocks;
+        let laid = opened(&self.policies).and_then(|it| it.block(*metric, to));
+        let error = laid.err().filter(|_| !to.is_empty());
+        if let Some(error) = error.as_ref().filter(|_| self.has_policies) {
+            warn_of_lack("IPsec policies", error);
+        }
+        self.has_policies = error.is_none();
+    }
+
+    fn lay_table(&mut self) {
+        let laid = opened(&self.firewall).and_then(|it| self.blocks.lay_table(it));
         self.laid = match laid.and_then(|()| self.describe()) {
             Ok(description) => Some(description),
             Err(_) if self.blocks.count() == 0 => Some(Vec::new()),
             Err(_) if self.laid.is_none() => None,
             Err(error) => {
-                tracing::warn!(
-                    "can't block forwarding to the controllers, which needs nftables and \
-                     CAP_NET_ADMIN, so keep this machine's IP forwarding off: {error}"
-                );
+                warn_of_lack("nftables", &error);
                 None
             }
         };
     }
 
     fn describe(&self) -> io::Result<Vec<u8>> {
-        self.firewall()?.describe(&self.blocks.table())
+        opened(&self.firewall)?.describe(&self.blocks.table())
     }
+}
 
-    fn firewall(&self) -> io::Result<&Firewall> {
-        self.firewall.as_ref().map_err(|it| io::Error::other(it.to_string()))
-    }
+fn opened<T>(socket: &io::Result<T>) -> io::Result<&T> {
+    socket.as_ref().map_err(|it| io::Error::other(it.to_string()))
+}
+
+fn warn_of_lack(means: &str, error: &io::Error) {
+    tracing::warn!(
+        "can't block forwarding to the controllers with {means}, which needs CAP_NET_ADMIN and \
+         a kernel that has them, so keep this machine's IP forwarding off: {error}"
+    );
 }
 
 fn keep(data: &Path, inbox: &Receiver<Blocks>, mut unsaved: Option<Blocks>) {

@@ -1,5 +1,5 @@
 //! Finds a machine that would forward writes to its controllers. A node's blocks stop that, but
-//! while it is down only the package's unit puts them back after a boot or a firewall's reload.
+//! while it is down only the package's unit puts them back after a boot.
 
 use std::net::IpAddr;
 use std::path::Path;
@@ -7,7 +7,6 @@ use std::time::Duration;
 use std::{fs, io};
 
 use qgate_config::{Controller, Plant};
-use qgate_netlink::Firewall;
 
 use crate::blocks::Blocks;
 use crate::kernel::Kernel;
@@ -90,7 +89,7 @@ pub fn block_forwarding(plant: &Plant, node: &str, data: &Path) -> io::Result<()
     plant.node(node).into_iter().for_each(|it| kernel.set_node(it));
     let mut blocks = Blocks::saved_in(data, kernel.metric);
     blocks.to.extend(Plan::of(plant, node, &[].into()).controllers);
-    blocks.lay(&Firewall::open()?)
+    blocks.lay()
 }
 
 /// An older kernel or one without IPv6 lacks the file, and so does an interface that has just gone.

@@ -180,7 +180,7 @@ impl Surveyor {
         }
         self.let_controllers_out(&sites, &mut wanted);
         self.let_fragments_in(&sites, &mut wanted);
-        self.forbid_forwarding();
+        self.forbid_forwarding(&sites);
         // A site that is lost for a moment keeps its settings, since its connections may outlast that.
         let is_source = |address: Ipv4Addr| Some(sites.get(&address.into())?.is_source);
         let has_other_route = |setting: &Setting, device| {
@@ -228,11 +228,11 @@ impl Surveyor {
         self.interfaces.iter().flat_map(|it| &it.addresses).any(|&(own, _)| own == address)
     }
 
-    fn forbid_forwarding(&mut self) {
-        let isolated = self.isolated_interfaces();
+    fn forbid_forwarding(&mut self, sites: &Sites) {
+        let isolated = sites.values().filter_map(|site| Some(site.isolated.as_ref()?.name.clone()));
         // Stations go on sending to a stopped node's machine.
         if let (Some(keeper), Some(_)) = (&mut self.keeper, &self.node) {
-            keeper.follow(&self.plan, isolated);
+            keeper.follow(&self.plan, isolated.collect());
         }
     }
 

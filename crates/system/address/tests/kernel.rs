@@ -18,6 +18,7 @@ const FLOATING: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 50));
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 100));
 const CONTROLLER: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 10));
 const RULESET: &str = "nft list ruleset";
+const POLICIES: &str = "ip xfrm policy";
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[test]
@@ -343,6 +344,26 @@ fn a_node_puts_back_the_blocks_of_thousands_of_controllers_after_a_firewalls_rel
         eventually(|| node.host.sh(RULESET).contains("ip6 daddr @controllers6 drop"));
         assert_eq!(node.host.sh(RULESET).matches("fd00::").count(), 3000);
     }
+    // Each replacement gives the table a new handle.
+    let table = node.host.sh("nft --handle list ruleset");
+    node.host.sh("ip xfrm policy flush");
+    eventually(|| node.host.sh(POLICIES).matches("fd00::").count() == 3000);
+    assert!(node.host.sh("nft --handle list ruleset") == table, "a sound table was replaced");
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_node_removes_no_policy_of_another_node_or_of_other_software() {
+    let mut switch = Switch::new("10.0.0.250/24").unwrap();
+    let (gate, mut plant) = (host(&mut switch, 1), plant(FLOATING, None));
+    gate.sh("ip xfrm policy add dst 10.0.0.10 dir fwd priority 9");
+    let Node { host: gate, .. } = Node::start(gate, &plant);
+    plant.nodes[0].peer_port += 1;
+    let Node { host: gate, data, .. } = Node::start(gate, &plant);
+    assert_eq!(gate.sh(POLICIES).matches("10.0.0.10").count(), 3);
+    plant.cells.clear();
+    let left = Node::start_in(gate, &plant, data).host.sh(POLICIES);
+    assert_eq!((left.matches("10.0.0.10").count(), left.matches("block").count()), (2, 1));
 }
 
 #[test]
@@ -370,7 +391,12 @@ fn a_boot_lays_the_blocks_of_the_last_change_and_the_node_removes_those_that_it_
     }
 
     let booted = host(&mut switch, 2);
-    let blocks = |host: &Host| host.sh("nft list ruleset | grep -o '10[.][0-9.]*'");
+    let blocks = |host: &Host| {
+        let [table, policies] =
+            [RULESET, POLICIES].map(|it| host.sh(&format!("{it} | grep -o '10[.][0-9.]*'")));
+        assert_eq!(table, policies);
+        table
+    };
     assert_eq!(booted.run(|| restore_blocks(&file)).unwrap(), 1);
     assert_eq!(blocks(&booted).trim(), "10.0.0.11");
     plant.cells[0].controllers[0].address.host = "10.0.0.12".to_owned();

@@ -10,7 +10,8 @@ use libc::{NFNL_SUBSYS_NFTABLES, NFPROTO_INET, NFPROTO_IPV4, NFPROTO_IPV6, NFT_R
 use netlink_packet_core::{NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP};
 use netlink_sys::Socket;
 
-use crate::netfilter::{HEADER_BYTES, attribute, message, nested, numbered};
+use crate::netfilter::{attribute, message, nested, numbered};
+use crate::raw::exchange;
 
 const CHAIN: &[u8] = b"forward\0";
 /// An attribute holds at most 64 KiB.
@@ -55,45 +56,19 @@ impl Firewall {
             batch.extend(request(kind, creates | appends, &attributes));
         }
         batch.extend(end(libc::NFNL_MSG_BATCH_END));
-        self.exchange(&batch).map(drop)
+        exchange(&self.0, &batch).map(drop)
     }
 
     /// The kernel's description of `table` and its rules, which changes if either is touched.
     pub fn describe(&self, table: &str) -> io::Result<Vec<u8>> {
         let name = numbered(&[&[table.as_bytes(), b"\0"].concat()]);
-        let itself = match self.exchange(&request(libc::NFT_MSG_GETTABLE, 0, &name)) {
+        let itself = match exchange(&self.0, &request(libc::NFT_MSG_GETTABLE, 0, &name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             other => other?,
         };
-        Ok([itself, self.exchange(&request(libc::NFT_MSG_GETRULE, NLM_F_DUMP, &name))?].concat())
-    }
-
-    /// The attributes of all answers, or the first error. The kernel answers within the call that
-    /// sends, and goes on with a dump within the call that receives, so nothing is waited for.
-    fn exchange(&self, requests: &[u8]) -> io::Result<Vec<u8>> {
-        self.0.send(requests, 0)?;
-        let (mut answers, mut datagram) = (Ok(Vec::new()), Vec::with_capacity(1 << 15));
-        loop {
-            datagram.clear();
-            match self.0.recv(&mut datagram, libc::MSG_DONTWAIT) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return answers,
-                other => other?,
-            };
-            let mut rest = datagram.as_slice();
-            while let (Some(&[l0, l1, l2, l3, k0, k1, .., c0, c1, c2, c3]), Ok(attributes)) =
-                (rest.first_chunk::<HEADER_BYTES>(), &mut answers)
-            {
-                let len = u32::from_ne_bytes([l0, l1, l2, l3]) as usize;
-                match (u16::from_ne_bytes([k0, k1]).into(), i32::from_ne_bytes([c0, c1, c2, c3])) {
-                    (libc::NLMSG_ERROR | libc::NLMSG_DONE, 0) => {}
-                    (libc::NLMSG_ERROR | libc::NLMSG_DONE, code) => {
-                        answers = Err(io::Error::from_raw_os_error(-code));
-                    }
-                    _ => attributes.extend(rest.get(HEADER_BYTES..len).unwrap_or_default()),
-                }
-                rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
-            }
-        }
+        let rules = exchange(&self.0, &request(libc::NFT_MSG_GETRULE, NLM_F_DUMP, &name))?;
+        // Netfilter's header counts the changes to all tables.
+        Ok(itself.iter().chain(&rules).flat_map(|it| it.iter().skip(4)).copied().collect())
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod firewall;
 mod netfilter;
+mod policies;
+mod raw;
 mod tracking;
 
 use std::io;
@@ -18,6 +20,7 @@ pub use netlink_packet_route::{
 use netlink_sys::Socket;
 
 pub use self::firewall::Firewall;
+pub use self::policies::Policies;
 pub use self::tracking::forget_connection;
 
 /// Linux gives loopback this index in every network namespace.

@@ -1,9 +1,8 @@
 //! The framing of messages to the kernel's firewall.
 
-use netlink_packet_core::{DefaultNla, NLA_F_NESTED, NLM_F_REQUEST, Nla};
+use netlink_packet_core::{DefaultNla, NLA_F_NESTED, Nla};
 
-/// The netlink header and netfilter's own.
-pub(crate) const HEADER_BYTES: usize = 20;
+use crate::raw;
 
 /// A request of the `kind` that `subsystem` defines. Only a batch's ends have a `resource`.
 pub(crate) fn message(
@@ -12,18 +11,9 @@ pub(crate) fn message(
     (family, resource): (i32, i32),
     attributes: &[u8],
 ) -> Vec<u8> {
-    let len = (HEADER_BYTES + attributes.len()) as u32;
-    let kind = (subsystem << 8 | kind) as u16;
-    [
-        &len.to_ne_bytes()[..],
-        &kind.to_ne_bytes(),
-        &(NLM_F_REQUEST | flags).to_ne_bytes(),
-        &[0; 8],
-        &[family as u8, 0],
-        &(resource as u16).to_be_bytes(),
-        attributes,
-    ]
-    .concat()
+    let [high, low] = (resource as u16).to_be_bytes();
+    let body = [&[family as u8, 0, high, low], attributes].concat();
+    raw::message((subsystem << 8 | kind) as u16, flags, &body)
 }
 
 /// Attributes of the kinds 1, 2 and so on.
