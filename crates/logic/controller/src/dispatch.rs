@@ -56,8 +56,8 @@ pub struct Backlog {
     pub has_onlooker: bool,
     /// Whether a station that may be in command has written, and is still there.
     pub has_writers: bool,
-    /// How many stations, up to three, are known to be connected to a slow controller just now.
-    pub stations: usize,
+    /// Whether there is one, and the connection for writes isn't about to end for another's loss.
+    pub is_commanded: bool,
     /// How many writes have ever run out of time behind other requests.
     pub expired_writes: u64,
     /// The unit of the last that waited in vain.

@@ -5,14 +5,13 @@
 //!
 //! The controller must first pass a trial, made with probes alone:
 //!
-//! 1. It answers on a second connection, and keeps the first. Without a source address it must do so
-//!    on a third too, which is then left free for a successor.
+//! 1. It answers on a second connection and a third, and keeps the first. The third is then left free
+//!    for a successor, or for a cut-off node's polls. With a source address, it may turn that one away.
 //! 2. It answers probes on both connections at the same time. A gateway to a serial line would keep
 //!    a write behind a poll, and run it late.
 //!
 //! Some devices close their oldest connection for a new one. So the first step begins with nothing in
-//! flight. If a drive may depend on the first connection, it also needs as many stations at once as it
-//! makes connections: each of them would have had its own without the gate.
+//! flight, and only while no drive can depend on the first connection.
 
 use std::mem;
 
@@ -41,8 +40,7 @@ pub(crate) struct Readers {
     state: State,
     /// When the present connection was asked for.
     since: Instant,
-    /// The device has taken a further connection, served or not, and kept the first.
-    keeps_first: bool,
+    room: Room,
     /// The rounds of probes on the present connection, and all that were answered together.
     rounds: u8,
     proofs: u8,
@@ -51,13 +49,22 @@ pub(crate) struct Readers {
     retry_at: Instant,
 }
 
+/// What the device last did with further connections.
+#[derive(Clone, Copy, PartialEq)]
+enum Room {
+    /// It may close the first for one.
+    Unknown,
+    /// It refused one or left it unread, and kept the first.
+    Short,
+    /// It served three at once.
+    Ample,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Closed,
-    /// The trial waits for a poll's turn, and so many stations have been seen at once.
-    Wanted {
-        stations: usize,
-    },
+    /// The trial waits for a poll's turn.
+    Wanted,
     /// The first connection takes no request before `held_until`.
     Opening {
         held_until: Instant,
@@ -83,7 +90,7 @@ impl Readers {
             spare: Channel::new(SocketId(SocketId::POLLS.0 + 1)),
             state: State::Closed,
             since: Instant::default(),
-            keeps_first: false,
+            room: Room::Unknown,
             rounds: 0,
             proofs: 0,
             failures: 0,
@@ -118,27 +125,28 @@ impl Readers {
         if self.is_at_rest(step) {
             return;
         }
-        let needs_spare = source == WriteSource::Own;
+        let lacks_source = source == WriteSource::Own;
         // A device may wait for its last client to go.
         let is_idle = self.channel.idle_since() != Instant::NEVER;
         let is_wanted = is_wanted
             && is_allowed(step)
             && step.device.speed.is_slow()
             && !(step.device.hangs_up.is_some() && is_idle)
-            && !(needs_spare && step.device.may_be_full);
-        if matches!(self.state, State::Closed | State::Wanted { .. }) {
+            && !(lacks_source && step.device.may_be_full);
+        if matches!(self.state, State::Closed | State::Wanted) {
             self.state = match is_wanted && source != WriteSource::Pending {
-                true => self.prepare(step, writes, needs_spare),
+                true => self.prepare(step, writes, lacks_source),
                 false => State::Closed,
             };
         }
-        if !matches!(self.state, State::Closed | State::Wanted { .. }) {
+        if !matches!(self.state, State::Closed | State::Wanted) {
             match self.advance(step, is_wanted, writes) {
                 Some(state) => self.state = state,
                 None => self.give_up(step, is_wanted, writes),
             }
         }
         step.device.has_newcomer = matches!(self.state, State::Opening { .. });
+        step.device.has_readers = self.state == State::Serving;
     }
 
     pub(crate) fn close(&mut self, step: &mut Step<'_>) {
@@ -146,12 +154,13 @@ impl Readers {
             self.channel.close(step);
             self.spare.close(step);
         }
-        (step.device.may_be_full, step.device.has_newcomer) = (false, false);
+        let Device { may_be_full, has_newcomer, has_readers, .. } = &mut *step.device;
+        (*may_be_full, *has_newcomer, *has_readers) = Default::default();
     }
 
     pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
         let own = match self.state {
-            State::Closed | State::Wanted { .. } => return Instant::NEVER,
+            State::Closed | State::Wanted => return Instant::NEVER,
             State::Opening { held_until, needs_spare } => {
                 let mode = if needs_spare { SERVE } else { ChannelMode::Rest };
                 let spare_at = self.spare.wake_at(now, device, mode);
@@ -177,7 +186,7 @@ impl Readers {
     /// Whether the trial's next step goes in place of the next poll, which costs a write no more.
     fn has_turn(&self, step: &Step<'_>, writes: &Channel) -> bool {
         let is_due = match self.state {
-            State::Wanted { .. } => true,
+            State::Wanted => true,
             State::Due { requests } => requests_of(writes) > requests,
             _ => false,
         };
@@ -190,26 +199,26 @@ impl Readers {
             && step.backlog().polls > 0
     }
 
-    fn prepare(&mut self, step: &mut Step<'_>, writes: &Channel, needs_spare: bool) -> State {
-        let (now, backlog) = (step.now, step.backlog());
-        let stations = match self.state {
-            State::Wanted { stations } => stations.max(backlog.stations),
-            _ if backlog.polls > 0 || has_poll(writes) => backlog.stations,
-            _ => 0,
-        };
-        let stations_min = match backlog.has_writers {
-            true => 2 + usize::from(needs_spare && !self.keeps_first),
-            false => 1,
-        };
-        if stations < stations_min || !is_settled(step, writes) {
+    fn prepare(&mut self, step: &mut Step<'_>, writes: &Channel, lacks_source: bool) -> State {
+        let (now, backlog, may_evict) = (step.now, step.backlog(), self.room == Room::Unknown);
+        let has_drive =
+            backlog.is_commanded && writes.connection.as_ref().is_some_and(|it| it.has_written);
+        let has_polls = self.state == State::Wanted || backlog.polls > 0 || has_poll(writes);
+        if may_evict && has_drive || !has_polls || !is_settled(step, writes) {
             return State::Closed;
         }
-        if !self.keeps_first && !self.takes_turn(step, writes) {
-            return State::Wanted { stations };
+        if may_evict && !self.takes_turn(step, writes) {
+            return State::Wanted;
         }
         (self.since, self.rounds, step.device.has_evicted) = (now, 0, false);
         let held_until =
-            if self.keeps_first { now } else { now + step.device.speed.answered_within(false) };
+            if may_evict { now + step.device.speed.answered_within(false) } else { now };
+        let needs_spare = match self.room {
+            Room::Unknown => true,
+            Room::Short => lacks_source,
+            // A cut-off node may have the third.
+            Room::Ample => lacks_source && !has_drive,
+        };
         State::Opening { held_until, needs_spare }
     }
 
@@ -240,7 +249,10 @@ impl Readers {
                     return (now < answers_due_at(self.since, step.device)).then_some(self.state);
                 }
                 self.spare.close(step);
-                (self.keeps_first, step.device.may_be_full) = (true, !needs_spare);
+                if needs_spare {
+                    self.room = Room::Ample;
+                }
+                step.device.may_be_full = self.room != Room::Ample;
                 self.next_round(step, writes)
             }
             State::Due { .. } if self.takes_turn(step, writes) => {
@@ -298,7 +310,9 @@ impl Readers {
             let is_refused = self.channel.was_turned_away() || self.spare.was_turned_away();
             let is_ignored =
                 self.channel.connection.is_some() && now >= answers_due_at(self.since, step.device);
-            self.keeps_first |= is_refused || is_ignored;
+            if is_opening && (is_refused || is_ignored) {
+                self.room = Room::Short;
+            }
             self.retry_at = now + RETEST_AFTER * 4_u32.pow(self.failures);
             self.failures = (self.failures + 1).min(FAILURES_MAX);
         }

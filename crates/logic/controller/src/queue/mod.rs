@@ -159,8 +159,8 @@ impl Queue {
             writes,
             polls,
             has_onlooker: self.has_onlooker && polls > 0,
-            has_writers: self.writers.stations().next().is_some(),
-            stations: self.answer_time.map_or(0, |_| self.count_stations()),
+            has_writers: self.writers.are_present(),
+            is_commanded: self.writers.are_in_command(),
             expired_writes,
             expired_unit,
             last_unit,
@@ -168,16 +168,6 @@ impl Queue {
             written_unit: self.first_write().map(|it| it.unit),
             due_at,
         }
-    }
-
-    /// Up to three, among the writers and the first polls.
-    fn count_stations(&self) -> usize {
-        let waiting = self.polls.iter().map(WaitingPoll::station);
-        let polling = self.in_flight.askers().map(|it| it.station).chain(waiting);
-        let mut others = self.writers.stations().chain(polling).take(LOOKAHEAD);
-        let Some(first) = others.next() else { return 0 };
-        let Some(second) = others.find(|&it| it != first) else { return 1 };
-        2 + usize::from(others.any(|it| it != first && it != second))
     }
 
     /// How many polls wait, and writes among the first `committed` records.

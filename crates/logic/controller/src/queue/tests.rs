@@ -317,7 +317,6 @@ fn readers_pass_a_writer_s_polls_which_stay_with_its_writes() {
     let (mut rig, aside) = (Rig::new(50 * MS), Accepts::Readers(3));
     rig.send_write(1);
     [(1, BLOCK), (12, OTHER_BLOCK)].iter().for_each(|(station, pdu)| _ = rig.poll(*station, pdu));
-    assert_eq!(rig.queue.backlog().stations, 2);
     assert_eq!(rig.serve(aside, MS), [3]);
     // The writer's poll shares no reader's request, and waits for none.
     rig.poll(12, &BLOCK);
@@ -621,6 +620,19 @@ fn a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later() {
         rig.call_roll(&[1, 2], Some((2, Accepts::Anything)));
         assert!(!rig.hangs_up_after(GRACE));
     }
+}
+
+#[test]
+fn a_drive_counts_as_commanded_until_its_connection_is_sure_to_end() {
+    let mut rig = Rig::new(Duration::ZERO);
+    assert!(!rig.queue.backlog().is_commanded);
+    [1, 2].into_iter().for_each(|station| rig.write_and_stay(station));
+    rig.send_write(3);
+    rig.leave(3);
+    assert!(rig.queue.backlog().is_commanded, "a visitor ends no connection");
+    rig.leave(2);
+    assert!(!rig.queue.backlog().is_commanded && rig.hangs_up_after(GRACE));
+    assert!(rig.queue.backlog().is_commanded);
 }
 
 #[test]

@@ -118,8 +118,14 @@ impl Writers {
         self.loss.is_some()
     }
 
-    pub(super) fn stations(&self) -> impl Iterator<Item = StationKey> {
-        self.present.iter().map(|it| it.station)
+    pub(super) fn are_present(&self) -> bool {
+        !self.present.is_empty()
+    }
+
+    /// Whether an end of the connection for writes could cost what no hang-up is about to.
+    pub(super) fn are_in_command(&self) -> bool {
+        self.are_present() && self.loss.is_none_or(|it| it.stayed < GRACE)
+            || self.owed.iter().next().is_some()
     }
 
     fn may_feed(&self, station: StationKey) -> bool {

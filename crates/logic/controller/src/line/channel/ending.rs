@@ -133,6 +133,10 @@ fn explain_close(step: &mut Step<'_>, connection: &DeviceConnection, how: Troubl
         }
         Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
         _ if connection.is_idle() && idle >= connection.probation => {
+            // `idle_close_ms` closes nothing while polls go on.
+            if step.device.has_readers && connection.stream.socket == SocketId::WRITES {
+                return Ending::Spent;
+            }
             // A new connection costs writes only where it has to settle.
             match step.settings().answers_reads && !step.settings().settle.is_zero() {
                 true => Trouble::ClosedSettled { idle },

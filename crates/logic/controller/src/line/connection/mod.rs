@@ -74,6 +74,7 @@ pub(crate) struct DeviceConnection {
     /// How many requests have been sent, and how many answered.
     pub(crate) requests: u64,
     pub(crate) answers: u64,
+    pub(crate) has_written: bool,
     codec: Codec,
     /// No ping can be answered sooner than this.
     round_trip: Duration,
@@ -136,6 +137,7 @@ impl DeviceConnection {
             closes_by: None,
             requests: 0,
             answers: 0,
+            has_written: false,
             codec: device.codec(),
             round_trip: device.ping_time(),
             flights: Fifo::default(),
@@ -337,6 +339,7 @@ impl DeviceConnection {
         if flight.job.pdu().starts_with(&LISTEN_ONLY) {
             device.listener = Some((flight.job.unit(), sent_at));
         }
+        self.has_written |= flight.job.is_write();
         self.flights.push_back(flight);
         self.requests += 1;
     }

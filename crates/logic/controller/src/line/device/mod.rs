@@ -62,6 +62,8 @@ pub(crate) struct Device {
     pub(crate) has_evicted: bool,
     /// A further connection is on trial, for which it may do so at any moment.
     pub(crate) has_newcomer: bool,
+    /// It has passed that trial, so the connection for writes can be idle while polls go on.
+    pub(crate) has_readers: bool,
     /// The line holds two connections, and nothing has shown that it takes a third.
     pub(crate) may_be_full: bool,
     /// The queue has asked for a new handshake on the write connection.

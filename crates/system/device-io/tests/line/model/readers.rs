@@ -63,10 +63,9 @@ impl Plc {
         Self { device, served }
     }
 
-    /// A line with default settings, for so many stations.
-    fn line(&self, stations: usize, has_source_address: bool) -> Rig {
+    /// A line with default settings.
+    fn line(&self, has_source_address: bool) -> Rig {
         let mut rig = Rig::new(self.device.address, |it| it.timeout = 1000 * MS);
-        rig.queue.stations = stations;
         if has_source_address {
             let source = SocketAddr::from(([10, 0, 2, 100], 40_000));
             rig.line.set_write_source(WriteSource::Shared(source));
@@ -104,11 +103,15 @@ fn write_behind_a_poll(rig: &mut Rig) -> Fate {
 #[test]
 fn a_write_waits_for_no_screen_s_poll_and_a_successor_keeps_its_way_in() {
     for when_full in [WhenFull::Refuses, WhenFull::Ignores, WhenFull::Evicts] {
-        for (slots, has_source_address) in [(2, true), (3, false)] {
+        for (slots, has_source_address) in [(2, true), (3, true), (3, false)] {
+            if (slots, when_full) == (2, WhenFull::Evicts) {
+                continue;
+            }
             let plc = Plc::new(slots, when_full, false);
-            let mut rig = plc.line(3, has_source_address);
+            let mut rig = plc.line(has_source_address);
             rig.queue.has_writers = true;
-            poll_until(&mut rig, now() + 15 * SCAN);
+            // One that turns the third connection away takes a second trial.
+            poll_until(&mut rig, now() + if slots == 2 { 45 * SCAN } else { 15 * SCAN });
             assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered, "{when_full:?}, {slots}");
             assert_eq!((plc.connections(), rig.report().diagnosis), (2, None));
             assert!(plc.has_kept_first_connection(&mut rig));
@@ -121,7 +124,7 @@ fn a_device_that_is_short_of_slots_keeps_one_connection_and_loses_no_request() {
     for when_full in [WhenFull::Refuses, WhenFull::Ignores] {
         for (slots, has_source_address) in [(1, true), (1, false), (2, false)] {
             let plc = Plc::new(slots, when_full, false);
-            let mut rig = plc.line(3, has_source_address);
+            let mut rig = plc.line(has_source_address);
             poll_until(&mut rig, now() + 4 * AMPLE);
             let report = rig.report();
             assert!(report.connects <= 9 && report.timeouts == 0, "{report:?}");
@@ -134,7 +137,7 @@ fn a_device_that_is_short_of_slots_keeps_one_connection_and_loses_no_request() {
 #[test]
 fn so_does_one_that_serves_its_connections_in_turn() {
     let plc = Plc::new(8, WhenFull::Refuses, true);
-    let mut rig = plc.line(3, true);
+    let mut rig = plc.line(true);
     poll_until(&mut rig, now() + AMPLE);
     assert!(plc.connections() == 1 && plc.has_kept_first_connection(&mut rig));
     assert!(matches!(write_behind_a_poll(&mut rig), Fate::NotSent(_)), "it ran late");
@@ -142,11 +145,11 @@ fn so_does_one_that_serves_its_connections_in_turn() {
 
 #[test]
 fn a_device_that_evicts_loses_no_request_to_the_trial_and_gets_no_other() {
-    for (slots, has_source_address) in [(1, true), (1, false), (2, false)] {
+    for (slots, has_source_address) in [(1, true), (1, false), (2, true), (2, false)] {
         // The write comes at each moment of the trial in turn.
         for delay in (0..8).map(|it| it * SCAN / 2) {
             let plc = Plc::new(slots, WhenFull::Evicts, false);
-            let mut rig = plc.line(1, has_source_address);
+            let mut rig = plc.line(has_source_address);
             assert_eq!([rig.read(WATCHED), rig.read(WATCHED)], [Fate::Answered, Fate::Answered]);
             let polls = [(); 3].map(|()| rig.queue_poll(WATCHED, 1));
             rig.run_for(delay);
@@ -161,27 +164,55 @@ fn a_device_that_evicts_loses_no_request_to_the_trial_and_gets_no_other() {
     }
 }
 
-/// Whether a drive that evicts keeps the connection that commands it.
-fn drive_runs_on(slots: usize, stations: usize, has_source_address: bool) -> bool {
-    let plc = Plc::new(slots, WhenFull::Evicts, false);
-    let mut rig = plc.line(stations, has_source_address);
-    rig.queue.has_writers = true;
-    poll_until(&mut rig, now() + AMPLE);
-    plc.has_kept_first_connection(&mut rig)
-}
-
 #[test]
-fn a_commanded_drive_gets_no_more_connections_than_it_has_stations() {
+fn a_drive_that_evicts_gets_no_trial_on_the_connection_that_commands_it() {
     for (slots, has_source_address) in [(1, true), (1, false), (2, true), (2, false)] {
-        assert!(drive_runs_on(slots, slots, has_source_address), "{slots}, {has_source_address}");
+        let plc = Plc::new(slots, WhenFull::Evicts, false);
+        let mut rig = plc.line(has_source_address);
+        rig.queue.has_writers = true;
+        assert_eq!(rig.write(1), Fate::Answered);
+        poll_until(&mut rig, now() + AMPLE);
+        assert!(plc.has_kept_first_connection(&mut rig), "the drive stops: {slots} slots");
     }
 }
 
 #[test]
-// Open bug 2060.
-#[should_panic(expected = "the drive stops")]
-fn nor_does_the_trial_stop_one_that_has_more_stations_than_it_takes() {
-    assert!(drive_runs_on(1, 2, true), "the drive stops");
+fn the_trial_that_a_writer_has_put_off_comes_when_it_has_left() {
+    let plc = Plc::new(3, WhenFull::Evicts, false);
+    let mut rig = plc.line(true);
+    rig.queue.has_writers = true;
+    assert_eq!(rig.write(1), Fate::Answered);
+    poll_until(&mut rig, now() + 15 * SCAN);
+    assert_eq!(plc.connections(), 1);
+    rig.queue.has_writers = false;
+    poll_until(&mut rig, now() + 15 * SCAN);
+    assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered);
+}
+
+#[test]
+fn a_cut_off_node_s_polls_evict_nothing_from_a_device_with_two_slots() {
+    let plc = Plc::new(2, WhenFull::Evicts, false);
+    let mut rig = plc.line(true);
+    poll_until(&mut rig, now() + AMPLE);
+    assert_eq!(rig.write(1), Fate::Answered);
+    let mut cut_off = plc.line(false);
+    cut_off.queue.is_follower = true;
+    assert_eq!(cut_off.read(WATCHED), Fate::Answered);
+    let connects = rig.report().connects;
+    poll_until(&mut rig, now() + 4 * SCAN);
+    assert_eq!(rig.write(2), Fate::Answered);
+    assert_eq!(rig.report().connects, connects, "the leader was evicted");
+}
+
+#[test]
+fn an_idle_close_of_the_connection_for_writes_draws_no_advice_that_could_not_help() {
+    let plc = Plc::new(4, WhenFull::Refuses, false);
+    let mut rig = plc.line(true);
+    poll_until(&mut rig, now() + AMPLE);
+    plc.served.borrow_mut().pop_front().unwrap().hang_up();
+    poll_until(&mut rig, now() + 4 * SCAN);
+    assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered);
+    assert_eq!(rig.report().diagnosis, None);
 }
 
 #[test]
@@ -193,7 +224,6 @@ fn a_device_that_costs_no_writes_keeps_one_connection_even_through_a_hiccup() {
         peer.answer(&request);
     });
     let mut rig = Rig::new(device.address, |_| {});
-    rig.queue.stations = 3;
     for (ms, count) in [(0, 20), (100, 5), (0, 20), (35, 50)] {
         answer_time.set(ms * MS);
         assert!((0..count).all(|_| rig.read(WATCHED) == Fate::Answered));
@@ -204,8 +234,8 @@ fn a_device_that_costs_no_writes_keeps_one_connection_even_through_a_hiccup() {
 #[test]
 fn a_hang_up_leaves_an_unwatched_device_without_a_client_and_needs_no_new_trial() {
     let plc = Plc::new(2, WhenFull::Refuses, false);
-    let mut rig = plc.line(2, true);
-    poll_until(&mut rig, now() + 15 * SCAN);
+    let mut rig = plc.line(true);
+    poll_until(&mut rig, now() + 45 * SCAN);
     assert_eq!(plc.connections(), 2);
     rig.queue.waiting.push_back(Dispatch::Demand(Demand::HangUp { stayed: AMPLE }));
     rig.run_for(2 * SCAN);

@@ -73,9 +73,11 @@ fn one_reset_of_several_new_connections_is_doubted_no_longer_than_that_of_one() 
 }
 
 #[test]
-fn without_max_connections_there_is_one_connection_and_advice() {
+fn without_max_connections_a_commanded_device_has_one_connection_and_advice() {
     let device = Device::on_connection(serve_slowly);
     let mut rig = Rig::new(device.address, |it| it.timeout = AMPLE);
+    rig.queue.has_writers = true;
+    assert_eq!(rig.write(1), Fate::Answered);
     let polls = [(); 4].map(|()| rig.queue_poll(1, 1));
     assert!(polls.iter().all(|poll| rig.fate(poll) == Fate::Answered));
     assert_eq!(rig.report().connects, 1);
