@@ -44,6 +44,19 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | Records | [Record format 6](record-format-6.md), [guarded time](guarded-time.md), [sealed exports](sealed-exports.md) |
 | Testing | [Strict tests](strict-tests.md), [what the fixes cost](figures-of-0.6.0.md), [what they broke](what-the-fixes-broke.md) |
 
+## Proved, declared or refused
+
+0.6.0 still guessed what kind of station or device it had, and took a quiet log for a whole one. These entries replaced that, and take precedence over those above.
+
+| part | entries |
+| --- | --- |
+| Stations | [A write proves its age](a-write-proves-its-age.md), [receipts and spent ids](receipts-and-spent-ids.md), [where an RTU request ends](rtu-lengths.md) |
+| Controllers | [A line never guesses](a-line-never-guesses.md), [writers aren't ranked](writers-are-not-ranked.md), [a second connection](second-connection.md) |
+| Records | [Breaks](breaks.md), [the median of three clocks](median-of-clocks.md), [the end of a bypass](bypasses.md), [the block on forwarding](forwarding.md) |
+| Audit | [Reading breaks](reading-breaks.md), [writes that didn't run](writes-that-did-not-run.md), [one party's word](one-partys-word.md), [a lagging node's answers](answers-of-a-lagging-node.md) |
+| Changes | [Ports need three nodes](ports-need-three-nodes.md), [current credentials](current-credentials.md) |
+| Speed | [Where the whole plant's time goes](time-on-105-nodes.md) |
+
 ## The failures that teach most
 
 | entry | what went wrong |
@@ -70,6 +83,7 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | [Two loops on a tick](event-loops.md), and [one loop with sending threads](one-loop.md) | [Several loops](several-loops.md) |
 | [Shedding at each port](overload.md) | [One rule for overload](one-rule-for-overload.md), as [later](crowded-machines.md) [amended](capacity.md#the-rule) |
 | [Lists of unreported writes](resends.md) | [Receipts in the chain](repeats-from-the-chain.md) |
+| [Guesses about each station's host](backlogs.md) | [Each connection's own proof](a-write-proves-its-age.md) |
 
 The files named `figures-of-…` keep each version's measurements, such as [those of 0.5.0](figures-of-0.5.0.md), and [plant-reports](plant-reports) has the raw reports of large runs. [The page on performance](../docs/reference/performance.md) has today's.
 

@@ -120,14 +120,7 @@ impl Supervisor {
         let releases = Releases::load(&options.data)?;
         let owed_notes = OwedNotes::load(&options.data)?;
         let lapses = lapses::Lapses::load(&options.data)?;
-        qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
-        // This comes first, since it adds the routes to controllers that share a floating address.
-        let addresses = Addresses::start()?;
-        addresses.set_plant(&setup.plant, &setup.name);
-        addresses.remove_leftovers();
-        addresses.keep_blocks_in(&options.data)?;
-        crate::stations::check_privileges(&setup.plant, &setup.name)?;
-        let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
+        let (addresses, fence) = prepare_network(&setup, &options)?;
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = own_ports::listen(address, "peers")?;
         let history = HistoryServices::start(&store, shared.clone());
@@ -457,6 +450,22 @@ impl Supervisor {
         tracing::info!("stopped");
         Ok(())
     }
+}
+
+/// Sets up what the kernel must hold before any request is taken.
+fn prepare_network(
+    setup: &Setup,
+    options: &Options,
+) -> Result<(Addresses, qgate_fence::Fence), Error> {
+    qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
+    // This comes first, since it adds the routes to controllers that share a floating address.
+    let addresses = Addresses::start()?;
+    addresses.set_plant(&setup.plant, &setup.name);
+    addresses.remove_leftovers();
+    addresses.keep_blocks_in(&options.data)?;
+    crate::stations::check_privileges(&setup.plant, &setup.name)?;
+    let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
+    Ok((addresses, fence))
 }
 
 /// How many event loops to run, if so many were `asked` for.
