@@ -105,7 +105,7 @@ impl<J: Journal> Engine<J> {
         self.control(now, cell, Replica::dismiss_release) == Some(true)
     }
 
-    /// Starts handing over one cell, whose further requests are ignored. Says whether removing it
+    /// Starts handing over one cell, whose further requests are dropped. Says whether removing it
     /// now would cost no write, outcome or answer.
     pub fn leave_cell(&mut self, now: Now, cell: CellId) -> bool {
         let is_drained = self.control(now, cell, |replica, host| {

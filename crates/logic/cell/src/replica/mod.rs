@@ -396,12 +396,15 @@ impl Replica {
 
     /// Tells the peers that this node no longer guards the cell. Returns a sequence above every one
     /// that it has used.
-    pub(crate) fn depart(self, host: &mut Host) -> u64 {
+    pub(crate) fn depart(mut self, host: &mut Host) -> u64 {
         for peer in PEERS {
             let link = host.link_mut(self.consensus.peer_id(peer));
             link.listed.retain(|&cell| cell != self.key.number);
             link.incoming.detach(self.key.number);
             link.post(self.key, &Message::Gone);
+        }
+        if self.consensus.is_leaving() {
+            self.gate.ingress.keep_the_rest(host, self.consensus.log());
         }
         self.gate.ingress.close(host)
     }

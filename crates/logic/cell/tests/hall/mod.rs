@@ -14,7 +14,7 @@ use qgate_types::Delivery;
 const NODES: [&str; 3] = ["a", "b", "c"];
 const CELLS: usize = 42;
 const CONTROLLERS_PER_CELL: usize = 4;
-const DEADLINE: Duration = Duration::from_millis(50);
+pub(crate) const DEADLINE: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_micros(500);
 const LOOK_GAP_NS: u64 = 250_000_000;
 const WRITE: &[u8] = &[16, 0, 40, 0, 4, 8, 1, 2, 3, 4, 5, 6, 7, 8];
@@ -241,7 +241,7 @@ fn add_cells(engine: &mut Engine<NoDisk>, now: Now, controllers_per_cell: usize)
     }
 }
 
-fn config(cell: usize, controllers: usize) -> CellConfig {
+pub(crate) fn config(cell: usize, controllers: usize) -> CellConfig {
     let controller = |name: String| ControllerConfig {
         name: name.as_str().into(),
         id: qgate_cell::DeviceId::new(&name, 0),

@@ -124,6 +124,8 @@ impl System {
             }
         }
         shard.stations.set_ports(ports)?;
+        // A cell that is removed below could no longer count them.
+        shard.stations.report_unread(&mut shard.engine);
         self.addresses.set_cells(&mut shard.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.
         shard.set_lines(self, &controllers);
