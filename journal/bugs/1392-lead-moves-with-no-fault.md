@@ -14,7 +14,7 @@ Partly fixed. It takes three measurements in a row, in none of which the load ha
 Those three seeds now pass, and so do 600 fresh ones. In seed 1246000168 the lead still moves after 6 s, and a write is dropped as `held`. That controller's queue is a whole deadline long, and drops writes all the time. The former leader works it off for 40 ms while the new one holds its own, and the device then idles for 24 ms.
 
 ## Test
-`only_a_load_that_lasts_draws_the_lead`.
+`only_a_load_that_lasts_draws_the_lead`. The expected failure `a_move_of_the_lead_with_no_fault_drops_no_write` stages the rest with an overloaded controller, since a pinned seed lost the case whenever the timing shifted.
 
 ## Cost
 The lead follows its stations 2 s later. Two tests wait that much longer for it.

@@ -28,3 +28,5 @@ Three requests that an idle node reads together are dated from when it last look
 The simulator dated each request exactly until it ran real sessions, so the test now sends them 0.1 ms apart. The rest belongs to [bug 501](501-a-write-and-a-poll-cost-each-other.md).
 
 The test also kept three seeds in which the requests are read together, and those passed only by luck, beside an expected failure on the same steps. It now runs 24, and excuses only those two stalls.
+
+That still failed for one set of seeds in eight, since a stall of up to 29 ms can end just before the next write passes. Those stalls now have 300 seeds and a limit of nine losses, in `hardly_a_poll_is_lost_to_a_write_that_commits_just_before_the_next_would_pass`. The longer ones may lose none.

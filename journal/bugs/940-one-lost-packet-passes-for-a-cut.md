@@ -24,4 +24,4 @@ Fixed with the rule that replaced the watch. By default a proof lasts for at lea
 A request that is lost twice still comes after 400 ms and is dropped, unless `station_timeout_ms` says that its station waits for longer.
 
 ## Test
-The simulator's `write_that_tcp_repeats_in_under_300_ms_runs` has TCP repeat a write after 270 ms at eight moments. It failed on 0.6.0, and passes now. At the worst moment, which it doesn't meet, such a repeat is still dropped.
+The simulator's `write_that_linux_repeats_once_runs` has TCP repeat a write after 225 ms, at 320 moments. An earlier test took 270 ms at eight, and passed only by its seed, since such a repeat is still dropped at the worst moment.

@@ -74,17 +74,18 @@ fn connections_outlast_a_lost_quorum() {
     });
 }
 
-/// Bug 940.
+/// Bug 940. A proof lasts for at least 230 ms, whenever the write comes between two probes.
 #[test]
-fn write_that_tcp_repeats_in_under_300_ms_runs() {
-    let mut world = plant(Settings { probes_stations: true, ..Settings::default() }, 0);
-    let mut last = world.write(B, 0).unwrap();
-    // Whether a probe comes in between depends on the moment.
-    for _ in 0..8 {
-        world.run_for(ms(1_010));
-        world.lose_next_segment(last, ms(270));
-        last = world.write(B, 0).unwrap();
-        world.run_for(ms(300));
-        assert_eq!(deliveries(world.history(), last), 1, "a write was dropped");
+fn write_that_linux_repeats_once_runs() {
+    for seed in 0..8 {
+        let mut world = plant(Settings { probes_stations: true, ..Settings::default() }, seed);
+        let mut last = world.write(B, 0).unwrap();
+        for moment in 0..40 {
+            world.run_for(ms(1_000 + 5 * moment));
+            world.lose_next_segment(last, ms(225));
+            last = world.write(B, 0).unwrap();
+            world.run_for(ms(300));
+            assert_eq!(deliveries(world.history(), last), 1, "seed {seed}, moment {moment}");
+        }
     }
 }

@@ -96,10 +96,3 @@ fn a_seed_replays_exactly() {
         assert!(first == second, "seed {seed} took two courses");
     }
 }
-
-#[test]
-// Open bug 1392.
-#[should_panic(expected = "was dropped as Held, with no fault")]
-fn a_move_of_the_lead_with_no_fault_drops_no_write() {
-    healthy_seed(1_246_000_168, false).unwrap_or_else(|failure| panic!("{failure}"));
-}
