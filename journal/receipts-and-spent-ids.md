@@ -43,6 +43,14 @@ The machine was overloaded, and both versions ran in the same minutes.
 
 A station that repeats one frame at a device slower than about 300 ms needs the same line. So does a UDP station that repeats a `run_once` command without polling steadily.
 
+A testing model measured these costs too, and `status` names a cure for each.
+
+| station | 0.6.0 | now |
+| --- | --- | --- |
+| It writes to three units in turn under a fixed id, one is dead, and it connects again only after a close: of 12 writes to the others | 12 | 7 |
+| It repeats a frame at once under a fixed id, with `station_timeout_ms = 1000` and a device of 700 ms: of 24 | 24 | 18 |
+| A UDP station sends a `run_once` dose as its third datagram, and repeats it: of 4 | 4 | 1 |
+
 ### Thirty programs that send one frame
 The prototype ran 476 of their 900 commands, and 0.6.0 ran 638. The programs have a fixed id and never reconnect, so the first command that one loses now costs it the rest.
 
@@ -53,6 +61,7 @@ The prototype ran 476 of their 900 commands, and 0.6.0 ran 638. The programs hav
 | There, if they connect again after a timeout | 120, 124, 125 | 120, 120, 118 |
 
 Those first losses are `run_once` at work, in both versions. Thirty equal doses that are open together look like one dose and its hasty resends. At a plain address they take turns of 6.3 ms, and lose a command only if thirty turns miss the deadline.
+The closes are needed. A program that has timed out on a dose and sends its next looks like a station on a timer, which takes the next confirmation for the missing one. That station then resends a dose that has its receipt, and it runs twice. `status` says to take turns, and to connect again.
 `send_and_close` runs 1 of 10 at a `run_once` address in both versions too, since a program that never reads looks like one that has lost its answer.
 
 ## Wrong guesses
@@ -79,6 +88,6 @@ These are 4,000 seeds of `--repeats`, before on the prototype. A quarter of the 
 | A new command was held back, and never ran | 20,221 | 22,344 |
 
 `TrueReceipts` now demands that a controller with `timed_out` gave no answer at all. It allowed one that was late.
-`OnlyRepeatsHeldBack` demands a receipt for an answer within half the stated timeout, in place of 280 ms, and none for an undated dose or one after a stale reply.
+`OnlyRepeatsHeldBack` demands a receipt for an answer within three fifths of the stated timeout less 20 ms, which is the former 280 ms by default, and none for an undated dose or one after a stale reply.
 
 Fresh seeds found two faults of the simulator. It lost what a replaced node had kept if that node still ran (`--lossy 5002987`). And its checker didn't know that a retry keeps its first try's kind of id (`--repeats 6002403`).

@@ -190,9 +190,11 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::Duplicate => (
             "it may have resent a write that was carried out",
             "Its `retry_of` in the log names the write that may have run. If the device answers \
-             slowly, state how long the stations wait, as in station_timeout_ms = 1000. If the \
-             write is a heartbeat, or the device loses frames and takes one request on each \
-             connection, give its controller repeat_window_ms = 0.",
+             slowly, have the stations wait twice as long, and state that, as in \
+             station_timeout_ms = 1000. If the write is a heartbeat, or the device loses frames \
+             and takes one request on each connection, give its controller repeat_window_ms = 0. \
+             At a run_once address, programs on one host must take turns with an equal command, \
+             and a UDP station must poll steadily or wait for station_timeout_ms = 3500.",
         ),
         DropReason::Replayed => (
             "it resent a write, and got that write's answer",
