@@ -3,10 +3,11 @@
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
 
-use qgate_config::Node;
+use qgate_config::{AfterException5, MatchReplies, Node};
 
-use crate::recorder::Recorder;
-use crate::rig::{PLANT_FILE, PORT, Rig, controller, spare_address};
+use crate::recorder::{Recorder, receive, send};
+use crate::rig::{PLANT_FILE, PORT, Rig, controller, eventually, spare_address};
+use crate::station::{connect, write_pdu};
 
 #[test]
 fn import_gives_a_new_cell_on_a_real_network_a_source_address_unless_told_not_to() {
@@ -46,6 +47,32 @@ fn a_write_only_device_without_ids_must_declare_its_echo_but_an_older_file_passe
     assert_eq!(init("", &[]), (false, true));
     assert_eq!(init("echoes = false", &[]), (true, false));
     assert_eq!(init("", &["--check"]), (true, true));
+}
+
+#[test]
+fn the_check_names_a_device_without_ids_that_has_given_exception_5_until_that_is_declared() {
+    let (device, slow) = (Recorder::new(), write_pdu(7, 1));
+    device.answer(&slow, &[0x86, 5]);
+    let mut rig = Rig::on_loopback(device.address);
+    rig.plant.cells[0].controllers[0].match_replies = MatchReplies::Order;
+    rig.start_all();
+    let is_named = |rig: &Rig| {
+        let output = rig.qgate(&["init", "--check", PLANT_FILE]);
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("unit 1 has given exception 5")
+    };
+    assert!(!is_named(&rig));
+    let mut transaction = 0;
+    eventually("the check names it", || {
+        transaction += 1;
+        let mut station = connect(rig.gate(0, PORT));
+        _ = send(&mut station, &(transaction, 1, slow.clone()))
+            .and_then(|()| receive(&mut station));
+        is_named(&rig).then_some(())
+    });
+    rig.plant.cells[0].controllers[0].after_exception_5 = Some(AfterException5::Nothing);
+    rig.init();
+    assert!(!is_named(&rig));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Before an upgrade, finds the devices without ids that have given exception 5, and now need a setting.
+//! Finds the devices without ids that have given exception 5, and lack the setting for that.
 
 use qgate_audit::search::{Bounds, Filter, Item, Request, Searcher};
 use qgate_config::{Cell, Controller, Plant};
@@ -17,7 +17,7 @@ pub(super) fn warn(plant: &Plant) {
                 Ok(None) => {}
                 Ok(Some(unit)) => eprintln!(
                     "warning: {name}: unit {unit} has given exception 5, after which this version \
-                     refuses that function until the answer comes; after the upgrade, set \
+                     refuses that function until the answer comes; once the nodes run it, set \
                      after_exception_5 = \"answer\" if one follows, and otherwise \"nothing\""
                 ),
                 Err(error) => eprintln!("note: {name} wasn't searched for exception 5: {error}"),

@@ -40,7 +40,7 @@ pub(super) fn check_files_in_force(plant: &Plant) -> anyhow::Result<()> {
     }
     let snapshots = Vec::from_iter(reports.into_values().flatten().map(|report| report.snapshot));
     let mute = compare(&Edition::load(plant)?, &snapshots)?;
-    if snapshots.iter().any(|it| it.version != env!("CARGO_PKG_VERSION")) {
+    if !snapshots.is_empty() {
         super::slow_commands::warn(plant);
     }
     if !mute.is_empty() {
