@@ -77,6 +77,8 @@ Each row is a minute of real processes on a loaded machine, with both versions a
 
 No answer was wrong, and no command ran twice. The commands are those of a live unit.
 
-- A unit that ignores probes loses its answers after one lost frame, until it is declared.
+A second model could not reproduce the two drops. With one workload for both versions, mbusd with a dead unit answered 623 polls in nine runs under 0.6.0 and 619 now. A sensor was dark for 26 s after a planned stop under both, since its ignored probes count as failures and the line backs off.
+
+- A unit that ignores probes loses its answers after one lost frame until it is declared, unless it is [only asked one read](bugs/2322-one-lost-frame-darkens-a-sensor.md).
 - With ids, the first write to a unit that has just died costs the line a second timeout.
 - With `reuse_connections = false`, a lost write's resend is held back, where 0.6.0 ran it.

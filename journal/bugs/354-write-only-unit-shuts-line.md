@@ -60,3 +60,5 @@ The counts of "after" include the fix of bug 399. They fall by chance, as the re
 
 ## In 0.7.0
 A lost frame now costs such a unit its answers until it is declared, since no silence ends its debt. Its polls are backed off, so the other units keep about 93% of their writes or more. See [A line that never guesses](../a-line-never-guesses.md).
+
+`one_lost_poll_of_a_board…` passes since the fix of [bug 2322](2322-one-lost-frame-darkens-a-sensor.md), and is no longer expected to fail.

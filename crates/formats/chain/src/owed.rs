@@ -42,7 +42,8 @@ pub enum PutOffNews {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Owed {
     pub(crate) put_off: Vec<PutOff>,
-    /// Each unit's newest write that has ended without an answer, unless a later one has had one.
+    /// Each unit's newest write that has ended with no answer or with exception 5, unless a later one
+    /// has had another answer.
     pub(crate) writes: Vec<Unread>,
 }
 
@@ -99,9 +100,14 @@ impl Owed {
         if !matches!(outcome, Outcome::Dropped(_)) {
             self.writes.retain(|it| !is_rival(it) || it.write.index > ended.write.index);
         }
-        if matches!(outcome, Outcome::Forwarded { answer: Answer::Unknown, .. } | Outcome::InDoubt)
-            && !self.writes.iter().any(is_rival)
-        {
+        let is_owed = match outcome {
+            Outcome::Forwarded { answer: Answer::Pdu(pdu), .. } => {
+                matches!(pdu, [0x80..=0xff, 5, ..])
+            }
+            Outcome::Forwarded { answer: Answer::Unknown, .. } | Outcome::InDoubt => true,
+            _ => false,
+        };
+        if is_owed && !self.writes.iter().any(is_rival) {
             push(&mut self.writes, ended);
         }
     }

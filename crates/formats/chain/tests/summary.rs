@@ -272,6 +272,8 @@ fn a_unit_owes_a_write_s_reply_until_that_very_unit_answers_a_later_one() {
     assert_eq!(owing_after(2, Answer::Unknown), [2].into());
     assert_eq!(owing_after(1, Answer::Echo), [2].into());
     assert_eq!(owing_after(2, Answer::Echo), [].into());
+    assert_eq!(owing_after(2, Answer::Pdu([0x86, 5].into())), [2].into());
+    assert_eq!(owing_after(2, Answer::Pdu([0x86, 3].into())), [].into());
 }
 
 #[test]

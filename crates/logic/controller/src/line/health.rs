@@ -190,7 +190,7 @@ impl Refusal {
         let put_off = |(unit, function)| Self::PutOff { unit, function };
         (device.settings.lacks_echoes().then_some(Self::Echoes))
             .or_else(|| device.slow_commands.refused().next().map(put_off))
-            .or_else(|| device.debts.stuck().next().map(Self::Unproven))
+            .or_else(|| device.debts.unserved().map(Self::Unproven))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Whose reply it is, where replies carry no ids. [`Debts`](crate::line::device::Debts) has the rule.
 
 use qgate_modbus::function::sets_addresses;
-use qgate_modbus::{Exception, Frame};
+use qgate_modbus::{Access, Exception, Frame};
 
 use super::DeviceConnection;
 use crate::acknowledged::is_acknowledgement;
@@ -70,7 +70,9 @@ impl DeviceConnection {
             return false;
         }
         // That write may have come in after the unit's probes, and then this one's own reply follows.
+        // Exception 5 confirms nothing, and must be noted at once.
         if flight.job.is_write()
+            && !is_acknowledgement(reply.pdu)
             && !device.debts.is_owing(asked)
             && device.can_vet_connections()
             && step.queue.inherits_write(asked)
@@ -97,6 +99,12 @@ impl DeviceConnection {
             flight.finish_arrived(step, Some(reply.pdu));
             return true;
         }
+        let is_same_read = matches!(flight.job, Job::Poll(_))
+            && (reply.unit, fit, Exception::of_reply(reply.pdu)) == (asked, Fit::Exact, None)
+            && device.debts.serve_stuck(asked, flight.job.pdu(), |unit, pdu| {
+                device.settings.classify(pdu) != Ok(Access::Read)
+                    || device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd
+            });
         self.unanswered.note_stray_reply(reply.pdu);
         match debtor {
             Some(other) if other != asked => device.note_unsure(&flight.job),
@@ -112,6 +120,9 @@ impl DeviceConnection {
         if has_size && is_struck_off && fit == Fit::Exact && device.debts.hurry(asked) {
             self.shift.note_silence(device, &flight.job);
             self.note_life(step, &flight);
+        } else if is_same_read {
+            device.units.note_answer(asked, flight.job.pdu());
+            self.end_unproved(step, flight, Some(reply.pdu));
         } else {
             self.withhold(step, flight, debtor.unwrap_or(asked), reply);
         }
@@ -140,10 +151,9 @@ impl DeviceConnection {
             let Device { slow_commands, settings, .. } = device;
             slow_commands.note_exception(settings, now, (job.unit(), job.pdu()[0]), None);
         }
-        let is_stuck = device.debts.stuck().any(|it| it == job.unit());
         if matches!(job, Job::Poll(_)) {
             device.probe.note_withheld_poll(now, timeout);
-            if is_stuck && device.settings.back_off_dead_units {
+            if device.debts.is_stuck(job.unit()) && device.settings.back_off_dead_units {
                 device.units.note_vain_poll(
                     job.unit(),
                     now,
@@ -152,13 +162,19 @@ impl DeviceConnection {
                 );
             }
         }
+        self.end_unproved(step, flight, None);
+    }
+
+    /// Ends `flight`, whose reply has left its unit in debt.
+    fn end_unproved(&mut self, step: &mut Step<'_>, flight: Flight, answer: Option<&[u8]>) {
+        let device = &mut *step.device;
         // The device serves this connection, and a write's confirmation may yet end the debt.
-        if is_stuck && !device.probe.is_draining() {
-            device.probe.note_answer(flight.turn, None, now);
+        if device.debts.is_stuck(flight.job.unit()) && !device.probe.is_draining() {
+            device.probe.note_answer(flight.turn, None, step.now);
         }
-        self.shift.note_silence(device, job);
+        self.shift.note_silence(device, &flight.job);
         self.note_life(step, &flight);
-        flight.finish_arrived(step, None);
+        flight.finish_arrived(step, answer);
     }
 
     /// Gives the oldest request, which has timed out, the doubtful reply that came for it, unless

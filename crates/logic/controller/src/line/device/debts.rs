@@ -7,6 +7,8 @@
 //! Any other reply goes to nobody. It is struck off as the oldest that it could be, with all before
 //! that, so the list never lacks a reply that is still to come. Silence proves nothing, since a
 //! stall can be of any length. So a station's request that has had no reply stays owed for good.
+//! A unit that ignores the probes can't end that, so its poll takes a reply that can only be to that
+//! very read, whichever time it was asked.
 //!
 //! Silence stands in for proof only where the manual states that as an assumption: on a device that
 //! gets no probes, and for a unit that has replied to every station's request of this leader. That
@@ -71,6 +73,8 @@ struct Owed {
     is_alive: bool,
     /// It has since ignored a probe, and so may never prove anything.
     is_stuck: bool,
+    /// Its last reply has gone to a poll all the same.
+    is_served: bool,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -200,12 +204,31 @@ impl Debts {
     /// Notes that a station's request has had no reply in time.
     pub(super) fn note_lost_request(&mut self, unit: u8) {
         let owed = self.by_unit.entry(unit).or_default();
-        (owed.needs_proof, owed.is_alive, owed.is_stuck) = (true, false, false);
+        (owed.needs_proof, owed.is_alive, owed.is_stuck) = (true, false, owed.is_served);
     }
 
-    /// The units whose replies go to nobody, and that ignore the probes which would end that.
-    pub(crate) fn stuck(&self) -> impl Iterator<Item = u8> {
-        self.by_unit.iter().filter(|it| it.1.is_stuck).map(|it| *it.0)
+    /// Whether `unit` replies, but ignores the probes that would end its debt.
+    pub(crate) fn is_stuck(&self, unit: u8) -> bool {
+        self.by_unit.get(&unit).is_some_and(|it| it.is_stuck)
+    }
+
+    /// Such a unit whose last reply has gone to nobody.
+    pub(crate) fn unserved(&self) -> Option<u8> {
+        self.by_unit.iter().find(|it| it.1.is_stuck && !it.1.is_served).map(|it| *it.0)
+    }
+
+    /// Says whether a stuck unit's reply may go to `poll`, since each owed request that `matters` is
+    /// that very read. The debt stays, as the reply may be an earlier one's.
+    pub(crate) fn serve_stuck(
+        &mut self,
+        unit: u8,
+        poll: &[u8],
+        matters: impl Fn(u8, &[u8]) -> bool,
+    ) -> bool {
+        let is_same = self.requests(unit).all(|it| it == (unit, poll) || !matters(it.0, it.1));
+        let Some(owed) = self.by_unit.get_mut(&unit) else { return false };
+        owed.is_served = is_same && owed.is_stuck && owed.unknown == Unknown::No;
+        owed.is_served
     }
 
     pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
@@ -371,7 +394,7 @@ impl Debts {
     /// Sends nothing until none of the debtor's replies has come for a `timeout`.
     pub(crate) fn await_silence(&mut self, withheld: Withheld, now: Instant, timeout: Duration) {
         if let Some(owed) = self.by_unit.get_mut(&withheld.debtor) {
-            owed.is_alive = true;
+            (owed.is_alive, owed.is_served) = (true, false);
             owed.lead = match (withheld.lead, owed.lead) {
                 (Lead::Read(_), Lead::Exception) if withheld.was_probe => Lead::None,
                 (Lead::Read(_), earlier) if withheld.was_probe => earlier,

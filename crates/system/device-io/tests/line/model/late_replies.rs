@@ -22,6 +22,8 @@ use crate::rig::{Dispatch, Fate, MS, Order};
 const FRAMINGS: [Protocol; 2] = [RtuOverTcp, Tcp];
 /// The only read that a board of four coils answers.
 const BOARD: [u8; 5] = [1, 0, 0, 0, 4];
+/// A read whose reply looks the same.
+const SECOND_BOARD: [u8; 5] = [1, 0, 4, 0, 4];
 
 /// A bus whose units answer in 5 ms, except for one request after each `set` of the cell.
 fn stalling(protocol: Protocol, buffers: bool) -> (Bus, Rc<Cell<Duration>>) {
@@ -453,8 +455,6 @@ fn a_unit_that_only_takes_writes_is_soon_served_again_after_a_takeover() {
 }
 
 #[test]
-// Open bug 354.
-#[should_panic(expected = "the line was shut")]
 fn one_lost_poll_of_a_board_that_ignores_other_reads_does_not_shut_the_line_for_long() {
     let polls = Cell::new(0);
     let bus = Bus::new(RtuOverTcp, true, move |it| {
@@ -592,14 +592,18 @@ fn a_board_that_refuses_other_reads_shuts_the_line_for_no_longer_than_the_manual
 fn no_silence_ends_the_debt_of_a_board_that_ignores_them_but_the_other_units_are_served() {
     let heard = Cell::new(0);
     let bus = Bus::new(RtuOverTcp, true, move |it| {
-        let is_heard = it.unit == 1 || it.pdu == BOARD && heard.replace(heard.get() + 1) != 1;
+        let is_poll = [BOARD, SECOND_BOARD].iter().any(|poll| it.pdu == poll);
+        let is_heard = it.unit == 1 || is_poll && heard.replace(heard.get() + 1) != 1;
         (5 * MS, is_heard.then(|| answer_to(&it.pdu)))
     });
     let mut rig = bus.leader(|_| {});
     rig.queue.has_predecessor = false;
     let (mut answers, mut confirmations) = (0, 0);
     for _ in 0..400 {
-        let poll = Order { unit: 2, pdu: BOARD.to_vec() };
+        // Each that reaches it differs from the last.
+        let last = bus.device.log.all().into_iter().rfind(|it| it.unit == 2 && it.pdu[4] == 4);
+        let pdu = if last.is_some_and(|it| it.pdu == BOARD) { SECOND_BOARD } else { BOARD };
+        let poll = Order { unit: 2, pdu: pdu.to_vec() };
         rig.queue.forget();
         rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
         answers += usize::from(rig.fate(&poll) == Fate::Answered);
@@ -609,6 +613,54 @@ fn no_silence_ends_the_debt_of_a_board_that_ignores_them_but_the_other_units_are
     }
     assert!(answers == 1 && confirmations > 370, "{answers}, {confirmations}");
     rig.assert_advice("unit 2 may still owe a reply");
+}
+
+/// Bug 2322.
+#[test]
+fn such_a_board_is_served_again_if_it_is_only_ever_asked_one_read() {
+    for protocol in FRAMINGS {
+        let heard = Cell::new(0);
+        let bus = Bus::new(protocol, true, move |it| {
+            let is_heard = it.pdu == BOARD && heard.replace(heard.get() + 1) % 20 != 1;
+            (5 * MS, is_heard.then(|| answer_to(&it.pdu)))
+        });
+        let mut rig = bus.leader(|_| {});
+        rig.queue.has_predecessor = false;
+        // It misses more polls than a list of debts can hold.
+        let fates = Vec::from_iter((0..2000).map(|_| ask_board(&mut rig, BOARD)));
+        let answers = fates.iter().filter(|it| **it == Fate::Answered).count();
+        assert!(answers > 1850 && fates[1999] == Fate::Answered, "{protocol:?}: {answers}");
+        assert!(!rig.report().diagnosis.unwrap_or_default().contains("go to nobody"));
+    }
+}
+
+fn ask_board(rig: &mut Rig, pdu: [u8; 5]) -> Fate {
+    let poll = Order { unit: 2, pdu: pdu.to_vec() };
+    rig.queue.forget();
+    rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+    rig.fate(&poll)
+}
+
+#[test]
+fn but_no_such_reply_goes_to_another_read_or_to_the_read_back_of_a_write() {
+    for (protocol, writes) in FRAMINGS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let owed = RefCell::new(None);
+        let device = Device::speaking(protocol, async move |peer, request| {
+            if request.pdu[0] == 1 && request.pdu[4] == 4 {
+                owed.replace(Some(request)).inspect(|it| peer.answer(it));
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.protocol, it.match_replies) = (protocol, MatchReplies::Order);
+        });
+        assert!((0..10).any(|_| ask_board(&mut rig, BOARD) == Fate::Answered));
+        if writes {
+            let write = rig.queue_pdu(2, &[5, 0, 1, 0xff, 0]);
+            assert_eq!(rig.fate(&write), Fate::Delivered);
+        }
+        let next = if writes { BOARD } else { SECOND_BOARD };
+        assert_eq!(ask_board(&mut rig, next), Fate::Silence, "{protocol:?}, {writes}");
+    }
 }
 
 /// Bug 19.
