@@ -53,7 +53,7 @@ pub use qgate_consensus::{
     Restored, Timing, Urgency, drift, last_loss,
 };
 pub use qgate_types::{
-    AddressConfig, AddressStatus, Claim, Demand, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS,
+    AddressConfig, AddressStatus, Claim, Demand, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS, Side,
     Sightings, SocketState, Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};

@@ -74,11 +74,13 @@ pub enum Side {
     Stations,
 }
 
-/// What a node knows of a cell once it has caught up with the cell's leader.
-#[derive(Clone, Debug)]
+/// What a node knows of a cell while it is in touch with the cell's leader.
+#[derive(Clone, Debug, Default)]
 pub struct Sightings {
     /// How many records its log has, committed or not.
     pub len: u64,
+    /// It has fetched its last record, so more may be on their way.
+    pub may_be_fetching: bool,
     /// Whether the chain has this node's list of controllers.
     pub has_own_list: bool,
     /// The floating addresses whose controllers two nodes hear on the isolated side, and none on the other.

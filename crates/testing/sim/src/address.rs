@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use qgate_cell::{AddressConfig, Claim, Demand, Readiness, Standing, Tenure};
+use qgate_cell::{AddressConfig, Claim, Demand, Readiness, Side, Standing, Tenure};
 
 use crate::NodeIndex;
 use crate::clock::{Time, ms};
@@ -37,6 +37,8 @@ pub(crate) struct Addresses {
     /// How ready each node is to hold a source address, unless it's simply ready.
     source_readiness: [Option<Readiness>; 3],
     is_repair_forbidden: [bool; 3],
+    /// Where each node hears the controllers.
+    sides: [Side; 3],
     /// The node to which each controller sends what is for its cell's source address.
     pub(crate) source_at: BTreeMap<usize, NodeIndex>,
     /// The node at which the stations find each controller's floating address.
@@ -113,7 +115,7 @@ impl Addresses {
                 tenure,
                 repairs_sockets,
                 demand,
-                ..Standing::default()
+                side: self.sides[node],
             },
         }
     }
@@ -162,6 +164,25 @@ impl World {
                 && self.env.history.processes[process].node == node
                 && it.claim != Claim::None
         })
+    }
+
+    /// Has each node hear the first controller on its side of a retrofit.
+    pub fn hear_controller(&mut self, sides: [Side; 3]) {
+        self.env.addresses.sides = sides;
+        let address = Shared::Floating { controller: 0 };
+        for node in 0..3 {
+            let tenure =
+                if self.floating_holder(0) == Some(node) { Tenure::Held } else { Tenure::None };
+            let standing = self.env.addresses.standing(node, address, tenure);
+            self.give_to_machine(node, Input::Standing { address, standing });
+        }
+    }
+
+    /// Whether a node would end the first controller's bypass, unless it may note nothing yet.
+    pub fn would_end_bypass(&self, node: NodeIndex) -> Option<bool> {
+        let engine = &self.machines[node].process.as_ref()?.shard.engine;
+        let isolated = engine.sightings(self.env.cell_ids[0])?.isolated;
+        Some(isolated.contains(&Shared::Floating { controller: 0 }.ip()))
     }
 
     /// Has a node's later processes find that they may not repair sockets.

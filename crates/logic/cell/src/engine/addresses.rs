@@ -83,24 +83,25 @@ impl<J: Journal> Engine<J> {
             .unwrap_or_default()
     }
 
-    /// Where the cell's nodes hear its controllers, unless this node may lack some of the chain.
+    /// Where the cell's nodes hear its controllers, unless this node is out of touch with the chain.
     pub fn sightings(&self, cell: CellId) -> Option<Sightings> {
         let Replica { consensus, gate, .. } = self.cells.find(cell)?;
         let host: &Host = &self.host;
         let (log, chain) = (consensus.log(), consensus.log().applied());
         // Only the leader's link brings the records, and the other may come back first.
-        let has_caught_up = match (consensus.term_start(), gate.route()) {
+        let is_in_touch = match (consensus.term_start(), gate.route()) {
             (Some(first), _) => log.commit_len() > first && consensus.present(host).count() > 0,
             (None, Route::Leader { peer: Some(leader), .. }) => {
                 consensus.is_alive(host, leader)
                     && consensus.phase() == Phase::Active
-                    && consensus.is_attached()
+                    && consensus.is_matched()
             }
             _ => false,
         };
         let own_list = gate.controllers().digest();
-        has_caught_up.then(|| Sightings {
+        is_in_touch.then(|| Sightings {
             len: log.len(),
+            may_be_fetching: !consensus.is_leader() && !consensus.is_attached(),
             has_own_list: chain.layout_at(chain.len()).is_none_or(|it| it.digest == own_list),
             isolated: gate.addresses.isolated(host, consensus),
         })

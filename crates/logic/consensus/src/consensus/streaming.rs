@@ -58,6 +58,11 @@ impl Consensus {
             && self.upstream.as_ref().is_some_and(|it| it.matched.is_some())
     }
 
+    /// Whether all of this follower's log is known to be its leader's, which may have more.
+    pub fn is_matched(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|it| it.matched == Some(self.log().len()))
+    }
+
     /// Has the followers told of the commit, since no further record may come to carry it.
     pub fn announce_commit(&mut self) {
         let committed = self.log().commit_len();

@@ -48,7 +48,7 @@ struct Account {
     ended: BTreeMap<String, WallTime>,
     /// The next record to read for other nodes' notes.
     read_to: u64,
-    /// How many records the log had at the last look, if the node had caught up.
+    /// How many records the log had at the last look, if the node was in touch.
     len: Option<u64>,
     owed: Vec<Note>,
     /// Its part of the file. That stays as it was while notes are owed, since only the chain can tell
@@ -234,6 +234,10 @@ impl Account {
         let sightings = node.loops.of(cell).with_engine(move |engine, _| engine.sightings(id));
         let sightings = sightings.recv().ok()??;
         self.len = Some(sightings.len);
+        // A quiet cell streams nothing that would show the end of a fetch.
+        if sightings.may_be_fetching && earlier != self.len {
+            return None;
+        }
         let chain = Source::of_store(node.store()).and_then(|it| it.chain(cell));
         // Damage hides at most an end, and then this node logs another.
         let Ok(chain) = chain else { return Some(sightings) };
@@ -372,7 +376,8 @@ mod tests {
         }
 
         fn judge_as(&mut self, name: &str, isolated: &[IpAddr], now: i64) {
-            let sightings = Sightings { len: 0, has_own_list: true, isolated: isolated.into() };
+            let sightings =
+                Sightings { has_own_list: true, isolated: isolated.into(), ..Sightings::default() };
             self.judge(&[(name, OVEN)].into(), &sightings, WallTime(now));
         }
 
@@ -449,8 +454,7 @@ mod tests {
     fn one_nodes_list_ends_no_bypass() {
         let mut account = Account::default();
         account.see(20);
-        let sightings = Sightings { len: 0, has_own_list: false, isolated: vec![] };
-        account.judge(&BTreeMap::new(), &sightings, WallTime(30));
+        account.judge(&BTreeMap::new(), &Sightings::default(), WallTime(30));
         assert_eq!(account.take_times(), [5, 30]);
     }
 

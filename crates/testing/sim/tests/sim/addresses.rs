@@ -1,6 +1,6 @@
 //! The source address's takeover, and the move of a floating address.
 
-use qgate_cell::Readiness;
+use qgate_cell::{Readiness, Side};
 use qgate_chain::{DropReason, Outcome, Record};
 use qgate_sim::check::Promise;
 use qgate_sim::{Fault, History, Ids, Load, Moment, Settings, World, ms, us};
@@ -632,4 +632,40 @@ fn an_address_leaves_a_holder_that_its_stations_cannot_reach() {
     world.inject(Fault::CutStations(holder), FOR_GOOD);
     world.run_for(ms(30_000));
     assert_ne!(world.floating_holder(0), Some(holder), "the address stayed");
+}
+
+/// Bug 1867.
+#[test]
+fn a_bypass_ends_only_if_two_nodes_hear_the_controller_isolated_and_none_hears_it_elsewhere() {
+    use Side::{Isolated, Stations, Unknown};
+    on_addressed_cell(&Settings::default(), |mut world| {
+        for (sides, ends) in [
+            ([Isolated, Unknown, Unknown], false),
+            ([Isolated, Unknown, Isolated], true),
+            ([Isolated, Isolated, Stations], false),
+        ] {
+            world.hear_controller(sides);
+            world.run_for(ms(50));
+            assert_eq!(
+                [A, B, C].map(|it| world.would_end_bypass(it)),
+                [Some(ends); 3],
+                "{sides:?}"
+            );
+        }
+        world.inject(Fault::Kill(C, Moment::Now), FOR_GOOD);
+        world.run_for(ms(1_000));
+        assert_eq!(world.would_end_bypass(A), Some(true));
+    });
+}
+
+/// Bugs 1868 and 2221.
+#[test]
+fn a_node_that_is_cut_off_notes_nothing_of_a_bypass() {
+    on_addressed_cell(&Settings::default(), |mut world| {
+        world.hear_controller([Side::Isolated; 3]);
+        world.inject(Fault::Isolate(C), ms(2_000));
+        world.run_for(ms(1_500));
+        assert_eq!([A, C].map(|it| world.would_end_bypass(it)), [Some(true), None]);
+        assert!(world.run_until(ms(5_000), |it| it.would_end_bypass(C) == Some(true)));
+    });
 }

@@ -146,7 +146,7 @@ pub enum Problem {
     #[error("no node has signed the records, so anyone may have added them")]
     Unvouched,
     #[error(
-        "only one of the cell's nodes has the records, so whoever has its key may have added them, unless another's disk was replaced or set back"
+        "only one of the cell's nodes has the records, so whoever has its key may have added them, unless the other folders were copied earlier, or a disk was replaced or set back"
     )]
     Unseconded,
     #[error(
