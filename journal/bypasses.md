@@ -26,6 +26,8 @@ Now the file has only what the node saw, and changes only while no note is on it
 
 I also took a follower for caught up if it was attached to the stream and had any peer. That passed 25 rounds on end, and then failed in at least four of eight runs with another order of faults. After a cut, the other follower's link can come back first, with its word that the controller is isolated, while the records are still on their way from the leader. It now needs the leader's link, and reads up to its log's end. Those eight runs then passed.
 
+That still asked for a streamed record, so in a quiet cell a follower that had fetched its last one noted nothing ([bug 2221](bugs/2221-a-quiet-follower-keeps-a-bypass-to-itself.md)).
+
 "The node still has a stranger" was no date for its last sighting, since a node that hears nothing can't count missed probes. It now keeps the time of the packet, and ignores those that waited through a pause.
 
 ## Absences

@@ -26,5 +26,6 @@ In `true_ends_fail_verify` a station writes without a pause, and all three nodes
 A folder that is checked without both others can have up to 30 busy seconds invented with its node's key. A killed node's sound folder has the same bytes. The verdict says how far two signatures reach, and asks for the other folders.
 
 ## Cost
+Three sound copies of running nodes' folders are `NOT PROVED` if they were taken one after another ([bug 2220](bugs/2220-staggered-copies-are-not-proved.md)).
 Exports from folders, from archives and of versions up to 0.5.0 need `--records-only`. A last survivor and three full disks need `--without-quorum`, and the timer fails with 2 while its cell has no quorum.
 Three folders are `NOT PROVED` if the only other copy of one's end was on a disk that has since been replaced, until the nodes have run. So is a pruned archive whose note a restore has lost, once both keys of its starting point are retired, until the next prune.

@@ -14,7 +14,7 @@ A stop leaves the blocks in the kernel, and every retrofit blocks its isolated i
 
 A node also saves its blocks in its data folder, and the package's unit `qgate-boot` lays them before the network is up. Their routes are now marked as the kernel's, since systemd-networkd deletes all others whenever it sets up an interface. That had also undone a stopped node's blocks, which we found by reading its source.
 
-A routing rule that was added without a priority still went ahead of those routes while the node was down, and a model found that IPv6 passed them. The blocks are now [a table of nftables](../forwarding.md).
+A routing rule that was added without a priority still went ahead of those routes while the node was down, and a model found that IPv6 passed them. The blocks became a table of nftables, which a firewall's reload removed while the node was down. They are now [that table and IPsec policies](../forwarding.md).
 
 ## Test
 The case `stopped_nodes_forward_writes` found four open ways before, and none after. Two tests demanded that a stop remove the blocks, and now demand that they stay.
