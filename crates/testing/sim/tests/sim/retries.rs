@@ -405,6 +405,29 @@ fn resend_that_waits_out_a_new_leader_s_hold_is_not_run() {
     }
 }
 
+#[test]
+fn overtaken_try_does_not_run_once_its_leader_has_been_elected_again() {
+    for cut in (50..200).step_by(10) {
+        let (service_time, controller_timeout) = (ms(250), ms(2_000));
+        let slow =
+            Settings { service_time, controller_timeout, run_once: true, ..Settings::default() };
+        let mut world = plant(Settings { controller_deadline: Some(ms(2_000)), ..slow }, 0);
+        world.run_for(ms(2_000));
+        let poll = world.poll(B, 0).unwrap();
+        world.run_for(ms(600));
+        world.inject(Fault::HoldLink(B, A), ms(15));
+        let first = world.follow(poll, &[6, 0, 1, 0, 1]).unwrap();
+        world.run_for(ms(5));
+        world.resend_through(C, first);
+        world.run_for(ms(20));
+        for (one, other) in [(A, B), (A, C), (B, C)] {
+            world.inject(Fault::CutLink(one, other), ms(cut));
+        }
+        world.run_for(ms(3_000));
+        assert_eq!(deliveries(world.history(), first), 1, "after a cut of {cut} ms");
+    }
+}
+
 /// This is an assumption. The gate sees just what two programs on one host would send.
 #[test]
 // Open bug 1601.
