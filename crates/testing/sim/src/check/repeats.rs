@@ -166,10 +166,10 @@ fn why_it_should_run(
     let settles = |it: &(u64, Receipt)| it.1 != Receipt::TimedOut || !original.runs_once;
     let is_dropped = matches!(first.logged.outcomes.last(), Some(Outcome::Dropped(_)));
     let had_ended = matches!(original.replies[..], [(at, _)] if at < repeat.sent);
-    // The other half of its station's timeout may have passed since the last probe.
+    // The rest of its station's timeout may have passed since the last probe.
     let heard_at = history.delivered(original).filter(|_| original.heard).map(|it| it.at);
     let heard_at =
-        heard_at.filter(|&at| at + PROMPT / 5 < original.sent + history.stated_timeout() / 2);
+        heard_at.filter(|&at| at + PROMPT / 5 < original.sent + history.stated_timeout() * 3 / 5);
     let heard_at = heard_at.filter(|_| {
         !original.runs_once || history.probes_stations && !first.may_follow_a_stale_reply()
     });

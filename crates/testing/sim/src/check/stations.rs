@@ -145,8 +145,10 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
             it.earlier < next.earlier && it.ticket.transaction == next.ticket.transaction
         };
         sent().rfind(earlier).is_some_and(|it| {
+            let place = history.requests.element_offset(it).expect("it is one of them");
+            let is_spared = has_id(history, place) && it.pdu == next.pdu;
             let is_open = !history.was_replied_by(it, Some(next.arrived + next.stamp_lag));
-            history.delivered(it).is_none()
+            history.delivered(it).is_none() && !is_spared
                 || is_open && it.arrived + TIMEOUT_MIN * 4 / 5 <= next.arrived + next.stamp_lag
         })
     };
