@@ -28,6 +28,8 @@ A connection's first request may be that of a station with ids, which a slow dev
 - Sending it and spending the id is worse than a cable, since the stale answer then confirms a write that didn't run.
 - We built the third way. **Where the plant states a timeout, the limit applies to first requests too.**
 
+A reply that the station's own link keeps is assumed too. If the next frame under that id comes while TCP still lacks that reply's acknowledgement, the node could see it and close. That takes a system call before each such frame, and we didn't build it.
+
 Only the unstated case and the rule for resets still need to know whose time a delay was.
 
 ## What it costs
@@ -67,6 +69,7 @@ The closes are needed. A program that has timed out on a dose and sends its next
 ## Wrong guesses
 - We dropped the rule that a reset counts only if the gate had added under 100 ms, as the formula seemed to cover it. A script then ran a command twice: a cut of the node's cable lost the station's close, and the answer drew a reset. We then counted no reset after a fault of its node, which reopened bug 474 in a planned stop. The old rule is back.
 - The prototype forgot a refusal after 16 requests, like an answer. A resend behind 20 polls then ran after its station had read exception 10. It is now kept for 256, like an unanswered request.
+- A stated timeout let a write pass its station's slow poll under the same id, which cost both their answers. 0.6.0 had it wait, and its test still passed by its seed. It waits again, and the test now stalls the controller for a fixed time.
 - Seed 3591 of `--repeats` was the checker's fault. The reply before that dose's had been repeated, so the rule of bug 1806 rightly gave no receipt.
 
 ## The simulator's excuses

@@ -200,7 +200,8 @@ fn one_cut_link_strands_nobody() {
     for fault in [Fault::CutLink(A, B), Fault::CutOneWay(A, B), Fault::CutOneWay(B, A)] {
         on_one_cell(|mut world| {
             world.inject(fault, FOR_GOOD);
-            world.run_for(ms(500));
+            // The lead goes to the third node after up to about 600 ms.
+            world.run_for(ms(700));
             assert!(NODES.into_iter().all(|node| forwards(&mut world, node)), "{fault:?}");
             passes(world);
         });

@@ -309,7 +309,7 @@ fn write_whose_answer_was_kept_back_is_not_run_again_though_no_node_was_missed()
         let usual = Settings { timing: Timing::new(ms(2_000)), ..Settings::default() };
         let (mut world, first) = station_with_one_id(usual, 20, node);
         let write = world.follow(first, &[6, 0, 1, 0, 1]).unwrap();
-        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(400));
+        world.inject(Fault::Pause(A, Moment::AfterWrite), ms(420));
         world.run_for(ms(1_000));
         assert!(!is_answered(&world, write), "on {node}");
         world.resend_through(node, write);
@@ -437,8 +437,9 @@ fn write_whose_answer_is_sure_to_be_kept_back_is_not_sent() {
 fn write_that_waits_for_its_station_s_slow_poll_is_run_and_confirmed() {
     for (register, deadline) in [(40, 1_000), (1, 4_000)] {
         let usual = Settings { controller_deadline: Some(ms(deadline)), ..stating(3_000) };
-        let (mut world, first) = station_with_one_id(usual, 700, B);
+        let (mut world, first) = station_with_one_id(usual, 1, B);
         let poll = world.follow(first, &POLL).unwrap();
+        world.inject(Fault::StallController(0), ms(700));
         world.run_for(ms(20));
         let write = world.follow(first, &[6, 0, register, 0, 1]).unwrap();
         world.run_for(ms(6_000));

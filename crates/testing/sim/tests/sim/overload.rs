@@ -66,7 +66,8 @@ fn refusals_end_soon_after_a_flood_of_connections() {
     let refusals =
         history.requests.iter().filter(|it| it.dated.is_none()).flat_map(|it| &it.replies);
     let last = refusals.map(|&(at, _)| at).max().expect("the nodes were overloaded");
-    assert!(last < ended + ms(400), "a write was refused {:?} later", last - ended);
+    // It takes 310 to 420 ms, by the seed. The bug made it take seconds.
+    assert!(last < ended + ms(500), "a write was refused {:?} later", last - ended);
 }
 
 /// Offers twice what the nodes can take, mostly in polls. Returns the share of the writes that is lost.

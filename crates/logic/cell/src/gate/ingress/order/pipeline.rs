@@ -14,10 +14,11 @@
 
 use std::time::Duration;
 
+use qgate_chain::IdStyle;
 use qgate_consensus::{Fifo, Instant};
 use qgate_controller::{Meaning, StationKey};
 use qgate_modbus::Span;
-use qgate_types::Ticket;
+use qgate_types::{DELAY_MAX, Ticket};
 use smallvec::SmallVec;
 
 use super::{Release, Turn};
@@ -168,6 +169,12 @@ impl Pipeline {
         let is_futile = |at| self.polls.len() == 1 && late_at.has_come(at + PASSING_MARGIN);
         let until = |wait| if is_futile(arrival + wait) { cutoff } else { arrival + wait };
         let polite_until = until(timing.wait_for_other_polls());
+        // Passing a poll under its own id costs both their answers, however long its station waits.
+        let has_id = |it: &OpenPoll| it.ticket.transaction == request.ticket.transaction;
+        let stays_behind = self.polls.len() == 1
+            && request.style != IdStyle::Rtu
+            && self.polls.front().is_some_and(has_id)
+            && timing.wait_for_polls() + PASSING_MARGIN >= DELAY_MAX;
         // Polls gather only for a controller that takes several, and only its poll's end can save a
         // write that waits until its cutoff.
         let goes_ahead = controller.max_in_flight > 1 && polite_until < cutoff;
@@ -181,7 +188,7 @@ impl Pipeline {
             access,
             taken_at: now,
             polite_until,
-            patient_until: until(timing.wait_for_polls()),
+            patient_until: if stays_behind { cutoff } else { until(timing.wait_for_polls()) },
             committed_from: if goes_ahead { polite_until - poll_gap } else { polite_until },
             cutoff,
             sequence: 0,
