@@ -38,11 +38,16 @@ impl Probes {
         self.owed.len() == OWED_MAX
     }
 
-    pub(crate) fn handle_sent(&mut self, probe: Mark) {
+    /// Owes an answer to one more segment, which may have left out of turn.
+    pub(crate) fn expect(&mut self, segment: Mark) {
         if self.is_full() {
             self.owed.pop_front();
         }
-        self.owed.push_back(probe);
+        self.owed.push_back(segment);
+    }
+
+    pub(crate) fn handle_sent(&mut self, probe: Mark) {
+        self.expect(probe);
         (self.sent_at, self.unanswered, self.lost_at) = (probe.at, self.unanswered + 1, None);
     }
 

@@ -15,7 +15,11 @@ fn run(end_ms: u64, mut station: impl FnMut(u64, u32, &mut Stream, &mut Age)) ->
     let mut age = Age::new(at(START_MS), Duration::ZERO, STATION_TIMEOUT);
     let (mut stream, mut look_at, mut probes, mut new) = (Stream::default(), age.due_at(), 0, 0);
     for ms in START_MS..end_ms {
+        let counts = (stream.bare_segments, stream.acknowledged);
         station(ms, std::mem::take(&mut new), &mut stream, &mut age);
+        if ms == START_MS || counts != (stream.bare_segments, stream.acknowledged) {
+            stream.heard_at = at(ms);
+        }
         if at(ms) >= look_at {
             let step = age.look(at(ms), stream, || true);
             (look_at, new) = (step.look_at, step.probes.into());
@@ -72,6 +76,42 @@ fn a_queue_is_never_proved_shorter_than_it_is() {
             assert!(age.clear_at() <= at(sent + 1), "{slowness} {ms}");
         });
     }
+}
+
+/// From 2 s on, the station's answers take `delay_ms`. `is_other` says when something else draws one.
+fn assert_dates_hold(delay_ms: u64, mut is_other: impl FnMut(u64, &Stream, &mut Age) -> bool) {
+    let (mut answers, mut newest) = (VecDeque::new(), START_MS);
+    run(8000, |ms, probes, stream, age| {
+        assert!(age.clear_at() <= at(newest), "{delay_ms} {ms}");
+        let count = probes + u32::from(is_other(ms, stream, age));
+        answers.extend((0..count).map(|_| ms));
+        let has_come = |it: &mut u64| *it < 2000 || *it + delay_ms <= ms;
+        while let Some(sent) = answers.pop_front_if(has_come) {
+            (stream.bare_segments, newest) = (stream.bare_segments + 1, sent);
+        }
+    });
+}
+
+/// Bug 2281.
+#[test]
+fn the_answer_to_an_extra_probe_dates_nothing_later() {
+    for delay_ms in (50..400).step_by(30) {
+        assert_dates_hold(delay_ms, |ms, stream, age| {
+            (ms % 700 == 0).then(|| age.handle_extra_probe(at(ms), stream.sent)).is_some()
+        });
+    }
+}
+
+/// Bug 2281.
+#[test]
+fn nor_does_the_answer_to_a_keepalive() {
+    let mut age = Age::new(at(START_MS), Duration::ZERO, Duration::from_secs(3));
+    let mut stream = Stream { heard_at: at(START_MS), ..Stream::default() };
+    // It has had no probes of its own, so a keepalive has left at 2 s.
+    assert!(age.look(at(2500), stream, || true).probes);
+    (stream.bare_segments, stream.heard_at) = (1, at(2510));
+    age.look(at(2510), stream, || true);
+    assert!(age.clear_at() <= at(2000));
 }
 
 #[test]
