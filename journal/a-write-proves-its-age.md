@@ -37,7 +37,7 @@ These ran side by side with 0.6.0 on a loaded machine. The rows on CPU compare 0
 With 6,000, each connection's first write ran, and 4,641 of them were undated.
 
 A third of a hall's flood took 10.9, 11.1 and 10.3 CPU seconds against 9.6, 9.0 and 8.8, both with fat LTO. It lost 126, 1 and 0 of 44,064 writes against 0, 2 and 0. That build had all other changes of 0.7.0 so far.
-The event loops were level, at 5,041 samples against 5,168, and sending probes took 0.01%, since replies replace them. The difference was in the thread for addresses, which this rule doesn't use.
+The event loops were level, at 5,041 samples against 5,168, and sending probes took 0.01%, since replies replace them. The difference was in the thread for addresses, which this rule doesn't use (bug 2280).
 
 Four idle connections take 22% of a link of 19,200 bit/s. We worked out that fifteen would fill it, and then measured that twelve made it collapse. So each host has a budget too (bug 2003).
 
@@ -71,6 +71,8 @@ Each is an assumption, with two histories that bring the node the same packets.
 | A round trip is what the handshake showed, up to 300 ms. | A cut of 900 ms holds the handshake's last packet and the first write. | The station is far away or asleep, and its write is new. |
 | No TCP proxy is in between. | The proxy gets a write 6 s late, and passes it on. | Its station sends it then. |
 | A station's segments say what it has sent. | uIP's write is lost, and repeated 3 s later. | It is first sent then. |
+
+A second reader took the second for a choice, since the node could refuse both writes. It is open as bug 2283.
 
 Through HAProxy, an abandoned dose ran after 6.7 s, and one whose answer was lost ran twice. With the proxy in `unprobed_hosts` that retry was held back, since an undated write earns no `run_once` receipt.
 

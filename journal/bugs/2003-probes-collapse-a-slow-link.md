@@ -12,7 +12,7 @@ Each connection paced its probes alone. Once they queued, late answers drew retr
 ## Fix
 A host's round trip shows that its link carries one probe in that time. So it gets no more, beside those of one connection, and its other connections go by the host's proof. 8, 12 and 16 connections now take 31, 38 and 46% of that link, and lose nothing.
 
-With 32, the kernel's keepalives alone take two thirds of the link. 29 first writes were then lost, and 19 with a timeout of 3 s stated. `status` names the host, and the line for `unprobed_hosts`. We didn't trace that.
+With 32, the kernel's keepalives alone take two thirds of the link. Writes are then still lost, which is [bug 2282](2282-probes-overfill-a-nearly-full-link.md).
 
 ## Test
 The case `many_probes_fill_slow_link`, and `a_slow_link_carries_a_probe_in_each_round_trip_beside_its_witness`.

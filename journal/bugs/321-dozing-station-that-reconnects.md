@@ -18,6 +18,9 @@ The node also remembers a machine's lapses after its last connection.
 `dozing_station_loses_writes` in `tools/faults/cases` was seen to fail before the fix and to pass after it. We also tried wake periods of 205, 307 and 600 ms, with three lengths of the waking time and three kinds of station.
 The old code lost 39 of those 432 writes, and the new code none. `stalled_link_runs_abandoned` shows that a link which keeps a command doesn't profit from the rule.
 
+Since [a write proves its age](../a-write-proves-its-age.md), that case failed in half of its runs, on its equal frames. A write that comes just after a wake goes by the proof from the wake before, and its answer waits for the next. That is 614 ms, so it earned no receipt, and the next equal frames were held back for 10 s.
+`status` names the timeout to state. The case now writes new values, and `dozing_station_cannot_repeat` has the equal frames, with a second stated.
+
 ## Cost
 After a stall that loses nothing, the watch is off for six rounds, or 450 ms. A loop remembers up to 4,096 machines.
 

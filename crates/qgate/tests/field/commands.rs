@@ -31,6 +31,24 @@ fn import_gives_a_new_cell_on_a_real_network_a_source_address_unless_told_not_to
     assert_eq!(import("10.0.2.1", &["--onto", "old.toml"]), Ok(without));
 }
 
+#[test]
+fn import_and_doctor_ask_for_the_stations_timeout_until_it_is_stated() {
+    let rig = Rig::on_loopback(Recorder::new().address);
+    fs::write(rig.folder().join("list.csv"), "cell,name,ip\npaint,oven,127.0.0.10\n").unwrap();
+    let nodes = "a=127.0.0.1,b=127.0.0.2,c=127.0.0.3";
+    let text = rig.succeed(&["import", "list.csv", "--nodes", nodes]);
+    for (setting, is_asked) in [("", true), ("station_timeout_ms = 1000\n", false)] {
+        fs::write(rig.folder().join(PLANT_FILE), format!("{setting}{text}")).unwrap();
+        rig.succeed(&["init", PLANT_FILE]);
+        let import = rig.qgate(&["import", "list.csv", "--nodes", nodes, "--onto", PLANT_FILE]);
+        assert!(import.status.success(), "{import:?}");
+        for said in [import.stderr, rig.qgate(&["doctor", PLANT_FILE, "--all"]).stdout] {
+            let said = String::from_utf8(said).unwrap();
+            assert_eq!(said.contains("for how long do the stations wait"), is_asked, "{said}");
+        }
+    }
+}
+
 /// Bug 1500.
 #[test]
 fn a_write_only_device_without_ids_must_declare_its_echo_but_an_older_file_passes_the_check() {
