@@ -205,3 +205,20 @@ fn a_flood_is_read_in_small_turns_and_not_while_its_replies_are_owed_or_untaken(
     rig.answer(&open[0]);
     assert!(!rig.session.wants_read());
 }
+
+#[test]
+// Open bug 2202.
+#[should_panic(expected = "it seems too old to run")]
+fn a_write_is_dated_closely_although_its_socket_is_never_empty() {
+    let (mut rig, mut ids) = (Rig::new(SETTINGS), 1..);
+    for _ in 0..10 {
+        // Each round sends a little more than one read takes, so no byte waits for two.
+        rig.send(&Vec::from_iter(ids.by_ref().take(171).flat_map(|id| command(id, 1))));
+        for write in rig.read() {
+            let age = rig.wire.now.since(write.arrived.at.instant);
+            assert!(age < SETTINGS.deadline, "it seems too old to run");
+            rig.answer(&write);
+        }
+        rig.pause(10);
+    }
+}
