@@ -1,6 +1,7 @@
 //! Asks each peer for its clock every second, on a connection and a thread of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::ConnectionRefused;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::thread;
@@ -13,7 +14,7 @@ use qgate_priority::channel::{Sender, channel};
 use super::vote::{Clock, TOLERANCE_US};
 use super::{revise, since_boot_us};
 use crate::setup::{Setup, SharedSetup};
-use crate::transport::handshake::{self, Inbound, Outbound, Purpose};
+use crate::transport::handshake::{self, HandshakeError, Inbound, Outbound, Purpose};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
 /// When two clocks are set anew, every node has followed them after this many answers.
@@ -86,8 +87,11 @@ impl PeerClocks {
                 self.heard.lock().remove(peer);
                 return;
             }
-            let mut converse = || -> Option<()> {
-                let mut stream = handshake::connect(&setup, peer, Purpose::Clock).ok()?;
+            let connected = handshake::connect(&setup, peer, Purpose::Clock);
+            let may_start =
+                matches!(&connected, Err(HandshakeError::Io(it)) if it.kind() == ConnectionRefused);
+            let converse = || -> Option<()> {
+                let mut stream = connected.ok()?;
                 stream.sock.set_read_timeout(Some(ASK_GAP)).ok()?;
                 // Another setup may have other keys, and other cells.
                 while Arc::ptr_eq(&setup, &self.setup.current()) {
@@ -106,8 +110,10 @@ impl PeerClocks {
             if converse().is_none() {
                 self.hear(&setup, peer, None);
                 first_try = None;
-                // Nodes that start together must meet before they date much.
-                thread::sleep((started.elapsed() / 10).clamp(ASK_GAP / 100, ASK_GAP));
+                // A peer that starts may bring a quorum, so it must be heard before a write is dated.
+                let is_urgent = may_start && !revise(|it| it).is_settled;
+                let gap = if is_urgent { Duration::ZERO } else { started.elapsed() / 10 };
+                thread::sleep(gap.clamp(ASK_GAP / 100, ASK_GAP));
             }
         }
     }
