@@ -231,9 +231,6 @@ fn offloaded(has_outlines: bool) -> Site {
     // A reader looks for lapses among the notes of the last two hours.
     let old_note = crate::report::event(-3 * 3600, qgate_chain::Topic::Operator, "filler");
     bodies.resize(SEGMENT_RECORDS as usize, old_note);
-    // A reader looks for lapses among the notes of the last two hours.
-    let old_note = crate::report::event(-3 * 3600, qgate_chain::Topic::Operator, "filler");
-    bodies.resize(SEGMENT_RECORDS as usize, old_note);
     pad(&mut bodies, 2 * SEGMENT_RECORDS as usize + 100_000);
     set(&mut bodies, 100, 41, 5);
     let site = Site::honest(&["a"], &bodies);

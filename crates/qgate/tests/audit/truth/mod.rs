@@ -292,9 +292,9 @@ impl Audit {
 
 #[test]
 fn every_certain_value_is_true_and_every_change_and_lapse_is_told() {
-    let seeds = std::env::var("QGATE_STATE_SEEDS").map_or(4, |it| it.parse().unwrap());
+    let seeds = std::env::var("QGATE_STATE_SEEDS").map_or(6, |it| it.parse().unwrap());
     let mut all = BTreeMap::<_, u32>::new();
-    for some in Vec::from_iter(0..seeds).chunks(4) {
+    for some in Vec::from_iter(0..seeds).chunks(6) {
         let start = |&seed: &u64| (seed, thread::spawn(move || audit(seed, Mix::Eventful)));
         for (seed, run) in Vec::from_iter(some.iter().map(start)) {
             let counts = run.join().unwrap().unwrap_or_else(|why| panic!("seed {seed}: {why}"));
