@@ -18,7 +18,7 @@ The break begins at the latest time since the last record that is logged as it h
 
 ## Older records
 They never get the good verdict. Their values stay certain, unless a `plant_changed` note follows, or two nodes' `started` notes are dated in the gap before one term.
-Outlines store the ledger's fold, so this can't go there. A reader skims the blocks with events back to its oldest value, which is slow on a long chain, and only for times before the upgrade. `--changes` doesn't look for these hints.
+Outlines store the ledger's fold, so this can't go there. A reader skims the blocks with events back to its oldest value, which is slow on a long chain, and only for times before the upgrade. Searches use the same hints (bug 2261).
 
 ## Without revisions
 A layout doesn't tell a rename from a removal, and three rounds of guessing from digests each gave false lapses. Those are deleted. The time from a layout that changed names to the newest layout now can't be shown, in any format.
@@ -36,7 +36,7 @@ It can fail. A chain that lacks the break after a rollback fails it, and so does
 | The note on a search that begins while its cell is removed, which the nodes' notes of absences used to give | 4 |
 | The memory of damage | 5 |
 
-The usual run has only the first four histories, so `tests/audit/damage.rs` and `guard.rs` test the last two directly. Set `QGATE_STATE_SEEDS` for more.
+The usual run has these six histories. Set `QGATE_STATE_SEEDS` for more.
 
 ## Cost
 After a full stop or an upgrade, each value is uncertain until it is written or polled again. On real nodes, a setpoint that was written once stayed certain, and its lot guarded, through a rolling restart, the leader's kill, pause, reboot and lost disk, and 12 s without a follower (`single_faults_leave_a_lot_guarded`).

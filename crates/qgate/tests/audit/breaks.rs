@@ -154,15 +154,50 @@ fn in_an_earlier_format_two_starts_in_one_gap_or_a_reload_end_a_values_certainty
         let mut bodies = begun_in(6);
         set(&mut bodies, 5, 41, 1);
         set(&mut bodies, 10, 42, 2);
+        let is_outage = is_doubted && events.len() > 1;
         bodies.extend(events);
+        // The second search begins in another run.
+        pad(&mut bodies, 2 * 4096);
         [60, 90].into_iter().for_each(|second| _ = set(&mut bodies, second, 42, 3));
         let expected = if is_doubted {
             ["1", "unvouched unvouched", "unvouched 3"]
         } else {
             ["1", "1 2", "1 3"]
         };
-        assert_eq!([8, 30, 70].map(|it| values(&site_with(&bodies), it)), expected);
+        let site = site_with(&bodies);
+        assert_eq!([8, 30, 70].map(|it| values(&site, it)), expected);
+
+        // Bug 2261: a search says the same.
+        for from in [1, 55] {
+            let log = site.qgate(&format!("log a --from {} --changes --format jsonl", at(from)));
+            let old = log.json().pop().unwrap()["old_values"][0].as_u64();
+            assert_eq!(old, (!is_doubted).then_some(2));
+        }
+        let notes = [[1, 8], [20, 30], [1, 70], [55, 70]].map(|it| has_note(&site, it));
+        assert_eq!(notes, [false, is_outage, is_outage, false]);
     }
+}
+
+/// Bug 2260. A node that starts alone dates its notes by its own clock.
+#[test]
+fn a_search_inside_a_break_has_its_note_although_an_earlier_record_is_dated_later() {
+    for blocks in [0, 70] {
+        let mut bodies = begun();
+        bodies.push(guard_note(Topic::Started, 90_000, ""));
+        set(&mut bodies, 5, 41, 1);
+        pad(&mut bodies, 8 + blocks * 4096);
+        set(&mut bodies, 600, 41, 2);
+        bodies.push(term(1000, true));
+        set(&mut bodies, 1010, 41, 3);
+        let site = site_with(&bodies);
+        let times = [[1, 590], [700, 800], [1001, 1005]];
+        assert_eq!(times.map(|it| has_note(&site, it)), [false, true, false]);
+    }
+}
+
+fn has_note(site: &Site, [from, to]: [i64; 2]) -> bool {
+    let log = site.qgate(&format!("log a --from {} --to {}", at(from), at(to)));
+    log.expect(0, "").err.contains(NOTE)
 }
 
 /// Bug 2100.

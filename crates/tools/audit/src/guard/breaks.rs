@@ -3,6 +3,7 @@
 //! From format 7 on, the term that follows such a *break* says so. Earlier records only hint at one.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use qgate_chain::{Record, SKEW_US, Topic, WallTime};
 use qgate_history::BLOCK_RECORDS;
@@ -16,8 +17,33 @@ const BREAK: &str = "no two nodes ran through this time";
 const RESTARTED: &str = "two nodes were started in this time";
 const RELOADED: &str = "a node took up another plant file, which may have lacked a controller";
 
+pub(crate) struct Break {
+    /// That of the record which ends it.
+    pub(crate) index: u64,
+    pub(crate) times: Range<WallTime>,
+    cause: &'static str,
+}
+
+impl Break {
+    /// Whether the nodes were away, and didn't merely take up another plant file.
+    pub(crate) fn is_outage(&self) -> bool {
+        self.cause != RELOADED
+    }
+}
+
 pub(crate) fn is_break(record: &Record<'_>) -> bool {
     matches!(record, Record::Term { after_break: true, .. })
+}
+
+/// Whether a record from before breaks had records hints at one.
+pub(crate) fn ends_older_break(
+    chain: &Chain,
+    index: u64,
+    record: &Record<'_>,
+) -> Result<bool, Error> {
+    Ok(matches!(record, Record::Term { .. } | Record::Note { topic: Topic::PlantChanged, .. })
+        && chain.predates_breaks(index)?
+        && !chain.breaks_in(index..index + 1, true)?.is_empty())
 }
 
 impl Chain {
@@ -28,75 +54,75 @@ impl Chain {
         }
         let summary = self.last_summary()?;
         let mut from = summary.records_breaks_from();
-        if from.is_none() {
-            self.skim_events(summary.len()..index.max(1), |index, record| {
-                let is_new = matches!(record, Record::Genesis { version: 7.., .. });
-                from = from.or((is_new || is_break(record)).then_some(index));
-            })?;
+        // The first record usually settles it.
+        for records in [summary.len()..1, summary.len()..index] {
+            if from.is_none() {
+                self.skim_events(records, |index, record| {
+                    let is_new = matches!(record, Record::Genesis { version: 7.., .. });
+                    from = from.or((is_new || is_break(record)).then_some(index));
+                })?;
+            }
         }
         Ok(from.is_none_or(|from| from > 0 && index <= from))
+    }
+
+    /// The breaks that end at one of `records`. If those are older, also the ones they hint at.
+    pub(crate) fn breaks_in(
+        &self,
+        records: Range<u64>,
+        mut is_older: bool,
+    ) -> Result<Vec<Break>, Error> {
+        let (mut all, mut starts) = (Vec::new(), Vec::new());
+        // The nodes' notes follow the term, and its first writes may come between.
+        let end = records.end.saturating_add(if is_older { BLOCK_RECORDS } else { 0 });
+        self.skim_events(records.start..end, |index, record| {
+            is_older &= !is_break(record);
+            let (time, cause) = match *record {
+                Record::Term { after_break: true, time, .. } => (time, BREAK),
+                Record::Term { time, .. } if is_older && index > 1 => (time, RESTARTED),
+                Record::Note { topic: Topic::PlantChanged, time, .. } if is_older => {
+                    (time, RELOADED)
+                }
+                Record::Note { topic: Topic::Started, node, time, .. } => {
+                    return starts.push((index, time, node.to_owned()));
+                }
+                _ => return,
+            };
+            all.extend((index < records.end).then_some(Break { index, times: time..time, cause }));
+        })?;
+        let is_shown = |it: &Break, since| {
+            let later = &starts[starts.partition_point(|start| start.0 < it.index)..];
+            let until = it.times.end.0 + SKEW_US;
+            let within = later.iter().filter(|start| since < start.1 && start.1.0 <= until);
+            it.cause != RESTARTED || BTreeSet::from_iter(within.map(|it| &it.2)).len() > 1
+        };
+        all.retain(|it| is_shown(it, WallTime(i64::MIN)));
+        if all.iter().any(Break::is_outage) {
+            let calendar = Calendar::of(self)?;
+            for it in all.iter_mut().filter(|it| it.is_outage()) {
+                it.times.start = calendar.time_reached(it.index)?;
+            }
+        }
+        all.retain(|it| is_shown(it, it.times.start));
+        Ok(all)
     }
 }
 
 impl Guard {
-    /// Adds those that end among the period's records, and the one in which the period ends.
-    pub(super) fn add_breaks(&mut self, calendar: &Calendar) -> Result<(), Error> {
-        let Period { records, times } = self.period.clone();
-        let mut terms = Vec::new();
-        calendar.chain().skim_events(records.start..records.end + 1, |index, record| {
-            terms.extend(record.time().filter(|_| is_break(record)).map(|time| (index, time)));
-        })?;
-        for (index, time) in terms {
-            let since = calendar.time_reached(index)?;
-            if index < records.end {
-                self.add_placed(Doubt::Unvouched, since..time, index..index + 1, BREAK);
-            } else if since < times.end {
-                self.add_timed(Doubt::Unvouched, WallTime(since.0 + 1)..FOR_EVER, BREAK);
+    /// Adds those that end among the period's records, and the one in which the period ends. No
+    /// ledger holds those of older records, so they are added back to the oldest value.
+    pub(super) fn add_breaks(&mut self, chain: &Chain, ledger: &Ledger) -> Result<(), Error> {
+        let Period { records, times: period } = self.period.clone();
+        let first = ledger.oldest_basis().filter(|_| self.is_older).unwrap_or(records.start);
+        for Break { index, times, cause } in
+            chain.breaks_in(first..records.end + 1, self.is_older)?
+        {
+            let has_begun = times.start < period.end;
+            if index < records.end && (has_begun || cause == BREAK) {
+                self.add_placed(Doubt::Unvouched, times, index..index + 1, cause);
+            } else if has_begun {
+                self.add_timed(Doubt::Unvouched, WallTime(times.start.0 + 1)..FOR_EVER, cause);
             }
-        }
-        Ok(())
-    }
-
-    /// Adds what the records of earlier formats show of breaks, back to the oldest value.
-    pub(super) fn add_older_breaks(
-        &mut self,
-        calendar: &Calendar,
-        ledger: &Ledger,
-    ) -> Result<(), Error> {
-        let Period { records, times } = self.period.clone();
-        let (mut terms, mut starts, mut reloads) = (Vec::new(), Vec::new(), Vec::new());
-        let (first, mut is_older) = (ledger.oldest_basis().unwrap_or(records.start), true);
-        // The nodes' notes follow the term, and its first writes may come between.
-        calendar.chain().skim_events(first..records.end + BLOCK_RECORDS, |index, record| {
-            is_older &= !is_break(record);
-            let counts = is_older && index < records.end;
-            match *record {
-                Record::Term { time, .. } if counts && index > 1 => terms.push((index, time)),
-                Record::Note { topic: Topic::PlantChanged, time, .. } if counts => {
-                    reloads.push((index, time));
-                }
-                Record::Note { topic: Topic::Started, node, time, .. } => {
-                    starts.push((index, time, node.to_owned()));
-                }
-                _ => {}
-            }
-        })?;
-        for (index, time) in terms {
-            let later = &starts[starts.partition_point(|it| it.0 < index)..];
-            let are_two_after = |since| {
-                let within = later.iter().filter(|it| since < it.1 && it.1.0 <= time.0 + SKEW_US);
-                BTreeSet::from_iter(within.map(|it| &it.2)).len() > 1
-            };
-            if are_two_after(WallTime(i64::MIN))
-                && let since = calendar.time_reached(index)?
-                && are_two_after(since)
-                && since < times.end
-            {
-                self.add_placed(Doubt::Unvouched, since..time, index..index + 1, RESTARTED);
-            }
-        }
-        for (index, time) in reloads.into_iter().filter(|it| it.1 <= times.end) {
-            self.add_placed(Doubt::Unvouched, time..time, index..index + 1, RELOADED);
         }
         Ok(())
     }

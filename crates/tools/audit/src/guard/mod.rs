@@ -13,7 +13,7 @@ mod removals;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub(crate) use breaks::is_break;
+pub(crate) use breaks::{ends_older_break, is_break};
 pub(crate) use exposure::Exposure;
 pub use notes::ABSENT;
 pub(crate) use notes::{GuardNote, is_removed_at, is_unguarded_at};
@@ -92,10 +92,7 @@ impl Guard {
         let releases = releases_from(&inquiry.chain, 0);
         let is_older = inquiry.chain.predates_breaks(period.records.start)?;
         let mut guard = Self { period, lapses: Vec::new(), releases, ended: Vec::new(), is_older };
-        guard.add_breaks(calendar)?;
-        if is_older {
-            guard.add_older_breaks(calendar, ledger)?;
-        }
+        guard.add_breaks(calendar.chain(), ledger)?;
         guard.add_ends(inquiry, calendar, ledger)?;
         guard.add_logged(calendar, ledger)?;
         guard.add_noted(inquiry, calendar, ledger)?;

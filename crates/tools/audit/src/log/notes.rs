@@ -61,7 +61,7 @@ const EXPORTED: &str = "an export can't show that the cell was never released in
     loss or passed connection reached into it, beyond what two nodes knew if they sealed it. Ask the \
     nodes or the archive for that";
 const UNGUARDED: &str = "a controller was not guarded for some of this time, so it may have had other \
-    writes. The events `unguarded` and `guarded` say which, and when";
+    writes. Its events or a report say which, and when";
 const RENAMED: &str = "the controllers changed during this time, so a name may stand for two \
     devices, or a device have two names. The event `layout` says when";
 const UNTAGGED: &str = "came at a time whose list of tags isn't known to have had this one. To search \

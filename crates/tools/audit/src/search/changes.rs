@@ -17,7 +17,7 @@ use super::twins;
 use super::unanswered::Unanswered;
 use super::values::{Value, Values, outdates_writes, span_of};
 use crate::error::Error;
-use crate::guard::{Exposure, Passages};
+use crate::guard::{Exposure, Passages, ends_older_break};
 
 /// A note on a release that seems to be later than this is from a clock that was far behind.
 const NOTE_DELAY_MAX_US: i64 = 90 * 86_400 * 1_000_000;
@@ -162,7 +162,8 @@ impl Changes {
         for linked in resolved.run.iter() {
             let entry = entries.next_if(|(_, entry)| entry.index == linked.index);
             let record = linked.record();
-            if outdates_writes(&record) {
+            if outdates_writes(&record) || ends_older_break(&resolver.chain, linked.index, &record)?
+            {
                 (self.since, self.has_met_end) = (Values::within(*budget, wiring), true);
             }
             let Record::Write(write) = record else { continue };

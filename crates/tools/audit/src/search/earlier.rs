@@ -119,6 +119,11 @@ impl Earlier {
         resolver.note_segment(segment_of(last))?;
         let from = block_of(last).saturating_sub((self.step_runs - 1) * BLOCK_RECORDS);
         let from = from.max(segment_of(last)).max(self.unread.start);
+        let is_older = resolver.chain.predates_breaks(last)?;
+        let hinted =
+            if is_older { resolver.chain.breaks_in(from..last + 1, true)?.pop() } else { None };
+        let from = hinted.as_ref().map_or(from, |it| it.index);
+        self.unread.start = hinted.as_ref().map_or(self.unread.start, |it| it.index);
         let first = segment_of(last);
         if self.step_runs >= OUTLINED_STEP_RUNS_MIN
             && self.outline.as_ref().is_none_or(|it| it.0 != first)
@@ -141,7 +146,7 @@ impl Earlier {
                 self.unread.end = run;
             }
         }
-        self.unread.end = from;
+        (self.unread.end, self.has_met_end) = (from, hinted.is_some());
         Ok(())
     }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 use qgate_chain::{
     Outcome, RELEASE_REMINDER_SECONDS, Record, Releases, Topic, WallTime, release_start_in,
 };
-
 use qgate_history::BLOCK_RECORDS;
 
 use super::item::Gap;
@@ -94,18 +93,12 @@ pub(super) fn noted_after(
     end: WallTime,
 ) -> Vec<Gap> {
     let (mut gaps, mut later_writes) = (Vec::new(), BTreeSet::new());
-    // The first of the runs has a record of that time.
-    let (before, runs) =
-        runs.split_at(runs.partition_point(|it| it + BLOCK_RECORDS <= records.start));
-    let mut has_reached_end = !before.is_empty();
-    for run in runs.iter().map_while(|&index| chain.run(index).ok()) {
-        for linked in run.iter().filter(|linked| linked.index < records.end) {
+    let runs = runs.iter().filter(|&run| run + BLOCK_RECORDS > records.start);
+    for run in runs.map_while(|&index| chain.run(index).ok()) {
+        for linked in run.iter().filter(|linked| records.contains(&linked.index)) {
             let record = linked.record();
             let is_later = record.time().is_some_and(|time| time >= end);
-            let is_next = is_later && !std::mem::replace(&mut has_reached_end, true);
             match record {
-                _ if linked.index < records.start => {}
-                Record::Term { after_break: true, .. } if is_next => gaps.push(Gap::Break),
                 Record::Write(_) if is_later => _ = later_writes.insert(linked.index),
                 Record::Outcomes(mut outcomes) => {
                     let is_sent = |outcome| matches!(outcome, Outcome::Forwarded { .. });

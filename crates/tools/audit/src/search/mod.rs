@@ -4,6 +4,7 @@
 //! archive or an export. [`Remote`] shares the cells out among their nodes, each of which runs a
 //! [`Local`] search. Printing is left to [`log`](crate::log) and [`feed`](crate::feed).
 
+mod absences;
 mod changes;
 mod earlier;
 mod holes;

@@ -13,11 +13,11 @@ use super::holes::{self, hole_in};
 use super::item::{Entry, Gap};
 use super::outcomes::{Resolved, Resolver};
 use super::request::{Fate, Filter, Kinds, Request};
-use super::retries;
 use super::room::Budget;
 use super::shapes::Shapes;
 use super::tally::Tallies;
 use super::timeline::Timeline;
+use super::{absences, retries};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::guard::{GuardNote, Passages, is_removed_at, is_unguarded_at};
@@ -53,6 +53,8 @@ pub(super) struct Pages {
     lead_out: Vec<u64>,
     /// The runs that may tell of a lapse that was open as those times began.
     lapse_runs: Vec<u64>,
+    /// The records that may end a break which no page would tell of, and whether they are older ones.
+    break_ends: (Vec<Range<u64>>, bool),
     shapes: Option<Shapes>,
     /// Covers the runs of the plan, in a search that has a use for it.
     pub(super) timeline: Timeline,
@@ -95,6 +97,7 @@ impl Pages {
             lead_in: Vec::new(),
             lead_out: Vec::new(),
             lapse_runs: Vec::new(),
+            break_ends: Default::default(),
             shapes,
             timeline: Timeline::default(),
             amendable: BTreeMap::new(),
@@ -127,6 +130,7 @@ impl Pages {
         let runs = Vec::from_iter(
             runs.filter(|run| *run < records.end && run + BLOCK_RECORDS > records.start),
         );
+        self.plan_breaks(&scopes, runs.first().map_or(records.start, |&it| it.max(records.start)));
         if let Some((&first, last)) = runs.first().zip(runs.last())
             && (self.request.kinds.has_writes() || self.request.kinds == Kinds::Revisions)
         {
@@ -134,6 +138,38 @@ impl Pages {
             self.timeline = Timeline::of(&self.resolver.chain, covered);
         }
         Ok(self.sift(runs, &scopes))
+    }
+
+    /// A page tells of the breaks that end in its times, but not of those that older records hint at.
+    /// A wrong clock may have dated any record, so more than one run may pass the end of those times.
+    fn plan_breaks(&mut self, scopes: &[(u64, Scope)], first: u64) {
+        let is_older = self.request.kinds == Kinds::Writes
+            && self.resolver.chain.predates_breaks(first).unwrap_or(true);
+        let (Range { start, end }, mut all) = (self.times(), Vec::<Range<u64>>::new());
+        for (place, &(run, scope)) in scopes.iter().enumerate() {
+            let earliest = scope.earliest.min(scopes[place.saturating_sub(1)].1.earliest);
+            if earliest < end && scope.latest >= if is_older { start } else { end } {
+                let from = all.pop_if(|it| it.end == run).map_or(run, |it| it.start);
+                all.push(from..run + BLOCK_RECORDS);
+            }
+        }
+        self.break_ends = (all, is_older);
+    }
+
+    fn times(&self) -> Range<WallTime> {
+        self.request.times.clone().unwrap_or(WallTime(i64::MIN)..WallTime(i64::MAX))
+    }
+
+    fn meets_break(&self, records: &Range<u64>) -> bool {
+        let ((ends, is_older), Range { start, end }) = (&self.break_ends, self.times());
+        let ends = ends.iter().map(|it| it.start.max(records.start)..it.end.min(records.end));
+        // The chain remembers any damage.
+        let all =
+            ends.filter(|it| !it.is_empty()).map(|it| self.resolver.chain.breaks_in(it, *is_older));
+        let from = if *is_older { start } else { end };
+        all.flatten()
+            .flatten()
+            .any(|it| it.is_outage() && it.times.start < end && from <= it.times.end)
     }
 
     /// The holes that a search for writes or events reaches, though their notes lie outside its times.
@@ -146,6 +182,7 @@ impl Pages {
         let is_concerned = matches!(self.request.kinds, Kinds::Writes | Kinds::Events);
         let reaches_now = is_concerned && records.end >= chain.range().end;
         gaps.extend((reaches_now && holes::is_still_released(chain, end)).then_some(Gap::Released));
+        gaps.extend((is_concerned && self.meets_break(records)).then_some(Gap::Break));
         let (true, Some(times)) = (is_concerned, &self.request.times) else {
             return gaps;
         };
@@ -168,6 +205,14 @@ impl Pages {
         let chain = &self.resolver.chain;
         is_unguarded_at(chain, &self.lapse_runs, times.start, told)
             || is_removed_at(chain, &self.lead_in, times.start, told)
+    }
+
+    /// Whether a search for writes meets a time that a controller spent out of the plant file.
+    pub(super) fn meets_absence(&self, records: &Range<u64>) -> Result<bool, Error> {
+        let start = self.lead_in.first().map_or(records.start, |&it| it.max(records.start));
+        let (chain, times) = (&self.resolver.chain, self.times());
+        Ok(self.request.kinds == Kinds::Writes
+            && absences::has_one(&self.revisions, chain, start..records.end, &times)?)
     }
 
     /// Adds the archive's records to its chain, and says whether that worked. It tries only once.

@@ -68,7 +68,8 @@ impl Scan {
         let runs = pages.plan(&records)?;
         let mut holes = pages.holes_around(&records);
         holes.extend(pages.begins_in_passage(&runs, &records).then_some(Gap::Passed));
-        holes.extend(pages.begins_unguarded(&(0..0)).then_some(Gap::Unguarded));
+        let is_unguarded = pages.begins_unguarded(&(0..0)) || pages.meets_absence(&records)?;
+        holes.extend(is_unguarded.then_some(Gap::Unguarded));
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };
