@@ -251,6 +251,12 @@ impl Device {
         while let Some((signed, reply)) =
             self.strays.pop(is_rtu, |it| may_be_sequel || self.debts.awaits(it))
         {
+            // It isn't late, and so doesn't break the silence that such a device needs.
+            if !self.settings.answers_reads
+                && self.slow_commands.take_declared(&self.settings, signed, &reply)
+            {
+                continue;
+            }
             let is_unsure = self.debts.is_unsure(signed);
             let debtor = if is_unsure { None } else { self.strike_off([signed; 2], &reply) };
             match debtor {

@@ -12,6 +12,7 @@ use qgate_modbus::{Exception, rtu};
 use qgate_types::{Instant, Pdu};
 
 use crate::RequestId;
+use crate::acknowledged::is_acknowledgement;
 
 #[derive(Default)]
 pub(crate) struct SlowCommands {
@@ -32,6 +33,8 @@ struct Heard {
     request: Option<(Pdu, Option<RequestId>)>,
     /// Until when the whole line waits for that answer, if one is declared to follow.
     awaited_until: Option<Instant>,
+    /// An answer has come that nobody gets. The line waits on, in case there are more.
+    is_answered: bool,
 }
 
 impl SlowCommands {
@@ -73,7 +76,7 @@ impl SlowCommands {
         } else if request.is_some() || !self.refuses(settings, unit, function) {
             let news = if request.is_some() { PutOffNews::Began } else { PutOffNews::Lasts };
             self.news.extend(awaited_until.is_none().then_some((news, unit, function)));
-            self.heard.push(Heard { unit, function, request, awaited_until });
+            self.heard.push(Heard { unit, function, request, awaited_until, is_answered: false });
         }
     }
 
@@ -114,6 +117,18 @@ impl SlowCommands {
         request
     }
 
+    /// Says whether `reply` is the one answer that is declared to follow a withheld exception 5.
+    pub(crate) fn take_declared(&mut self, settings: &Controller, unit: u8, reply: &[u8]) -> bool {
+        let Some(place) = self.place_of(settings, unit, reply[0] & !EXCEPTION_BIT) else {
+            return false;
+        };
+        let it = &mut self.heard[place];
+        it.awaited_until.is_some()
+            && it.request.is_none()
+            && !is_acknowledgement(reply)
+            && !std::mem::replace(&mut it.is_answered, true)
+    }
+
     fn note_answered(&mut self, unit: u8, function: u8) {
         self.noted.retain(|it| it.is_lasting || (it.unit, it.function) != (unit, function));
         self.news.push((PutOffNews::Answered, unit, function));
@@ -147,7 +162,7 @@ impl SlowCommands {
     /// Takes a request whose declared answer has failed to come, with its unit.
     pub(crate) fn pop_overdue(&mut self, now: Instant) -> Option<(u8, Option<Pdu>)> {
         let is_overdue = |it: &mut Heard| it.awaited_until.is_some_and(|at| now >= at);
-        let it = self.heard.extract_if(.., is_overdue).next()?;
+        let it = self.heard.extract_if(.., is_overdue).find(|it| !it.is_answered)?;
         Some((it.unit, it.request.map(|it| it.0)))
     }
 }

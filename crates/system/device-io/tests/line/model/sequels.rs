@@ -426,3 +426,27 @@ fn poll_amid_sequels(seed: u64) {
     let is_refused = !rig.queue.chain.put_off().is_empty();
     assert!(answered > 0 || is_refused, "seed {seed}: nothing was answered");
 }
+
+/// Bug 2323.
+#[test]
+fn a_write_only_unit_that_puts_off_every_write_gets_over_a_missed_one_or_a_takeover() {
+    for takes_over in [false, true] {
+        let device = Device::speaking(Protocol::RtuOverTcp, async |peer, request| {
+            if request.pdu[4] > 0 {
+                peer.answer_with(&request, &ACKNOWLEDGE);
+                sleep(TIMEOUT / 2).await;
+                peer.answer(&request);
+            }
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.protocol, it.answers_reads, it.echoes) = (Protocol::RtuOverTcp, false, Some(false));
+            it.after_exception_5 = Some(AfterException5::Answer);
+        });
+        rig.queue.has_predecessor = takes_over;
+        let values = u8::from(takes_over)..9;
+        let fates = Vec::from_iter(values.map(|value| rig.write_pdu(&[6, 0, 1, 0, value])));
+        let acknowledged = Fate::AnsweredWith(ACKNOWLEDGE.into());
+        assert!(fates[4..].iter().all(|it| *it == acknowledged), "{takes_over}: {fates:?}");
+        assert!(!rig.report().diagnosis.unwrap_or_default().contains("exception 5"));
+    }
+}
