@@ -41,6 +41,19 @@ fn the_first_repeat_of_a_lost_write_runs_and_none_past_the_limit() {
 }
 
 #[test]
+// Open bug 2222.
+#[should_panic(expected = "the stall is hidden")]
+fn a_duplicate_of_an_old_acknowledgement_hides_no_stall() {
+    for stalled_at in 2000..2200 {
+        let (age, _) = run(stalled_at + 550, |ms, probes, stream, _| {
+            let is_duplicated = ms == stalled_at + 200;
+            stream.bare_segments += if ms < stalled_at { probes } else { is_duplicated.into() };
+        });
+        assert!(age.doubt_at() <= at(stalled_at + 400), "the stall is hidden");
+    }
+}
+
+#[test]
 fn lost_probes_are_made_up_for() {
     let mut count = 0;
     let (_, probes) = run(11_000, |ms, probes, stream, age| {
