@@ -85,19 +85,25 @@ impl World {
         let end = self.env.now + PATIENCE;
         while self.env.now < end && self.run_until(end - self.env.now, Self::is_writable) {
             let controllers = 0..self.env.settings.controllers();
-            let places = controllers.flat_map(|plc| NODES.map(|node| (node, plc)));
-            let mut writes: Vec<_> =
-                places.map(|(node, plc)| self.write_aside(Some(node), plc)).collect();
+            let mut places =
+                Vec::from_iter(controllers.clone().flat_map(|plc| NODES.map(|it| (Some(it), plc))));
             if self.env.settings.floating_addresses {
-                writes.extend(
-                    (0..self.env.settings.controllers()).map(|plc| self.write_aside(None, plc)),
-                );
+                places.extend(controllers.map(|plc| (None, plc)));
             }
-            let answered = |world: &Self| {
-                let is_answered = |write: usize| world.history().requests[write].answer().is_some();
-                writes.iter().all(|write| write.is_some_and(is_answered))
+            // No write can wait out another's slow scan.
+            let (at_once, wait) = match self.env.settings.side_by_side {
+                true => (1, ms(60) + self.env.settings.service_time),
+                false => (places.len(), ms(60)),
             };
-            if self.run_until(ms(60), answered) {
+            let is_served = places.chunks(at_once).all(|places| {
+                let writes =
+                    Vec::from_iter(places.iter().map(|&(node, plc)| self.write_aside(node, plc)));
+                self.run_until(wait, |world| {
+                    let is_answered = |it: usize| world.history().requests[it].answer().is_some();
+                    writes.iter().all(|write| write.is_some_and(is_answered))
+                })
+            });
+            if is_served {
                 return true;
             }
         }

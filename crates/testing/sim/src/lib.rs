@@ -41,7 +41,7 @@ pub use fault::{Fault, Moment};
 pub use history::History;
 pub use nemesis::{
     Failure, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, repeat_seed, run_seed, scan_seed,
-    watched_seed,
+    slow_seed, watched_seed,
 };
 pub use network::LinkQuality;
 pub use revision::Revision;

@@ -34,6 +34,20 @@ pub fn scan_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, |plant| Settings { scans: true, ..plant })
 }
 
+/// Like [`scan_seed`], but with scans so slow that polls get a second connection by default.
+pub fn slow_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, |plant| Settings {
+        scans: true,
+        side_by_side: true,
+        service_time: ms(45 + seed % 3 * 15),
+        is_service_steady: true,
+        controller_timeout: ms(1_000),
+        further_connections: false,
+        load: Load { gap: plant.load.gap * 12, polls: 0.9, patience: ms(500), ..plant.load },
+        ..plant
+    })
+}
+
 /// Like [`run_seed`], but with controllers whose replies carry no ids.
 pub fn gateway_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, behind_gateways)
@@ -210,6 +224,10 @@ impl Nemesis {
         if nemesis.rng.u8(..30) == 0 && nemesis.world.env.settings.load.gap > ms(2) {
             // Long enough for sealed records to leave memory, and for leaders to move back.
             (pace, length) = (pace * 3, length * 10);
+        }
+        if nemesis.world.env.settings.side_by_side {
+            // Each leader's trial of a second connection takes several scans.
+            (pace, length) = (pace * 8, length.min(ms(500)) * 12);
         }
         if nemesis.world.env.settings.repairs {
             nemesis.one_of(&[0, 2, 10, 30].map(Fault::LosePackets), length);
