@@ -1,5 +1,7 @@
 # A second connection by default
 
+The rule for when to try was [replaced](#no-trial-under-a-drive). The results before that heading are of the first rule.
+
 ## The problem
 With default settings and a scan of 50 ms, a write that came just after a screen's poll missed its deadline. A batch server that goes on after an error then started 7 of 11 lots on a mixed recipe, with no fault at all (bug 1548). `max_connections = 2` cured it, but a default must be right.
 
@@ -13,7 +15,7 @@ The gate doesn't know what a further connection does to a device. It may be refu
 | Give the writes the new connection | A device that evicts then loses only polls, but one that refuses loses a write, and that kind is more common. |
 | Try every device when the leader first connects, before any write | It never risks a drive. But quick devices would get further connections too, and after a failover the first write doesn't wait. Telling slow from quick while idle takes reads, behind which a device that ignores them would lose its first write. |
 | Try only while nobody has written | A commander that writes first would shut the trial out for good. |
-| **Try while nobody has written, or when as many stations are seen at once as the trial makes connections** | Chosen. Without the gate, each of those would have had its own. |
+| Try while nobody has written, or when as many stations are seen at once as the trial makes connections | Chosen at first. Without the gate, each of those would have had its own. |
 
 Only the last was built. `line/readers.rs` has its steps. Three choices in it matter.
 
@@ -50,8 +52,36 @@ In the recipe's script, 44 of 44 lots started on their own recipe.
 
 Three campaigns of 20 faults at a scan of 50 ms gave no wrong answer. The one with a source address was clean. Of two without, one reported an outage of 2.4 s in one cell during a follower's one-way cut, which we didn't trace. The other was clean, and lost 333 of 953 writes where 0.6.0 lost 406 of 955.
 
+## No trial under a drive
+A model that had written none of this showed bug 2060 on real processes. Counting stations was a guess: a one-slot drive that evicts and a four-slot controller look the same until the second connection is made.
+
+| rule | why not, or why |
+| --- | --- |
+| Put the readers' connection at risk | The device chooses its victim, and the oldest is the one that the drive follows. |
+| Keep the verdict in the chain | The first trial would still stop the drive, and a device can be swapped. |
+| **Try only on a connection that no drive can depend on** | Chosen. It has carried no write, no writer is left, or a hang-up is about to end it anyway. |
+
+Only the last was built. The hang-up's 250 ms matter, since a batch server that reconnects after a lost write would otherwise write first on each new connection.
+
+The trial now always asks for a third connection, so a device that evicts keeps a slot for a cut-off node's polls (bug 443). Asking that of every device would have been simpler, but would cost those that take two and refuse the third their second connection.
+
+These are the writes lost in 25 s at a scan of 50 ms, in one run each on a loaded machine. The writer stays connected, and two screens poll.
+
+| device | who starts | 0.6.0 | first rule | now |
+| --- | --- | --- | --- | --- |
+| Takes one, and evicts | The writer | 19 of 160 | 25 of 146, and the drive stopped | 21 of 154 |
+| Takes two, and evicts | The screens | 8 of 61 | 0 of 63 | 4 of 61 |
+| Takes two | The screens | 7 of 61 | 0 of 63 | 0 of 63 |
+| Takes four | The screens | 8 of 61 | 0 of 63 | 0 of 63 |
+| Takes four | The writer | 10 of 75 | 0 of 77 | 8 of 75 |
+
+In the recipe's script, 44 of 44 lots still started on their own recipe. A real mbusd, a pymodbus server and a libmodbus server that takes one client lost no more than with 0.6.0. A libmodbus server with threads lost 0 of 125 writes, against 7 of 120.
+
+With the polls elsewhere, a device closes the connection for writes as idle. `status` then advised `idle_close_ms`, which closes nothing while polls go on, so that advice is now left out.
+
 ## What it costs
-- A slow drive that evicts, and has more stations than it takes connections, loses its connection once under each leader (bug 2060). No such plant can have run without a proxy.
-- With a source address the leader may hold both of two slots, so a cut-off node's polls can evict it (bug 443).
+- A writer that comes before the screens, and stays, keeps the device on one connection. `status` names `max_connections`.
+- A failed leader's second connection keeps its slot until the device gives it up, so the successor of a device that takes two has only one until then.
+- A step of the trial takes a poll's turn even amid a download, and can cost it a write.
 - Each new leader makes its own trial, and takes every station for a writer until it has heard a whole roll call. For a second or two it loses writes as 0.6.0 did.
 - The polls of a station that has written stay with the writes, and can keep another station's waiting.

@@ -33,5 +33,10 @@ A watchdog that goes by the writer's address is fed by a second host that writes
 | Send them from the node's own address | Writes on two connections have no order, and a takeover ends only the one from the source address. |
 | Refuse them while no commander is present | The gate doesn't know the watchdog's time, so it would refuse for good, and an operator's Stop too. A station rule already does that for a plant that wants it. |
 
+A second model judged that this is no assumption. A lost commander beside a screen that writes does look the same as a lost screen beside its commander. But one action would be safe in both: to go on from another source address after a hang-up. That needs a second address for each cell, and a takeover that ends both connections, so the bug stays open.
+
 ## What it costs
 Closing any screen that has written stops a drive (bug 1780), and a device with `settle_ms` loses writes at more hang-ups (bug 1624). A station that writes now and then and never polls, beside screens on the same connection, costs the device one new connection 3 to 4 s after each series of writes. `status` names `commanded_by` for 30 s after each hang-up that leaves a writer behind, or that a write couldn't wait out.
+
+That idle writer was measured with a write every 3.9 s, which is the worst pace. A quick device lost 0 of 113 writes, and one with a single slot 0 of 112. One that frees its only slot 100 ms after a close lost 8 of 111 writes and 30 of 2,074 polls.
+We considered sparing a station that has paused before and come back. But one that jogs a drive and relies on the watchdog to stop it sends the same bytes, so the hang-up and its warning stay.

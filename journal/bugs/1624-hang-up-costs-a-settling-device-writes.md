@@ -5,6 +5,7 @@ A model that had written none of the product, on real processes. The fix of bug 
 
 ## How it showed
 With `settle_ms = 500`, a script wrote, polled for a second and left, and ran again 0.4 s later. Five of its ten writes ran.
+A device that frees its only slot 100 ms after a close [loses some too](../writers-are-not-ranked.md#what-it-costs).
 
 ## Cause
 The line now hangs up for any station that has stayed and then leaves or falls silent, and its next connection must settle.

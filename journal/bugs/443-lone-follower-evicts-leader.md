@@ -10,7 +10,7 @@ A device took four connections and closed its oldest for a fifth, and `max_conne
 The leader's connections filled the device. The follower polled over one of its own, as a node without a leader may, and the device closed the oldest, which carries the writes.
 
 ## Fix
-It is open. The manual advises setting one less than the device takes, which spares a slot for one such node.
+It is open. The manual advises setting one less than the device takes, which spares a slot for one such node. [The default second connection](../second-connection.md#no-trial-under-a-drive) spares one by itself, as `a_cut_off_node_s_polls_evict_nothing_from_a_device_with_two_slots` shows.
 
 ## Test
 `a_lone_follower_does_not_evict_a_leader_that_may_use_every_slot`, in `device-io/tests/line/model/slow.rs`, shows it and is marked as expected to fail. Its neighbour passes with a spare slot.

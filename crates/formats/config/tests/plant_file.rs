@@ -15,6 +15,17 @@ fn plant() -> Plant {
 }
 
 #[test]
+fn a_device_with_keep_alive_reads_has_no_commander_whose_loss_ends_its_connection() {
+    for (line, count) in
+        [("", None), ("commanded_by = []", Some(0)), ("keep_alive_ms = 9", Some(0))]
+    {
+        let plant = edited("6002", &format!("6002\n{line}")).unwrap();
+        let controller = &plant.cells[0].controllers[1];
+        assert_eq!(plant.commanders(controller).map(Iterator::count), count, "{line}");
+    }
+}
+
+#[test]
 fn each_mistake_names_its_line_and_its_cure() {
     let cases = [
         ("deadline_ms", "deadline", 1, "unknown key `deadline`, expected one of `deadline_ms`"),

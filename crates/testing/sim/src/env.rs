@@ -101,6 +101,7 @@ impl Env {
                 may_overload: settings.cpu_cost > 0
                     || settings.load.gap <= Duration::from_millis(2),
                 transit_max: settings.transit_max,
+                scan: settings.service_time * u32::from(settings.side_by_side),
                 timeout: settings.controller_timeout,
                 repeat_window: settings.repeat_window,
                 station_timeout: settings.load.patience,

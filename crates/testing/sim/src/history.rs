@@ -23,6 +23,8 @@ pub struct History {
     pub deadline: Duration,
     /// How long a node assumes that a packet may lie in the network.
     pub transit_max: Duration,
+    /// How long a scan takes, where controllers serve their connections side by side.
+    pub scan: Duration,
     /// How long a node waits for a controller's answer.
     pub timeout: Duration,
     /// The controllers' `repeat_window_ms`.

@@ -41,7 +41,9 @@ pub fn slow_seed(seed: u64, trace: bool) -> Result<History, Failure> {
         side_by_side: true,
         service_time: ms(45 + seed % 3 * 15),
         is_service_steady: true,
-        controller_timeout: ms(1_000),
+        controller_timeout: ms(400),
+        // Bug 2300 needs less.
+        transit_max: plant.transit_max.max(ms(100)),
         further_connections: false,
         load: Load { gap: plant.load.gap * 12, polls: 0.9, patience: ms(500), ..plant.load },
         ..plant
@@ -227,7 +229,7 @@ impl Nemesis {
         }
         if nemesis.world.env.settings.side_by_side {
             // Each leader's trial of a second connection takes several scans.
-            (pace, length) = (pace * 8, length.min(ms(500)) * 12);
+            (pace, length) = (pace.min(ms(200)) * 3, length.min(ms(500)) * 12);
         }
         if nemesis.world.env.settings.repairs {
             nemesis.one_of(&[0, 2, 10, 30].map(Fault::LosePackets), length);

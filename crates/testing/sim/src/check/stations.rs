@@ -123,7 +123,8 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let began = history.cells[history.cell_of(number)].committed_at(0).filter(|&it| it < at);
     let waited = at - poll.arrived.max(began.unwrap_or_default());
     let served = history.deliveries.iter().filter(is_meanwhile);
-    let is_crowded_out = waited > history.deadline && waited < BUSY_GAP * served.count() as u32;
+    let is_crowded_out =
+        waited > history.deadline && waited < (BUSY_GAP + history.scan) * served.count() as u32;
     // A line without ids serves nobody while an earlier leader's reply may yet come, as at any start.
     let mut changes = evidence.changes_of_leader(history.cell_of(number)).chain([("", Time::ZERO)]);
     let takeover = history.timeout.max(history.transit_max) + 4 * history.timeout;

@@ -4,7 +4,7 @@ use qgate_chain::Record;
 use qgate_sim::check::Remark;
 use qgate_sim::{
     Failure, History, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, repeat_seed, run_seed,
-    scan_seed,
+    scan_seed, slow_seed,
 };
 use rayon::prelude::*;
 
@@ -42,6 +42,11 @@ fn resend_that_has_timed_out_does_not_use_up_the_answer() {
 #[test]
 fn controllers_that_queue_requests_break_no_promise() {
     assert_eq!(failures(300, scan_seed), [""; 0], "`qgate-sim replay --scans SEED` shows a run");
+}
+
+#[test]
+fn slow_controllers_with_a_second_connection_break_no_promise() {
+    assert_eq!(failures(100, slow_seed), [""; 0], "`qgate-sim replay --slow SEED` shows a run");
 }
 
 #[test]

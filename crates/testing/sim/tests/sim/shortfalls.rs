@@ -1,6 +1,8 @@
 //! Plants that ought to lose no write, and do.
 
-use qgate_sim::{Settings, ms};
+use std::time::Duration;
+
+use qgate_sim::{Settings, World, ms};
 
 use crate::{A, B, hall, passes, plant};
 
@@ -36,6 +38,39 @@ fn a_controller_with_a_slow_scan_gets_its_writes_under_the_default_settings() {
 #[should_panic(expected = "a write was lost")]
 fn so_does_one_that_takes_a_single_connection() {
     write_behind_polls(true);
+}
+
+/// Sends a recipe to a device that acknowledges each write only after its deadline.
+fn write_in_turn(transit_max: Duration) {
+    let settings = Settings {
+        service_time: ms(60),
+        is_service_steady: true,
+        wire_time: ms(4),
+        retransmit_after: None,
+        flush_time: ms(12),
+        window: 4,
+        transit_max,
+        ..Settings::default()
+    };
+    let mut world = plant(settings, 0);
+    world.run_for(ms(1_000));
+    for _ in 0..20 {
+        let write = world.write(A, 0).unwrap();
+        let is_answered = |world: &World| world.history().requests[write].answer().is_some();
+        assert!(world.run_until(ms(400), is_answered), "a write was lost");
+    }
+}
+
+#[test]
+fn a_slow_device_that_saves_its_acknowledgements_gets_a_whole_recipe() {
+    write_in_turn(ms(1_000));
+}
+
+#[test]
+// Open bug 2300.
+#[should_panic(expected = "a write was lost")]
+fn so_it_does_if_the_network_is_said_to_keep_no_packet() {
+    write_in_turn(ms(1));
 }
 
 #[test]
