@@ -79,6 +79,11 @@ In the recipe's script, 44 of 44 lots still started on their own recipe. A real 
 
 With the polls elsewhere, a device closes the connection for writes as idle. `status` then advised `idle_close_ms`, which closes nothing while polls go on, so that advice is now left out.
 
+Without a source address, a paused leader's successor got in on every device, as with 0.6.0. In one of the runs with a source address, a one-slot drive was evicted once, over 6 s after a failover. We didn't trace it.
+
+Of 4,000 seeds of `qgate-sim run --slow`, 18 fail, and none shows a wrong answer or a late write. In 14 the closing round of writes ends too late, and in 4 a poll is lost with no excuse. We traced only seed 530, whose round began again after each write that met a probe.
+An earlier form of those seeds found bug 2300. It also left a station with a fixed id one reply behind after a cut, which the manual assumes away, but of which the checker excuses only the first wrong value.
+
 ## What it costs
 - A writer that comes before the screens, and stays, keeps the device on one connection. `status` names `max_connections`.
 - A failed leader's second connection keeps its slot until the device gives it up, so the successor of a device that takes two has only one until then.
