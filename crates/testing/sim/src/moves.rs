@@ -251,14 +251,12 @@ impl World {
             let name = self.machines[other].name.to_string();
             self.status(one, 0).is_some_and(|view| !view.silent.contains(&name))
         };
-        // Like the command, it goes by the newest log.
-        let last_term = |node: NodeIndex| {
-            let machine = Some(&self.machines[node]).filter(|it| it.is_awake(now))?;
-            Some(machine.process.as_ref()?.shard.engine.logged_members(self.env.cell_ids[0])?.1)
-        };
+        // Like the command, it sends no node away for a record that the cell has gone on without.
         let is_logged = |node| {
-            let newest = others(node).into_iter().filter_map(last_term).max().unwrap_or(0);
-            operator.away_until <= now && self.logged_move(node, newest).is_some()
+            operator.away_until <= now
+                && self.logged_move(node, 0).is_some_and(|(_, is_committed)| {
+                    is_committed || !others(node).into_iter().any(is_ready)
+                })
         };
         let is_next = |&node: &NodeIndex| {
             self.machines[node].name != operator.wanted[node]

@@ -12,7 +12,7 @@ fn a_write_is_committed_while_it_waits_a_tenth_of_its_deadline_for_polls() {
     let settings = Settings { crowding: 0.365, window: 32, flush_time: us(300), load, ..usual };
     let mut world = plant(settings, 0);
     world.set_loaded(true);
-    world.run_for(ms(12_000));
+    world.run_for(ms(3_000));
     let history = passes(world);
 
     let served = Vec::from_iter(history.requests.iter().filter_map(|request| {

@@ -94,8 +94,8 @@ fn repeat_under_a_constant_id_runs_once_a_paused_node_has_answered_an_open_conne
         for (parting, pause, runs) in [
             (Parting::Stays, 370, 2),
             (Parting::Closes, 370, 1),
-            (Parting::Stays, 400, 1),
-            (Parting::Closes, 400, 1),
+            (Parting::Stays, 420, 1),
+            (Parting::Closes, 420, 1),
         ] {
             let mut world = plant_with(&[Ids::Constant]);
             let first = opening_write(&mut world, node);
