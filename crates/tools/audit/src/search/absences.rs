@@ -67,14 +67,16 @@ fn has(list: &List, [name, address]: &[u64; 2]) -> bool {
 /// A cell's controllers in a revision, if that is at hand.
 fn list_in(stored: &StoredRevisions, id: RevisionId, cell: &str) -> Result<Option<List>, Error> {
     let lists = || LISTS.lock().expect("no holder panics");
-    if !lists().contains_key(&id) {
-        let Some(plant) = stored.read(id)?.and_then(|it| it.plant().ok()) else { return Ok(None) };
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let hashes =
-            |it: &Controller| [hasher.hash_one(&it.name), hasher.hash_one(it.address.canonical())];
-        let cells = plant.cells.iter();
-        let cells = cells.map(|it| (it.name.clone(), it.controllers.iter().map(hashes).collect()));
-        lists().insert(id, cells.collect());
+    let own = |cells: &HashMap<String, List>| Some(cells.get(cell).cloned().unwrap_or_default());
+    if let Some(cells) = lists().get(&id) {
+        return Ok(own(cells));
     }
-    Ok(Some(lists()[&id].get(cell).cloned().unwrap_or_default()))
+    let Some(plant) = stored.read(id)?.and_then(|it| it.plant().ok()) else { return Ok(None) };
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let hashes =
+        |it: &Controller| [hasher.hash_one(&it.name), hasher.hash_one(it.address.canonical())];
+    let cells = plant.cells.iter();
+    let cells = cells.map(|it| (it.name.clone(), it.controllers.iter().map(hashes).collect()));
+    let cells = cells.collect();
+    Ok(own(lists().entry(id).or_insert(cells)))
 }
