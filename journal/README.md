@@ -30,7 +30,7 @@ Models wrote the code and these entries, and made the tests and reviews that the
 | Audit | [When an answer is whole](whole-answers.md), [states and lots](outlines-states-and-lots.md), [a proof of one record](proof-of-one-record.md), [changes behind the gate's back](watch.md), [the feed](feed.md), [pruning](pruning.md), [the archive as the backup](backup.md) |
 | Speed | [Several loops](several-loops.md), [what a small node carries](capacity.md), [how the program is built](building-the-program.md), [a fair comparison with etcd](benchmark.md), [many machines](many-machines.md), [a flood on a slice of the plant](flood-on-a-slice.md) |
 | The manual | [Pages by task, a generated reference, and internals](the-manual.md), [its contradictions](contradictions.md) |
-| Testing | [The model check](model-check.md), [one turn for node and simulator](one-turn.md), [faults on real processes](fault-campaign.md), [the independent check](independent-check.md), [the scripts of old bugs](old-bugs-scripts.md) |
+| Testing | [The model check](model-check.md), [one turn for node and simulator](one-turn.md), [faults on real processes](fault-campaign.md), [the independent check](independent-check.md), [that of the new rules](check-of-the-new-rules.md), [the scripts of old bugs](old-bugs-scripts.md) |
 
 ## Rules that demand evidence
 

@@ -48,6 +48,22 @@ fn no_single_fault_makes_one_however_long_it_lasts() {
     }
 }
 
+#[test]
+// Open bug 2341.
+#[should_panic(expected = "a new cell has logged a break")]
+fn nor_does_the_loss_of_a_new_cells_first_leader() {
+    for (node, wait) in (0..60).flat_map(|it| NODES.map(|node| (node, 100 * it))) {
+        let mut world = World::new(Settings::default(), 0);
+        while world.status(node, 0).is_none_or(|it| it.term == 0) {
+            world.run_for(us(10));
+        }
+        world.run_for(us(wait));
+        world.inject(Fault::Pause(node, Moment::Now), ms(300));
+        world.run_for(ms(1_000));
+        assert_eq!(breaks(&passes(world)), 0, "a new cell has logged a break");
+    }
+}
+
 /// With a disk that is quicker than the network, a node follows before it has its leader's term.
 #[test]
 fn nor_does_a_rolling_restart_that_hardly_waits() {
