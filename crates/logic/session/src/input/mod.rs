@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use qgate_modbus::{FRAME_LEN_MAX, Frame, Layouts};
-use qgate_types::{Instant, Now};
+use qgate_types::{Carrier, Instant, Now};
 
 pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
@@ -21,6 +21,8 @@ use crate::{Received, Settings, Socket};
 /// What one connection may hand in before the next has its turn. More could take a lone station
 /// past the room in its controller's queue.
 const READ_BYTES_MAX: usize = 2048;
+/// A socket that holds less, a quarter of Linux's first window, keeps nothing back in its station.
+const COUNTED_BYTES_MAX: usize = 16 << 10;
 /// How long the rest of a frame may take to follow its start.
 const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 /// A look at a socket that took longer than this was interrupted, and may be out of date.
@@ -41,6 +43,8 @@ pub(crate) struct Input {
     pub(crate) framing: Option<Framing>,
     /// Every byte that is still to be read arrived after this.
     empty_at: Now,
+    /// All but so many of them arrived after this later time.
+    counted: Option<(usize, Now)>,
     /// The start of a frame, and when it was read.
     partial: Vec<u8>,
     partial_since: Instant,
@@ -92,6 +96,7 @@ impl Input {
             hung_up: false,
             framing: None,
             empty_at,
+            counted: None,
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             kept: None,
@@ -205,12 +210,33 @@ impl Input {
         // A short read empties a stream socket, which saves the call that would say so.
         let is_empty = piece.is_none_or(|it| (1..buffer.len()).contains(&it.len) && !self.hung_up);
         if is_empty {
-            (self.state, self.empty_at) = (State::Empty, now);
+            (self.state, self.empty_at, self.counted) = (State::Empty, now, None);
+        } else if let Some(piece) = piece {
+            self.count_rest(now, socket, piece.len);
         }
         if let Some(passage) = &mut self.passage {
             passage.backdate(piece.as_mut(), is_empty);
         }
         Ok(piece)
+    }
+
+    /// Advances `empty_at` for a socket that is refilled before it empties, and has just given `len`
+    /// bytes. Whatever lies behind the bytes that a peek has counted came after that peek.
+    #[cold]
+    fn count_rest(&mut self, now: Now, socket: &mut impl Socket, len: usize) {
+        if let Some((left, at)) = &mut self.counted {
+            *left = left.saturating_sub(len);
+            if *left > 0 {
+                return;
+            }
+            (self.empty_at, self.counted) = (*at, None);
+        }
+        // With another carrier, or around a move, a peek may not see all that has come.
+        if *socket.carrier() == Carrier::Tcp && self.passage.is_none() {
+            let left = socket.peek(&mut [0; COUNTED_BYTES_MAX]);
+            // A peek that fails also gives none.
+            self.counted = (1..COUNTED_BYTES_MAX).contains(&left).then_some((left, now));
+        }
     }
 
     /// What has come of further requests, as of a moment ago. It may not be all of it.

@@ -207,16 +207,62 @@ fn a_flood_is_read_in_small_turns_and_not_while_its_replies_are_owed_or_untaken(
 }
 
 #[test]
+fn a_write_is_dated_closely_although_its_socket_is_never_empty() {
+    assert_is_dated_closely(Rig::new(SETTINGS));
+}
+
+#[test]
 // Open bug 2202.
 #[should_panic(expected = "it seems too old to run")]
-fn a_write_is_dated_closely_although_its_socket_is_never_empty() {
-    let (mut rig, mut ids) = (Rig::new(SETTINGS), 1..);
+fn a_datagram_is_dated_closely_although_its_socket_is_never_empty() {
+    let mut rig = Rig::new(SETTINGS);
+    rig.wire.is_udp = true;
+    assert_is_dated_closely(rig);
+}
+
+fn assert_is_dated_closely(mut rig: Rig) {
+    let mut ids = 1..;
     for _ in 0..10 {
         // Each round sends a little more than one read takes, so no byte waits for two.
         rig.send(&Vec::from_iter(ids.by_ref().take(171).flat_map(|id| command(id, 1))));
         for write in rig.read() {
             let age = rig.wire.now.since(write.arrived.at.instant);
             assert!(age < SETTINGS.deadline, "it seems too old to run");
+            rig.answer(&write);
+        }
+        rig.pause(10);
+    }
+}
+
+#[test]
+fn no_write_in_a_socket_that_is_never_empty_seems_younger_than_it_is() {
+    for rounds in [[171, 171, 171], [256, 170, 171], [700, 0, 1], [342, 1, 200], [2000, 9, 0]] {
+        let (mut rig, mut came) = (Rig::new(SETTINGS), Vec::new());
+        for count in rounds.repeat(5) {
+            for _ in 0..count {
+                rig.send(&command(came.len() as u16, 1));
+                came.push(rig.wire.now);
+            }
+            rig.pause(1);
+            for write in rig.read() {
+                assert!(
+                    write.arrived.at.instant <= came[usize::from(write.arrived.ticket.transaction)]
+                );
+                rig.answer(&write);
+            }
+            rig.pause(10);
+        }
+    }
+}
+
+#[test]
+fn writes_behind_a_window_that_may_be_closed_keep_the_age_of_the_first() {
+    let (mut rig, mut ids) = (Rig::new(SETTINGS), 1..);
+    let began = rig.wire.now;
+    for count in [2000].into_iter().chain([171; 30]) {
+        rig.send(&Vec::from_iter(ids.by_ref().take(count).flat_map(|id| command(id, 1))));
+        for write in rig.read() {
+            assert_eq!(write.arrived.at.instant, began);
             rig.answer(&write);
         }
         rig.pause(10);

@@ -192,12 +192,14 @@ impl Socket for Wire {
         self.now
     }
 
-    fn receive(&mut self, buffer: &mut [u8], _: Now, _: Now) -> io::Result<Received> {
-        let (len, last_byte) = (self.peek(buffer), self.last_byte);
+    fn receive(&mut self, buffer: &mut [u8], empty_at: Now, _: Now) -> io::Result<Received> {
+        let (len, time) = (self.peek(buffer), both_clocks(self.last_byte));
         self.unread.drain(..len);
+        // As on a node, the newest segment's time says nothing of a read that leaves bytes behind.
+        let last_byte = if self.unread.is_empty() { self.last_byte } else { empty_at.instant };
         match len == 0 && self.state.is_established {
             true => Err(io::ErrorKind::WouldBlock.into()),
-            false => Ok(Received { len, last_byte, time: both_clocks(last_byte) }),
+            false => Ok(Received { len, last_byte, time }),
         }
     }
 
