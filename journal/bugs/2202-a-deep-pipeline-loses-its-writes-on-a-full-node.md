@@ -9,10 +9,15 @@ On a crowded machine it happened in 7 of 8 runs, and in none of 8 with 0.6.0 bes
 
 ## Cause
 A write is dated by the last time that its socket was empty, and one read takes 2,048 bytes. If a station refills the socket faster than its turn comes, that time never advances, though no byte waits long.
-Each reply then also searches the unread bytes, which keeps the node slow. Both rules are as in 0.6.0. Nobody has traced why that version gets out of this state within 350 ms.
+Once writes seem older than the shortest timeout, each reply also searches the unread bytes, which keeps the node slow. That search took about 8% of the leader's samples in a build for tests. Both rules are as in 0.6.0, and the profile showed no new work that grows with the open writes.
 
 ## Fix
-None yet. A full read could note how many bytes lie unread, since all others come later. That must not make bytes seem young that have waited in the station behind a closed window.
+Over plain TCP, a full read peeks at what it leaves behind. Once so many bytes have been read, all others are known to have come after that peek.
+A peek that finds 16 KiB or more counts for nothing, since the window may be closed, and bytes that have waited in the station must not seem young. Nor does one that finds nothing, which is also how it fails.
+With 1,600,000 writes from those sixteen stations, three runs without the fix each dropped 3,570 to 4,080 and never finished. Three beside them with it dropped none, in 22 s. In shorter runs the largest `early_ms` fell from over 1,400 to under 180. All were builds for tests.
+
+The bug stays open for TLS and UDP, whose peeks need not see all that has come, around a move, and for a connection with over 18 KB open.
 
 ## Test
-`a_write_is_dated_closely_although_its_socket_is_never_empty` is expected to fail.
+`a_write_is_dated_closely_although_its_socket_is_never_empty`. `no_write_in_a_socket_that_is_never_empty_seems_younger_than_it_is` and `writes_behind_a_window_that_may_be_closed_keep_the_age_of_the_first` each fail if the rule is loosened.
+`a_datagram_is_dated_closely_although_its_socket_is_never_empty` is expected to fail.
