@@ -132,11 +132,6 @@ impl Activity {
         self.refused + self.dropped.iter().sum::<u64>()
     }
 
-    /// A quantile of the waits. The histogram's buckets reach past the deadline, and no wait does.
-    pub fn wait_us(&self, quantile: f64, deadline: Duration) -> Option<u64> {
-        self.waits.quantile_us(quantile).map(|estimate| estimate.min(deadline.as_micros() as u64))
-    }
-
     fn lost_on(&self, leg: Leg) -> u64 {
         let dropped = DropReason::ALL.into_iter().zip(self.dropped);
         let dropped = dropped.filter(|&(reason, _)| Leg::of(reason) == Some(leg));
@@ -339,17 +334,5 @@ impl Trend {
 
     fn unpack(&self) -> impl Iterator<Item = Activity> {
         self.samples.iter().map(|packed| postcard::from_bytes(packed).expect("we packed it"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_estimate_of_a_wait_passes_the_deadline() {
-        let mut activity = Activity::default();
-        activity.waits.record(Duration::from_millis(160));
-        assert_eq!(activity.wait_us(0.99, Duration::from_millis(180)), Some(180_000));
     }
 }

@@ -175,7 +175,7 @@ impl Overview {
             }
         }
         let health_of = |cell: &Cell| health.get(&cell.name).copied().unwrap_or(Health::Ok);
-        let cells: Vec<_> = views.iter().map(|v| v.overview(plant, health_of(v.cell))).collect();
+        let cells: Vec<_> = views.iter().map(|v| v.overview(health_of(v.cell))).collect();
         let absent = HashSet::from_iter(views.iter().flat_map(|views| views.absentees(reports)));
         let nodes = plant.nodes.iter();
         let nodes = nodes.map(|node| node_overview(plant, &node.name, reports, &cells, &absent));

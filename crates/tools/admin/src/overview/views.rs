@@ -1,6 +1,6 @@
 //! One cell, pieced together from its three nodes' views.
 
-use qgate_config::{Cell, Controller, Plant};
+use qgate_config::{Cell, Controller};
 
 use super::{CellOverview, Health, Reports};
 use crate::report::SAMPLE_SPAN;
@@ -235,7 +235,7 @@ impl<'a> Views<'a> {
         self.iter().find_map(|view| view.status.lost.as_deref())
     }
 
-    pub(super) fn overview(&self, plant: &Plant, health: Health) -> CellOverview {
+    pub(super) fn overview(&self, health: Health) -> CellOverview {
         let names = self.cell.controllers.iter().map(|controller| &controller.name);
         let unmoved = names.filter(|name| !self.is_released() && self.awaits_cable(name));
         let deliveries = self.cell.controllers.iter().map(|it| (&it.name, self.delivery(it)));
@@ -249,7 +249,6 @@ impl<'a> Views<'a> {
         });
         let is_cut_off = cut_off.len() == deliveries.len().max(1);
         let committed = self.iter().map(|view| view.status.committed).max().unwrap_or(0);
-        let deadline = self.cell.controllers.iter().map(|it| plant.deadline_of(it)).max();
         CellOverview {
             name: self.cell.name.clone(),
             leader: self.leader().map(str::to_owned),
@@ -268,7 +267,7 @@ impl<'a> Views<'a> {
             lost: self.lost().map(str::to_owned),
             writes_per_second: self.latest.waits.count() as f64 / SAMPLE_SPAN.as_secs_f64(),
             polls_per_second: self.latest.polls as f64 / SAMPLE_SPAN.as_secs_f64(),
-            wait_p99_us: self.minute.wait_us(0.99, deadline.unwrap_or(plant.deadline)),
+            wait_p99_us: self.minute.waits.quantile_us(0.99),
             dropped_last_minute: self.minute.lost(),
             in_doubt_last_minute: self.minute.in_doubt,
         }
