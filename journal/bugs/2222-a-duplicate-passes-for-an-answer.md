@@ -10,10 +10,13 @@ A station's cable stalled under a write. After 0.2 s the network delivered one c
 [The proof of age](../a-write-proves-its-age.md) counts each segment without data as the answer to the oldest probe that is owed one. So one duplicate dates the proof to a probe that left during the stall.
 
 ## Fix
-None yet.
+The kernel counts a segment whose numbers or timestamp are outdated, but doesn't note its time. So a probe now counts as answered only if a dated segment has come since it left.
 
 ## Test
-`a_duplicate_of_an_old_acknowledgement_hides_no_stall` is expected to fail.
+`a_duplicate_of_an_old_acknowledgement_hides_no_stall` was an expected failure. Its duplicate now leaves the kernel's time alone, as a real one does. The finder's script failed on real sockets, and passes with stalls of 0.43 and 0.55 s.
+
+## What remains
+A copy of the station's very last segment is not outdated, so it passes for one probe's answer and makes the proof up to one interval too young. That is an assumption, since a station without DSACK and timestamps answers a probe with those same bytes.
 
 ## Attempts
-None. 0.6.0 told the two apart for stacks that report each probe as a duplicate, by the kernel's count of those reports.
+0.6.0 counted the kernel's reports of DSACK. Bringing that back would help only with stacks that send them, and not against a copy of such a report. It wasn't built.

@@ -51,6 +51,11 @@ impl Probes {
         (self.sent_at, self.unanswered, self.lost_at) = (probe.at, self.unanswered + 1, None);
     }
 
+    /// How many of those that are owed an answer had left by then.
+    pub(crate) fn owed_by(&self, at: Instant) -> usize {
+        self.owed.iter().take_while(|it| it.at <= at).count()
+    }
+
     /// Takes so many `answers`, and says when the newest probe left that has now had one. The
     /// answers to probes that went ahead of `acknowledged` bytes can't be still to come.
     pub(crate) fn handle_answers(&mut self, answers: usize, acknowledged: u64) -> Option<Instant> {

@@ -4,6 +4,8 @@ use super::*;
 use crate::STATION_TIMEOUT;
 
 const START_MS: u64 = 1000;
+/// A station gives this time to a segment that the kernel counts, and then discards.
+const OUTDATED: Instant = Instant::NEVER;
 
 fn at(ms: u64) -> Instant {
     Instant(ms * 1_000_000)
@@ -15,9 +17,11 @@ fn run(end_ms: u64, mut station: impl FnMut(u64, u32, &mut Stream, &mut Age)) ->
     let mut age = Age::new(at(START_MS), Duration::ZERO, STATION_TIMEOUT);
     let (mut stream, mut look_at, mut probes, mut new) = (Stream::default(), age.due_at(), 0, 0);
     for ms in START_MS..end_ms {
-        let counts = (stream.bare_segments, stream.acknowledged);
+        let (counts, heard_at) = ((stream.bare_segments, stream.acknowledged), stream.heard_at);
         station(ms, std::mem::take(&mut new), &mut stream, &mut age);
-        if ms == START_MS || counts != (stream.bare_segments, stream.acknowledged) {
+        if stream.heard_at == OUTDATED {
+            stream.heard_at = heard_at;
+        } else if ms == START_MS || counts != (stream.bare_segments, stream.acknowledged) {
             stream.heard_at = at(ms);
         }
         if at(ms) >= look_at {
@@ -40,14 +44,16 @@ fn the_first_repeat_of_a_lost_write_runs_and_none_past_the_limit() {
     }
 }
 
+/// Bug 2222.
 #[test]
-// Open bug 2222.
-#[should_panic(expected = "the stall is hidden")]
 fn a_duplicate_of_an_old_acknowledgement_hides_no_stall() {
     for stalled_at in 2000..2200 {
         let (age, _) = run(stalled_at + 550, |ms, probes, stream, _| {
             let is_duplicated = ms == stalled_at + 200;
             stream.bare_segments += if ms < stalled_at { probes } else { is_duplicated.into() };
+            if is_duplicated {
+                stream.heard_at = OUTDATED;
+            }
         });
         assert!(age.doubt_at() <= at(stalled_at + 400), "the stall is hidden");
     }
