@@ -5,7 +5,7 @@ A model that had written none of the code, before 0.7.0 was released.
 
 ## How it showed
 Sixteen stations on loopback each kept 256 writes open, with `deadline_ms = 3000`. Within seconds, up to 4,080 were dropped at once, most as `late` and with an `early_ms` of about 2,700. Neither `commanded_by` nor `station_timeout_ms` changed that.
-On a crowded machine it happened in 7 of 8 runs, and in none of 8 with 0.6.0 beside them. That comparison is open to doubt, since the new program was built without link-time optimisation.
+On a crowded machine it happened in 7 of 8 runs, and in none of 8 with 0.6.0 beside them. That program was built without link-time optimisation. A true release build dropped none in 4 runs, though its largest `early_ms` was 640 to 870, against 100 to 270 with 0.6.0. In one pair of runs it took 12% more CPU time.
 
 ## Cause
 A write is dated by the last time that its socket was empty, and one read takes 2,048 bytes. If a station refills the socket faster than its turn comes, that time never advances, though no byte waits long.
