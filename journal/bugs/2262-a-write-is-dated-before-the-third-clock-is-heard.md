@@ -13,7 +13,7 @@ The longer a peer had been away, the less often a node asked for its clock, up t
 A node whose time no other clock has borne out tries every 10 ms, for as long as the peer's machine refuses the connection. Other failures back off as before, since each may cost the peer a handshake. Four runs then misdated 0, 0, 1 and 0.
 
 ## What is left
-A write that arrives before the third node, and is still within its deadline when the quorum forms, keeps the time of its arrival. So do the writes of two nodes that disagree, which must still serve. `state` doubts that stretch (bug 2081), but a search takes each record's time at its word. The first staging showed only such a write, and so still failed after the fix.
+A write that arrives before the third node, and is still within its deadline when the quorum forms, keeps the time of its arrival. So do the writes of two nodes that disagree, which must still serve. `state` doubts that stretch (bug 2081), and a search of it has a note (bug 2264). The first staging showed only such a write, and so still failed after the fix.
 
 ## Test
 The fault case `write_is_dated_before_the_third_clock_is_heard`.

@@ -49,7 +49,10 @@ pub use record::{BODY_BYTES_MAX, Category, FORMAT_VERSION, NAME_BYTES_MAX, Recor
 pub use releases::{ENDED_BY_REMOVAL, RELEASE_REMINDER_SECONDS, Releases, release_start_in};
 pub use session::{Certificate, IdStyle, Session, Transport};
 pub use statement::{Outcomes, Statement};
-pub use steps::{DISPUTE_NOTE_GAP, SKEW_US, dispute_in, dispute_in_words, step_in, step_in_words};
+pub use steps::{
+    DISPUTE_NOTE_GAP, SKEW_US, dispute_in, dispute_in_words, dispute_notes_on, step_in,
+    step_in_words,
+};
 pub use summary::{IDLE_NOTE_GAP, Summary};
 pub use topic::Topic;
 pub use unread::Unread;

@@ -3,6 +3,7 @@
 //! Records from before a step back are dated after later ones. So a reader of a chain's end needs
 //! these to know whether its earlier part may have records of some time.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,14 @@ pub fn dispute_in_words(apart_us: i64) -> String {
 /// The difference that such a text gives, in microseconds.
 pub fn dispute_in(text: &str) -> Option<i64> {
     micros_in(text.strip_prefix(DIFFER_BY)?)
+}
+
+/// The times of the notes on a dispute that put a true time from `first` to `last` in doubt.
+///
+/// Both nodes note a dispute, so one note has the true time. Either may be a look late.
+pub fn dispute_notes_on(first: WallTime, last: WallTime) -> RangeInclusive<WallTime> {
+    let (gap, late) = (DISPUTE_NOTE_GAP.as_micros() as i64, 2 * SKEW_US);
+    WallTime(first.0.saturating_sub(gap + late))..=WallTime(last.0.saturating_add(late))
 }
 
 fn micros_in(seconds: &str) -> Option<i64> {

@@ -99,3 +99,26 @@ fn a_release_that_one_clock_dates_years_back_leaves_the_time_before_it_guarded()
     assert_says(&between(&site, [5, 25]), &[GUARDED]);
     assert_eq!(site.qgate("log a --cell paint --changes --format jsonl").json().len(), 1);
 }
+
+/// Bug 2264. The write came at second 101, through the node whose clock is wrong.
+#[test]
+fn a_search_has_a_note_if_two_clocks_that_differ_may_have_dated_its_writes_outside_it() {
+    for ahead in [7, -7, 90_000, -90_000_i64] {
+        let text = qgate_chain::dispute_in_words(ahead.abs() * SECOND);
+        let mut bodies = begun();
+        bodies.extend([100, 100 + ahead].map(|second| event(second, Topic::ClockStep, &text)));
+        set(&mut bodies, 101 + ahead, 40, 1800);
+        set(&mut bodies, 400, 41, 1);
+        let site = site_with(&bodies);
+        let search = |[from, to]: [i64; 2]| {
+            let log = site.qgate(&format!("log a --from {} --to {}", at(from), at(to)));
+            let log = log.expect(0, "");
+            (log.out.contains("1800"), log.err.contains("two nodes' clocks differed"))
+        };
+        assert_eq!(search([101, 103]), (false, true), "{ahead}");
+        assert_eq!(search([140, 150]), (false, true), "{ahead}");
+        assert_eq!(search([10, 80]), (false, false), "{ahead}");
+        assert_eq!(search([200, 500]), (false, false), "{ahead}");
+        assert_eq!(search([-200_000, 200_000]), (true, false), "{ahead}");
+    }
+}

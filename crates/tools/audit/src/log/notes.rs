@@ -53,6 +53,8 @@ const CLOCKS: &str = "the nodes' clocks showed this time more than once, so all 
     is uncertain. To choose a place in the chain, use --before";
 const LOST: &str = "the cell accepted a loss of records, so writes of this time may be \
     missing. Its events say when";
+const MISDATED: &str = "two nodes' clocks differed in some of this time, so its writes may be \
+    dated outside it. Widen the search by the difference, which the event `clock_step` gives";
 const BREAK: &str = "no two nodes ran through some of this time, so the log can't show that the \
     controllers had no other writes. The event `term` says when each such break ended";
 const RELEASED: &str = "the cell was released for some of this time, so writes may have passed \
@@ -238,6 +240,7 @@ impl fmt::Display for Note {
             Gap::Behind { .. } => f.write_str(BEHIND),
             Gap::Removed => f.write_str(REMOVED),
             Gap::Added => f.write_str(ADDED),
+            Gap::Misdated => f.write_str(MISDATED),
             Gap::Break => f.write_str(BREAK),
             Gap::Lost => f.write_str(LOST),
             Gap::Released => f.write_str(RELEASED),

@@ -199,6 +199,7 @@ impl<'a, 'b> Printer<'a, 'b> {
                 | Gap::Outside { .. }
                 | Gap::Extras
                 | Gap::Added
+                | Gap::Misdated
                 | Gap::Exported
                 | Gap::Ends { .. }
                 | Gap::Passed

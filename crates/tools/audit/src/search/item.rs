@@ -146,6 +146,8 @@ pub enum Gap {
     Crowded,
     /// The nodes' clocks put a state's time both at the first of these indexes and at the second.
     Clocks { from: u64, until: u64 },
+    /// Two nodes' clocks differed, so records of a search's times may be dated outside them.
+    Misdated,
     /// Connections in other protocols were passed to the cell's controllers.
     Passed,
     /// An operator had released the cell, so stations may have written past the gate.

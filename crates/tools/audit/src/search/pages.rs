@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use qgate_chain::{Category, Names, Record, Topic, WallTime, Write};
+use qgate_chain::{Category, Names, Record, Topic, WallTime, Write, dispute_in, dispute_notes_on};
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 use rayon::prelude::*;
 
@@ -55,6 +55,8 @@ pub(super) struct Pages {
     lapse_runs: Vec<u64>,
     /// The records that may end a break which no page would tell of, and whether they are older ones.
     break_ends: (Vec<Range<u64>>, bool),
+    /// The records that may note that two clocks differed in the request's times.
+    dispute_notes: Vec<Range<u64>>,
     shapes: Option<Shapes>,
     /// Covers the runs of the plan, in a search that has a use for it.
     pub(super) timeline: Timeline,
@@ -98,6 +100,7 @@ impl Pages {
             lead_out: Vec::new(),
             lapse_runs: Vec::new(),
             break_ends: Default::default(),
+            dispute_notes: Vec::new(),
             shapes,
             timeline: Timeline::default(),
             amendable: BTreeMap::new(),
@@ -123,6 +126,12 @@ impl Pages {
             self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
             let later = scopes.iter().skip_while(|(_, scope)| scope.latest < times.end);
             self.lead_out = later.map(|&(run, _)| run).take(BACKLOG_RUNS_MAX + 2).collect();
+            let (noted, all) = (dispute_notes_on(times.start, times.end), &mut self.dispute_notes);
+            let meets = |it: &Scope| it.earliest <= *noted.end() && *noted.start() <= it.latest;
+            for &(run, _) in scopes.iter().filter(|it| meets(&it.1)) {
+                let from = all.pop_if(|it| it.end == run).map_or(run, |it| it.start);
+                all.push(from.max(records.start)..run + BLOCK_RECORDS);
+            }
         }
         let in_time =
             |place| self.request.times.as_ref().is_none_or(|t| may_cover(&scopes, place, t));
@@ -170,6 +179,29 @@ impl Pages {
         all.flatten()
             .flatten()
             .any(|it| it.is_outage() && it.times.start < end && from <= it.times.end)
+    }
+
+    /// Whether one of two clocks that differed may have dated records of a search's times outside them.
+    pub(super) fn meets_dispute(&self) -> bool {
+        if !matches!(self.request.kinds, Kinds::Writes | Kinds::Events) {
+            return false;
+        }
+        let (Range { start, end }, mut meets) = (self.times(), false);
+        for records in self.dispute_notes.iter().filter(|it| !it.is_empty()) {
+            // The chain remembers any damage.
+            _ = self.resolver.chain.skim_events(records.clone(), |_, record| {
+                if let Record::Note { topic: Topic::ClockStep, text, time, .. } = *record
+                    && let Some(apart) = dispute_in(text)
+                {
+                    // Only what happened this near an end can be dated beyond it.
+                    let first = (start, end.min(WallTime(start.0.saturating_add(apart))));
+                    let last = (start.max(WallTime(end.0.saturating_sub(apart))), end);
+                    meets |=
+                        [first, last].iter().any(|it| dispute_notes_on(it.0, it.1).contains(&time));
+                }
+            });
+        }
+        meets
     }
 
     /// The holes that a search for writes or events reaches, though their notes lie outside its times.

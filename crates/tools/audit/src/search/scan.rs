@@ -70,6 +70,7 @@ impl Scan {
         holes.extend(pages.begins_in_passage(&runs, &records).then_some(Gap::Passed));
         let is_unguarded = pages.begins_unguarded(&(0..0)) || pages.meets_absence(&records)?;
         holes.extend(is_unguarded.then_some(Gap::Unguarded));
+        holes.extend(pages.meets_dispute().then_some(Gap::Misdated));
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
         let position = Position { cell: pages.cell.clone(), len: records.end, head, is_last: true };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_chain::{
-    DISPUTE_NOTE_GAP, Outcome, Record, SKEW_US, Topic, WallTime, dispute_in, step_in,
+    Outcome, Record, SKEW_US, Topic, WallTime, dispute_in, dispute_notes_on, step_in,
 };
 use qgate_history::{BLOCK_RECORDS, Records, Scope};
 
@@ -82,9 +82,7 @@ impl Calendar {
         let shifted = |micros: i64| WallTime(time.0.saturating_add(micros));
         let (day, mut steps) = (NEAR[0].as_micros() as i64, Vec::new());
         let near = shifted(-day)..=shifted(day);
-        // Both nodes note a dispute, so one note has the true time. Either may be a look late.
-        let (late, mut apart) = (2 * SKEW_US, None);
-        let disputed = shifted(-(DISPUTE_NOTE_GAP.as_micros() as i64) - late)..=shifted(late);
+        let (disputed, mut apart) = (dispute_notes_on(time, time), None);
         let [first, last] =
             [self.runs_in(&near).next(), self.runs_in(&near).next_back()].map(|it| it.unwrap_or(0));
         self.chain().skim_events(first..last + BLOCK_RECORDS, |index, record| {
