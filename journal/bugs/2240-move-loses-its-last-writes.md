@@ -11,7 +11,7 @@ The node counted the writes that lay unread as it closed their connections, but 
 
 ## Fix
 The count comes before the removal, and a cell that is being left keeps the rest as it goes. Its next nodes log that. In 17 of 18 more runs, none was missing.
-The other lacked 54 of 12,868 on an overloaded machine. It was not traced, and heavier floods did not show it again.
+The other lacked 54 of 12,868 on an overloaded machine. That was [bug 2242](2242-move-misses-writes-of-a-stalled-node.md).
 
 ## Test
 `count_of_the_writes_that_lay_unread_is_kept` covers the engine. The order of the node's two calls has no test, since only a race shows it.

@@ -27,13 +27,25 @@ impl Journal for Keys {
 /// Bug 2240. The cell's connections are closed just before it is removed, with no sweep in between.
 #[test]
 fn count_of_the_writes_that_lay_unread_is_kept() {
+    assert_eq!(kept_after_removal(true), 1);
+}
+
+/// Bug 2242. A stalled node hears of the move only when it is over.
+#[test]
+fn count_is_kept_by_a_node_that_was_never_asked_to_leave() {
+    assert_eq!(kept_after_removal(false), 1);
+}
+
+fn kept_after_removal(was_asked: bool) -> usize {
     let identity = Identity { name: "a".into(), incarnation: 1, boot: 1, secret: [0; 32] };
     let now = Now::default();
     let mut engine = Engine::new(now, identity, Timing::new(hall::DEADLINE), Keys(Vec::new()));
     let cell = engine.add_cell(now, hall::config(0, 1), Restored::default());
     let oven = engine.controller(cell, "oven0").unwrap();
-    engine.leave_cell(now, cell);
+    if was_asked {
+        engine.leave_cell(now, cell);
+    }
     engine.handle_overload(now, oven, 3, 0);
     engine.remove_cell(cell);
-    assert_eq!(engine.journal().0.len(), 1);
+    engine.journal().0.len()
 }

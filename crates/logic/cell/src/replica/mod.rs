@@ -403,9 +403,7 @@ impl Replica {
             link.incoming.detach(self.key.number);
             link.post(self.key, &Message::Gone);
         }
-        if self.consensus.is_leaving() {
-            self.gate.ingress.keep_the_rest(host, self.consensus.log());
-        }
+        self.gate.ingress.keep_the_rest(host, self.consensus.log());
         self.gate.ingress.close(host)
     }
 

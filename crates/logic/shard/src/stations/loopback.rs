@@ -1,7 +1,7 @@
 //! A [`Network`] of plain sockets, for tests.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::LazyLock;
 
 use qgate_cell::{Instant, Now, SocketState, Stragglers};
@@ -11,7 +11,8 @@ use super::Network;
 
 pub(super) struct Loopback;
 
-pub(super) struct Stream(TcpStream);
+/// It may have a station, and the bytes which that sends just after the next read.
+pub(super) struct Stream(TcpStream, pub(super) Option<(TcpStream, Vec<u8>)>);
 
 pub(super) fn now() -> Now {
     static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
@@ -45,7 +46,7 @@ impl Network for Loopback {
     fn stop_listening(&mut self, _: &TcpListener) {}
 
     fn accept(&mut self, listener: &TcpListener) -> io::Result<(Stream, SocketAddr)> {
-        listener.accept().map(|(stream, station)| (Stream(stream), station))
+        listener.accept().map(|(stream, station)| (Stream(stream, None), station))
     }
 
     fn add_socket(&mut self, socket: &mut Stream, _: usize, _: u64) -> io::Result<()> {
@@ -57,6 +58,10 @@ impl Network for Loopback {
     }
 
     fn reset_on_close(_: &mut Stream) {}
+
+    fn shut_down(socket: &mut Stream) -> bool {
+        socket.0.shutdown(Shutdown::Both).is_ok()
+    }
 
     fn park(_: &mut Stream) -> io::Result<SocketState> {
         Err(ErrorKind::Unsupported.into())
@@ -79,7 +84,14 @@ impl Socket for Stream {
     }
 
     fn receive(&mut self, buffer: &mut [u8], empty_at: Now, time: Now) -> io::Result<Received> {
-        Ok(Received { len: self.0.read(buffer)?, last_byte: empty_at.instant, time })
+        let len = self.0.read(buffer);
+        if let Some((mut station, mut bytes)) = self.1.take() {
+            station.write_all(&bytes)?;
+            while self.peek(&mut bytes) < bytes.len() {
+                std::thread::yield_now();
+            }
+        }
+        Ok(Received { len: len?, last_byte: empty_at.instant, time })
     }
 
     fn peek(&mut self, buffer: &mut [u8]) -> usize {

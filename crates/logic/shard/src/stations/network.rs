@@ -76,6 +76,12 @@ pub trait Network {
     /// Has a connection end with a reset, which empties the station's side too.
     fn reset_on_close(socket: &mut Self::Socket);
 
+    /// Has the kernel refuse all further bytes, and says whether it does. Those that it has
+    /// taken can still be read.
+    fn shut_down(_: &mut Self::Socket) -> bool {
+        false
+    }
+
     /// Describes a connection for another node. It can still be read, and its close will be silent.
     fn park(socket: &mut Self::Socket) -> io::Result<SocketState>;
 

@@ -163,3 +163,16 @@ fn writes_that_lie_unread_in_a_connection_that_is_closed_are_counted() {
     node.close(0);
     assert_eq!(node.unread_writes, [(some_controller(), 500)]);
 }
+
+/// Bug 2242. The node stalls just after it has found the socket empty.
+#[test]
+fn writes_that_come_while_a_connection_is_being_closed_are_counted() {
+    let (mut node, address) = listening_node();
+    let station = std::net::TcpStream::connect(address).unwrap();
+    node.handle_port_event(0, loopback::now());
+    node.accept(0, loopback::now());
+    let writes = [0, 2, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1].repeat(54);
+    node.connections[0].socket.1 = Some((station.try_clone().unwrap(), writes));
+    node.set_ports(Vec::new()).unwrap();
+    assert_eq!(node.unread_writes, [(some_controller(), 54)]);
+}

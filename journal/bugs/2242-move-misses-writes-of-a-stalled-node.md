@@ -1,0 +1,25 @@
+# 2242: A node that stalled in a move left writes neither logged nor counted
+
+## Found by
+A model that tested the fix of [bug 2240](2240-move-loses-its-last-writes.md), on real processes.
+
+## How it showed
+Four stations flooded a node of an overloaded machine while a move took the cell off it. In 4 of 82 runs, the chain lacked 16 to 161 writes that the node's TCP had acknowledged. None reached a controller.
+
+## Cause
+There were two.
+- The node counted the unread writes of a connection, and then closed it. If it stalled in between, its kernel acknowledged more. With each `close` delayed by 100 ms under `strace`, three runs lacked 492 to 717. A delay of 30 ms showed nothing, probably since Linux delays its acknowledgements by 40 ms.
+- A node that stalled for seconds heard of the move only when it was over. It had never begun to leave, and so did not keep its last writes and counts. Two starved runs lacked 25 and 95,088.
+
+## Fix
+The node shuts the socket down, after which Linux answers further bytes with a reset, and then counts again. That follows the verdicts on its answers, since the FIN would count as an unacknowledged byte.
+And every cell that is removed keeps the rest, whether or not it was being left.
+
+## Test
+`writes_that_come_while_a_connection_is_being_closed_are_counted` and `count_is_kept_by_a_node_that_was_never_asked_to_leave`.
+
+## Cost
+Two more system calls when the node closes a live connection.
+
+## What is left
+A connection that must end with a reset or with TLS's `close_notify` is not shut down first, so its count can still miss what comes during such a stall.
