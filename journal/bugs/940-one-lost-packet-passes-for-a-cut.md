@@ -20,8 +20,8 @@ We read that in the code, and wrongly took it for the cause of all those failure
 Only the old holder's cable was captured. By the code, a node that first sees bytes missing takes them for two probes old, so a new holder doubts 150 ms after its first look.
 
 ## Fix
-Fixed with the rule that replaced the watch. By default a proof lasts for at least 230 ms, and an answer that shows the missing bytes draws an acknowledgement that hastens the repeat. [Its design](../a-write-proves-its-age.md) has the figures: none of 3,000 writes was lost on a link that loses 1% of packets.
+Narrowed by the rule that replaced the watch. By default a proof lasts for at least 230 ms, and an answer that shows the missing bytes draws an acknowledgement that hastens the repeat. [Its design](../a-write-proves-its-age.md) has the figures: none of 3,000 writes was lost on a link that loses 1% of packets.
 A request that is lost twice still comes after 400 ms and is dropped, unless `station_timeout_ms` says that its station waits for longer.
 
 ## Test
-The simulator's `write_that_linux_repeats_once_runs` has TCP repeat a write after 225 ms, at 320 moments. An earlier test took 270 ms at eight, and passed only by its seed, since such a repeat is still dropped at the worst moment.
+The simulator's `write_that_linux_repeats_once_runs` has TCP repeat a write after 225 ms, at 320 moments. `write_that_tcp_repeats_in_under_300_ms_runs` takes 270 ms, and is an expected failure: about a fifth of those writes are still dropped.

@@ -1,7 +1,7 @@
 """A write through node a runs and gets no answer. The station tries again under a new id through node
 c, whose clock is 90 s fast (control: right), and that runs too.
 
-The right result is that the log gives the second try a `retry_of`.
+The right result is that the log names the first run as the second's `retry_of`.
 """
 
 from typing import Any
@@ -32,4 +32,5 @@ def run(trigger: bool) -> None:
         return runs if len(runs) == 2 else []
 
     ran = require(within(20, both_runs), "the log lacks a run")
-    verdict(ran[-1]["retry_of"] is None, f"the retry has retry_of {ran[-1]['retry_of']}")
+    index, mark = ran[0]["index"], ran[1]["retry_of"]
+    verdict(mark != index, f"the first run has index {index}, and the retry has retry_of {mark}")

@@ -97,7 +97,6 @@ fn commit_400764ed_opens_whole_and_takes_more_writes() {
         while_running: |dir| {
             take_up_readers_files(dir);
             take_up_revisions(dir);
-            output(dir, "export --check export.jsonl");
             let lot = output(dir, "report plant.toml --cell paint --lot L1");
             assert!(lot.contains("4159"), "{lot}");
         },
@@ -168,7 +167,8 @@ fn the_independent_verifier_accepts_the_exports_of_each_release() {
     for commit in COMMITS {
         let (copy, mut python) = (copy_of(commit), Command::new("python3"));
         python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py"));
-        python.args(["export.jsonl", "--keys", "keys", "--records-only"]).current_dir(copy.path());
+        python.args(["export.jsonl", "--keys", "keys"]).current_dir(copy.path());
+        python.args(records_only(commit).split_whitespace());
         assert!(python.status().unwrap().success(), "{commit}");
     }
 }
@@ -271,12 +271,18 @@ fn backup_of(commit: &str) -> TempDir {
     copy
 }
 
+/// The option for an export from before 0.6.0, which has no seal.
+fn records_only(commit: &str) -> &'static str {
+    if commit == "400764ed" { "" } else { " --records-only" }
+}
+
 fn assert_opens_whole_and_goes_on(release: &Release) {
     let copy = copy_of(release.commit);
     let dir = copy.path();
     assert!(output(dir, "init plant.toml --check").contains(release.fingerprint));
-    output(dir, "export --check export.jsonl --records-only");
-    output(dir, "verify plant.toml a b c export.jsonl --records-only");
+    let verify = format!("verify plant.toml a b c export.jsonl{}", records_only(release.commit));
+    output(dir, &format!("export --check export.jsonl{}", records_only(release.commit)));
+    output(dir, &verify);
     assert_holds_the_released_chain(dir, release);
 
     let plant = Plant::load(dir.join("plant.toml")).unwrap();
@@ -329,7 +335,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     (release.while_running)(dir);
     drop(running);
 
-    output(dir, "verify plant.toml a b c export.jsonl --records-only");
+    output(dir, &verify);
     assert_holds_the_released_chain(dir, release);
     assert!(NODES.iter().all(|node| !dir.join(node).join("evidence").exists()));
 }

@@ -74,18 +74,35 @@ fn connections_outlast_a_lost_quorum() {
     });
 }
 
-/// Bug 940. A proof lasts for at least 230 ms, whenever the write comes between two probes.
-#[test]
-fn write_that_linux_repeats_once_runs() {
+/// Has TCP repeat a write after `delay_ms`, at each moment between two probes. Returns the seed and
+/// the moment of each that did not run once.
+fn repeated_writes_lost(delay_ms: u64) -> Vec<(u64, u64)> {
+    let mut lost = Vec::new();
     for seed in 0..8 {
         let mut world = plant(Settings { probes_stations: true, ..Settings::default() }, seed);
         let mut last = world.write(B, 0).unwrap();
         for moment in 0..40 {
             world.run_for(ms(1_000 + 5 * moment));
-            world.lose_next_segment(last, ms(225));
+            world.lose_next_segment(last, ms(delay_ms));
             last = world.write(B, 0).unwrap();
             world.run_for(ms(300));
-            assert_eq!(deliveries(world.history(), last), 1, "seed {seed}, moment {moment}");
+            if deliveries(world.history(), last) != 1 {
+                lost.push((seed, moment));
+            }
         }
     }
+    lost
+}
+
+/// A proof lasts for at least 230 ms, whenever the write comes between two probes.
+#[test]
+fn write_that_linux_repeats_once_runs() {
+    assert_eq!(repeated_writes_lost(225), []);
+}
+
+#[test]
+// Open bug 940.
+#[should_panic(expected = "a write was dropped")]
+fn write_that_tcp_repeats_in_under_300_ms_runs() {
+    assert_eq!(repeated_writes_lost(270), [], "a write was dropped");
 }

@@ -209,6 +209,22 @@ fn one_cut_link_strands_nobody() {
 }
 
 #[test]
+// Open bug 2361.
+#[should_panic(expected = "a node was stranded")]
+fn one_cut_link_strands_nobody_for_over_500_ms() {
+    for seed in 0..100 {
+        for fault in [Fault::CutLink(A, B), Fault::CutOneWay(A, B), Fault::CutOneWay(B, A)] {
+            let mut world = plant(Settings::default(), seed);
+            world.inject(fault, FOR_GOOD);
+            world.run_for(ms(500));
+            let is_served = NODES.into_iter().all(|node| forwards(&mut world, node));
+            assert!(is_served, "seed {seed}: a node was stranded by {fault:?}");
+            passes(world);
+        }
+    }
+}
+
+#[test]
 fn one_slow_flush_does_not_put_off_the_bridging_of_a_cut_link() {
     on_one_cell(|mut world| {
         let handovers = |world: &World| world.status(A, 0).unwrap().counters.handovers;

@@ -1,6 +1,7 @@
 //! Nodes that are offered more than their CPU or a controller can take.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use qgate_cell::Reply;
 use qgate_chain::{Outcome, Record};
@@ -52,12 +53,11 @@ fn ten_times_the_best_rate_gets_nine_tenths_of_it_through_and_leaves_no_trace() 
 }
 
 /// Each command comes on a connection of its own, far faster than the loop turns.
-#[test]
-fn refusals_end_soon_after_a_flood_of_connections() {
+fn last_refusal_after_a_flood_of_connections(seed: u64) -> Duration {
     let usual = Settings::default();
     let load = Load { gap: us(100), polls: 0.0, partings: &[Parting::HalfCloses], ..usual.load };
     let settings = Settings { controllers_per_cell: 1, cpu_cost: 20, load, ..usual };
-    let mut world = plant(settings, 0);
+    let mut world = plant(settings, seed);
     world.set_loaded(true);
     world.run_for(ms(1_000));
     world.set_loaded(false);
@@ -66,8 +66,23 @@ fn refusals_end_soon_after_a_flood_of_connections() {
     let refusals =
         history.requests.iter().filter(|it| it.dated.is_none()).flat_map(|it| &it.replies);
     let last = refusals.map(|&(at, _)| at).max().expect("the nodes were overloaded");
-    // It takes 310 to 420 ms, by the seed. The bug made it take seconds.
-    assert!(last < ended + ms(500), "a write was refused {:?} later", last - ended);
+    last.max(ended) - ended
+}
+
+#[test]
+fn refusals_end_soon_after_a_flood_of_connections() {
+    let last = last_refusal_after_a_flood_of_connections(0);
+    assert!(last < ms(500), "a write was refused {last:?} later");
+}
+
+#[test]
+// Open bug 2360.
+#[should_panic(expected = "a write was refused")]
+fn refusals_end_within_400_ms_of_a_flood_of_connections() {
+    for seed in 0..128 {
+        let last = last_refusal_after_a_flood_of_connections(seed);
+        assert!(last < ms(400), "seed {seed}: a write was refused {last:?} later");
+    }
 }
 
 /// Offers twice what the nodes can take, mostly in polls. Returns the share of the writes that is lost.

@@ -1,5 +1,6 @@
 //! One slow disk, controller or station must not stop another.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::Reply;
@@ -52,7 +53,7 @@ fn no_poll_is_lost_to_a_write_that_two_slow_disks_keep_from_committing() {
 
 /// Sends a write, a poll and a write, `gap` apart. Returns the node and the stall of each lost poll.
 fn polls_lost_as_two_slow_disks_come_back(
-    seeds: u64,
+    seeds: Range<u64>,
     gap: Duration,
     stalls: &[u64],
 ) -> Vec<(usize, u64)> {
@@ -62,7 +63,8 @@ fn polls_lost_as_two_slow_disks_come_back(
             world.run_for(gap);
         }
     };
-    for (seed, node) in (0..seeds).zip([A, B, C].into_iter().cycle()) {
+    for seed in seeds {
+        let node = [A, B, C][seed as usize % 3];
         let mut world = plant(Settings::default(), seed);
         let mut polls = Vec::new();
         for &stall in stalls {
@@ -88,7 +90,7 @@ fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
     let stalls = Vec::from_iter((20..130).step_by(3).chain([450]));
     for gap in [Duration::ZERO, us(100)] {
         // The tests below have the shortest four stalls.
-        let lost = polls_lost_as_two_slow_disks_come_back(24, gap, &stalls);
+        let lost = polls_lost_as_two_slow_disks_come_back(0..24, gap, &stalls);
         assert!(lost.iter().all(|&(_, stall)| stall <= 29), "{lost:?}");
     }
 }
@@ -97,12 +99,11 @@ fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
 /// With bug 500, a third of the leaders lost it.
 #[test]
 fn hardly_a_poll_is_lost_to_a_write_that_commits_just_before_the_next_would_pass() {
-    for gap in [Duration::ZERO, us(100)] {
-        let mut lost = polls_lost_as_two_slow_disks_come_back(300, gap, &[20, 23, 26, 29]);
-        // The test below has the rest.
-        lost.retain(|&(_, stall)| stall > 23 || !gap.is_zero());
-        assert!(lost.len() <= 9, "{lost:?}");
-    }
+    let mut lost =
+        polls_lost_as_two_slow_disks_come_back(0..300, Duration::ZERO, &[20, 23, 26, 29]);
+    // The test below has the rest.
+    lost.retain(|&(_, stall)| stall > 23);
+    assert!(lost.len() <= 9, "{lost:?}");
 }
 
 /// Requests that are read together are dated early, and have less patience.
@@ -110,8 +111,24 @@ fn hardly_a_poll_is_lost_to_a_write_that_commits_just_before_the_next_would_pass
 // Open bug 501.
 #[should_panic(expected = "a poll was lost")]
 fn no_poll_that_is_read_together_with_its_writes_is_lost_as_two_slow_disks_come_back() {
-    let lost = polls_lost_as_two_slow_disks_come_back(100, Duration::ZERO, &[20, 23]);
+    let lost = polls_lost_as_two_slow_disks_come_back(0..100, Duration::ZERO, &[20, 23]);
     assert_eq!(lost, [], "a poll was lost");
+}
+
+#[test]
+fn no_poll_between_two_writes_is_lost_to_a_short_stall_of_two_disks() {
+    assert_eq!(polls_lost_as_two_slow_disks_come_back(0..300, us(100), &[20, 23, 26, 29]), []);
+}
+
+#[test]
+// Open bug 501.
+#[should_panic(expected = "a poll was lost")]
+fn no_poll_that_is_read_together_with_its_writes_is_lost_to_a_stall_of_26_or_29_ms() {
+    for seed in 0..1_000 {
+        let lost =
+            polls_lost_as_two_slow_disks_come_back(seed..seed + 1, Duration::ZERO, &[26, 29]);
+        assert_eq!(lost, [], "seed {seed}: a poll was lost");
+    }
 }
 
 #[test]
@@ -129,21 +146,31 @@ fn a_node_that_stops_ends_the_polls_of_a_cell_that_was_removed_before_it_began()
     assert_eq!(world.history().requests[poll].replies.len(), 1);
 }
 
-#[test]
-fn a_line_without_ids_is_served_by_distant_nodes_if_its_own_deadline_allows() {
-    let settings = Settings {
+/// A line without ids, whose nodes are 60 ms apart.
+fn distant_nodes() -> Settings {
+    Settings {
         lacks_ids: true,
         links: LinkQuality::clear(ms(60)),
         controller_deadline: Some(ms(400)),
         ..Settings::default()
-    };
-    // Such a line keeps its first leader, and nodes this far apart don't always elect one.
-    let led_by_a = |mut world: World| {
-        world.run_until(ms(30_000), World::is_writable).then_some(())?;
-        world.run_for(ms(5_100));
-        (world.leader(0) == Some(A)).then_some(world)
-    };
-    let mut world = (0..32).find_map(|seed| led_by_a(World::new(settings.clone(), seed))).unwrap();
+    }
+}
+
+#[test]
+// Open bug 2362.
+#[should_panic(expected = "the cell never took writes")]
+fn distant_nodes_elect_a_leader() {
+    for seed in 0..32 {
+        let is_writable =
+            World::new(distant_nodes(), seed).run_until(ms(30_000), World::is_writable);
+        assert!(is_writable, "seed {seed}: the cell never took writes");
+    }
+}
+
+#[test]
+fn a_line_without_ids_is_served_by_distant_nodes_if_its_own_deadline_allows() {
+    let mut world = plant(distant_nodes(), 0);
+    world.run_for(ms(5_000));
     for _ in 0..5 {
         let requests = [world.poll(A, 0).unwrap(), world.write(A, 1).unwrap()];
         world.run_for(ms(400));

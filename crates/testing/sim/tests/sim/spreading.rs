@@ -298,14 +298,25 @@ fn a_device_that_takes_one_connection_changes_its_leader_only_with_a_source_addr
     });
 }
 
+/// Whether a write may change a register that the poll reads. A vendor's function may change any.
+fn overlaps(poll: &[u8], write: &[u8]) -> bool {
+    let read = poll[2]..poll[2] + poll[4];
+    match *write {
+        [6, _, register, ..] => read.contains(&register),
+        [16, _, first, _, count, ..] => (first..first + count).any(|it| read.contains(&it)),
+        _ => true,
+    }
+}
+
 #[test]
 fn the_stations_of_a_slow_controller_notice_no_move() {
+    let deadline = ms(3_000);
     (0..16).into_par_iter().for_each(|seed| {
         let load = Load { gap: ms(1_500), patience: ms(5_000), ..addressed().load };
         let settings = Settings {
             source_addresses: seed % 2 == 0,
             service_time: ms(if seed % 4 < 2 { 60 } else { 300 }),
-            controller_deadline: Some(ms(3_000)),
+            controller_deadline: Some(deadline),
             controller_timeout: ms(5_000),
             load,
             ..addressed()
@@ -318,9 +329,15 @@ fn the_stations_of_a_slow_controller_notice_no_move() {
         let history = hall.world.history();
         // At this load a poll can be passed by its station's next write, with no move (bug 501).
         let is_passed = |poll: &Request| {
-            let open = poll.sent..poll.replies.first().map_or(poll.sent, |it| it.0);
-            let mut later = history.requests.iter().filter(|it| open.contains(&it.sent));
-            !poll.is_write && later.any(|it| it.is_write && it.connection() == poll.connection())
+            let Some(&(ended, _)) = poll.replies.first() else { return false };
+            let passes = |write: &Request| {
+                write.is_write
+                    && write.connection() == poll.connection()
+                    && write.earlier > poll.earlier
+                    && write.arrived.saturating_add(deadline / 3) <= ended
+                    && overlaps(&poll.pdu, &write.pdu)
+            };
+            !poll.is_write && history.requests.iter().any(passes)
         };
         let mut sent = history.requests.iter().filter(|it| span.contains(&it.sent));
         let unheard = sent.find(|it| !it.heard && !is_passed(it));

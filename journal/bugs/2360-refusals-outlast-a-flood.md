@@ -1,0 +1,16 @@
+# 2360: refusals can outlast a flood by over 400 ms
+
+## Found by
+A model that [read the changed tests](../second-reading-of-changed-tests.md). A limit of 400 ms had been raised to 500.
+
+## How it showed
+In 32 seeds of the simulator, the last refusal came 316 to 414 ms after a flood of connections had ended. Four seeds missed the 400 ms.
+
+## Cause
+It wasn't traced, and we didn't measure the same seeds on 0.6.0, whose test had one.
+
+## Fix
+None. It costs availability only.
+
+## Test
+`refusals_end_within_400_ms_of_a_flood_of_connections` is an expected failure over 128 seeds. The test beside it holds one seed to 500 ms.
