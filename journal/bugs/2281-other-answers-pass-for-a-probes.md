@@ -12,8 +12,10 @@ Answers are counted against probes, and two kinds of segment drew an answer with
 ## Fix
 Both are owed an answer. The kernel doesn't say when it sends a keepalive, so one is counted whenever it may have. One too many can only make a proof seem older.
 
+At first the next look could give that answer up, by a time that an earlier quick answer had set. Another model found that by reading. Each segment that is owed an answer now clears that time.
+
 ## Test
-`the_answer_to_an_extra_probe_dates_nothing_later` and `nor_does_the_answer_to_a_keepalive`. No case stages the wrong command on real processes.
+`the_answer_to_an_extra_probe_dates_nothing_later`, `nor_does_it_if_the_queue_has_begun_since_the_last_answer` and `nor_does_the_answer_to_a_keepalive`. No case stages the wrong command on real processes.
 
 ## Cost
 One more probe after such a segment, at times.

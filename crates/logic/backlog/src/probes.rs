@@ -44,11 +44,12 @@ impl Probes {
             self.owed.pop_front();
         }
         self.owed.push_back(segment);
+        self.lost_at = None;
     }
 
     pub(crate) fn handle_sent(&mut self, probe: Mark) {
         self.expect(probe);
-        (self.sent_at, self.unanswered, self.lost_at) = (probe.at, self.unanswered + 1, None);
+        (self.sent_at, self.unanswered) = (probe.at, self.unanswered + 1);
     }
 
     /// How many of those that are owed an answer had left by then.

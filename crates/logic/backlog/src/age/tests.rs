@@ -123,6 +123,16 @@ fn the_answer_to_an_extra_probe_dates_nothing_later() {
 
 /// Bug 2281.
 #[test]
+fn nor_does_it_if_the_queue_has_begun_since_the_last_answer() {
+    for extra_at in (2000..2200).step_by(10) {
+        assert_dates_hold(300, |ms, stream, age| {
+            (ms == extra_at).then(|| age.handle_extra_probe(at(ms), stream.sent)).is_some()
+        });
+    }
+}
+
+/// Bug 2281.
+#[test]
 fn nor_does_the_answer_to_a_keepalive() {
     let mut age = Age::new(at(START_MS), Duration::ZERO, Duration::from_secs(3));
     let mut stream = Stream { heard_at: at(START_MS), ..Stream::default() };
