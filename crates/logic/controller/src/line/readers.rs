@@ -54,7 +54,9 @@ pub(crate) struct Readers {
 enum Room {
     /// It may close the first for one.
     Unknown,
-    /// It refused one or left it unread, and kept the first.
+    /// It left one unread. It may be full, or may have stalled and yet close the first for the next.
+    Silent,
+    /// It kept the first, and refused a further one or served only a second.
     Short,
     /// It served three at once.
     Ample,
@@ -199,8 +201,12 @@ impl Readers {
             && step.backlog().polls > 0
     }
 
+    fn may_evict(&self) -> bool {
+        matches!(self.room, Room::Unknown | Room::Silent)
+    }
+
     fn prepare(&mut self, step: &mut Step<'_>, writes: &Channel, lacks_source: bool) -> State {
-        let (now, backlog, may_evict) = (step.now, step.backlog(), self.room == Room::Unknown);
+        let (now, backlog, may_evict) = (step.now, step.backlog(), self.may_evict());
         let has_drive =
             backlog.is_commanded && writes.connection.as_ref().is_some_and(|it| it.has_written);
         let has_polls = self.state == State::Wanted || backlog.polls > 0 || has_poll(writes);
@@ -215,7 +221,7 @@ impl Readers {
             if may_evict { now + step.device.speed.answered_within(false) } else { now };
         let needs_spare = match self.room {
             Room::Unknown => true,
-            Room::Short => lacks_source,
+            Room::Silent | Room::Short => lacks_source,
             // A cut-off node may have the third.
             Room::Ample => lacks_source && !has_drive,
         };
@@ -251,6 +257,8 @@ impl Readers {
                 self.spare.close(step);
                 if needs_spare {
                     self.room = Room::Ample;
+                } else if self.room == Room::Silent {
+                    self.room = Room::Short;
                 }
                 step.device.may_be_full = self.room != Room::Ample;
                 self.next_round(step, writes)
@@ -311,7 +319,8 @@ impl Readers {
             let is_ignored =
                 self.channel.connection.is_some() && now >= answers_due_at(self.since, step.device);
             if is_opening && (is_refused || is_ignored) {
-                self.room = Room::Short;
+                let is_in_doubt = !is_refused && self.may_evict();
+                self.room = if is_in_doubt { Room::Silent } else { Room::Short };
             }
             self.retry_at = now + RETEST_AFTER * 4_u32.pow(self.failures);
             self.failures = (self.failures + 1).min(FAILURES_MAX);

@@ -28,6 +28,8 @@ enum WhenFull {
 struct Plc {
     device: Device,
     served: Rc<RefCell<VecDeque<Stream>>>,
+    /// It never gets to see the connections that are made meanwhile.
+    is_stalled: Rc<Cell<bool>>,
 }
 
 async fn next_scan() {
@@ -39,7 +41,12 @@ impl Plc {
     fn new(slots: usize, when_full: WhenFull, in_turn: bool) -> Self {
         let served = Rc::new(RefCell::new(VecDeque::new()));
         let (all, is_busy) = (Rc::clone(&served), Cell::new(false));
+        let is_stalled = Rc::new(Cell::new(false));
+        let misses = Rc::clone(&is_stalled);
         let device = Device::on_connection(async move |mut peer| {
+            if misses.get() {
+                return until(|| !peer.stream.is_open()).await;
+            }
             let is_full = || {
                 all.borrow_mut().retain(Stream::is_open);
                 all.borrow().len() == slots
@@ -60,7 +67,7 @@ impl Plc {
                 peer.answer(&request);
             }
         });
-        Self { device, served }
+        Self { device, served, is_stalled }
     }
 
     /// A line with default settings.
@@ -174,6 +181,22 @@ fn a_drive_that_evicts_gets_no_trial_on_the_connection_that_commands_it() {
         poll_until(&mut rig, now() + AMPLE);
         assert!(plc.has_kept_first_connection(&mut rig), "the drive stops: {slots} slots");
     }
+}
+
+/// Bug 2060.
+#[test]
+fn nor_does_it_after_a_trial_that_it_has_left_unanswered() {
+    let plc = Plc::new(1, WhenFull::Evicts, false);
+    let mut rig = plc.line(true);
+    rig.queue.has_writers = true;
+    assert_eq!(rig.read(WATCHED), Fate::Answered);
+    plc.is_stalled.set(true);
+    poll_until(&mut rig, now() + 25 * SCAN);
+    assert!(rig.report().connects > 1, "there was no trial");
+    plc.is_stalled.set(false);
+    assert_eq!(rig.write(1), Fate::Answered);
+    poll_until(&mut rig, now() + AMPLE);
+    assert!(plc.has_kept_first_connection(&mut rig), "the drive stops");
 }
 
 #[test]
