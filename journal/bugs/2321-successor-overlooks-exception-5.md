@@ -12,5 +12,9 @@ After an inherited write, a unit's first reply to a write waits for one more pro
 ## Fix
 Exception 5 confirms nothing, so it takes the usual path.
 
+That skipped the probe even with `after_exception_5 = "nothing"`, where nothing is noted. If the exception was the earlier write's, this write's reply then confirmed the next, as another model found by reading. Such a unit is now probed as for any other reply.
+
+Other units still get no probe, since their later answer could come before the probe's and cost the station both replies. So if an earlier leader's write outlasts `transit_max_ms`, its exception 5 and later answer may pass for this write's. That hasn't been staged.
+
 ## Test
-`successor_overlooks_exception_5` failed before the fix.
+`successor_overlooks_exception_5` failed before the fix, and `an_exception_5_that_may_be_a_predecessor_s_lets_no_reply_confirm_the_next_write` before its second part.

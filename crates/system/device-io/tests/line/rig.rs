@@ -57,6 +57,8 @@ pub(crate) struct Script {
     pub(crate) wanted: bool,
     pub(crate) is_follower: bool,
     pub(crate) has_predecessor: bool,
+    /// An earlier leader's write may still be on its way.
+    pub(crate) inherits_write: bool,
     pub(crate) has_writers: bool,
     pub(crate) is_deposed: bool,
     pub(crate) lease_ends_at: Option<Instant>,
@@ -326,6 +328,10 @@ impl RequestSource for Script {
     fn may_owe_write(&self, unit: u8) -> bool {
         let count = |writes: &[Order]| writes.iter().filter(|it| it.unit == unit).count();
         count(&self.unanswered.lock()) > count(&self.in_flight)
+    }
+
+    fn inherits_write(&self, _unit: u8) -> bool {
+        self.inherits_write
     }
 
     fn put_off(&self) -> Vec<PutOff> {

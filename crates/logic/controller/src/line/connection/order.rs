@@ -1,5 +1,6 @@
 //! Whose reply it is, where replies carry no ids. [`Debts`](crate::line::device::Debts) has the rule.
 
+use qgate_config::AfterException5;
 use qgate_modbus::function::sets_addresses;
 use qgate_modbus::{Access, Exception, Frame};
 
@@ -70,9 +71,11 @@ impl DeviceConnection {
             return false;
         }
         // That write may have come in after the unit's probes, and then this one's own reply follows.
-        // Exception 5 confirms nothing, and must be noted at once.
+        // An exception 5 that an answer may follow is noted at once, which holds up the next write.
+        let is_final = !is_acknowledgement(reply.pdu)
+            || device.settings.after_exception_5 == Some(AfterException5::Nothing);
         if flight.job.is_write()
-            && !is_acknowledgement(reply.pdu)
+            && is_final
             && !device.debts.is_owing(asked)
             && device.can_vet_connections()
             && step.queue.inherits_write(asked)

@@ -450,3 +450,31 @@ fn a_write_only_unit_that_puts_off_every_write_gets_over_a_missed_one_or_a_takeo
         assert!(!rig.report().diagnosis.unwrap_or_default().contains("exception 5"));
     }
 }
+
+/// Bug 2321.
+#[test]
+fn an_exception_5_that_may_be_a_predecessor_s_lets_no_reply_confirm_the_next_write() {
+    for (line, is_overtaken) in LINES[1..].iter().flat_map(|&it| [(it, true), (it, false)]) {
+        let device = Device::speaking(line.0, async move |peer, request| match request.pdu[..] {
+            [16, .., 1] => {
+                peer.answer_with(&request, &[0x90, 5]);
+                if is_overtaken {
+                    sleep(20 * MS).await;
+                    peer.answer(&request);
+                }
+            }
+            [16, ..] => {
+                sleep(20 * MS).await;
+                peer.answer_with(&request, &[0x90, 3]);
+            }
+            _ => peer.answer(&request),
+        });
+        let mut rig = declaring(&device, line, Some(AfterException5::Nothing));
+        rig.queue.inherits_write = true;
+        let first = rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 1]);
+        rig.queue.inherits_write = false;
+        let second = rig.write_pdu(&[16, 0, 9, 0, 1, 2, 0, 99]);
+        assert_eq!(second, Fate::AnsweredWith([0x90, 3].into()), "{line:?}");
+        assert!(is_overtaken || first == Fate::AnsweredWith([0x90, 5].into()), "{first:?}");
+    }
+}
