@@ -28,7 +28,7 @@ The counts are those of seeds 70701 to 70710, on f8274816: 289 faults, 399,323 c
 | A break means that two nodes were down, and the reverse | 247 breaks, of which 192 were due after one fault of several nodes | held |
 
 ## Where the checker had to change
-The old checker fails every run of 0.7.0, for these reasons. I changed it after I had seen each finding, and **nobody else has read those changes.**
+The old checker fails every run of 0.7.0, for these reasons. I changed it after I had seen each finding, and [the patch](check-of-the-new-rules.patch) has them. [A second reader](second-reading-of-changed-tests.md) found two that are still too loose.
 
 | its finding | cause | the check now |
 | --- | --- | --- |

@@ -1,0 +1,39 @@
+# What the rules of 0.7.0 cost
+
+## A hall's flood
+
+Commit 77053f72 has the new rules for the gate and the log, and no work on speed. It ran in turn with 0.6.0, three times each for 10 s, on an otherwise idle machine with 32 AMD EPYC cores.
+Both were built without link-time optimisation. The load was `qgate plant run --preset hall-flood`, with Zipf 0.3 and controllers of 50 to 150 µs.
+
+| | 0.6.0 | 77053f72 |
+| --- | --- | --- |
+| Writes lost of 165,906; polls unanswered | none | none |
+| p50, ms | 1.84; 1.85; 1.78 | 1.91; 1.80; 1.85 |
+| p99.9, ms | 11.1; 11.2; 9.1 | 13.3; 11.5; 10.9 |
+| Cores | 6.09; 6.06; 5.97 | 6.17; 6.12; 6.15 |
+| Memory, MiB | 212 to 218 | 215 to 222 |
+
+Every run was clean. The nodes take about 1.5% more CPU, and the other ranges overlap.
+
+**These stations are on loopback, where no write needs a proof of its age.** That machine could not make a bridge, so the runs in network namespaces gave nothing.
+An earlier pair of runs in namespaces showed 18% more CPU. We traced that to [bug 2280](bugs/2280-firewalls-answers-are-never-read.md), and haven't repeated the pair since its fix. Each rule's own entry has its other costs.
+
+## The size of the code
+
+The rules were meant to leave less code and fewer timing constants, and **they didn't.** These are the lines under `src`, without tests and the testing crates.
+
+| | lines, against 0.6.0 |
+| --- | --- |
+| `session`, `backlog` and `shard` | -296 |
+| `controller` | +257 |
+| The rest of the logic | +336 |
+| The formats | +522 |
+| The system crates | +944 |
+| The auditor | +1,491 |
+| The other tools and the commands | +447 |
+| **In all** | **+3,701, or 3%** |
+
+Named constants of type `Duration` went from 323 to 330.
+
+The prototype of the first three rules had removed 860 lines, and we took that for the result. It lacked the list of unprobed hosts, the budget for probes and the advice in `status`, which took most of that back.
+A refusal needs a setting, a check, a note in the chain and a message, and together those are as long as the guess that they replace. The second connection and the readers of breaks are new, and replaced almost nothing.
