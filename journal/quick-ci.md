@@ -27,3 +27,25 @@ only in `deep`, and returns to CI when its bug is fixed.
 
 A review had guessed that compiling was the main cost. That was true only of the planted bugs: with
 its dependencies at hand, the workspace and its tests build in 90 s.
+
+## An inner loop, and two lanes
+
+By 0.6.0 the whole run took 31 minutes again. The aims were two minutes for the logic alone, and under 20 for everything.
+
+`.ci/run quick` runs 826 tests of the logic and the simulator, with 2,000 seeds. They took 90 s on 32 cores, and a build of the logic and its dependencies 75 s more, beside another build.
+
+The full run gives half of the cores to the work that waits, and half to the work that computes. The latter builds in memory, so that it stalls no flush. No check was removed. **It took 25 minutes, so that aim is missed.**
+
+| step, on 32 cores | seconds |
+| --- | --- |
+| The install, with its packages at hand | 33 |
+| The linters beside the build | 351 |
+| Then, on 16 cores: the black boxes; 317 fault cases; 2,076 tests | 113; 527; 473 |
+| Beside those, on the other 16: the simulator; the install from git | 221; 575 |
+| 128 planted bugs, from the start and on those same cores | under 1,464 |
+
+Our first order put the planted bugs after the simulator. They had caught none after 20 minutes, since they first build their own tree and run each test without its bug. They now start at once, in eight copies.
+
+The lane that waits takes 19 minutes with its cores mostly idle, so it should next run more cases at once. The other lane would then need those cores too.
+
+That run also showed that three planted bugs had named tests which caught them only by the luck of a seed. Other scripts still caught each, and the patches now name those.
