@@ -1,7 +1,7 @@
 //! What an engine is told about its plant, and the names by which callers refer to its parts.
 
 use qgate_consensus::{CellId, CellKey};
-pub use qgate_controller::{ControllerConfig, DeviceId, Meaning, RepeatRules};
+pub use qgate_device::{ControllerConfig, DeviceId, Meaning, RepeatRules};
 
 /// One controller, as numbered by [`Engine::controller`](crate::Engine::controller). The number
 /// stays the same for as long as its cell is in the engine.

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use qgate_consensus::{CellKey, Fifo, Instant, Journal};
-use qgate_controller::{Clock, Requester};
+use qgate_device::{Clock, Requester};
 use qgate_types::Packed;
 
 use crate::request::Event;

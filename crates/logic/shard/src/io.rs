@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Event, Instant, Journal, Now, Urgency};
-use qgate_controller::{SocketId, Sockets};
+use qgate_device::{SocketId, Sockets};
 use qgate_load::CoreUse;
 
 use crate::{Network, Shard};

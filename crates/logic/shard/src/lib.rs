@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Instant, Journal, Now};
 use qgate_config::Controller;
-use qgate_controller::Report;
+use qgate_device::Report;
 use qgate_load::Pace;
 
 pub use self::io::{Io, Progress, Ready, StationNews};

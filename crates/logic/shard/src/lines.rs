@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use qgate_cell::{ControllerId, Engine, Instant, Journal, Now, Visit};
 use qgate_config::Controller;
-use qgate_controller::{Line, Report, SocketId};
+use qgate_device::{Line, Report, SocketId};
 use qgate_prefetch::prefetch;
 use slab::Slab;
 

@@ -1,7 +1,7 @@
-//! The kernel's sockets, for a [`Line`](qgate_controller::Line).
+//! The kernel's sockets, for a [`Line`](qgate_device::Line).
 //!
 //! [`DeviceSockets`] makes the system calls and decides nothing. The line's logic is all in
-//! `qgate-controller`, which the simulator runs too.
+//! `qgate-device`, which the simulator runs too.
 
 mod departure;
 mod repair;

@@ -9,7 +9,7 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use qgate_address::{Header, Position, Tap};
-use qgate_controller::{Overheard, Segment};
+use qgate_device::{Overheard, Segment};
 use qgate_fence::{Mark, now_ns};
 use socket2::SockRef;
 

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_config::Address;
-use qgate_controller::{DialError, Lookup, Resolution};
+use qgate_device::{DialError, Lookup, Resolution};
 use qgate_fence::{Cover, Fence, Route};
 
 pub(crate) struct Resolver {

@@ -12,7 +12,7 @@ use mio::{Interest, Registry, Token};
 use qgate_address::{Position, Way, Ways};
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_controller::{
+use qgate_device::{
     Dial, DialError, Guard, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets,
 };
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};

@@ -10,9 +10,7 @@ use mio::Interest;
 use mio::unix::SourceFd;
 use qgate_cell::Instant;
 use qgate_config::{Controller, Protocol};
-use qgate_controller::{
-    Dial, DialError, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets,
-};
+use qgate_device::{Dial, DialError, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets};
 
 use crate::TcpSockets;
 use crate::sockets::{Aim, mark_until};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mio::Registry;
 use mio::event::Event;
 use qgate_address::Ways;
-use qgate_controller::SocketId;
+use qgate_device::SocketId;
 use qgate_device_io::{DeviceSockets, TcpSockets};
 use qgate_fence::Fence;
 use qgate_shard::Ready;

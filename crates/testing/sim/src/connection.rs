@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
-use qgate_session::TcpState;
+use qgate_station::TcpState;
 
 use crate::NodeIndex;
 use crate::clock::{Time, ms};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_chain::WriteRef;
-use qgate_controller::{Overheard, Segment as Interjection, SocketId};
+use qgate_device::{Overheard, Segment as Interjection, SocketId};
 
 use crate::clock::{Time, ms};
 use crate::env::{Action, Env, trace};

@@ -6,7 +6,7 @@ use qgate_chain::{PutOff, PutOffNews, Summary, Topic, Unread, WriteRef};
 use qgate_consensus::{
     CONNECT_TIME, CellId, Instant, Journal, Lateness, Now, PEERS, Timing, drift, micros,
 };
-use qgate_controller::{
+use qgate_device::{
     Accepts, Authority, Backlog, Controller, Destination, Dispatch, Permit, Poll, RequestId,
     RequestSource, Resolution, Succession, Supersedes, WriteResult,
 };

@@ -7,7 +7,7 @@ use qgate_consensus::wire::{self, LinkMessage, PACKET_BYTES_MAX, PacketError, Su
 use qgate_consensus::{
     Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId, PeerIndex, Priority,
 };
-use qgate_controller::FIRST_REPEAT;
+use qgate_device::FIRST_REPEAT;
 use qgate_tally::Step;
 
 use super::Engine;

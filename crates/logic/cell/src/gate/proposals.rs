@@ -3,7 +3,7 @@
 use qgate_chain::{DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, Topic, Write};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, PeerId};
-use qgate_controller::Requester;
+use qgate_device::Requester;
 
 use super::Gate;
 use crate::host::Host;

@@ -8,7 +8,7 @@ use qgate_cell::{
     CellConfig, CellId, ControllerConfig, ControllerId, Engine, Event, Identity, Instant, NoDisk,
     Now, Reply, Request, Restored, Ticket, Timing,
 };
-use qgate_controller::{Accepts, Dispatch, RequestSource, WriteResult};
+use qgate_device::{Accepts, Dispatch, RequestSource, WriteResult};
 use qgate_types::Delivery;
 
 const NODES: [&str; 3] = ["a", "b", "c"];

@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::LazyLock;
 
 use qgate_cell::{Instant, Now, SocketState, Stragglers};
-use qgate_session::{Position, Received, Socket, TcpState};
+use qgate_station::{Position, Received, Socket, TcpState};
 
 use super::Network;
 

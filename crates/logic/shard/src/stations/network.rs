@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use qgate_cell::{Instant, Now, Reply, SocketState, Stragglers, Ticket};
 use qgate_chain::WallTime;
-use qgate_session::Socket;
+use qgate_station::Socket;
 
 /// The sockets on which stations reach one shard. No call blocks, and dropping a socket closes it.
 pub trait Network {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use qgate_cell::{
     CellConfig, ControllerConfig, ControllerId, Engine, Identity, NoDisk, Restored, Timing,
 };
-use qgate_session::{Arrived, Socket, Taken};
+use qgate_station::{Arrived, Socket, Taken};
 
 use super::admission::ACCEPTS_MAX;
 use super::loopback::{self, Loopback};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Instant, Journal};
 use qgate_config::Caller;
-use qgate_controller::Presence;
-use qgate_session::Socket;
+use qgate_device::Presence;
+use qgate_station::Socket;
 
 use super::connection::Connection;
 use super::{Network, Stations};

@@ -10,7 +10,7 @@ use qgate_chain::{
     DropReason, Origin, PutOff, PutOffNews, Record, Summary, Topic, WallTime, WriteRef,
 };
 use qgate_config::Controller;
-use qgate_controller::{
+use qgate_device::{
     self as real, Accepts, Authority, Backlog, Demand, Line, Poll, Queue, QueuedWrite, Readiness,
     Report, RequestId, RequestSource, Requester, SocketId, Sockets, Succession, Supersedes,
     WriteResult,

@@ -11,7 +11,7 @@ use qgate_cell::{
 use qgate_chain::Members;
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
-use qgate_controller::allows_further_connections;
+use qgate_device::allows_further_connections;
 use qgate_fence::Fence;
 use qgate_paths::Path;
 use qgate_shard::throttle::Throttle;
@@ -196,9 +196,9 @@ impl System {
             port: Some(settings.port),
             awaits_source: shard.engine.write_source(id) == WriteSource::Pending,
             line: match report.state {
-                qgate_controller::LineState::Idle => LineState::Idle,
-                qgate_controller::LineState::Up => LineState::Up,
-                qgate_controller::LineState::Down => LineState::Down,
+                qgate_device::LineState::Idle => LineState::Idle,
+                qgate_device::LineState::Up => LineState::Up,
+                qgate_device::LineState::Down => LineState::Down,
             },
             path: self.paths.to(settings),
             answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),

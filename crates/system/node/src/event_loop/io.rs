@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Event, Instant, Now, Urgency};
-use qgate_controller::Sockets;
+use qgate_device::Sockets;
 use qgate_load::CoreUse;
 use qgate_shard::{Io, Progress, Ready};
 use qgate_store::Notice;

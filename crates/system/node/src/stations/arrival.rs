@@ -14,7 +14,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use qgate_cell::{Instant, Now};
 use qgate_chain::WallTime;
-use qgate_session::Received;
+use qgate_station::Received;
 
 use super::stamped::{self, Stamped};
 use crate::clock;
@@ -127,7 +127,7 @@ mod tests {
     use std::thread::sleep;
 
     use proptest::prelude::*;
-    use qgate_session::{Arrived, Scratch, Session, Settings, Socket, Taken};
+    use qgate_station::{Arrived, Scratch, Session, Settings, Socket, Taken};
 
     use super::*;
     use crate::stations::tcp::TcpSocket;

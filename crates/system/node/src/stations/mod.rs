@@ -1,4 +1,4 @@
-//! The system calls of the stations' side. Its logic is in [`qgate_shard`] and [`qgate_session`].
+//! The system calls of the stations' side. Its logic is in [`qgate_shard`] and [`qgate_station`].
 
 mod arrival;
 mod port;

@@ -3,7 +3,7 @@
 use std::io;
 
 use qgate_cell::{Instant, Now};
-use qgate_session::{Position, Received, Socket, TcpState};
+use qgate_station::{Position, Received, Socket, TcpState};
 use qgate_types::Carrier;
 
 use super::tcp::TcpSocket;

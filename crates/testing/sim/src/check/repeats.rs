@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, Receipt};
-use qgate_commands::Series;
+use qgate_repeats::Series;
 
 use super::attempts::{Attempt, LONG_WINDOW, PROMPT, at_least, at_most, command, likeness};
 use super::{Evidence, Finding, ensure};

@@ -2,7 +2,7 @@
 
 use qgate_cell::{CellId, DeclareError, Parting, Standing};
 use qgate_chain::{Members, Summary};
-use qgate_controller::SocketId;
+use qgate_device::SocketId;
 use qgate_shard::Progress;
 
 use super::cells::rank;

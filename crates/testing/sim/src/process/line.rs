@@ -12,7 +12,7 @@ use std::time::Duration;
 use qgate_cell::Instant;
 use qgate_chain::WriteRef;
 use qgate_config::Controller;
-use qgate_controller::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
 use qgate_fence::slew_max;
 use qgate_modbus::{Access, Frame, classify};
 

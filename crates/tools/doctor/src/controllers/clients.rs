@@ -9,7 +9,7 @@ use std::time::Duration;
 use mio::{Events, Token};
 use qgate_cell::{Instant, Timing};
 use qgate_config::Controller;
-use qgate_controller::{
+use qgate_device::{
     Accepts, Authority, Backlog, Dispatch, Line, Permit, Poll, RequestSource, SocketId, WriteResult,
 };
 use qgate_device_io::{DeviceSockets, TcpSockets};

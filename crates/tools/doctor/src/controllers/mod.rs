@@ -12,7 +12,7 @@ mod survey;
 use std::time::Duration;
 
 use qgate_config::{Address, Cell, Controller, Node, Plant, RuleMode};
-use qgate_controller::allows_further_connections;
+use qgate_device::allows_further_connections;
 use rayon::prelude::*;
 
 use self::survey::{Connections, Survey, Way, survey};

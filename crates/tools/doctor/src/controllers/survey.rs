@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use qgate_config::{Controller, Protocol};
-use qgate_controller::allows_further_connections;
+use qgate_device::allows_further_connections;
 
 use super::clients::Clients;
 

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 use qgate_chain::{Summary, WriteRef};
 use qgate_consensus::{Consensus, Instant};
-use qgate_controller::{Controller, Destination, Resolution};
+use qgate_device::{Controller, Destination, Resolution};
 
 use super::Source;
 use crate::gate::Controllers;

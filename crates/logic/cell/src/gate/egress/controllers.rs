@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome};
 use qgate_consensus::{CellKey, InlineFifo, Instant, Log, Timing};
-use qgate_controller::{Controller, QueuedWrite, Transit, is_unanswered};
+use qgate_device::{Controller, QueuedWrite, Transit, is_unanswered};
 
 use self::identity::{FormerName, List};
 use self::listings::Listings;

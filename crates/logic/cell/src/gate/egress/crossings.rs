@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use qgate_chain::Record;
-use qgate_commands::{Kept, Run, Runs, Verdict};
 use qgate_consensus::{Instant, Log};
+use qgate_repeats::{Kept, Run, Runs, Verdict};
 use qgate_types::DATAGRAM_AGE_MAX;
 
 use super::Controllers;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, Progress};
-use qgate_controller::{
+use qgate_device::{
     Accepts, Controller, ControllerConfig, Demand, Dropped, QueuedWrite, Requester,
 };
 

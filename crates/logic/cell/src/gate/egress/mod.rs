@@ -1,7 +1,7 @@
 //! The gate's side towards the controllers, which is mostly the leader's.
 //!
 //! [`writes`] and [`polls`] put each request in its controller's
-//! [`Queue`](qgate_controller::Queue), and send the result back to the node where it arrived. It makes
+//! [`Queue`](qgate_device::Queue), and send the result back to the node where it arrived. It makes
 //! no difference whether that is this node.
 
 mod controllers;
@@ -19,8 +19,8 @@ mod writes;
 
 use qgate_chain::{Outcome, Record, WriteRef};
 use qgate_consensus::{CellKey, Consensus, Fifo, Instant, Log, PeerIndex, wire};
-pub(crate) use qgate_controller::Controller;
-use qgate_controller::Requester;
+pub(crate) use qgate_device::Controller;
+use qgate_device::Requester;
 
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_chain::Origin;
 use qgate_consensus::{CellKey, Consensus, PeerId, micros};
-use qgate_controller::{Asker, Meaning, Poll, ReadPdu, RequestId, Requester};
+use qgate_device::{Asker, Meaning, Poll, ReadPdu, RequestId, Requester};
 
 use super::Egress;
 use crate::gate::revisions::Revisions;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use qgate_chain::Origin;
-use qgate_commands::{Tries, Try};
 use qgate_consensus::{Instant, Log, Now};
+use qgate_repeats::{Tries, Try};
 
 use super::{Controllers, Egress};
 use crate::config::DeviceId;

@@ -5,7 +5,7 @@
 
 use qgate_chain::{DropReason, Outcome, Outcomes, Record, Summary, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Progress};
-use qgate_controller::{Cause, Controller, Hold, Permit, Supersedes, Transit};
+use qgate_device::{Cause, Controller, Hold, Permit, Supersedes, Transit};
 
 use super::Egress;
 use super::marks::mark_in;

@@ -19,7 +19,7 @@ use qgate_chain::{
     Names, Observed, Opened, Outcome, Record, Summary, Topic, WallTime, may_set_values,
 };
 use qgate_consensus::{Consensus, Instant, Log, Now};
-use qgate_controller::Poll;
+use qgate_device::Poll;
 use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
 use qgate_types::Pdu;
 use run::{Run, Sighting};

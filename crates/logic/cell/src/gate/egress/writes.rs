@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Transport, Write, WriteRef};
-use qgate_commands::{Kept, Policy, Try};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros, wire};
-use qgate_controller::{Accepts, Dispatch, Permit, Presence, QueuedWrite, Requester, WriteResult};
+use qgate_device::{Accepts, Dispatch, Permit, Presence, QueuedWrite, Requester, WriteResult};
+use qgate_repeats::{Kept, Policy, Try};
 use qgate_types::{DATAGRAM_AGE_MAX, Pdu};
 
 use super::{DeferredReply, Egress};

@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use qgate_cell::WriteSource;
-use qgate_controller::{Segment, SocketId, Sockets};
+use qgate_device::{Segment, SocketId, Sockets};
 use qgate_netlab::{Host, Paths, Switch};
 
 use super::device::{Device, Peer};

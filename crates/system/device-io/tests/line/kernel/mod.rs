@@ -15,7 +15,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Token};
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_controller::SocketId;
+use qgate_device::SocketId;
 use qgate_device_io::TcpSockets;
 use qgate_fence::{Fence, Policy, now_ns};
 

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpListener;
 
 use qgate_cell::WriteSource;
-use qgate_controller::{Demand, LineState, Supersedes};
+use qgate_device::{Demand, LineState, Supersedes};
 
 use super::Rig;
 use super::device::{Device, Peer};

@@ -1,6 +1,6 @@
 //! A write that lies in a stalled link, and one that is lost in a cut one.
 
-use qgate_controller::Supersedes;
+use qgate_device::Supersedes;
 use qgate_fence::Policy;
 use qgate_netlab::{Paths, Switch};
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use qgate_config::{Controller, MatchReplies};
-use qgate_controller::{Demand, LineState};
+use qgate_device::{Demand, LineState};
 
 use super::clock::{sleep, until};
 use super::device::Device;

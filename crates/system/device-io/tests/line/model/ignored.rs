@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use qgate_config::Protocol::{RtuOverTcp, Tcp};
-use qgate_controller::Demand;
+use qgate_device::Demand;
 
 use super::clock::{now, sleep, until};
 use super::device::Device;

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use qgate_cell::Instant;
 use qgate_config::MatchReplies;
 use qgate_config::Protocol::{self, RtuOverTcp, Tcp};
-use qgate_controller::Demand;
+use qgate_device::Demand;
 use qgate_modbus::{Span, Table};
 
 use super::bus::{Bus, UNITS};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_controller::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
 
 use super::clock::{self, now};
 use crate::rig::Network;

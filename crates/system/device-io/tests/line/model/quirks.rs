@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qgate_chain::DropReason;
 use qgate_config::MatchReplies;
-use qgate_controller::LineState;
+use qgate_device::LineState;
 
 use super::clock::{now, sleep};
 use super::device::Device;
@@ -500,7 +500,7 @@ fn nor_does_it_count_as_up_on_a_follower_that_has_only_connected() {
     let mut rig = Rig::new(device.address, |_| {});
     rig.queue.is_follower = true;
     rig.run_until(|rig| rig.queue.reached == Some(true));
-    assert_eq!(rig.report().state, qgate_controller::LineState::Idle);
+    assert_eq!(rig.report().state, qgate_device::LineState::Idle);
 }
 
 #[test]
@@ -515,6 +515,6 @@ fn a_new_leader_does_not_count_a_device_that_will_hang_up_as_up() {
     rig.queue_poll(1, 1);
     rig.run_for(TIMEOUT / 4);
     let report = rig.report();
-    let is_up = report.state == qgate_controller::LineState::Up && report.diagnosis.is_none();
+    let is_up = report.state == qgate_device::LineState::Up && report.diagnosis.is_none();
     assert!(!is_up, "it counts as up without an answer");
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qgate_cell::{Instant, WriteSource};
-use qgate_controller::Demand;
+use qgate_device::Demand;
 
 use super::Rig;
 use super::clock::{now, sleep, until};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use qgate_controller::Demand;
+use qgate_device::Demand;
 
 use super::clock::now;
 use crate::rig::{Dispatch, Fate, MS, Network, Rig};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qgate_controller::Demand;
+use qgate_device::Demand;
 
 use super::clock::{now, sleep, until};
 use super::device::Device;

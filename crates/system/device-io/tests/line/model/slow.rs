@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{HashSet, VecDeque};
 use std::rc::Rc;
 
-use qgate_controller::Demand;
+use qgate_device::Demand;
 
 use super::clock::{now, sleep, stall, until};
 use super::device::{Device, Peer};

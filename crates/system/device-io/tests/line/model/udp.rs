@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::{Controller, Protocol};
-use qgate_controller::{Dial, DialError, Guard, Segment, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, Segment, SocketId, SocketPath, Sockets};
 use qgate_modbus::Frame;
 
 use super::TIMEOUT;

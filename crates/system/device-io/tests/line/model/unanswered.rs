@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use qgate_config::{MatchReplies, Protocol};
-use qgate_controller::Demand;
+use qgate_device::Demand;
 
 use super::clock::{now, sleep};
 use super::device::Device;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use qgate_config::{Controller, MatchReplies, Protocol};
-use qgate_controller::{Demand, SHOWN_FOR};
+use qgate_device::{Demand, SHOWN_FOR};
 
 use super::clock::{now, sleep, until};
 use super::device::{Device, Peer};

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use qgate_cell::{Instant, Now};
 use qgate_config::StationTls;
-use qgate_session::Socket;
+use qgate_station::Socket;
 
 use super::TlsPort;
 use super::peer::Refusal;

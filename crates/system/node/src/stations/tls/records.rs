@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qgate_chain::WallTime;
 use qgate_config::StationTls;
-use qgate_session::Socket;
+use qgate_station::Socket;
 use rustls::{ServerConfig, ServerConnection};
 
 use super::hello;

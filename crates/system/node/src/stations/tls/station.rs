@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use std::sync::{Arc, Weak};
 
 use qgate_cell::{Instant, Now};
-use qgate_session::{Position, Received, Socket, TcpState};
+use qgate_station::{Position, Received, Socket, TcpState};
 use qgate_types::Carrier;
 
 use super::TlsPort;

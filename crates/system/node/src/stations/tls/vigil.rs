@@ -1,7 +1,7 @@
 //! Probes a station while it works out its signature, so that its silence doesn't pass for a cut.
 
 use qgate_cell::Instant;
-use qgate_session::{Freshness, Socket};
+use qgate_station::{Freshness, Socket};
 
 #[derive(Default)]
 pub(super) struct Vigil {

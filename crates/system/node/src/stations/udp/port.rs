@@ -244,7 +244,7 @@ mod tests {
     use std::net::UdpSocket;
     use std::time::{Duration, Instant};
 
-    use qgate_session::Socket as _;
+    use qgate_station::Socket as _;
 
     use super::*;
 

@@ -7,7 +7,7 @@ use nix::sys::socket::setsockopt;
 use nix::{setsockopt_impl, sockopt_impl};
 use qgate_cell::{Instant, Now, SocketState, Stragglers};
 use qgate_chain::WallTime;
-use qgate_session::{Position, Received, Socket, TcpState};
+use qgate_station::{Position, Received, Socket, TcpState};
 use qgate_types::Carrier;
 use rustix::net::RecvFlags;
 

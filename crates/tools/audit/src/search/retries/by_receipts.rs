@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use qgate_chain::{DropReason, Outcome, Record, Statement, WallTime};
-use qgate_commands::{Command, RETRY_WINDOW, Series};
 use qgate_history::{BLOCK_RECORDS, Records, block_of};
+use qgate_repeats::{Command, RETRY_WINDOW, Series};
 
 use crate::error::Error;
 use crate::search::item::Entry;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_consensus::{Consensus, ControllerSet, Instant, PEERS, Phase};
-use qgate_controller::Controller;
+use qgate_device::Controller;
 use qgate_types::DELAY_MAX;
 
 use super::Controllers;

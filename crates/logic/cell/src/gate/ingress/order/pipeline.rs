@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use qgate_chain::IdStyle;
 use qgate_consensus::{Fifo, Instant};
-use qgate_controller::{Meaning, StationKey};
+use qgate_device::{Meaning, StationKey};
 use qgate_modbus::Span;
 use qgate_types::{DELAY_MAX, Ticket};
 use smallvec::SmallVec;

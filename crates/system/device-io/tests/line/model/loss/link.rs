@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_controller::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
 
 use super::tcp::{LINUX, Packet, Stack, Tcp};
 use crate::model::clock::{self, now};

@@ -9,7 +9,7 @@ mod tcp;
 use std::time::Duration;
 
 use qgate_config::{Controller, MatchReplies};
-use qgate_controller::{Losses, Supersedes};
+use qgate_device::{Losses, Supersedes};
 
 use self::link::{Kind, Link};
 use self::tcp::{LINUX, LWIP, NAGLE, Stack};

@@ -2,7 +2,7 @@
 
 use qgate_chain::DropReason;
 use qgate_modbus::Exception;
-use qgate_session::{Settings, Taken};
+use qgate_station::{Settings, Taken};
 use qgate_types::Reply;
 
 use crate::rig::{DROPPED, Rig, SETTINGS, Seen, command, mbap, poll, rtu};

@@ -6,8 +6,8 @@ use qgate_chain::IdStyle::{Counting, Opening};
 use qgate_chain::{
     Answer, DropReason, IdStyle, Origin, Outcome, Session, Transport, WallTime, Write, WriteVersion,
 };
-use qgate_commands::Verdict::{Ambiguous, New, WaitFor};
-use qgate_commands::{Kept, Policy, Run, Runs};
+use qgate_repeats::Verdict::{Ambiguous, New, WaitFor};
+use qgate_repeats::{Kept, Policy, Run, Runs};
 use qgate_types::Instant;
 
 const ANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1, answer: Answer::Echo };

@@ -3,7 +3,7 @@
 
 use proptest::prelude::*;
 use qgate_modbus::Frame;
-use qgate_session::Settings;
+use qgate_station::Settings;
 use qgate_types::{Instant, Reply};
 
 use crate::rig::{DROPPED, MS, Rig, SETTINGS, Seen, mbap, rtu};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_chain::IdStyle::{Counting, Opening, Reused};
 
-use qgate_session::{Freshness, Settings, TcpState};
+use qgate_station::{Freshness, Settings, TcpState};
 use qgate_types::{Reply, Snapshot};
 
 use crate::rig::{MS, Rig, SETTINGS, TRANSIT, both_clocks, command, poll, rtu};

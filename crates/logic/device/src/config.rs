@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use qgate_chain::{Hash, Write};
-use qgate_commands::Policy;
 use qgate_config::Station;
 use qgate_modbus::Span;
+use qgate_repeats::Policy;
 use qgate_types::Timing;
 use serde::{Deserialize, Serialize};
 

@@ -89,7 +89,7 @@ fn after_a_long_count_a_resend_gets_its_answer_again_unless_that_was_a_rejection
 #[test]
 fn a_write_under_the_id_of_a_refusal_does_not_run() {
     for (last, next, is_barred) in [(1, 1, true), (300, 300, true), (300, 301, false)] {
-        let mut rig = Rig::new(qgate_session::Settings { tells_of_drops: true, ..SETTINGS });
+        let mut rig = Rig::new(qgate_station::Settings { tells_of_drops: true, ..SETTINGS });
         (1..last).for_each(|id| _ = rig.exchange(&command(id, 0)));
         let first = rig.ask(&command(last, 1));
         assert!(!rig.end(&first, crate::rig::DROPPED).is_empty());
@@ -101,7 +101,7 @@ fn a_write_under_the_id_of_a_refusal_does_not_run() {
 /// Bug 1315.
 #[test]
 fn a_broadcast_between_two_tries_costs_the_second_nothing() {
-    let mut rig = Rig::new(qgate_session::Settings { broadcasts: true, ..SETTINGS });
+    let mut rig = Rig::new(qgate_station::Settings { broadcasts: true, ..SETTINGS });
     let missed = rig.ask(&poll(0, 1));
     rig.end(&missed, Reply::Ignored);
     rig.wait(500);

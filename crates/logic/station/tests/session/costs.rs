@@ -1,6 +1,6 @@
 //! What a request may cost its session.
 
-use qgate_session::{Arrived, Scratch, Taken};
+use qgate_station::{Arrived, Scratch, Taken};
 use qgate_types::Reply;
 
 use crate::rig::{Rig, SETTINGS, both_clocks, command, poll};

@@ -1,6 +1,6 @@
 //! What a session says of each write's answer.
 
-use qgate_session::{Dating, Settings, Taken};
+use qgate_station::{Dating, Settings, Taken};
 use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
 use qgate_types::{Instant, Reply};
 

@@ -2,7 +2,7 @@
 
 use qgate_modbus::RequestLength;
 use qgate_modbus::rtu::Error::UnknownLength;
-use qgate_session::{BadFraming, OUTSTANDING_MAX, ReadError, Scratch, Settings, Taken};
+use qgate_station::{BadFraming, OUTSTANDING_MAX, ReadError, Scratch, Settings, Taken};
 use qgate_types::Reply;
 
 use crate::rig::{Rig, SETTINGS, Seen, both_clocks, command, mbap, rtu};

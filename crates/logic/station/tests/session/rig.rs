@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, WallTime};
 use qgate_modbus::{Dialect, Frame};
-use qgate_session::{
+use qgate_station::{
     Arrived, Position, Received, Scratch, Session, Settings, Socket, Taken, TcpState,
 };
 use qgate_types::{Carrier, Delivery, Instant, Now, Reply, Snapshot, Ticket};

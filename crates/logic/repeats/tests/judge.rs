@@ -7,8 +7,8 @@ use qgate_chain::{
     Answer, Attempt, DropReason, IdStyle, Origin, Outcome, Receipt, Receipts, Session, Statement,
     Unsettled, WallTime, Write, WriteVersion,
 };
-use qgate_commands::Verdict::{Ambiguous, New, WaitFor};
-use qgate_commands::{Ages, Commands, Policy, Verdict, Witnesses};
+use qgate_repeats::Verdict::{Ambiguous, New, WaitFor};
+use qgate_repeats::{Ages, Commands, Policy, Verdict, Witnesses};
 use qgate_types::Instant;
 
 const ANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1, answer: Answer::Echo };
