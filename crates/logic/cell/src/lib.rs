@@ -52,6 +52,7 @@ pub use qgate_consensus::{
     Lateness, MoveError, NoDisk, Now, Parting, Past, PeerId, Phase, Progress, RestartWait,
     Restored, Timing, Urgency, drift, last_loss,
 };
+pub use qgate_device::Traffic;
 pub use qgate_types::{
     AddressConfig, AddressStatus, Claim, Demand, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS, Side,
     Sightings, SocketState, Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,

@@ -29,6 +29,7 @@ mod line;
 mod queue;
 mod reach;
 mod station_key;
+mod traffic;
 mod work;
 
 pub use acknowledged::Acknowledged;
@@ -51,4 +52,5 @@ pub use line::stream::Void;
 pub use queue::{Presence, Queue, QueuedWrite, Readiness, SentWrite};
 pub use reach::Reach;
 pub use station_key::StationKey;
+pub use traffic::Traffic;
 pub use work::{Clock, FIRST_REPEAT};

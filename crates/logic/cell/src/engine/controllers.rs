@@ -8,7 +8,7 @@ use qgate_consensus::{
 };
 use qgate_device::{
     Accepts, Authority, Backlog, Controller, Destination, Dispatch, Permit, Poll, RequestId,
-    RequestSource, Resolution, Succession, Supersedes, WriteResult,
+    RequestSource, Resolution, Succession, Supersedes, Traffic, WriteResult,
 };
 use qgate_types::WriteSource;
 
@@ -72,6 +72,14 @@ impl<J: Journal> Engine<J> {
         self.cells
             .get(cell.number)
             .map_or(self.host.base.timing, |it| it.gate.controllers().timing(slot))
+    }
+
+    /// What became of a controller's requests while this node led.
+    pub fn traffic_of(&self, ControllerId { cell, slot }: ControllerId) -> Traffic {
+        self.cells
+            .get(cell.number)
+            .map(|it| it.gate.controllers()[slot].traffic)
+            .unwrap_or_default()
     }
 
     /// How urgent a controller is: the deadline of its next write, or else of one that came now.

@@ -24,6 +24,7 @@ use crate::holds::Holds;
 use crate::lag::Lag;
 use crate::queue::{Queue, QueuedWrite, Readiness, SentWrite};
 use crate::reach::Reach;
+use crate::traffic::Traffic;
 use crate::work::{Clock, WorkClock};
 
 /// One controller's queue, and what keeps the requests in it waiting.
@@ -38,6 +39,8 @@ pub struct Controller {
     pub reach: Reach,
     /// How long its writes have been taking.
     pub lag: Lag,
+    /// What became of its requests.
+    pub traffic: Traffic,
     /// The writes before this index may have come from another source port than the present one.
     pub same_port_from: u64,
     /// Its place in the plant file, or none once it has been removed.
@@ -70,6 +73,7 @@ impl Controller {
             holds: Holds::default(),
             reach: Reach::default(),
             lag: Lag::default(),
+            traffic: Traffic::default(),
             same_port_from: 0,
             place: None,
             is_wanted: false,
@@ -241,6 +245,7 @@ impl Controller {
         });
         let worked = self.discount(clock, in_vain);
         self.queue.handle_poll_ended(clock.now, poll);
+        self.traffic.polls += 1;
         answer.inspect(|_| self.reach.note_served());
         std::iter::from_fn(move || {
             let asker = self.queue.pop_served(poll)?;

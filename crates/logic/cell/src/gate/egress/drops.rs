@@ -26,7 +26,7 @@ impl Egress {
         loop {
             self.expire(host, consensus, slot);
             match self.controllers[slot].pop_unanswerable_write(host.clock(), log.commit_len()) {
-                Some(dropped) => self.settle_dropped(host, consensus, dropped),
+                Some(dropped) => self.settle_dropped(host, consensus, slot, dropped),
                 None if accepts.writes() && self.drop_blocking_suspect(host, consensus, slot) => {}
                 None => break,
             }
@@ -40,7 +40,7 @@ impl Egress {
         self.controllers[slot].note_blame(clock);
         while let Some(it) = self.controllers[slot].pop_expired_write(host, clock, log.commit_len())
         {
-            self.settle_dropped(host, consensus, it);
+            self.settle_dropped(host, consensus, slot, it);
         }
         while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(clock.now) {
             reply_to_poll(host, self.cell, asker, PollEnd::Lost);
@@ -109,7 +109,13 @@ impl Egress {
         reason: DropReason,
     ) {
         while let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER) {
-            self.settle(host, consensus, it.write, it.requester, Outcome::Dropped(reason));
+            self.settle(
+                host,
+                consensus,
+                (it.write, Some(slot)),
+                it.requester,
+                Outcome::Dropped(reason),
+            );
         }
     }
 
@@ -143,7 +149,7 @@ impl Egress {
         self.settle(
             host,
             consensus,
-            it.write,
+            (it.write, Some(slot)),
             it.requester,
             Outcome::Dropped(DropReason::Duplicate),
         );
@@ -154,7 +160,7 @@ impl Egress {
         &mut self,
         host: &mut Host,
         consensus: &Consensus,
-        write: WriteRef,
+        (write, slot): (WriteRef, Option<usize>),
         requester: Requester,
         outcome: Outcome<&[u8]>,
     ) {
@@ -165,11 +171,24 @@ impl Egress {
         {
             self.refusals.tries.end(host.instant(), write.index, &outcome);
         }
-        self.settle_after(host, consensus, write, requester, outcome, Duration::ZERO);
+        self.settle_after(host, consensus, (write, slot), requester, outcome, Duration::ZERO);
     }
 
-    fn settle_dropped(&mut self, host: &mut Host, consensus: &Consensus, dropped: Dropped) {
+    fn settle_dropped(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        slot: usize,
+        dropped: Dropped,
+    ) {
         let Dropped { queued: QueuedWrite { write, requester, .. }, reason, worked } = dropped;
-        self.settle_after(host, consensus, write, requester, Outcome::Dropped(reason), worked);
+        self.settle_after(
+            host,
+            consensus,
+            (write, Some(slot)),
+            requester,
+            Outcome::Dropped(reason),
+            worked,
+        );
     }
 }

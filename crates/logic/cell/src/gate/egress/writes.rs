@@ -70,7 +70,14 @@ impl Egress {
                 return self.reply_to_write(host, sent.requester, None, Outcome::InDoubt, worked);
             }
         };
-        self.settle_after(host, consensus, permit.write(), sent.requester, outcome, worked);
+        self.settle_after(
+            host,
+            consensus,
+            (permit.write(), Some(slot)),
+            sent.requester,
+            outcome,
+            worked,
+        );
     }
 
     pub(in crate::gate) fn handle_writer(&mut self, now: Instant, slot: usize, presence: Presence) {
@@ -253,12 +260,18 @@ impl Egress {
             )
         });
         if let Err(reason) = queued {
-            return self.settle(host, consensus, write, requester, Outcome::Dropped(reason));
+            return self.settle(
+                host,
+                consensus,
+                (write, slot.ok()),
+                requester,
+                Outcome::Dropped(reason),
+            );
         }
         let slot = slot.expect("it has been queued");
         while let Some(it) = self.controllers[slot].queue.pop_excess_write(now) {
             let outcome = Outcome::Dropped(DropReason::ControllerBusy);
-            self.settle(host, consensus, it.write, it.requester, outcome);
+            self.settle(host, consensus, (it.write, Some(slot)), it.requester, outcome);
         }
     }
 
@@ -267,7 +280,7 @@ impl Egress {
         &mut self,
         host: &mut Host,
         consensus: &Consensus,
-        write: WriteRef,
+        (write, slot): (WriteRef, Option<usize>),
         requester: Requester,
         outcome: Outcome<&[u8]>,
         worked: Duration,
@@ -282,6 +295,9 @@ impl Egress {
         let lateness = self.outcomes.marks.get(write);
         host.journal.note(self.cell, write, Progress::ended(outcome, lateness));
         self.counts.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));
+        if let Some(controller) = slot.map(|slot| &mut self.controllers[slot]) {
+            controller.traffic.count(outcome, controller.config.timing().deadline);
+        }
         let log = consensus.log();
         self.learn(log, write, outcome, true);
         let is_committed = write.index < log.commit_len();
