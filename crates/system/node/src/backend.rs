@@ -42,6 +42,7 @@ pub(crate) struct AdminBackend {
     loops: Loops,
     supervisor: Sender<Order>,
     started_ms: u64,
+    cores: usize,
     /// Until the loop has its cells, the node would look as if none of them were recovering.
     is_open: AtomicBool,
     has_heard_other: Arc<AtomicBool>,
@@ -59,6 +60,7 @@ impl AdminBackend {
             loops,
             supervisor,
             started_ms,
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
             is_open,
             has_heard_other,
             reload_error,
@@ -82,12 +84,13 @@ impl AdminBackend {
         let mut all = LoopSnapshot::default();
         let asked = Vec::from_iter(self.loops.ask_all(Command::Snapshot));
         for one in &asked {
-            let LoopSnapshot { leaving, flushes, lost_time, peers, cells } = answer(one)?;
+            let LoopSnapshot { leaving, flushes, lost_time, loops, peers, cells } = answer(one)?;
             all.leaving |= leaving;
             all.flushes += &flushes;
             for (mean, time) in all.lost_time.iter_mut().zip(lost_time) {
                 *mean += time / asked.len() as u32;
             }
+            all.loops.extend(loops);
             all.peers.extend(peers);
             all.cells.extend(cells);
         }
@@ -140,7 +143,8 @@ impl Backend for AdminBackend {
             return Err(BackendError::Unavailable);
         }
         let Surroundings { setup, store, fence, .. } = &self.surroundings;
-        let LoopSnapshot { leaving, flushes, lost_time, peers, cells } = self.snapshot_loops()?;
+        let LoopSnapshot { leaving, flushes, lost_time, loops, peers, cells } =
+            self.snapshot_loops()?;
         let [paused_ms, starved_ms, full_ms] = lost_time.map(|time| time.as_millis() as u64);
         let (setup, stats) = (setup.current(), store.stats());
         let own = setup.served().cells_of(&setup.name).map(|cell| &cell.name);
@@ -174,6 +178,8 @@ impl Backend for AdminBackend {
             leaving,
             flushes,
             lost_time: LostTime { paused_ms, starved_ms, full_ms },
+            loops,
+            cores: self.cores,
             peers,
             cells,
             removed_cells: Vec::new(),

@@ -71,6 +71,7 @@ pub(crate) struct LoopSnapshot {
     pub(crate) flushes: Histogram,
     /// In the order of [`qgate_admin::Strain::ALL`].
     pub(crate) lost_time: [std::time::Duration; 3],
+    pub(crate) loops: Vec<qgate_admin::LoopTime>,
     pub(crate) peers: Vec<PeerSnapshot>,
     pub(crate) cells: Vec<CellSnapshot>,
 }

@@ -1,10 +1,12 @@
-//! The kernel's account of a thread's time, which says what a stall of its loop was.
+//! The kernel's account of a thread's time, which says how busy its loop is, and what a stall was.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use qgate_load::ThreadTimes;
+use qgate_admin::LoopTime;
+use qgate_load::{CoreUse, LostTime, ThreadTimes};
+use rustix::time::{ClockId, clock_gettime};
 
 /// On a kernel without `CONFIG_SCHED_INFO` it stays at zero, so every stall passes for a pause.
 pub(crate) struct ThreadAccount(Option<File>);
@@ -21,5 +23,35 @@ impl ThreadAccount {
         let mut next =
             || Duration::from_nanos(fields.next().and_then(|it| it.parse().ok()).unwrap_or(0));
         ThreadTimes { ran: next(), waited: next() }
+    }
+}
+
+/// How busy a loop has been. It's read only for a snapshot, so it costs a turn nothing.
+pub(crate) struct BusyTime {
+    began: Instant,
+    /// The thread's wait for a core at the last reading.
+    waited: Duration,
+    /// The part of that for which the node's own threads had the cores.
+    waited_for_own: Duration,
+}
+
+impl BusyTime {
+    pub(crate) fn new() -> Self {
+        Self { began: Instant::now(), waited: Duration::ZERO, waited_for_own: Duration::ZERO }
+    }
+
+    /// Call this on the loop's own thread.
+    pub(crate) fn read(&mut self, lost: &LostTime, cores: CoreUse) -> LoopTime {
+        let waited = ThreadAccount::of_this_thread().read().waited.max(self.waited);
+        // A loop goes ahead of other work when it must. Where it can't, it counts as starved.
+        if !cores.is_shared() {
+            self.waited_for_own += waited - self.waited;
+        }
+        self.waited = waited;
+        let ran = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let available = self.began.elapsed().saturating_sub(lost.paused + lost.starved);
+        let [busy_us, available_us] =
+            [ran + self.waited_for_own, available].map(|it| it.as_micros() as u64);
+        LoopTime { busy_us, available_us }
     }
 }

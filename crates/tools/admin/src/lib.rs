@@ -16,6 +16,7 @@
 
 mod backend;
 mod client;
+mod headroom;
 mod histogram;
 mod lost_time;
 mod metrics;
@@ -32,6 +33,7 @@ pub use backend::{
     Taken,
 };
 pub use client::{Chain, Client, ClientError, Objection};
+pub use headroom::{Load, LoopTime};
 pub use histogram::Histogram;
 pub use lost_time::{LostTime, Strain};
 pub use moments::Moments;

@@ -9,7 +9,7 @@ use qgate_chain::DropReason;
 use qgate_config::Plant;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellSnapshot, Histogram, LostTime, Moments, Packets, Snapshot};
+use crate::{CellSnapshot, Histogram, Load, LoopTime, LostTime, Moments, Packets, Snapshot};
 
 /// How long one sample of activity covers.
 pub(crate) const SAMPLE_SPAN: Duration = Duration::from_secs(2);
@@ -30,6 +30,8 @@ pub struct Report {
     pub recent_packets: BTreeMap<String, Packets>,
     /// The time that it has lost in the last minute.
     pub recent_lost_time: LostTime,
+    /// How busy its loops have been in the last two to four seconds.
+    pub load: Load,
     /// When it lost enough time to cost a write.
     pub strained_at: Moments,
     /// When a flush took as long.
@@ -212,6 +214,7 @@ pub(crate) struct Trends {
 struct Totals {
     flushes: Histogram,
     lost_time: LostTime,
+    loops: Vec<LoopTime>,
     /// By peer, with whether the link was down.
     links: BTreeMap<String, (Packets, bool)>,
 }
@@ -219,7 +222,12 @@ struct Totals {
 impl Totals {
     fn of(snapshot: &Snapshot) -> Self {
         let links = snapshot.peers.iter().map(|it| (it.name.clone(), (it.packets, !it.connected)));
-        Self { flushes: snapshot.flushes, lost_time: snapshot.lost_time, links: links.collect() }
+        Self {
+            flushes: snapshot.flushes,
+            lost_time: snapshot.lost_time,
+            loops: snapshot.loops.clone(),
+            links: links.collect(),
+        }
     }
 
     fn link(&self, peer: &str) -> (Packets, bool) {
@@ -272,6 +280,12 @@ impl Trends {
         self.cells.get(cell).into_iter().flat_map(Trend::unpack).collect()
     }
 
+    /// How busy the loops have been since the last whole sample began.
+    pub(crate) fn load(&self, snapshot: &Snapshot) -> Load {
+        let earlier = self.totals.get(1).map_or(&[][..], |it| &it.loops);
+        Load::between(earlier, &snapshot.loops, snapshot.cores)
+    }
+
     pub(crate) fn report(&self, snapshot: &Snapshot, plant: &Plant) -> Report {
         let (unseen, now, at_start) = (Trend::default(), Totals::of(snapshot), Totals::default());
         let recent = snapshot.cells.iter().map(|cell| {
@@ -299,6 +313,7 @@ impl Trends {
             recent_flushes: now.flushes.since(&minute_ago.flushes),
             recent_packets: peers().map(|peer| (peer.clone(), packets(peer))).collect(),
             recent_lost_time: lost,
+            load: self.load(snapshot),
             strained_at: when(&|new, old| {
                 Duration::from_millis(new.lost_time.since(old.lost_time).of(lost.worst())) >= limit
             }),

@@ -3,13 +3,13 @@
 //! It travels as JSON between nodes and commands of different versions, so a new field needs a
 //! default. Counts run from the start of the process.
 
-use qgate_cell::{AddressStatus, CellStatus};
+use qgate_cell::{AddressStatus, CellStatus, Traffic};
 use qgate_config::revision::RevisionId;
 use qgate_config::{Address, Edition};
 use qgate_paths::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{Histogram, LostTime};
+use crate::{Histogram, LoopTime, LostTime};
 
 /// One node at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,6 +45,10 @@ pub struct Snapshot {
     pub flushes: Histogram,
     /// The time in which it couldn't serve requests promptly.
     pub lost_time: LostTime,
+    /// How each of its event loops has spent its time.
+    pub loops: Vec<LoopTime>,
+    /// How many cores it may use.
+    pub cores: usize,
     /// The nodes that share a cell with it.
     pub peers: Vec<PeerSnapshot>,
     /// The cells that it guards.
@@ -255,6 +259,8 @@ pub struct ControllerSnapshot {
     pub unproved_hosts: Vec<std::net::IpAddr>,
     /// Its stations' connections that may write, and that this node can't afford to probe.
     pub past_budget: u64,
+    /// What became of its requests while this node led.
+    pub traffic: Traffic,
     /// Connections that this node has made to it.
     pub connects: u64,
     /// Requests that it didn't answer in time.

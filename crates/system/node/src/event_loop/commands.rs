@@ -149,7 +149,7 @@ impl System {
         }
     }
 
-    fn snapshot(&self, shard: &mut Shard, now: Now) -> LoopSnapshot {
+    fn snapshot(&mut self, shard: &mut Shard, now: Now) -> LoopSnapshot {
         let (mut cells, stations) = (Vec::new(), shard.stations.counts());
         for (&id, &Guarded { ref cell, is_released, .. }) in &self.cells {
             cells.push(CellSnapshot {
@@ -178,7 +178,8 @@ impl System {
         let (leaving, peers) = (self.leave_by.is_some(), self.peers.snapshot(now.instant));
         let lost_time = [self.lost_time.paused, self.lost_time.starved, self.lost_time.full];
         let flushes = shard.engine.journal().flush_times();
-        LoopSnapshot { leaving, flushes, lost_time, peers, cells }
+        let loops = vec![self.busy_time.read(&self.lost_time, self.cores.latest())];
+        LoopSnapshot { leaving, flushes, lost_time, loops, peers, cells }
     }
 
     fn controller_snapshot(
@@ -215,6 +216,7 @@ impl System {
             tls_refusal: stations.tls_refusal.clone(),
             unproved_hosts: stations.unproved_hosts.iter().copied().collect(),
             past_budget: stations.past_budget,
+            traffic: shard.engine.traffic_of(id),
             connects: report.connects,
             timeouts: report.timeouts,
             bad_answers: report.bad_answers,

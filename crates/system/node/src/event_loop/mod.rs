@@ -35,7 +35,7 @@ use crate::placement::Lane;
 use crate::setup::SharedSetup;
 use crate::source::EventSource;
 use crate::stations::{Room, StationSockets};
-use crate::thread_times::ThreadAccount;
+use crate::thread_times::{BusyTime, ThreadAccount};
 use crate::{Engine, Error};
 
 /// Readiness events fetched by one call.
@@ -71,6 +71,7 @@ struct System {
     cores: CoreWatch,
     precedence: Precedence,
     lost_time: LostTime,
+    busy_time: BusyTime,
     peers: Peers,
     pings: Pings,
     lines: LineSockets,
@@ -120,6 +121,7 @@ impl EventLoop {
             cores,
             precedence: Precedence::default(),
             lost_time: LostTime::new(timing.deadline),
+            busy_time: BusyTime::new(),
             news: Vec::new(),
             has_events: false,
             peers: Peers::new(lane, registry.try_clone()?, handle.clone(), setup),

@@ -103,6 +103,10 @@ pub struct NodeOverview {
     pub disk: Option<Disk>,
     /// The 99th percentile of the last minute's flushes.
     pub flush_p99_us: Option<u64>,
+    /// The share of its capacity that is free, at the least.
+    pub headroom: Option<f64>,
+    /// The same if one of its peers were lost, by that peer. Below 0, it may not carry the load.
+    pub headroom_without: BTreeMap<String, f64>,
     /// That of its plant file.
     pub fingerprint: Option<String>,
     /// The number of the revision that it runs.
@@ -294,6 +298,7 @@ fn node_overview(
     let recovering = |cell: &CellSnapshot| {
         cell.status.phase == Phase::Recovering && has_chain(cell) || cell.is_stalled()
     };
+    let load_of = |node: &str| Some(&reports.get(node)?.as_ref().ok()?.load);
     NodeOverview {
         name: name.to_owned(),
         state: match snapshot {
@@ -311,6 +316,10 @@ fn node_overview(
         fence: snapshot.map(|snapshot| snapshot.fence),
         disk: snapshot.map(|snapshot| snapshot.disk.clone()),
         flush_p99_us: report.and_then(|report| report.recent_flushes.quantile_us(0.99)),
+        headroom: report.and_then(|report| report.load.headroom()),
+        headroom_without: report
+            .map(|report| report.load.headroom_without_peers(plant, name, load_of))
+            .unwrap_or_default(),
         fingerprint: snapshot.map(|snapshot| snapshot.plant_digest.clone()),
         revision: snapshot.and_then(|snapshot| Some(snapshot.revision?.number)),
         differs_in: Vec::new(),
