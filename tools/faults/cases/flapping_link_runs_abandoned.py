@@ -4,6 +4,7 @@ a command. The station waits for 3.2 s, and closes.
 The right result is that the command never runs. In the control, only the command's copies are lost.
 """
 
+import contextlib
 import time
 
 from ..abandoning import OLD, SCREEN, SCREENS_CABLE, Abandoning
@@ -29,8 +30,14 @@ def run(trigger: bool) -> None:
             shell("nft flush chain bridge flaps lose")
             time.sleep(0.28)
 
+    def dial() -> Station | None:
+        # TCP repeats a handshake after whole seconds, so every try can fall into a flap.
+        with contextlib.suppress(TimeoutError):
+            return Station((site.plant.address("a"), PORT), SCREEN)
+        return None
+
     def runs_late() -> bool:
-        screen = screens.pop() if screens else Station((site.plant.address("a"), PORT), SCREEN)
+        screen = screens.pop() if screens else require(within(60, dial), "no connection")
         screen.ask(read(), 2)
         time.sleep(3)
         shell(f"nft 'add rule bridge faults lose {COMMAND_AND_CLOSE} drop'")
@@ -46,5 +53,5 @@ def run(trigger: bool) -> None:
     if trigger:
         background(flap)
     # A stall of this machine can spoil a try.
-    is_faulty = within(28 if trigger else 0, runs_late)
+    is_faulty = any(runs_late() for _ in range(3 if trigger else 1))
     verdict(is_faulty, f"the controller received {site.device.values()}")
