@@ -27,5 +27,7 @@ A machine that was replaced under its name before the move, and wakes later, lac
 
 A safe fix has the new node take the absent one's recovery id from its witness. That races with a replacement of the absent node during the two rounds, and the model check covers neither.
 
-## The first test passes by its seeds
-`node_that_missed_the_record_makes_a_quorum_with_the_new_one` has 100 seeds, and fails in 5 of the first 1,000. In the one that was traced, the node had the record, was killed 3 ms after it heard of the move, and came back recovering, which is the open case above. Why it recovers wasn't found. Any change to the simulator's draws can bring such a seed among the hundred.
+## A node that has only heard of the commit
+`node_that_missed_the_record_makes_a_quorum_with_the_new_one` once failed in 5 of 1,000 seeds. A model traced that to a second open case. The node has the record, is cut off before the word of its commit, hears of the move from the operator, and is killed.
+It starts with the roster's names in the order of the alphabet, since its committed log names no members. If the new name sorts into another position, two peers seem replaced, and it recovers.
+`so_it_does_if_only_the_operator_has_told_it_of_the_commit` stages that as an expected failure, and the first test passes over it.

@@ -96,6 +96,12 @@ impl World {
         self.operator.as_mut().expect("a move has begun").away_until = self.env.now + span;
     }
 
+    /// Whether a running node has heard, from its log or the operator, that a move is committed.
+    pub fn knows_of_move(&self, node: NodeIndex) -> bool {
+        let engine = self.machines[node].process.as_ref().map(|it| &it.shard.engine);
+        engine.and_then(|it| it.members(self.env.cell_ids[0])).is_some_and(|it| it.since > 0)
+    }
+
     /// Whether the cell is on the nodes that the operator wants, and each is a full member.
     pub fn has_moved(&self) -> bool {
         self.operator.as_ref().is_none_or(|operator| {

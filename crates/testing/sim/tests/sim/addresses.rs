@@ -295,15 +295,14 @@ fn failures_never_gather_much_over_half_of_the_addresses_on_one_node() {
 #[test]
 fn a_node_that_soon_leads_again_does_not_wait_on_the_connection_that_its_successor_ended() {
     on_addressed_cell(&Settings::default(), |mut world| {
+        // Otherwise the lead may pass through that node.
+        world.withhold_source(C, Readiness::Unable);
         assert!(forwards(&mut world, A));
         world.inject(Fault::CutController(A, 0), ms(120));
         world.poll(A, 0);
         world.run_for(ms(130));
-        let successor = world.leader(0).filter(|&node| node != A).expect("the lead has moved");
-        world.withhold_source(B + C - successor, Readiness::Unable);
-        // Otherwise the lead may go there first.
-        world.run_for(ms(5));
-        world.withhold_source(successor, Readiness::Unable);
+        assert_eq!(world.leader(0), Some(B));
+        world.withhold_source(B, Readiness::Unable);
         assert!(world.run_until(ms(45), |world| world.leader(0) == Some(A)));
         world.run_for(ms(10));
         assert!(forwards(&mut world, A));

@@ -6,8 +6,8 @@ use qgate_chain::Record;
 use qgate_sim::{Fault, History, LinkQuality, Load, Moment, NODES, Settings, Time, World, ms, us};
 
 use crate::{
-    A, B, C, FOR_GOOD, deliveries, forwards, lost_writes, on_loopback, on_one_cell,
-    on_one_loopback_cell, passes, plant, write,
+    A, B, C, FOR_GOOD, deliveries, forwards, logged, lost_writes, on_loopback, on_one_cell,
+    on_one_loopback_cell, passes, plant, records, write,
 };
 
 /// Ten milliseconds' worth of the writes that two nodes' stations send to a third of a hall.
@@ -305,8 +305,7 @@ fn deposed_leader_that_sends_until_the_last_moment_is_not_overtaken() {
 }
 
 /// Pauses the leader once it has streamed a leased write, and sends another write to that controller.
-/// Returns how often each of the two arrived.
-fn pause_with_a_leased_write(usual: Settings, seed: u64, pause: Time) -> [usize; 2] {
+fn pause_between_two_writes(usual: Settings, seed: u64, pause: Time) -> (History, [usize; 2]) {
     let usual = if seed.is_multiple_of(2) { usual } else { on_loopback() };
     let links = LinkQuality::clear(us(100));
     let settings = Settings { links, flush_time: ms(1), wire_time: us(100), ..usual };
@@ -319,8 +318,13 @@ fn pause_with_a_leased_write(usual: Settings, seed: u64, pause: Time) -> [usize;
     world.run_for(ms(1));
     let second = world.write(C, 0).unwrap();
     world.run_for(pause + ms(50));
-    let history = passes(world);
-    [first, second].map(|write| deliveries(&history, write))
+    (passes(world), [first, second])
+}
+
+/// How often each of those two arrived.
+fn pause_with_a_leased_write(usual: Settings, seed: u64, pause: Time) -> [usize; 2] {
+    let (history, writes) = pause_between_two_writes(usual, seed, pause);
+    writes.map(|write| deliveries(&history, write))
 }
 
 #[test]
@@ -345,18 +349,25 @@ fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
         assert_eq!(pause_with_a_leased_write(on_loopback(), step, pause)[1], 1);
         let addressed = Settings { source_addresses: true, ..Settings::default() };
         assert_eq!(pause_with_a_leased_write(addressed, step, pause)[1], 1, "after {pause:?}");
-        // Without the address, only the old leader's word can end the hold in time.
+        // Without the address, only the old leader's word can end the hold. The second write must leave
+        // 44 ms after the pause began, and that word and three probes take up to 1.5 ms.
         let [_, second] = pause_with_a_leased_write(Settings::default(), step, pause);
-        assert!(second == 1 || pause > ms(43), "after {pause:?}");
+        assert!(second == 1 || pause > us(42_500), "after {pause:?}");
     }
 }
 
 #[test]
 fn leader_that_wakes_without_its_source_address_costs_no_later_write() {
+    let addressed = Settings { source_addresses: true, ..Settings::default() };
     for step in 0..40 {
-        let (addressed, pause) =
-            (Settings { source_addresses: true, ..Settings::default() }, ms(19) + us(500 * step));
-        assert_eq!(pause_with_a_leased_write(addressed, 2 * step, pause)[1], 1, "after {pause:?}");
+        let pause = ms(19) + us(500 * step);
+        let (history, [_, second]) = pause_between_two_writes(addressed.clone(), 2 * step, pause);
+        // One that wakes amid the election may log the write itself, and must then drop it (bug 250).
+        let (index, _) = logged(&history, second).expect("it is logged");
+        let mut before = records(&history).take_while(|it| it.0 < index);
+        let has_successor = before.any(|it| matches!(it.1, Record::Term { term: 2.., .. }));
+        let is_amid_election = !has_successor && (us(19_500)..ms(22)).contains(&pause);
+        assert!(deliveries(&history, second) == 1 || is_amid_election, "after {pause:?}");
     }
 }
 

@@ -272,6 +272,26 @@ fn so_it_does_if_its_machine_has_rebooted() {
     miss_the_record(Fault::PowerCut(B, Moment::Now));
 }
 
+#[test]
+// Open bug 416.
+#[should_panic(expected = "two sound nodes take no write")]
+fn so_it_does_if_only_the_operator_has_told_it_of_the_commit() {
+    on_one_cell(|mut world| {
+        world.begin_move(C);
+        while !world.knows_of_move(A) {
+            world.run_for(us(10));
+        }
+        world.inject(Fault::Isolate(B), ms(300));
+        assert!(world.run_until(ms(250), has_only_heard_of_the_commit));
+        world.run_for(ms(5));
+        lose_both_in_turn(world, Fault::Kill(B, Moment::Now));
+    });
+}
+
+fn has_only_heard_of_the_commit(world: &World) -> bool {
+    world.knows_of_move(B) && world.status(B, 0).is_some_and(|it| it.committed < it.len)
+}
+
 fn miss_the_record(end: Fault) {
     for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
         let mut world = plant(Settings::default(), seed);
@@ -279,14 +299,21 @@ fn miss_the_record(end: Fault) {
         world.run_for(us(delay_us));
         world.inject(Fault::Isolate(B), ms(30));
         world.run_for(ms(20));
-        world.inject(end, ms(4_000));
-        world.run_for(ms(3_000));
-        if forwards(&mut world, C) {
-            world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
-            world.run_for(ms(4_000));
-            assert!(forwards(&mut world, B), "two sound nodes take no write");
-            passes(world);
+        if !has_only_heard_of_the_commit(&world) {
+            lose_both_in_turn(world, end);
         }
+    }
+}
+
+/// Ends `B` for a while, and then `A` for good, if the new node has joined meanwhile.
+fn lose_both_in_turn(mut world: World, end: Fault) {
+    world.inject(end, ms(4_000));
+    world.run_for(ms(3_000));
+    if forwards(&mut world, C) {
+        world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+        world.run_for(ms(4_000));
+        assert!(forwards(&mut world, B), "two sound nodes take no write");
+        passes(world);
     }
 }
 

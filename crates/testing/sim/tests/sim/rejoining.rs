@@ -1,9 +1,11 @@
 //! What a node that has been away must hear from its peers before it takes writes.
 
+use std::ops::Range;
+
 use qgate_cell::Reply;
 use qgate_chain::DropReason;
 use qgate_sim::check::Promise;
-use qgate_sim::{Fault, LinkQuality, Moment, Settings, World, ms, us};
+use qgate_sim::{Fault, LinkQuality, Moment, Settings, Time, World, ms, us};
 
 use crate::{A, B, C, deliveries, is_held_back, on_one_cell, passes, plant};
 
@@ -113,18 +115,24 @@ fn cell_that_is_added_to_an_empty_node_takes_no_write_amid_a_long_list() {
 #[test]
 fn an_election_has_no_list_sent_again() {
     let usual = Settings::default();
-    let mut world = plant(patient(Settings { cpu_cost: 12, ..usual }), 0);
+    let mut world = plant(patient(Settings { cpu_cost: 12, ..usual.clone() }), 0);
     kill_with_unreported_writes(&mut world, 1, 1_000);
     world.run_for(ms(2_000));
-    let long_turns = |world: &World| {
-        world.history().faults.iter().filter(|(it, _)| matches!(it, Fault::Isolate(_))).count()
-    };
     let mut after_each = [0; 3];
     for count in &mut after_each {
-        let before = long_turns(&world);
-        world.inject(Fault::Pause(world.leader(0).unwrap(), Moment::Now), ms(60));
+        let (leader, before) = (world.leader(0).unwrap(), world.history().faults.len());
+        let paused_at = world.now();
+        world.inject(Fault::Pause(leader, Moment::Now), ms(60));
         world.run_for(ms(500));
-        *count = long_turns(&world) - before;
+        // The pause may fall inside a turn, which is then long only if the rest of it is.
+        let is_long_turn = |(fault, turn): &&(Fault, Range<Time>)| match *fault {
+            Fault::Isolate(node) if node == leader && turn.contains(&paused_at) => {
+                turn.end - turn.start > ms(60) + usual.timing.suspicion() / 2
+            }
+            Fault::Isolate(_) => true,
+            _ => false,
+        };
+        *count = world.history().faults[before..].iter().filter(is_long_turn).count();
     }
     // Each node passes on once what it has been told.
     assert_eq!(after_each[1..], [0, 0]);

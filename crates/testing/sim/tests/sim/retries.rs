@@ -391,9 +391,11 @@ fn resend_that_waits_out_a_new_leader_s_hold_is_not_run() {
     for wait in (300..1_000).step_by(100) {
         let (service_time, controller_timeout) = (ms(100), ms(1_000));
         let usual = Settings { service_time, controller_timeout, window: 4, ..Settings::default() };
-        let mut world = plant(Settings { controller_deadline: Some(ms(2_000)), ..usual }, 0);
+        let steady = Settings { is_service_steady: true, ..usual };
+        let mut world = plant(Settings { controller_deadline: Some(ms(2_000)), ..steady }, 0);
         world.run_for(ms(2_000));
         let write = slow_write(&mut world, 3, |it| it.poll(B, 0));
+        // The controller has acknowledged it by then, and has yet to answer.
         world.run_for(ms(60));
         world.inject(Fault::CutController(A, 0), FOR_GOOD);
         world.poll(C, 0);

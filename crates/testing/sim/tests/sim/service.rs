@@ -169,7 +169,12 @@ fn distant_nodes_elect_a_leader() {
 
 #[test]
 fn a_line_without_ids_is_served_by_distant_nodes_if_its_own_deadline_allows() {
-    let mut world = plant(distant_nodes(), 0);
+    // Such nodes often elect nobody (bug 2362), so they drift apart only once they have a leader.
+    let mut world = plant(Settings { links: Settings::default().links, ..distant_nodes() }, 0);
+    for latency in 1..=60 {
+        world.inject(Fault::Degrade(LinkQuality::clear(ms(latency))), crate::FOR_GOOD);
+        world.run_for(ms(100));
+    }
     world.run_for(ms(5_000));
     for _ in 0..5 {
         let requests = [world.poll(A, 0).unwrap(), world.write(A, 1).unwrap()];

@@ -8,7 +8,7 @@ use qgate_sim::history::Request;
 use qgate_sim::{Fault, History, Ids, Load, Moment, NODES, Settings, Time, World, ms, us};
 use rayon::prelude::*;
 
-use crate::{A, B, C, passes, plant};
+use crate::{A, B, C, FOR_GOOD, passes, plant};
 
 /// Three cells, one at home on each node, with both kinds of address and a station on each address.
 fn addressed() -> Settings {
@@ -312,7 +312,8 @@ fn overlaps(poll: &[u8], write: &[u8]) -> bool {
 fn the_stations_of_a_slow_controller_notice_no_move() {
     let deadline = ms(3_000);
     (0..16).into_par_iter().for_each(|seed| {
-        let load = Load { gap: ms(1_500), patience: ms(5_000), ..addressed().load };
+        // A station that gave up a passed poll would reset its connection, and lose other requests.
+        let load = Load { gap: ms(1_500), patience: FOR_GOOD, ..addressed().load };
         let settings = Settings {
             source_addresses: seed % 2 == 0,
             service_time: ms(if seed % 4 < 2 { 60 } else { 300 }),
@@ -340,7 +341,8 @@ fn the_stations_of_a_slow_controller_notice_no_move() {
             !poll.is_write && history.requests.iter().any(passes)
         };
         let mut sent = history.requests.iter().filter(|it| span.contains(&it.sent));
-        let unheard = sent.find(|it| !it.heard && !is_passed(it));
+        let is_served = |it: &Request| it.heard && it.replies[0].0 < it.sent + ms(5_000);
+        let unheard = sent.find(|it| !is_served(it) && !is_passed(it));
         assert!(unheard.is_none(), "seed {seed}: {unheard:?}");
     });
 }
