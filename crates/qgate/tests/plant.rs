@@ -58,6 +58,19 @@ fn with_no_gate_every_write_arrives_and_every_answer_is_right() {
 }
 
 #[test]
+fn a_station_that_waits_counts_its_own_queue_and_loses_nothing_in_it() {
+    let dir = temporary_dir().unwrap();
+    let plant = "plant run --no-gate --seconds 1 --cells 1 --controllers 1 --stations 1";
+    let device = "--pipeline 100 --service-us 20000";
+    let load = "--writes 5 --polls 50 --tick-ms 1000 --window 1 --timeout-ms 60000";
+    let report = report(&mut qgate(dir.path(), &format!("{plant} {device} {load}")));
+    assert_eq!(report["summary"]["polls_unanswered"], 0);
+    assert_eq!(report["summary"]["lost"], 0);
+    // All at once they would take 20 ms, and one by one the middle poll takes half a second.
+    assert!(report["times"]["poll_round_trip"]["p50_ms"].as_f64().unwrap() > 300.0);
+}
+
+#[test]
 fn screens_and_clients_are_served_by_a_scan_bound_controller_once_a_scan() {
     let dir = temporary_dir().unwrap();
     let options = "plant run --no-gate --seconds 1 --cells 1 --controllers 1 --writes 0 --polls 0";

@@ -12,6 +12,10 @@ use rustix::io::Errno;
 use crate::clock::now_ns;
 use crate::error::{Context, Result};
 
+/// A thread that is in epoll makes whoever sends to it pay for waking it, as another machine
+/// wouldn't. So while it's busy, it naps for this long instead.
+const NAP: Duration = Duration::from_micros(100);
+
 /// Level-triggered epoll, so that one `read` serves each event. Its timeout is in nanoseconds.
 pub(crate) struct Poller(OwnedFd);
 
@@ -34,12 +38,26 @@ impl Poller {
         events: &'a mut Vec<Event>,
         until_ns: u64,
     ) -> Result<impl Iterator<Item = u64> + use<'a>> {
-        let timeout = Duration::from_nanos(until_ns.saturating_sub(now_ns()));
+        let left = || Duration::from_nanos(until_ns.saturating_sub(now_ns()));
+        let was_busy = !events.is_empty();
+        if was_busy {
+            self.fetch(events, Duration::ZERO)?;
+        }
+        if was_busy && events.is_empty() {
+            thread::sleep(NAP.min(left()));
+        }
+        if events.is_empty() {
+            self.fetch(events, left())?;
+        }
+        Ok(events.iter().map(|event| event.data.u64()))
+    }
+
+    fn fetch(&self, events: &mut Vec<Event>, timeout: Duration) -> Result<()> {
         let timeout = timeout.try_into().expect("a u64 of nanoseconds fits a timespec");
         events.clear();
         events.reserve(256);
         match epoll::wait(&self.0, spare_capacity(events), Some(&timeout)) {
-            Ok(_) | Err(Errno::INTR) => Ok(events.iter().map(|event| event.data.u64())),
+            Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => Err(error).or_cannot("wait for sockets"),
         }
     }

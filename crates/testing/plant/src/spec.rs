@@ -24,7 +24,7 @@ pub struct Spec {
     /// What the stations send.
     #[command(flatten)]
     pub load: Load,
-    /// The stations that wait for each answer.
+    /// The stations that have no schedule.
     #[command(flatten)]
     #[serde(default)]
     pub clients: Clients,
@@ -145,7 +145,7 @@ pub enum WhenFull {
     Evict,
 }
 
-/// What the stations send. Arrivals are Poisson, and never wait for an answer.
+/// What the stations send. Arrivals are Poisson, and every time counts from the scheduled send.
 #[derive(Clone, Debug, PartialEq, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Load")]
 pub struct Load {
@@ -182,6 +182,19 @@ pub struct Load {
     /// Full-size frames in a recipe
     #[arg(long, default_value_t = 8)]
     pub recipe_frames: u16,
+    /// Stations scan on this common tick, so all the polls of one period are due at its start
+    #[arg(long, value_name = "MS")]
+    #[serde(default)]
+    pub tick_ms: Option<u32>,
+    /// Multiplies the polls once, such as 2:3:3 for three times as many from 2 s to 5 s
+    #[arg(long, value_name = "AT:SECONDS:FACTOR")]
+    #[serde(default)]
+    pub poll_flood: Option<Surge>,
+    /// Requests that a station keeps open on a connection. The others wait in the station, with
+    /// writes first, and are given up after --timeout-ms [default: any number]
+    #[arg(long, value_name = "REQUESTS")]
+    #[serde(default)]
+    pub window: Option<u16>,
     /// How long a station waits for an answer
     #[arg(long, default_value_t = 1000)]
     pub timeout_ms: u32,
@@ -190,7 +203,7 @@ pub struct Load {
     pub threads: Option<usize>,
 }
 
-/// The stations that wait for each answer. They come on top of the scheduled load.
+/// The stations that have no schedule. They come on top of the scheduled load.
 #[derive(Clone, Debug, PartialEq, Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Screens and clients")]
 pub struct Clients {
@@ -272,6 +285,8 @@ impl Spec {
             ),
             (load.burst.is_none_or(|b| b.seconds < b.at), "a burst must end before the next"),
             (load.recipe_every_ms != Some(0), "--recipe-every-ms must be at least 1"),
+            (load.tick_ms != Some(0), "--tick-ms must be at least 1"),
+            (load.window != Some(0), "--window must be at least 1"),
             (load.timeout_ms > 0, "--timeout-ms must be at least 1"),
             (devices.scan_ms != Some(0), "--scan-ms must be at least 1"),
             (clients.blocks_per_screen > 0, "--blocks-per-screen must be at least 1"),

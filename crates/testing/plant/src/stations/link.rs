@@ -35,6 +35,10 @@ pub(super) struct Link {
     /// In order of transaction id. The last `unsent` are still in `output`.
     pending: VecDeque<Pending>,
     unsent: usize,
+    /// How many of those are neither answered nor timed out.
+    open: usize,
+    /// The writes and the polls that wait for room in the window, with their PDUs.
+    backlog: [VecDeque<(Pending, Box<[u8]>)>; 2],
     /// Counts every request; its low 16 bits are the next transaction id.
     requests: u64,
     blockage: Option<Blockage>,
@@ -45,6 +49,8 @@ pub(super) struct Pending {
     pub(super) record: Sent,
     pub(super) is_write: bool,
     pub(super) request: Request,
+    /// When its timeout began.
+    pub(super) since_ns: u64,
     /// Where it ends in the connection's stream of bytes.
     pub(super) end: u64,
 }
@@ -68,25 +74,45 @@ impl Link {
             written_len: 0,
             pending: VecDeque::new(),
             unsent: 0,
+            open: 0,
+            backlog: Default::default(),
             requests: 0,
             blockage: None,
         }
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.pending.is_empty()
+        self.pending.is_empty() && self.backlog.iter().all(VecDeque::is_empty)
     }
 
     /// Queues a request for [`Link::flush`], or records it as unsent.
-    pub(super) fn push(&mut self, mut pending: Pending, pdu: &[u8], ledger: &mut Ledger) {
+    pub(super) fn push(&mut self, pending: Pending, pdu: &[u8], ledger: &mut Ledger) {
         if !matches!(self.state, State::Up(_)) || self.pending.len() == PENDING_MAX {
-            return ledger.close(&pending);
+            ledger.close(&pending);
+        } else if self.open < ledger.window {
+            self.open_request(pending, pdu);
+        } else {
+            self.backlog[usize::from(!pending.is_write)].push_back((pending, pdu.into()));
         }
+    }
+
+    /// Sends as much of the backlog as the window now has room for.
+    fn refill(&mut self, now_ns: u64, ledger: &mut Ledger) {
+        while self.open < ledger.window
+            && let Some((pending, pdu)) = self.backlog.iter_mut().find_map(VecDeque::pop_front)
+        {
+            self.open_request(Pending { since_ns: now_ns, ..pending }, &pdu);
+        }
+        self.flush(ledger);
+    }
+
+    fn open_request(&mut self, mut pending: Pending, pdu: &[u8]) {
         Frame { transaction: self.requests as u16, unit: UNIT, pdu }.encode(&mut self.output);
         pending.end = self.written_len + self.output.len() as u64;
         self.pending.push_back(pending);
         self.requests += 1;
         self.unsent += 1;
+        self.open += 1;
     }
 
     pub(super) fn flush(&mut self, ledger: &mut Ledger) {
@@ -140,16 +166,18 @@ impl Link {
             }
             State::Up(stream) => {
                 let overdue_ns = now_ns.saturating_sub(OVERDUE_NS.min(ledger.timeout_ns));
-                let is_overdue = |it: &Pending| it.record.scheduled_ns < overdue_ns;
+                let is_overdue = |it: &Pending| it.since_ns < overdue_ns;
                 let mut stuck = None;
                 if self.pending.front().is_some_and(is_overdue) {
                     let unacknowledged = unacknowledged_len(stream).unwrap_or(0);
                     let acknowledged = self.written_len.saturating_sub(unacknowledged);
                     let newest = self.pending.iter_mut().rev();
-                    for Pending { record, .. } in newest.take_while(|p| p.end > acknowledged) {
+                    for Pending { record, since_ns, .. } in
+                        newest.take_while(|p| p.end > acknowledged)
+                    {
                         record.unacknowledged_us = record.offset_us(now_ns);
-                        is_dead |= record.scheduled_ns < expired_ns;
-                        stuck = Some(*record).filter(|it| it.scheduled_ns < overdue_ns);
+                        is_dead |= *since_ns < expired_ns;
+                        stuck = Some(*record).filter(|_| *since_ns < overdue_ns);
                     }
                 }
                 self.note_blockage(stuck, now_ns, ledger);
@@ -159,8 +187,18 @@ impl Link {
             // The node's kernel has not taken a request for a whole timeout.
             return self.disconnect(ledger);
         }
-        self.flush(ledger);
         self.retire(expired_ns, ledger);
+        self.give_up_backlog(expired_ns, ledger);
+        self.refill(now_ns, ledger);
+    }
+
+    /// Records as unsent what has waited in the station since before `expired_ns`.
+    fn give_up_backlog(&mut self, expired_ns: u64, ledger: &mut Ledger) {
+        for queue in &mut self.backlog {
+            while let Some((pending, _)) = queue.pop_front_if(|it| it.0.since_ns < expired_ns) {
+                ledger.close(&pending);
+            }
+        }
     }
 
     /// Takes the oldest request that is both overdue and unacknowledged.
@@ -203,6 +241,7 @@ impl Link {
         input.drain(..used);
         self.input = input;
         self.retire(0, ledger);
+        self.refill(now_ns, ledger);
     }
 
     /// Returns whether the frame is a right answer.
@@ -219,19 +258,21 @@ impl Link {
             return false;
         }
         let Some(fate) = request.fate(frame.pdu, self.controller_number) else { return false };
+        self.open -= 1;
         record.fate = fate;
         record.answer_us = record.offset_us(now_ns);
         true
     }
 
-    /// Closes the oldest requests that are answered, or were scheduled before `expired_ns`.
+    /// Closes the oldest requests that are answered, or have been open since before `expired_ns`.
     fn retire(&mut self, expired_ns: u64, ledger: &mut Ledger) {
         let is_over = |pending: &mut Pending| match pending.record.fate {
             Sent::UNSENT => false,
-            Sent::UNANSWERED => pending.record.scheduled_ns < expired_ns,
+            Sent::UNANSWERED => pending.since_ns < expired_ns,
             _ => true,
         };
         while let Some(pending) = self.pending.pop_front_if(is_over) {
+            self.open -= usize::from(pending.record.fate == Sent::UNANSWERED);
             ledger.close(&pending);
         }
     }
@@ -240,9 +281,10 @@ impl Link {
         ledger.totals.disconnections += 1;
         self.note_blockage(None, now_ns(), ledger);
         self.pending.drain(..).for_each(|pending| ledger.close(&pending));
+        self.give_up_backlog(u64::MAX, ledger);
         self.input.clear();
         self.output.clear();
-        (self.state, self.written_len, self.unsent) = (State::down(), 0, 0);
+        (self.state, self.written_len, self.unsent, self.open) = (State::down(), 0, 0, 0);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Simulated stations: they send on a schedule whatever comes back, and check every answer.
+//! Simulated stations: they send on a schedule, as far as their windows allow, and check every answer.
 
 mod link;
 mod schedule;
@@ -85,6 +85,8 @@ struct Ledger {
     lost_polls: Recorder<LostPoll>,
     totals: StationTotals,
     timeout_ns: u64,
+    /// How many requests a connection may have open.
+    window: usize,
     /// Unanswered and answered writes that the progress does not have yet.
     unreported: [u64; 2],
 }
@@ -161,6 +163,7 @@ impl Stations<'_> {
                 lost_polls: Recorder::create(self.records, &cell.name)?,
                 totals: StationTotals { tag: fastrand::u32(1..), ..Default::default() },
                 timeout_ns: u64::from(spec.load.timeout_ms) * MILLISECOND,
+                window: spec.load.window.map_or(usize::MAX, usize::from),
                 unreported: [0; 2],
             };
             let (first_link, controllers) = (worker.links.len(), cell.controllers.len());
@@ -232,7 +235,7 @@ impl Worker<'_> {
             let id = WriteId { tag: cell.ledger.totals.tag, sequence: cell.sequence };
             id.encode(due.registers, &mut pdu)
         } else {
-            let poll = Request::poll(due.at_ns as u16, due.registers);
+            let poll = Request::poll(due.start, due.registers);
             pdu[..5].copy_from_slice(&poll.head());
             (poll, 5)
         };
@@ -248,7 +251,13 @@ impl Worker<'_> {
         let link = cell.first_link
             + usize::from(due.station) * cell.controllers
             + usize::from(due.controller);
-        let pending = Pending { record, is_write: due.is_write, request, end: 0 };
+        let pending = Pending {
+            record,
+            is_write: due.is_write,
+            request,
+            since_ns: record.scheduled_ns,
+            end: 0,
+        };
         self.links[link].push(pending, &pdu[..len], &mut cell.ledger);
         link
     }

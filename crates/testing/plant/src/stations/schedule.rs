@@ -24,6 +24,8 @@ pub(super) struct Due {
     pub(super) station: u8,
     pub(super) controller: u8,
     pub(super) registers: u16,
+    /// Chooses a poll's registers. Those of one tick differ, or they would share a request.
+    pub(super) start: u16,
 }
 
 /// One cell's requests, in order of time.
@@ -79,7 +81,7 @@ impl<'a> Schedule<'a> {
 
     /// When the next request is due.
     pub(super) fn next_ns(&self) -> u64 {
-        self.next_write_ns.min(self.next_poll_ns).min(self.next_recipe_ns())
+        self.next_write_ns.min(self.next_scan_ns()).min(self.next_recipe_ns())
     }
 
     pub(super) fn take(&mut self) -> Due {
@@ -87,10 +89,12 @@ impl<'a> Schedule<'a> {
         if at_ns == self.next_recipe_ns() {
             let controller = (self.recipe() % self.cumulative.len() as u64) as u8;
             self.recipe_frames_sent += 1;
-            return Due { at_ns, is_write: true, station: 0, controller, registers: REGISTERS_MAX };
+            let registers = REGISTERS_MAX;
+            return Due { at_ns, is_write: true, station: 0, controller, registers, start: 0 };
         }
         let is_write = at_ns == self.next_write_ns;
-        let next_ns = self.arrival_after(at_ns, is_write);
+        let drawn_ns = if is_write { at_ns } else { self.next_poll_ns };
+        let next_ns = self.arrival_after(drawn_ns, is_write);
         *(if is_write { &mut self.next_write_ns } else { &mut self.next_poll_ns }) = next_ns;
         let point = self.random.f64() * self.share();
         Due {
@@ -99,7 +103,14 @@ impl<'a> Schedule<'a> {
             station: self.random.u8(..self.stations),
             controller: self.cumulative.partition_point(|&sum| sum < point) as u8,
             registers: self.load.registers.draw(&mut self.random) as u16,
+            start: drawn_ns as u16,
         }
+    }
+
+    /// When the next poll is due.
+    fn next_scan_ns(&self) -> u64 {
+        let tick_ns = self.load.tick_ms.map_or(1, |ms| u64::from(ms) * MILLISECOND);
+        self.next_poll_ns / tick_ns * tick_ns
     }
 
     fn share(&self) -> f64 {
@@ -144,7 +155,7 @@ impl<'a> Schedule<'a> {
         if let Some(hot) = load.hot_hall {
             apply(from_seconds(hot.at), Surge { factor: self.heat, ..hot }, u64::MAX);
         }
-        if let Some(flood) = load.flood.filter(|_| is_write) {
+        if let Some(flood) = if is_write { load.flood } else { load.poll_flood } {
             apply(from_seconds(flood.at), flood, u64::MAX);
         }
         if let Some(burst) = load.burst.filter(|_| is_write) {
@@ -161,8 +172,12 @@ mod tests {
     use super::*;
     use crate::{Hosts, Spec};
 
-    /// Every write of the scenario, with its cell.
     fn writes(options: &str) -> Vec<(usize, Due)> {
+        requests(options, true)
+    }
+
+    /// Every write or every poll of the scenario, with its cell.
+    fn requests(options: &str, is_write: bool) -> Vec<(usize, Due)> {
         let (dir, spec) = (tempfile::tempdir().unwrap(), Spec::from_options(options).unwrap());
         let scenario = Scenario::generate(dir.path(), spec, Hosts::default()).unwrap();
         let (shares, mut all) = (Shares::new(&scenario), Vec::new());
@@ -172,7 +187,7 @@ mod tests {
                 all.push((cell.index, schedule.take()));
             }
         }
-        all.retain(|(_, due)| due.is_write);
+        all.retain(|(_, due)| due.is_write == is_write);
         all
     }
 
@@ -209,6 +224,13 @@ mod tests {
         assert_about(during(2.0, 3.0), 60_000.0);
         assert_about(during(4.5, 8.0), 35_000.0);
         assert_about(during(8.0, 8.5), 15_000.0);
+    }
+
+    #[test]
+    fn polls_keep_their_rate_on_a_tick_and_in_a_flood() {
+        let all = requests("--polls 1000 --tick-ms 250 --poll-flood 2:5:3", false);
+        assert_about(all.len(), 20_000.0);
+        assert!(all.iter().all(|(_, due)| due.at_ns % (250 * MILLISECOND) == 0));
     }
 
     #[test]
