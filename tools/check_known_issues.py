@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that the README's known issues and the tests that are expected to fail name the same bugs.
+"""Checks that the known issues and the tests that are expected to fail name the same bugs.
 
 Such a test is a fault case whose EXPECT isn't SOUND, or a Rust test with `should_panic` under the
 comment `// Open bug N.` A line of the list ends with its bugs' numbers in brackets. So does an
@@ -20,9 +20,12 @@ def numbers_of(line: str) -> set[int]:
     return set(map(int, found[1].split(","))) if found else set()
 
 
+def items(text: str) -> list[str]:
+    return [line for line in text.splitlines() if line.startswith("- ")]
+
+
 def items_under(heading: str, page: str) -> list[str]:
-    lines = page.partition(f"\n## {heading}\n")[2].splitlines()
-    return [line for line in lines if line.startswith("- ")]
+    return items(page.partition(f"\n## {heading}\n")[2])
 
 
 def expected_failures(path: str, source: str) -> Iterator[int | None]:
@@ -35,8 +38,10 @@ def expected_failures(path: str, source: str) -> Iterator[int | None]:
         yield int(found[1]) if found else None
 
 
-def complaints(readme: str, promises: str, sources: Mapping[str, str]) -> Iterator[str]:
-    issues = items_under("Known issues", readme)
+def complaints(
+    readme: str, lesser: str, promises: str, sources: Mapping[str, str]
+) -> Iterator[str]:
+    issues = items_under("Known issues", readme) + items(lesser)
     lines = issues + items_under("Assumptions", promises)
     listed = {number for line in lines for number in numbers_of(line)}
     tested = {(bug, path) for path, it in sources.items() for bug in expected_failures(path, it)}
@@ -53,10 +58,12 @@ def complaints(readme: str, promises: str, sources: Mapping[str, str]) -> Iterat
 def main() -> int:
     command = ["git", "ls-files", "*.rs", "tools/faults/cases/*.py"]
     paths = subprocess.check_output(command, cwd=ROOT, text=True).splitlines()
-    pages = ((ROOT / name).read_text() for name in ("README.md", "docs/promises.md"))
-    found = sorted(
-        complaints(next(pages), next(pages), {it: (ROOT / it).read_text() for it in paths})
+    readme, lesser, promises = (
+        (ROOT / name).read_text()
+        for name in ("README.md", "docs/known-issues.md", "docs/promises.md")
     )
+    sources = {it: (ROOT / it).read_text() for it in paths}
+    found = sorted(complaints(readme, lesser, promises, sources))
     sys.stderr.writelines(f"{it}\n" for it in found)
     return 1 if found else 0
 

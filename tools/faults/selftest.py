@@ -22,10 +22,11 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual(passing, wanted)
 
     def test_each_line_needs_a_test_and_each_test_a_line(self) -> None:
-        readme, promises = "\n## Known issues\n- A (1, 2).\n", "\n## Assumptions\n- B.\n- C (3).\n"
+        readme, lesser = "\n## Known issues\n- A (1, 2).\n", "- E (5).\n"
+        promises = "\n## Assumptions\n- B.\n- C (3).\n"
         rust = "// Open bug {}.\n    #[should_panic]\n".format
-        tests = {"a.rs": rust(1) + rust(3), "b.py": "BUG, EXPECT = 2, Expect.FAULT"}
-        self.assertEqual(list(complaints(readme, promises, tests)), [])
+        tests = {"a.rs": rust(1) + rust(3) + rust(5), "b.py": "BUG, EXPECT = 2, Expect.FAULT"}
+        self.assertEqual(list(complaints(readme, lesser, promises, tests)), [])
         for line, test in [
             ("- D (4).", {}),
             ("- D (1) and more.", {}),
@@ -34,4 +35,5 @@ class JudgeTest(unittest.TestCase):
             ("", {"c.py": "BUG = 4\nEXPECT = Expect.FAULT"}),
             ("", {"b.py": "BUG, EXPECT = 2, Expect.SOUND"}),
         ]:
-            self.assertEqual(len(list(complaints(readme + line, promises, tests | test))), 1)
+            for pages in (readme + line, lesser), (readme, lesser + line):
+                self.assertEqual(len(list(complaints(*pages, promises, tests | test))), 1)
