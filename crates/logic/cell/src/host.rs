@@ -8,14 +8,14 @@ use qgate_consensus::{CellKey, Fifo, Instant, Journal};
 use qgate_device::{Clock, Requester};
 use qgate_types::Packed;
 
+use crate::gate::SpareWrites;
 use crate::request::Event;
-use crate::slab::{Pending, Slab};
 use crate::wire::Message;
 
 /// The time, the links and the disk, with what only the gates share.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
-    pub(crate) records: Slab<Pending>,
+    pub(crate) spare_writes: SpareWrites,
     /// The messages that end requests of this node's own stations, for the cell that is being visited.
     pub(crate) own_replies: Vec<u8>,
     /// When this process last woke from a pause that its peers may have noticed.
@@ -54,7 +54,7 @@ impl<J> Host<J> {
     pub(crate) fn new(base: qgate_consensus::Host<J>) -> Self {
         Self {
             events: Fifo::default(),
-            records: Slab::default(),
+            spare_writes: SpareWrites::default(),
             own_replies: Vec::new(),
             woke_at: Instant::default(),
             slept: Duration::ZERO,

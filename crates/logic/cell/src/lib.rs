@@ -39,7 +39,6 @@ mod placement;
 mod replica;
 mod report;
 mod request;
-mod slab;
 mod wire;
 
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, Meaning, RepeatRules};

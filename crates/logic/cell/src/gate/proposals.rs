@@ -1,99 +1,114 @@
-//! What the leader makes of a record that a node proposes.
+//! What the leader makes of the records that a node proposes.
 
-use qgate_chain::{DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Summary, Topic, Write};
+use qgate_chain::{DropReason, Origin, Outcome, PDU_BYTES_MAX, Record, Topic, Write};
 use qgate_consensus::wire::PacketError;
 use qgate_consensus::{Consensus, Instant, PeerId};
 use qgate_device::Requester;
 
-use super::Gate;
+use super::addresses::Addresses;
+use super::egress::Egress;
+use super::revisions::Revisions;
 use crate::host::Host;
 use crate::wire::{Condition, Proposal};
 
-impl Gate {
-    /// Logs a record that `peer` or this node proposed, unless it's in the log already.
-    pub(super) fn log_proposal(
-        &mut self,
-        host: &mut Host,
-        consensus: &mut Consensus,
-        peer: Option<PeerId>,
-        proposal: Proposal<'_>,
+/// The records that one node proposes for one cell in one turn, with all that the leader needs for them.
+pub(super) struct Batch<'a> {
+    /// The peer that proposes them, or none for this node.
+    pub(super) proposer: Option<PeerId>,
+    pub(super) egress: &'a mut Egress,
+    pub(super) addresses: &'a Addresses,
+    pub(super) revisions: &'a mut Revisions,
+    pub(super) host: &'a mut Host,
+    pub(super) consensus: &'a mut Consensus,
+}
+
+impl Batch<'_> {
+    /// Logs the records that the log lacks, if this node still appends in `term`. If it doesn't, their
+    /// proposer will hear of the next leader, and propose them again.
+    pub(super) fn log<'p>(
+        mut self,
+        term: u64,
+        proposals: impl Iterator<Item = Result<Proposal<'p>, PacketError>>,
     ) -> Result<(), PacketError> {
-        let Proposal {
-            term, condition, mut deadline, slot, device, meaning, pedigree, body, ..
-        } = proposal;
-        let record = Record::decode(body)?;
-        let corrected = match &record {
-            Record::Write(write) => {
-                self.revisions.judge(consensus, write, (meaning, pedigree), &mut deadline)
+        let is_open = self.consensus.is_open_in(term);
+        for proposal in proposals {
+            let proposal = proposal?;
+            if is_open {
+                self.judge(proposal)?;
             }
-            _ => None,
-        };
-        let (record, body) = match &corrected {
-            Some(body) => (Record::decode(body)?, &body[..]),
-            None => (record, body),
-        };
+        }
+        Ok(())
+    }
+
+    /// Judges a write by the chain's revision, which may correct its record.
+    fn judge(&mut self, mut proposal: Proposal<'_>) -> Result<(), PacketError> {
+        let record = Record::decode(proposal.body)?;
+        if let Record::Write(write) = &record {
+            let claims = (proposal.meaning, proposal.pedigree);
+            let corrected =
+                self.revisions.judge(self.consensus, write, claims, &mut proposal.deadline);
+            if self.consensus.must_note_loss() {
+                note_loss(self.host, self.consensus);
+            }
+            if let Some(body) = &corrected {
+                return self.append(&Record::decode(body)?, Proposal { body, ..proposal });
+            }
+        }
+        self.append(&record, proposal)
+    }
+
+    fn append(
+        &mut self,
+        record: &Record<'_>,
+        mut proposal: Proposal<'_>,
+    ) -> Result<(), PacketError> {
+        let Self { proposer, egress, host, consensus, .. } = self;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
-        if matches!(record, Record::Write(_))
-            && consensus.must_note_loss()
-            && consensus.is_open_in(term)
-        {
-            note_loss(host, consensus);
-        }
-        if matches!(condition, Condition::Refused | Condition::Unreported)
-            && is_inherited(host, peer, origin)
-            && let Some(tip) = consensus.tip().filter(|_| consensus.is_open_in(term))
+        let tip = consensus.tip().expect("it leads");
+        if matches!(proposal.condition, Condition::Refused | Condition::Unreported)
+            && is_inherited(host, *proposer, origin)
         {
             if tip.accounts_for(origin) {
                 return Ok(());
             } else if record.time().is_some_and(|time| tip.may_have_forgotten(origin, time)) {
-                note_in_its_place(host, consensus, origin.stand_in(), &record);
+                note_in_its_place(host, consensus, origin.stand_in(), record);
                 return Ok(());
             }
         }
-        let may_be_lost =
-            || consensus.must_note_loss() || !consensus.tip().is_some_and(Summary::is_whole);
-        let condition = match condition {
-            Condition::Unreported if may_be_lost() => Condition::InDoubt,
-            Condition::Unreported => Condition::Refused,
-            other => other,
-        };
-        match record {
-            _ if !consensus.is_open_in(term) || consensus.has_logged(origin) => {}
-            Record::Write(Write { station, .. }) if let Condition::InDoubt = condition => {
-                let write = consensus.propose(host, &record, body, Instant::default());
+        if let Condition::Unreported = proposal.condition {
+            let may_be_lost = consensus.must_note_loss() || !tip.is_whole();
+            proposal.condition = if may_be_lost { Condition::InDoubt } else { Condition::Refused };
+        }
+        match *record {
+            _ if tip.has_reached(origin) => {}
+            Record::Write(Write { station, .. }) if let Condition::InDoubt = proposal.condition => {
+                let write = consensus.propose(host, record, proposal.body, Instant::default());
                 // Nothing but a wall clock could show that it's older.
                 let now = host.instant();
-                self.egress.repeats.push(now, consensus, (write.index, station.ip()), now);
-                self.egress.learn(consensus.log(), write, Outcome::InDoubt, true);
+                egress.repeats.push(now, consensus, (write.index, station.ip()), now);
+                egress.learn(consensus.log(), write, Outcome::InDoubt, true);
             }
-            Record::Write(write) => {
-                let requester = Requester { peer, origin };
-                let node = peer.map_or(&host.identity.name, |peer| &host.link(peer).name);
-                let deadline = match condition {
-                    Condition::Floating { epoch }
-                        if self.addresses.has_moved(
-                            consensus,
-                            &self.egress.controllers,
-                            write.controller,
-                            node,
-                            epoch,
-                        ) =>
-                    {
-                        deadline.and(Err(DropReason::AddressMoved))
-                    }
-                    _ => deadline,
-                };
-                // The chain gives a write's device only by its name, so that must agree too.
-                let controllers = &self.egress.controllers;
-                let slot = controllers.find(device, slot);
-                let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
-                let proposal = Proposal { condition, deadline, body, ..proposal };
-                self.egress.log_write(host, consensus, (write, slot), requester, &proposal);
-            }
-            _ => consensus.propose_record(host, &record),
+            Record::Write(write) => self.append_write(write, proposal),
+            _ => consensus.propose_record(host, record),
         }
         Ok(())
+    }
+
+    fn append_write(&mut self, write: Write<'_>, mut proposal: Proposal<'_>) {
+        let Self { proposer, egress, addresses, host, consensus, .. } = self;
+        let controllers = &egress.controllers;
+        if let Condition::Floating { epoch } = proposal.condition {
+            let node = proposer.map_or(&host.identity.name, |peer| &host.link(peer).name);
+            if addresses.has_moved(consensus, controllers, write.controller, node, epoch) {
+                proposal.deadline = proposal.deadline.and(Err(DropReason::AddressMoved));
+            }
+        }
+        // The chain gives a write's device only by its name, so that must agree too.
+        let slot = controllers.find(proposal.device, proposal.slot);
+        let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
+        let requester = Requester { peer: *proposer, origin: write.origin };
+        egress.log_write(host, consensus, (write, slot), requester, &proposal);
     }
 }
 

@@ -257,7 +257,7 @@ impl Replica {
 
     /// When to sweep again, after a sweep.
     pub(crate) fn sweep_again_at(&self, host: &Host) -> Instant {
-        match self.is_steady && self.gate.is_idle(host) {
+        match self.is_steady && self.gate.is_idle() {
             true => Instant::NEVER,
             false => self.sweep_soon_at(host).min(self.gate.next_expiry(host)),
         }
@@ -404,12 +404,12 @@ impl Replica {
             link.post(self.key, &Message::Gone);
         }
         self.gate.ingress.keep_the_rest(host, self.consensus.log());
-        self.gate.ingress.close(host)
+        self.gate.ingress.unused_sequence()
     }
 
     /// Writes the next of what a peer hasn't been told, and changes no log. The cell has been taken
     /// off the link's list, and goes back on it if there is more.
-    pub(crate) fn write_to(&mut self, host: &Host, peer: PeerIndex, out: &mut Vec<u8>) {
+    pub(crate) fn write_to(&mut self, host: &mut Host, peer: PeerIndex, out: &mut Vec<u8>) {
         let (now, limit) = (host.instant(), out.len() + SHARE_BYTES);
         self.is_listed[peer] = false;
         if std::mem::take(&mut self.has_missed[peer]) {

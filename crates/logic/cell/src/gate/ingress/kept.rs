@@ -94,7 +94,7 @@ impl Ingress {
         self.on_disk.inherited.sort_by_key(|&(Origin { incarnation, sequence }, ..)| {
             (times[&incarnation], incarnation, sequence)
         });
-        self.pass_on_inherited(host);
+        self.pass_on_inherited();
     }
 
     /// Takes up what a former member kept. That one keeps it until the chain has it.
@@ -132,16 +132,16 @@ impl Ingress {
         let next = (host.instant().0 + 1).next_multiple_of(FORBIDDEN_COUNT_GAP.as_nanos() as u64);
         self.on_disk.forbidden = (Some(count), Instant(next));
         if is_final {
-            self.relay.inherit(host, origin, (Condition::Refused, reason), body);
+            self.relay.inherit(origin, (Condition::Refused, reason), body);
         }
     }
 
     /// Gives the relay the refusals of a few more processes.
-    fn pass_on_inherited(&mut self, host: &mut Host) {
+    fn pass_on_inherited(&mut self) {
         let processes = self.on_disk.inherited.chunk_by(|a, b| a.0.incarnation == b.0.incarnation);
         let len: usize = processes.take(INHERITED_PROCESSES_MAX).map(<[_]>::len).sum();
         for (origin, fate, body) in self.on_disk.inherited.drain(..len) {
-            self.relay.inherit(host, origin, fate, &body);
+            self.relay.inherit(origin, fate, &body);
         }
         self.on_disk.inherited.shrink_to_fit();
     }
@@ -153,33 +153,36 @@ impl Ingress {
         {
             host.keep(cell, key, None);
         }
-        if !self.on_disk.inherited.is_empty() && !self.relay.has_inherited(host) {
-            self.pass_on_inherited(host);
+        if !self.on_disk.inherited.is_empty() && self.relay.inherited().next().is_none() {
+            self.pass_on_inherited();
             host.advance_soon();
         }
         for sequence in std::mem::take(&mut self.on_disk.unreported) {
-            match self.relay.pending_write(host, sequence) {
-                Some(write) if write.awaits_outcome => self.on_disk.unreported.push(sequence),
-                Some(write) => {
+            match self.relay.record(sequence) {
+                Some((_, true)) => self.on_disk.unreported.push(sequence),
+                Some((record, false)) => {
                     // It has expired, and no leader can have it.
-                    let (reason, body) = (write.record.deadline.reason, write.record.body.clone());
+                    let (reason, body) = (record.deadline.reason, &record.body);
                     let key = (REFUSAL, host.identity.incarnation, sequence);
-                    self.put(host, key, Some(Kept::Refusal { reason, body: &body }));
+                    self.put(host, key, Some(Kept::Refusal { reason, body }));
                 }
                 None => {}
             }
         }
         if !has_quorum {
-            let refusals = self.relay.refusals_from(host, &mut self.on_disk.refusals_until);
-            for (origin, reason, body, is_open) in
-                refusals.into_iter().filter(|it| !log.applied().has_reached(it.0))
-            {
+            let refusals = self.relay.refusals_from(&mut self.on_disk.refusals_until);
+            for (sequence, record, is_open) in refusals {
+                let (origin, reason, body) =
+                    (host.origin(sequence), record.deadline.reason, &record.body);
+                if log.applied().has_reached(origin) {
+                    continue;
+                }
                 let key = (REFUSAL, origin.incarnation, origin.sequence);
                 self.on_disk.refusals.push((key, origin));
                 self.on_disk.unreported.extend(is_open.then_some(origin.sequence));
                 let kept = match is_open {
-                    true => Kept::Unreported { reason, body: &body },
-                    false => Kept::Refusal { reason, body: &body },
+                    true => Kept::Unreported { reason, body },
+                    false => Kept::Refusal { reason, body },
                 };
                 self.put(host, key, Some(kept));
             }

@@ -15,9 +15,9 @@ use smallvec::SmallVec;
 
 pub(super) use self::pipeline::{OpenPoll, Pipeline};
 use self::pipeline::{Spared, Watch};
+use super::relay::StationWrite;
 use crate::config::ControllerConfig;
 use crate::request::{Access, Request};
-use crate::slab::{Handle, Pending, Slab};
 
 /// Past this many requests of one cell, a connection gets only its share of room for polls.
 const REQUESTS_MAX: usize = 1 << 13;
@@ -48,7 +48,7 @@ pub(super) struct ConnectionOrder {
 pub(super) enum Release {
     /// It goes to the relay, and its end must be reported under the sequence that was offered.
     /// It may be committed at once, but must not leave for its controller until `not_before`.
-    Write { handle: Handle<Pending>, access: Access, taken_at: Instant, not_before: Instant },
+    Write { write: Box<StationWrite>, access: Access, taken_at: Instant, not_before: Instant },
     /// See [`ConnectionOrder::released_poll`].
     Poll,
     /// A poll gets no answer.
@@ -122,7 +122,7 @@ impl ConnectionOrder {
     /// Takes a write. It stays for so short a time that it needs no limit.
     pub(super) fn push_write(
         &mut self,
-        write: (Turn, Handle<Pending>),
+        write: (Turn, Box<StationWrite>),
         access: Access,
         request: &Request<'_>,
         (now, poll_gap): (Instant, Duration),
@@ -227,12 +227,6 @@ impl ConnectionOrder {
         self.pipelines.truncate(kept);
         self.pipelines.shrink_to_fit();
         self.ready.shrink_to_fit();
-    }
-
-    /// Frees its writes, since their cell is being removed.
-    pub(super) fn close(self, records: &mut Slab<Pending>) {
-        let writes = self.pipelines.iter().flat_map(Pipeline::waiting_writes);
-        writes.for_each(|it| drop(records.remove(it)));
     }
 
     fn place_of(&self, connection: u64) -> Option<usize> {

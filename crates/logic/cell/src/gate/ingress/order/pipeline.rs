@@ -23,8 +23,8 @@ use smallvec::SmallVec;
 
 use super::{Release, Turn};
 use crate::config::ControllerConfig;
+use crate::gate::ingress::relay::StationWrite;
 use crate::request::{Access, LateAt, Request};
-use crate::slab::{Handle, Pending, Slab};
 
 /// What a write that passes a poll needs for its commit and its answer's way back.
 const PASSING_MARGIN: Duration = Duration::from_millis(15);
@@ -80,7 +80,7 @@ struct OpenWrite {
     deadline: Instant,
     times_out_at: Instant,
     /// Its record, which belongs to the relay once it's released.
-    handle: Handle<Pending>,
+    record: Option<Box<StationWrite>>,
     access: Access,
     taken_at: Instant,
     /// Until when it waits for earlier polls of other registers, and of its own.
@@ -156,7 +156,7 @@ impl Pipeline {
 
     pub(super) fn push_write(
         &mut self,
-        (turn, handle): (Turn, Handle<Pending>),
+        (turn, record): (Turn, Box<StationWrite>),
         access: Access,
         request: &Request<'_>,
         (now, poll_gap): (Instant, Duration),
@@ -184,7 +184,7 @@ impl Pipeline {
             span: Span::changed_by(request.pdu),
             deadline,
             times_out_at: deadline + controller.timeout.max(controller.transit_max),
-            handle,
+            record: Some(record),
             access,
             taken_at: now,
             polite_until,
@@ -239,18 +239,12 @@ impl Pipeline {
     }
 
     /// Notes that the requests which it holds back have waited so long for their controller.
-    pub(in crate::gate) fn excuse_waiting(
-        &mut self,
-        records: &mut Slab<Pending>,
-        now: Instant,
-        worked_us: u32,
-    ) {
+    pub(in crate::gate) fn excuse_waiting(&mut self, now: Instant, worked_us: u32) {
         if self.holds_back() {
             let polls = self.polls.range_mut(self.polls_released..).take(EXCUSED_MAX);
             polls.for_each(|it| it.late_at.excuse(now, worked_us));
-            self.waiting_writes()
-                .take(EXCUSED_MAX)
-                .for_each(|it| records[it].excuse(now, worked_us));
+            let writes = self.writes.range_mut(self.writes_released..).take(EXCUSED_MAX);
+            writes.flat_map(|it| &mut it.record).for_each(|it| it.excuse(now, worked_us));
         }
     }
 
@@ -293,7 +287,7 @@ impl Pipeline {
         self.writes_released += 1;
         let follows_poll = self.polls.front().is_some_and(|it| it.turn < write.turn);
         Some(Release::Write {
-            handle: write.handle,
+            write: write.record.take().expect("it's released once"),
             access: write.access,
             taken_at: write.taken_at,
             not_before: if follows_poll { write.polite_until } else { Instant(0) },
@@ -329,10 +323,6 @@ impl Pipeline {
 
     pub(super) fn has_waiting_write(&self) -> bool {
         self.writes_released < self.writes.len()
-    }
-
-    pub(super) fn waiting_writes(&self) -> impl Iterator<Item = Handle<Pending>> {
-        self.writes.range(self.writes_released..).map(|it| it.handle)
     }
 
     /// Whether it has a request that is yet to be released or given up.

@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use qgate_chain::IdStyle;
-use qgate_consensus::Now;
+use qgate_consensus::{Identity, NoDisk, Now};
+use qgate_types::DELAY_MAX;
 
 use super::*;
 use crate::config::ControllerId;
-use crate::slab::Body;
+use crate::host::Host;
 
 const MS: Duration = Duration::from_millis(1);
 const BLOCK: [u8; 5] = [3, 0, 0, 0, 10];
@@ -16,7 +17,7 @@ const WRITE: [u8; 5] = [6, 0, 3, 0, 1];
 /// One connection, whose requests are numbered from 1. A write's sequence is 100 and up.
 struct Rig {
     order: ConnectionOrder,
-    records: Slab<Pending>,
+    host: Host<NoDisk>,
     now: Instant,
     poll_gap: Duration,
     /// That of the last write to be released.
@@ -31,9 +32,15 @@ struct Rig {
 
 impl Rig {
     fn with(pdus: &[[u8; 5]]) -> Self {
+        let identity = Identity { name: "a".into(), incarnation: 1, boot: 1, secret: [0; 32] };
         let mut rig = Self {
             order: ConnectionOrder::new(),
-            records: Slab::default(),
+            host: Host::new(qgate_consensus::Host::new(
+                Now::default(),
+                identity,
+                Timing::new(DELAY_MAX),
+                NoDisk,
+            )),
             now: Instant(0),
             poll_gap: Duration::ZERO,
             not_before: Instant::NEVER,
@@ -97,8 +104,7 @@ impl Rig {
         if pdu[0] == 3 {
             return self.order.push_poll(turn, &request, &controller);
         }
-        let write = Pending { ticket: Some(request.ticket), ..Pending::note(Body::new()) };
-        let write = (turn, self.records.insert(write));
+        let write = (turn, StationWrite::new(&mut self.host, &request, &controller));
         self.order.push_write(
             write,
             Access::Write,
@@ -123,10 +129,10 @@ impl Rig {
             Some(match self.order.next(self.now, self.has_leader, self.sequence)? {
                 Release::Poll => self.order.released_poll().1.ticket.transaction.into(),
                 Release::GivenUp(ticket) => -i32::from(ticket.transaction),
-                Release::Write { handle, not_before, .. } => {
+                Release::Write { write, not_before, .. } => {
                     self.not_before = not_before;
                     self.sequence += 1;
-                    self.records.remove(handle).ticket.unwrap().transaction.into()
+                    write.ticket.transaction.into()
                 }
             })
         };
