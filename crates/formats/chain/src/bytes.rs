@@ -15,6 +15,9 @@ pub enum DecodeError {
     /// The named field holds a value that the format doesn't allow.
     #[error("the record has an invalid {0}")]
     Invalid(&'static str),
+    /// It raises its chain to a level that this program doesn't speak.
+    #[error("the chain goes on at level {0}, which needs a newer version of qgate")]
+    Newer(u16),
 }
 
 /// Takes fields off the front of a body.

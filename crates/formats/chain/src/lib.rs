@@ -7,6 +7,10 @@
 
 #![forbid(unsafe_code)]
 
+pub mod level;
+#[cfg(feature = "next-level")]
+pub mod next_level;
+
 mod assignments;
 mod bytes;
 mod facts;

@@ -7,6 +7,7 @@ use crate::assignments::Names;
 use crate::bytes::{DecodeError, Reader, put_address, put_counted, put_host};
 use crate::fields::{Origin, WallTime, origin, put_head, time};
 use crate::kind::*;
+use crate::level;
 use crate::observed::Observed;
 use crate::passage::{Closed, Opened, Renewed};
 use crate::people::{Act, Remark, Revision};
@@ -269,7 +270,7 @@ impl<'a> Record<'a> {
             NOTE => Self::Note {
                 origin: origin(reader)?,
                 time: time(reader)?,
-                topic: reader.one_of(&Topic::ALL, "topic")?,
+                topic: Topic::decode(reader.u8()?)?,
                 node: reader.name()?,
                 text: reader.text()?,
             },
@@ -329,6 +330,9 @@ impl<'a> Record<'a> {
             OBSERVED => Self::Observed(Observed::decode(reader)?),
             _ => return Err(DecodeError::Invalid("kind")),
         };
+        if let Some(level) = level::raised_by(&record).filter(|&it| it > level::newest()) {
+            return Err(DecodeError::Newer(level));
+        }
         if reader.0.is_empty() { Ok(record) } else { Err(DecodeError::Surplus) }
     }
 
@@ -443,7 +447,7 @@ impl<'a> Record<'a> {
             Self::Exemption { .. } => 3,
             Self::Destination { .. } => 6,
             Self::Layout { .. } | Self::MaybeLate { .. } => 4,
-            Self::Note { topic, .. } => topic.version(),
+            Self::Note { topic, .. } => topic.version().max(level::raised_by(self).unwrap_or(0)),
             Self::Outcomes(outcomes) => {
                 outcomes.statements().map(|statement| statement.version()).fold(1, u16::max)
             }

@@ -13,6 +13,7 @@ use crate::facts::Facts;
 use crate::fields::{Origin, WallTime};
 use crate::gap::Gap;
 use crate::leaf::SaltPool;
+use crate::level;
 use crate::link::{Hash, WriteRef};
 use crate::owed::{Owed, PutOff};
 use crate::passage::Passage;
@@ -87,6 +88,13 @@ pub struct Summary {
     /// Empty until then.
     #[serde(skip)]
     owed: Box<Owed>,
+    /// The level that a note has raised the chain to, or 0. The stored format's number stands for it.
+    #[serde(skip)]
+    raised_to: u16,
+    /// What the level that only tests have adds.
+    #[cfg(feature = "next-level")]
+    #[serde(skip)]
+    pub next_level: crate::next_level::Additions,
 }
 
 impl Summary {
@@ -131,6 +139,10 @@ impl Summary {
             Record::Note { .. } => {
                 if self.records_breaks_from.is_some() {
                     self.owed.apply(record);
+                    let raised_to = level::raised_by(record).filter(|&it| it > 7);
+                    self.raised_to = self.raised_to.max(raised_to.unwrap_or(0));
+                    #[cfg(feature = "next-level")]
+                    self.next_level.apply(record, self.term);
                 }
                 self.releases.iter_mut().for_each(|it| it.apply(record, self.len))
             }
@@ -191,11 +203,11 @@ impl Summary {
         self.term
     }
 
-    /// The lowest format in which it can be stored.
+    /// The lowest format in which it can be stored, which is also the cell's [level](crate::level).
     pub fn version(&self) -> u16 {
         match self.assignments {
             None => 1,
-            Some(_) if self.records_breaks_from.is_some() => 7,
+            Some(_) if self.records_breaks_from.is_some() => self.raised_to.max(7),
             Some(_) if self.facts.is_some() => 6,
             Some(_) if self.standing.is_some() => 5,
             Some(_) if self.releases.is_some() => 4,
@@ -309,6 +321,10 @@ impl Summary {
         if let Some(index) = &self.records_breaks_from {
             put(&(index, &self.owed), out);
         }
+        #[cfg(feature = "next-level")]
+        if version >= crate::next_level::LEVEL {
+            put(&self.next_level, out);
+        }
     }
 
     /// Takes a summary in the format `version` off the front of `bytes`.
@@ -318,7 +334,7 @@ impl Summary {
         let (mut summary, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match version {
             1 => {}
-            2..=7 => {
+            2.. if version <= level::newest() => {
                 let ((assignments, resent), after) = postcard::take_from_bytes(rest).ok()?;
                 (summary.assignments, summary.resent, rest) = (Some(assignments), resent, after);
             }
@@ -343,6 +359,13 @@ impl Summary {
         if version > 6 {
             let ((index, owed), after) = postcard::take_from_bytes(rest).ok()?;
             (summary.records_breaks_from, summary.owed, rest) = (Some(index), owed, after);
+        }
+        if version > 7 {
+            summary.raised_to = version;
+        }
+        #[cfg(feature = "next-level")]
+        if version >= crate::next_level::LEVEL {
+            (summary.next_level, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         *bytes = rest;
         (summary.len < LEN_MAX).then_some(summary)

@@ -1,5 +1,7 @@
 //! The subjects of notes.
 
+use crate::bytes::DecodeError;
+
 /// What a [`Record::Note`](crate::Record::Note) is about. The numbers are part of the record format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Topic {
@@ -38,12 +40,15 @@ pub enum Topic {
     Unguarded = 15,
     /// That had ended by the note's time. The text has the same form.
     Guarded = 16,
-    /// A chain from an earlier release goes on in a newer format.
+    /// The chain goes on at a higher [level](crate::level), which the text names.
     Upgraded = 17,
     /// The cell was running, and had logged nothing for a while.
     Idle = 18,
     /// A unit without ids gave exception 5, or that is over. [`PutOffNews`](crate::PutOffNews) has the text.
     Exception5 = 19,
+    /// A leader has begun a term at the [level that only tests have](crate::next_level).
+    #[cfg(feature = "next-level")]
+    NextLevel = 255,
 }
 
 impl Topic {
@@ -71,9 +76,19 @@ impl Topic {
         Self::Exception5,
     ];
 
+    pub(crate) fn decode(number: u8) -> Result<Self, DecodeError> {
+        #[cfg(feature = "next-level")]
+        if number == Self::NextLevel as u8 && crate::level::newest() >= Self::NextLevel.version() {
+            return Ok(Self::NextLevel);
+        }
+        Self::ALL.get(usize::from(number)).copied().ok_or(DecodeError::Invalid("topic"))
+    }
+
     /// The word in logs.
     pub fn name(self) -> &'static str {
         match self {
+            #[cfg(feature = "next-level")]
+            Self::NextLevel => "next_level",
             Self::Started => "started",
             Self::Recovered => "recovered",
             Self::PlantChanged => "plant_changed",
@@ -100,6 +115,8 @@ impl Topic {
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
+            #[cfg(feature = "next-level")]
+            Self::NextLevel => crate::next_level::LEVEL,
             Self::Idle | Self::Exception5 => 7,
             Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,

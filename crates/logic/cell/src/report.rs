@@ -26,6 +26,12 @@ pub struct CellStatus {
     pub len: u64,
     /// On the leader, how many records each peer has yet to acknowledge.
     pub lag: Vec<(String, u64)>,
+    /// On the leader, the peers that couldn't take over from it at once.
+    #[serde(default)]
+    pub behind: Vec<String>,
+    /// The level of the records that this node knows to be committed.
+    #[serde(default)]
+    pub level: u16,
     /// The peers that this node can't exchange packets with.
     pub silent: Vec<String>,
     /// The peer that an operator declared lost, until it comes back.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_chain::{Hash, Origin};
+use qgate_chain::{Hash, Origin, level};
 use qgate_types::{Instant, Now, PeerId, Timing};
 
 use crate::disk::Disk;
@@ -34,6 +34,8 @@ pub struct Host<J: ?Sized = dyn Journal> {
     pub timing: Timing,
     /// How long two nodes wait for the third before they go on by themselves, if they ever do.
     pub restart_with_two_after: Option<Duration>,
+    /// The level that the data folder is marked with.
+    pub confirmed_level: u16,
     /// By [`PeerId`].
     pub links: Vec<Link>,
     /// The journal's batches.
@@ -55,6 +57,7 @@ impl<J> Host<J> {
             identity,
             timing,
             restart_with_two_after: None,
+            confirmed_level: level::OLDEST,
             links: Vec::new(),
             disk: Disk::default(),
             is_leaving: false,

@@ -5,6 +5,7 @@
 //! and nothing needs a retry timer.
 
 use qgate_chain::WallTime;
+use qgate_chain::level::Levels;
 use serde::{Deserialize, Serialize};
 
 use crate::journal::PeerRecoveryId;
@@ -13,6 +14,7 @@ use crate::report::Past;
 /// All that a node tells one peer of itself in one cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    pub(crate) levels: Levels,
     /// The sender's recovery id.
     pub recovery_id: u64,
     pub(crate) term: u64,

@@ -20,6 +20,7 @@ use crate::ping::Ping;
 use crate::process::Input;
 use crate::settings::Settings;
 use crate::station::Station;
+use crate::upgrade::Program;
 
 /// Prints a line of the trace, if the run has one.
 macro_rules! trace {
@@ -43,6 +44,8 @@ pub(crate) struct Env {
     pub(crate) stations: Vec<Station>,
     pub(crate) connections: Vec<Connection>,
     pub(crate) history: History,
+    /// What each node starts.
+    pub(crate) programs: [Program; 3],
     /// The last node to see its phase or leader change.
     pub(crate) changed: Option<NodeIndex>,
     /// Ordered by time and then by when it was scheduled.
@@ -89,7 +92,9 @@ pub(crate) enum Action {
 
 impl Env {
     pub(crate) fn new(settings: Settings, mut rng: Rng) -> Self {
+        Self::read_all_levels();
         Self {
+            programs: Default::default(),
             now: Time::ZERO,
             cell_ids: settings.cell_ids(),
             network: Network::default(),

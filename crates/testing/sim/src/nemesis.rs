@@ -50,6 +50,11 @@ pub fn slow_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     })
 }
 
+/// Like [`run_seed`], but each node runs either the released program or the next.
+pub fn mixed_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, |plant| Settings { upgrades: true, ..plant })
+}
+
 /// Like [`run_seed`], but with controllers whose replies carry no ids.
 pub fn gateway_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, behind_gateways)
@@ -217,6 +222,12 @@ impl Nemesis {
             nemesis.world.run_until(ms(200), World::is_writable);
             nemesis.world.count_ids();
         }
+        if nemesis.world.env.settings.upgrades {
+            for node in NODES {
+                nemesis.world.install_program(node, nemesis.rng.u8(..4) > 0);
+                nemesis.world.inject(Fault::Kill(node, Moment::Now), us(1));
+            }
+        }
         nemesis.world.set_loaded(true);
         if nemesis.rng.u8(..8) != 0 {
             nemesis.world.run_until(ms(200), World::is_writable);
@@ -246,6 +257,9 @@ impl Nemesis {
             nemesis.has_formed |= NODES.into_iter().all(|node| nemesis.world.is_active(node));
             let span = pick(&mut nemesis.rng, &[ms(10), ms(60), pace * 2]);
             let span = between(&mut nemesis.rng, us(500), span);
+            if nemesis.world.env.settings.upgrades {
+                nemesis.upgrade(node, span);
+            }
             pick(&mut nemesis.rng, &families)(&mut nemesis, node, span);
             nemesis.world.accepts_loss |=
                 nemesis.lost.is_some() && (!nemesis.has_formed || !nemesis.world.has_moved());
@@ -315,6 +329,20 @@ impl Nemesis {
 
     fn shut_down(&mut self, node: NodeIndex, span: Duration) {
         self.world.inject(Fault::Shutdown(node), span);
+    }
+
+    /// This operator confirms whichever nodes will take the order, whatever the others run.
+    fn upgrade(&mut self, node: NodeIndex, span: Duration) {
+        if self.rng.bool() {
+            self.world.install_program(node, self.rng.u8(..3) > 0);
+            if self.rng.bool() {
+                self.shut_down(node, span);
+            }
+        } else {
+            NODES.into_iter().filter(|_| self.rng.u8(..4) > 0).for_each(|node| {
+                self.world.confirm(node);
+            });
+        }
     }
 
     fn stall_disk(&mut self, node: NodeIndex, span: Duration) {

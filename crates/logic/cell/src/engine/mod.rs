@@ -9,6 +9,7 @@ mod operator;
 mod passages;
 mod peers;
 mod stations;
+mod upgrades;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

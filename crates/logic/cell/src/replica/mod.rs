@@ -166,6 +166,7 @@ impl Replica {
         self.gate.drop_writes_left_behind(host, &self.consensus);
         self.announce(host);
         self.note_idleness(host);
+        self.consensus.raise_level(host);
         self.gate.controllers().log_due_layout(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
@@ -480,7 +481,7 @@ impl Replica {
     }
 
     fn untold_status(&self, host: &Host, peer: PeerIndex) -> Option<Status> {
-        let status = self.consensus.status_for(peer, self.health_for(host, peer));
+        let status = self.consensus.status_for(host, peer, self.health_for(host, peer));
         (self.told[peer] != Some(status)).then_some(status)
     }
 

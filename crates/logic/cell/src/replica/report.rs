@@ -25,6 +25,7 @@ impl Replica {
             _ => (None, false),
         };
         let followers = PEERS.into_iter().filter(|_| consensus.is_leader());
+        let is_behind = |&peer: &_| consensus.possible_successor(host, peer).is_none();
         let silent = PEERS.into_iter().filter(|&peer| !consensus.is_alive(host, peer));
         let (terms_led, handovers) = (self.terms_led, self.handovers);
         CellStatus {
@@ -35,6 +36,8 @@ impl Replica {
             committed: log.commit_len(),
             committed_tag: log.last_committed().map(|last| last.tag),
             len: log.len(),
+            behind: followers.clone().filter(is_behind).map(name).collect(),
+            level: log.applied().version(),
             lag: followers.map(|peer| (name(peer), consensus.lag(peer))).collect(),
             silent: silent.map(name).collect(),
             lost: consensus.lost_peer().map(name),

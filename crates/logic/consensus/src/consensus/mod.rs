@@ -8,6 +8,7 @@
 mod birth;
 mod election;
 mod entries;
+mod levels;
 mod log;
 mod loss;
 mod membership;
@@ -23,6 +24,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use qgate_chain::level::Levels;
 use qgate_chain::{Members, Origin, Summary, Topic};
 use qgate_types::{CellKey, Instant, PEERS, PeerId, PeerIndex, third};
 
@@ -200,6 +202,8 @@ impl Consensus {
     /// Takes a peer's newest status.
     pub fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
         self.peers[peer].status = Some(status);
+        #[cfg(feature = "next-level")]
+        self.answer_status_at_next_level(host, peer);
         self.era_heard = self.era_heard.max(era_of(status.term));
         self.heed_recovery_ids(host, peer, &status);
         if self.member(peer).is_some() {
@@ -227,7 +231,7 @@ impl Consensus {
     }
 
     /// What to tell `peer` of this node.
-    pub fn status_for(&self, peer: PeerIndex, health: Health) -> Status {
+    pub fn status_for(&self, host: &Host, peer: PeerIndex, health: Health) -> Status {
         let ballot = self.storage.ballot();
         let for_recovery = ForRecovery {
             report: self.peers[peer].report,
@@ -235,6 +239,7 @@ impl Consensus {
             joined_in: self.joined_without(peer),
         };
         Status {
+            levels: Levels::own(host.confirmed_level),
             recovery_id: ballot.recovery_id,
             term: ballot.term,
             role: self.role_for(peer),

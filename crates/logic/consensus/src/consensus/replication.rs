@@ -66,6 +66,7 @@ impl Consensus {
         expires: Instant,
         is_leased: bool,
     ) -> WriteRef {
+        debug_assert!(self.level_allows(record), "a peer's program may lack that record");
         let (index, hash) = (self.log().len(), self.log().head().link(body));
         let State::Leader(lead) = &mut self.state else { panic!("only a leader appends") };
         assert!(lead.successor.is_none(), "a handover has fixed the end of the log");
@@ -169,6 +170,12 @@ impl Consensus {
             LogMessage::Commit { term, len } => self.handle_commit(peer, term, len),
             LogMessage::Sealed => self.handle_fetched_is_sealed(host, peer),
             LogMessage::Ack { term, len } => self.handle_ack(host, peer, term, len),
+            #[cfg(feature = "next-level")]
+            LogMessage::NextLevel => {
+                if qgate_chain::level::newest() < qgate_chain::next_level::LEVEL {
+                    return Err(PacketError::Malformed);
+                }
+            }
         }
         Ok(())
     }

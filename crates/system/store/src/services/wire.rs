@@ -9,12 +9,11 @@
 use std::io::{self, Read, Write};
 
 use qgate_cell::CellId;
-use qgate_chain::Summary;
+use qgate_chain::{Summary, level};
 use qgate_history::{Block, FRAME_BYTES_MAX, SignedHead};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const VERSION_MAX: u8 = qgate_chain::FORMAT_VERSION as u8;
 const MESSAGE_BYTES_MAX: usize = FRAME_BYTES_MAX + 64;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,7 +50,7 @@ pub(super) struct SegmentHeader {
 pub(super) enum PeerError {
     #[error("{0}")]
     Connection(#[from] io::Error),
-    #[error("it speaks version {0} of the history protocol, and this node version {VERSION_MAX}")]
+    #[error("it speaks version {0} of the history protocol, and this node version {max}", max = level::newest())]
     Version(u8),
     #[error("it sent a malformed message")]
     Malformed,
@@ -94,7 +93,7 @@ impl<S: Read + Write> HistoryConnection<S> {
         self.0.read_exact(&mut head)?;
         let [version, len @ ..] = head;
         let len = u32::from_be_bytes(len) as usize;
-        if !(1..=VERSION_MAX).contains(&version) {
+        if !(1..=level::newest()).contains(&version.into()) {
             return Err(PeerError::Version(version));
         } else if len > MESSAGE_BYTES_MAX {
             return Err(PeerError::Malformed);

@@ -56,6 +56,8 @@ pub(crate) enum Input {
         accepts_loss: bool,
     },
     AcceptLoss,
+    /// The data folder has been marked with this level.
+    Confirm(u16),
     Leave,
     LeaveCell,
     Replace {
@@ -98,6 +100,7 @@ impl Input {
             Self::AddCells
             | Self::Declare { .. }
             | Self::AcceptLoss
+            | Self::Confirm(_)
             | Self::Leave
             | Self::LeaveCell
             | Self::Replace { .. }
@@ -150,6 +153,7 @@ impl System<'_> {
                 let cell = self.env.cell_ids[address.cell(&self.env.settings)];
                 engine.handle_standing(now, cell, address.ip(), standing);
             }
+            Input::Confirm(level) => engine.set_confirmed_level(now, level),
             Input::Flushed => engine.handle_flushed(now),
             Input::Sealed { cell, len } => engine.handle_sealed(now, cell, len),
             Input::Installed { cell, summary } => {

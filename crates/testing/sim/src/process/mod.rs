@@ -35,6 +35,7 @@ use crate::field::Caller;
 use crate::flushes::Flushes;
 use crate::history::Commit;
 use crate::peers::Peers;
+use crate::upgrade::Program;
 
 pub(crate) type Engine = qgate_cell::Engine<Journal>;
 type Shard = qgate_shard::Shard<Journal, Ports>;
@@ -44,6 +45,7 @@ const MANY_CONNECTIONS: usize = 2;
 
 pub(crate) struct Process {
     pub(crate) caller: Caller,
+    pub(crate) program: Program,
     pub(crate) shard: Shard,
     pub(crate) host: Host,
     pub(crate) trap: Option<Trap>,
@@ -118,7 +120,11 @@ impl Process {
         roster: &Members,
     ) -> Self {
         let (settings, now) = (&env.settings, caller.clock.read(env.now));
-        let engine = Engine::new(now, identity, settings.timing, journal);
+        let mut engine = Engine::new(now, identity, settings.timing, journal);
+        let program = env.programs[caller.node];
+        if program == Program::Confirmed {
+            engine.set_confirmed_level(now, program.level());
+        }
         let kernel =
             Kernel::new(env.now, caller.clock, settings.controllers(), settings.probes_stations);
         let kernel = Rc::new(RefCell::new(kernel));
@@ -149,7 +155,7 @@ impl Process {
             endings: Default::default(),
         };
         if settings.cells_added_after.is_zero() {
-            System::new(env, caller, &mut host).add_cells(&mut shard);
+            program.run(|| System::new(env, caller, &mut host).add_cells(&mut shard));
         } else {
             host.peers.connect(&mut shard.engine, roster, caller.name);
             let add = Action::Input { process: caller.process, input: Input::AddCells };
@@ -157,6 +163,7 @@ impl Process {
         }
         Self {
             caller,
+            program,
             shard,
             host,
             trap: None,

@@ -20,6 +20,10 @@ const REST_MIN: Duration = us(200);
 impl Process {
     /// Runs until the shard sleeps, a step has taken time, a trap springs, or the process may exit.
     pub(crate) fn run(&mut self, env: &mut Env) -> Option<Interruption> {
+        self.program.run(|| self.run_steps(env))
+    }
+
+    fn run_steps(&mut self, env: &mut Env) -> Option<Interruption> {
         // The worst place for a pause is just after a look at the clock.
         let stale = Cell::new((env.now == self.paused_until).then_some(self.last_ran));
         self.last_ran = self.caller.clock.read(env.now);

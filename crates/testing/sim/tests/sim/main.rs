@@ -33,6 +33,7 @@ mod stalls;
 mod stations;
 mod takeovers;
 mod unread;
+mod upgrades;
 
 use std::collections::HashSet;
 use std::time::Duration;

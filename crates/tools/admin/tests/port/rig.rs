@@ -141,6 +141,8 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
         released: false,
         name: cell.name.clone(),
         status: CellStatus {
+            behind: Vec::new(),
+            level: 7,
             phase: Phase::Active,
             leader: Some(cell.nodes[0].clone()),
             writable: true,
