@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use qgate_consensus::{CellKey, Fifo, Instant, Journal};
 use qgate_device::{Clock, Requester};
-use qgate_types::Packed;
 
 use crate::gate::SpareWrites;
 use crate::request::Event;
@@ -77,7 +76,7 @@ impl Host {
         match requester.peer {
             Some(peer) => self.link_mut(peer).reply(requester.origin.incarnation, cell, reply),
             None if requester.origin.incarnation == self.identity.incarnation => {
-                reply.pack(&mut self.own_replies);
+                qgate_consensus::wire::put(&mut self.own_replies, reply);
             }
             // An earlier process of this node has given the reply.
             None => {}

@@ -101,8 +101,6 @@ pub enum Lateness {
     },
 }
 
-qgate_types::packed!(enum<'a> Lateness {});
-
 /// What a node has promised in one cell. A store keeps it whole, and need not look inside.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ballot {

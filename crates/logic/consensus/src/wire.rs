@@ -1,9 +1,8 @@
 //! The packets between peers: a [`Header`], then any number of items, each a [`Subject`] and a message.
-//! All of them are [`Packed`].
+//! All of them are in postcard's encoding.
 
 use qgate_chain::{DecodeError, Hash};
-pub use qgate_types::put_postcard as put;
-use qgate_types::{CellId, CellKey, CellNumber, Instant, Packed, packed};
+use qgate_types::{CellId, CellKey, CellNumber, Instant};
 use serde::{Deserialize, Serialize};
 
 /// No packet is longer.
@@ -26,7 +25,7 @@ pub enum PacketError {
 }
 
 /// The start of each packet.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {
     /// The sender's current nonce.
     pub from: Nonce,
@@ -45,12 +44,14 @@ pub struct Header {
 /// What a packet must quote for its messages to be accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonce {
+    #[serde(with = "postcard::fixint::le")]
     pub(crate) incarnation: u64,
     pub(crate) session: u64,
 }
 
 /// Begins each item of a packet, and says what kind of message follows.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u32", into = "u32")]
 pub enum Subject {
     /// A [`LinkMessage`].
     Link,
@@ -133,6 +134,7 @@ pub struct StreamedRecord<'a> {
     /// How many of the records before it aren't committed.
     pub uncommitted: u64,
     /// The tag of its hash.
+    #[serde(with = "postcard::fixint::le")]
     pub tag: u64,
     /// Whether it's a write that the sender will send only while it holds the receiver's lease.
     pub(crate) is_leased: bool,
@@ -140,66 +142,56 @@ pub struct StreamedRecord<'a> {
     pub(crate) record: AppendedRecord<'a>,
 }
 
-packed!(struct<'a> Header { from, to, serial, position, sent_at, hears_you, leased_until });
-packed!(struct<'a> Nonce { incarnation, session });
-packed!(enum<'a> LinkMessage { 0 => Flushed { from, until } });
-packed!(enum<'a> LogMessage<'a> { 0 => Streamed { 0: record }, 1 => Commit { term, len } });
-packed!(struct<'a> StreamedRecord<'a> { number, term, index, uncommitted, tag, is_leased, record });
-packed!(struct<'a> AppendedRecord<'a> { remaining_us, body });
-
 /// One number, so that the first 63 cells take a byte.
-impl Packed<'_> for Subject {
-    #[inline]
-    fn pack(&self, out: &mut Vec<u8>) {
-        let number = match *self {
-            Self::Link => 0,
-            Self::Log(cell) => 2 * u64::from(cell.0) + 1,
-            Self::User(cell) => 2 * u64::from(cell.0) + 2,
-        };
-        number.pack(out);
+impl From<Subject> for u32 {
+    fn from(subject: Subject) -> Self {
+        match subject {
+            Subject::Link => 0,
+            Subject::Log(cell) => 2 * cell.0 + 1,
+            Subject::User(cell) => 2 * cell.0 + 2,
+        }
     }
+}
 
-    #[inline(always)]
-    fn unpack(bytes: &mut &[u8]) -> Option<Self> {
-        Some(match u32::unpack(bytes)? {
+impl From<u32> for Subject {
+    fn from(number: u32) -> Self {
+        match number {
             0 => Self::Link,
-            number if number % 2 == 1 => Self::Log(CellNumber(number / 2)),
-            number => Self::User(CellNumber(number / 2 - 1)),
-        })
+            _ if number % 2 == 1 => Self::Log(CellNumber(number / 2)),
+            _ => Self::User(CellNumber(number / 2 - 1)),
+        }
     }
 }
 
 /// Splits a packet into its header and its messages.
 pub fn take_header(mut packet: &[u8]) -> Result<(Header, &[u8]), PacketError> {
-    Ok((unpack(&mut packet)?, packet))
+    Ok((take(&mut packet)?, packet))
 }
 
 /// Appends a message of the log's user.
-pub fn put_message<'a>(out: &mut Vec<u8>, cell: CellKey, message: &impl Packed<'a>) {
-    Subject::User(cell.number).pack(out);
-    message.pack(out);
+pub fn put_message(out: &mut Vec<u8>, cell: CellKey, message: &impl Serialize) {
+    put(out, &(Subject::User(cell.number), message));
 }
 
 /// Appends a message about the link.
 pub fn put_link_message(out: &mut Vec<u8>, message: &LinkMessage) {
-    Subject::Link.pack(out);
-    message.pack(out);
+    put(out, &(Subject::Link, message));
 }
 
 pub(crate) fn put_log_message(out: &mut Vec<u8>, cell: CellKey, message: LogMessage<'_>) {
-    Subject::Log(cell.number).pack(out);
-    message.pack(out);
+    put(out, &(Subject::Log(cell.number), message));
 }
 
-/// Takes the next part of a packet off the front of `bytes`.
-#[inline(always)]
-pub fn unpack<'a, T: Packed<'a>>(bytes: &mut &'a [u8]) -> Result<T, PacketError> {
-    T::unpack(bytes).ok_or(PacketError::Malformed)
+/// Appends any value.
+#[inline]
+pub fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("a vector takes any value");
 }
 
 /// Takes a value that was [`put`] off the front of `bytes`.
+#[inline]
 pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, PacketError> {
     let value;
-    (value, *bytes) = qgate_types::split_postcard(bytes).ok_or(PacketError::Malformed)?;
+    (value, *bytes) = postcard::take_from_bytes(bytes).or(Err(PacketError::Malformed))?;
     Ok(value)
 }

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use qgate_consensus::{CellId, CellKey, CellNumber, Instant};
-use qgate_prefetch::prefetch;
 
 use crate::host::{Host, Sequel};
 use crate::replica::Replica;
@@ -157,7 +156,6 @@ impl Cells {
         let mut due = std::mem::take(&mut self.due);
         while let Some(Reverse(timer)) = self.timers.peek().copied().filter(|it| it.0.0 <= now) {
             self.timers.pop();
-            self.slots[timer.1.0 as usize].as_deref().inspect(|&slot| prefetch(slot));
             due.push(timer);
         }
         for (at, cell) in due.drain(..) {

@@ -142,14 +142,12 @@ impl<J: Journal> Engine<J> {
 
     fn handle_messages(&mut self, peer: PeerId, mut bytes: &[u8]) -> Result<(), PacketError> {
         while !bytes.is_empty() {
-            match wire::unpack(&mut bytes)? {
-                Subject::Link => self.handle_link_message(peer, wire::unpack(&mut bytes)?)?,
+            match wire::take(&mut bytes)? {
+                Subject::Link => self.handle_link_message(peer, wire::take(&mut bytes)?)?,
                 Subject::Log(cell) => {
-                    self.handle_log_message(peer, cell, wire::unpack(&mut bytes)?)?
+                    self.handle_log_message(peer, cell, wire::take(&mut bytes)?)?
                 }
-                Subject::User(cell) => {
-                    self.handle_message(peer, cell, wire::unpack(&mut bytes)?)?
-                }
+                Subject::User(cell) => self.handle_message(peer, cell, wire::take(&mut bytes)?)?,
             }
         }
         Ok(())

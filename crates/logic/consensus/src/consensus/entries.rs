@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 
 use qgate_chain::{Hash, Record};
-use qgate_prefetch::prefetch;
 use qgate_types::Instant;
 
 /// A full chunk holds this many records.
@@ -60,13 +59,6 @@ impl Entries {
         let chunk = if number == self.full.len() { &self.last } else { self.full.get(number)? };
         let &PackedEntry { hash, expires, start, end } = chunk.slots.get(place % CHUNK_LEN)?;
         Some(Entry { hash, expires, body: &chunk.bodies[start as usize..end as usize] })
-    }
-
-    /// Starts loading the records from `place` on, as far as they are in the last chunk.
-    pub(crate) fn prefetch(&self, place: usize) {
-        let slots = &self.last.slots[place.saturating_sub(self.full.len() * CHUNK_LEN)..];
-        prefetch(slots);
-        slots.first().inspect(|first| prefetch(&self.last.bodies[first.start as usize..]));
     }
 
     pub(crate) fn push(&mut self, Entry { hash, expires, body }: Entry<'_>) {

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use qgate_chain::{Hash, Outcome, Record, Summary, Write, WriteRef};
-use qgate_prefetch::prefetch_end;
 use qgate_types::Instant;
 
 use super::entries::{CHUNK_LEN, Entries, Entry};
@@ -208,8 +207,6 @@ impl Log {
 
     /// Applies all that is committed.
     pub(super) fn apply(&mut self) {
-        prefetch_end(self.applied.origins());
-        self.entries.prefetch((self.applied_len - self.base) as usize);
         while self.applied.len() < self.commit_len {
             let place = (self.applied.len() - self.base) as usize;
             let entry = self.entries.get(place).expect("it's freed only once it's applied");

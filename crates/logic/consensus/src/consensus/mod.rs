@@ -25,7 +25,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_chain::level::Levels;
-use qgate_chain::{Members, Origin, Summary, Topic};
+use qgate_chain::{Members, Summary, Topic};
 use qgate_types::{CellKey, Instant, PEERS, PeerId, PeerIndex, third};
 
 pub use self::entries::Entry;
@@ -308,11 +308,6 @@ impl Consensus {
     /// Whether this node takes proposals and relayed polls that were sent in `term`.
     pub fn is_open_in(&self, term: u64) -> bool {
         self.lead().is_some_and(|lead| lead.successor.is_none()) && term == self.term()
-    }
-
-    /// Whether this node leads, and has this record or a later one of the same process.
-    pub fn has_logged(&self, origin: Origin) -> bool {
-        self.tip().is_some_and(|tip| tip.has_reached(origin))
     }
 
     /// The peer that appended the record at `index`, if it's known to have been one.

@@ -20,7 +20,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub use self::clock::ClockBound;
-use qgate_types::{CellKey, CellNumber, Instant, Packed, Timing};
+use qgate_types::{CellKey, CellNumber, Instant, Timing};
+use serde::Serialize;
 
 use self::lease::Lease;
 use self::liveness::Liveness;
@@ -215,14 +216,14 @@ impl Link {
 
     /// Posts the end of a request that the peer relayed in this `incarnation`. In a later one, the
     /// same sequence is another station's request.
-    pub fn reply<'a>(&mut self, incarnation: u64, cell: CellKey, message: &impl Packed<'a>) {
+    pub fn reply(&mut self, incarnation: u64, cell: CellKey, message: &impl Serialize) {
         if self.incarnation() == Some(incarnation) {
             self.post(cell, message);
         }
     }
 
     /// Has a message sent at once.
-    pub fn post<'a>(&mut self, cell: CellKey, message: &impl Packed<'a>) {
+    pub fn post(&mut self, cell: CellKey, message: &impl Serialize) {
         wire::put_message(self.outbox(Priority::Urgent), cell, message);
     }
 
@@ -276,7 +277,7 @@ impl Link {
             hears_you: self.liveness.hears(),
             leased_until: self.lease.given_until(),
         };
-        header.pack(out);
+        wire::put(out, &header);
         let is_empty = self.outbox.take_piece(out);
         self.position += 1;
         self.sent_at = now;
