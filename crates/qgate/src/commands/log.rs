@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use qgate_admin::Client;
+use qgate_audit::feed::check_halls;
 use qgate_audit::log::{self, FetchRevision, Labels, Note, Query};
 use qgate_audit::search::{Gap, Local, Remote, Searcher};
 use qgate_audit::{Error, Location, Source, TagCache};
@@ -37,6 +38,9 @@ pub(crate) struct Args {
     /// The one node to ask; by default, each cell is searched on any node with a current copy
     #[arg(long, value_name = "NAME", conflicts_with = "place")]
     node: Option<String>,
+    /// Ask only for the cells of this hall
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["place", "cell"])]
+    hall: Option<String>,
     /// A list of tags in CSV for all records, in place of the list of each one's day
     #[arg(long, value_name = "FILE")]
     tags: Option<PathBuf>,
@@ -58,7 +62,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let labels = Labels { plant: plant.as_ref(), tags: tags.into(), past };
     let current = |plant| {
         let own = Revision::of_key_folder(plant).ok().flatten().map(|it| it.id());
-        anyhow::Ok(remote(plant, args.node.as_deref())?.as_of(own))
+        let remote = remote(plant, args.node.as_deref())?.as_of(own);
+        let Some(hall) = &args.hall else { return anyhow::Ok(remote) };
+        check_halls(plant, args.hall.as_slice())?;
+        if let Some(own) = qgate_config::keys::own_token(plant).and_then(|token| token.hall) {
+            ensure!(own == *hall, "your token can't read hall {hall}");
+            return Ok(remote);
+        }
+        keep_to_hall(remote, plant, hall)
     };
     let mut searcher: Box<dyn Searcher> = match (source, &plant) {
         (Some(source), _) => Box::new(Local::new(source).knowing(plant.as_ref())),
@@ -70,8 +81,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         && args.query.cell.is_none()
     {
         let followed = plant.cells.iter().map(|cell| cell.name.clone()).chain(searcher.cells());
-        let followed = followed.collect();
-        thread::spawn(move || tell_of_new_cells(&file, followed));
+        let (followed, hall) = (followed.collect(), args.hall.clone());
+        thread::spawn(move || tell_of_new_cells(&file, hall, followed));
     }
     let mut reaches_archive = false;
     let mut on_note = |note: &Note| {
@@ -108,11 +119,11 @@ pub(super) fn revisions(source: Option<&Source>, plant: Option<Plant>) -> FetchR
 }
 
 /// A search follows the cells that there were when it began.
-fn tell_of_new_cells(file: &Path, mut known: BTreeSet<String>) {
+fn tell_of_new_cells(file: &Path, hall: Option<String>, mut known: BTreeSet<String>) {
     loop {
         thread::sleep(Duration::from_secs(1));
         for cell in Plant::load(file).into_iter().flat_map(|plant| plant.cells) {
-            if known.insert(cell.name.clone()) {
+            if (hall.is_none() || cell.hall == hall) && known.insert(cell.name.clone()) {
                 let cure = "start the search again to include it";
                 eprintln!("note: {} has been added to the plant file; {cure}", cell.name);
             }
@@ -141,16 +152,20 @@ pub(super) fn cells_with_halls(plant: &Plant) -> anyhow::Result<Vec<Cell>> {
 pub(super) fn remote(plant: &Plant, node: Option<&str>) -> anyhow::Result<Remote> {
     let mut remote = Remote::new(plant, Arc::new(Client::new(plant)?))?;
     if let Some(hall) = qgate_config::keys::own_token(plant).and_then(|token| token.hall) {
-        let cells = cells_with_halls(plant)?;
-        let is_in_hall =
-            |cell: &str| cells.iter().any(|it| it.name == cell && it.hall.as_ref() == Some(&hall));
+        remote = keep_to_hall(remote, plant, &hall)?;
         eprintln!("note: your token is only for the cells of hall {hall}");
-        remote = remote.only_cells(is_in_hall).only_halls([hall]);
     }
     Ok(match node {
         Some(node) => remote.only_on(&plant.named_node(node)?.name),
         None => remote,
     })
+}
+
+fn keep_to_hall(remote: Remote, plant: &Plant, hall: &str) -> anyhow::Result<Remote> {
+    let cells = cells_with_halls(plant)?;
+    let is_in_hall =
+        |cell: &str| cells.iter().any(|it| it.name == cell && it.hall.as_deref() == Some(hall));
+    Ok(remote.only_cells(is_in_hall).only_halls([hall.to_owned()]))
 }
 
 /// Lets `main` see a failed write for what it is, since a closed pipe needs no message.

@@ -35,6 +35,7 @@ mod tags;
 mod targets;
 mod token;
 mod trust;
+mod upgrade;
 mod verify;
 mod witness;
 
@@ -50,6 +51,7 @@ pub(crate) enum Command {
     Diff(diff::Args),
     Apply(apply::Args),
     Revisions(revisions::Args),
+    Upgrade(upgrade::Args),
     Log(log::Args),
     State(state::Args),
     Report(report::Args),
@@ -89,6 +91,7 @@ impl Command {
             Self::Diff(args) => diff::run(args),
             Self::Apply(args) => apply::run(args),
             Self::Revisions(args) => revisions::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Log(args) => log::run(args),
             Self::State(args) => state::run(args),
             Self::Report(args) => report::run(args),

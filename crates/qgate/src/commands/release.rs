@@ -5,15 +5,18 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use qgate_admin::{
     CellSnapshot, Client, ClientError, ControllerSnapshot, LineState, Path, ReleaseOrder,
 };
+use qgate_audit::feed::check_halls;
 use qgate_config::{Cell, Plant};
 
 /// How long the nodes get to notice a cable that has just been moved.
 const CABLE_TIME_MAX: Duration = Duration::from_secs(5);
 const CABLE_CHECK_GAP: Duration = Duration::from_millis(250);
+/// A node obeys one order after another, and each must be answered in time.
+const CELLS_AT_ONCE: usize = 4;
 
 /// Take a cell out of its stations' way, so that its controllers can be cabled straight to them
 ///
@@ -23,9 +26,8 @@ const CABLE_CHECK_GAP: Duration = Duration::from_millis(250);
 pub(crate) struct Args {
     /// The plant file
     plant: PathBuf,
-    /// The cell
-    #[arg(long, value_name = "NAME")]
-    cell: String,
+    #[command(flatten)]
+    scope: Scope,
     /// Guard the cell again, once its cables are back. This needs a quorum
     #[arg(long)]
     undo: bool,
@@ -33,47 +35,115 @@ pub(crate) struct Args {
     operator: super::operator::Operator,
 }
 
-pub(crate) fn run(Args { plant, cell: name, undo, operator }: Args) -> anyhow::Result<ExitCode> {
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Scope {
+    /// The cell
+    #[arg(long, value_name = "NAME")]
+    cell: Option<String>,
+    /// Every cell of this hall. One that fails doesn't hold up the others
+    #[arg(long, value_name = "NAME")]
+    hall: Option<String>,
+}
+
+/// What came of the order for one cell.
+struct Answers {
+    /// Whether the order was to end a release, and there was one.
+    was_released: bool,
+    /// In the order of the cell's nodes.
+    by_node: Vec<Result<(), ClientError>>,
+}
+
+pub(crate) fn run(Args { plant, scope, undo, operator }: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&plant)?;
-    let planned =
-        plant.cell(&name).with_context(|| format!("the plant has no cell named {name:?}"))?;
+    check_halls(&plant, scope.hall.as_slice())?;
+    let planned = match &scope.cell {
+        Some(name) => {
+            vec![
+                plant
+                    .cell(name)
+                    .with_context(|| format!("the plant has no cell named {name:?}"))?,
+            ]
+        }
+        None => Vec::from_iter(plant.cells.iter().filter(|it| it.hall == scope.hall)),
+    };
     let client = operator.client(&plant)?;
     let chains = client.chains();
-    let cell = chains.iter().map(|it| &it.cell).find(|it| it.name == name).unwrap_or(planned);
+    let cells = Vec::from_iter(planned.into_iter().map(|planned| {
+        chains.iter().map(|it| &it.cell).find(|it| it.name == planned.name).unwrap_or(planned)
+    }));
+    let (mut has_failed, mut has_missed, mut lacked_release) = (false, false, false);
+    for (cell, answers) in cells.iter().zip(order_all(&plant, &client, &cells, undo)) {
+        let Answers { was_released, by_node } = match answers {
+            Err(error) if scope.hall.is_some() => {
+                eprintln!("{}: {error:#}", cell.name);
+                has_failed = true;
+                continue;
+            }
+            answers => answers?,
+        };
+        let name = &cell.name;
+        for (node, answer) in cell.nodes.iter().zip(&by_node) {
+            match answer {
+                Ok(()) if undo && !was_released => println!("{node} has no release of {name}"),
+                Ok(()) if undo => println!("{node} guards {name} again"),
+                Ok(()) => println!("{node} has released {name}"),
+                Err(error) if scope.hall.is_some() => eprintln!("missed {node} in {name}: {error}"),
+                Err(error) => eprintln!("missed {node}: {error}"),
+            }
+        }
+        has_missed |= by_node.iter().any(Result::is_err);
+        lacked_release |= undo && !was_released;
+    }
+    match (has_missed, undo) {
+        (false, _) if has_failed => {}
+        (false, true) if lacked_release => println!(
+            "If cables were moved without a release, the chain doesn't show it. Say when with `qgate note`."
+        ),
+        (false, true) => {}
+        (false, false) => println!("Now move the controllers' cables to the stations' switch."),
+        (true, true) => eprintln!("A missed node stays released. Run this again once it is well."),
+        (true, false) => eprintln!(
+            "A missed node may still answer for the cell's addresses. Switch it off or unplug it \
+             before you move a cable, and run this again once it is back."
+        ),
+    }
+    ensure!(!has_failed, "the order failed for the cells that are named above");
+    Ok(if has_missed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// A dead node or a missing cable costs each cell seconds, so the cells wait side by side.
+fn order_all(
+    plant: &Plant,
+    client: &Client,
+    cells: &[&Cell],
+    undo: bool,
+) -> Vec<anyhow::Result<Answers>> {
+    let order_some = |some: &[&Cell]| {
+        thread::scope(|scope| {
+            let spawn = |&cell| scope.spawn(move || order(plant, client, cell, undo));
+            let threads = Vec::from_iter(some.iter().map(spawn));
+            Vec::from_iter(threads.into_iter().map(|it| it.join().expect("no order panics")))
+        })
+    };
+    cells.chunks(CELLS_AT_ONCE).flat_map(order_some).collect()
+}
+
+fn order(plant: &Plant, client: &Client, cell: &Cell, undo: bool) -> anyhow::Result<Answers> {
+    let name = &cell.name;
     if let Some(node) = cell.nodes.iter().find(|it| plant.node(it).is_none()) {
         bail!(
             "no node took the order, since {name} has moved to {node}, which these files lack; get \
              the present files from an administrator"
         );
     }
-    let was_released = undo && await_cables(&client, cell)?;
-    let answers = client.release(&cell.nodes, &ReleaseOrder { cell: name.clone(), undo });
-    check_not_refused(&cell.nodes, &answers)?;
-    if was_released && answers.iter().any(Result::is_ok) {
-        confirm_cables(&client, cell)?;
+    let was_released = undo && await_cables(client, cell)?;
+    let by_node = client.release(&cell.nodes, &ReleaseOrder { cell: name.clone(), undo });
+    check_not_refused(&cell.nodes, &by_node)?;
+    if was_released && by_node.iter().any(Result::is_ok) {
+        confirm_cables(client, cell)?;
     }
-    for (node, answer) in cell.nodes.iter().zip(&answers) {
-        match answer {
-            Ok(()) if undo && !was_released => println!("{node} has no release of {name}"),
-            Ok(()) if undo => println!("{node} guards {name} again"),
-            Ok(()) => println!("{node} has released {name}"),
-            Err(error) => eprintln!("missed {node}: {error}"),
-        }
-    }
-    let is_complete = answers.iter().all(Result::is_ok);
-    match (is_complete, undo) {
-        (true, true) if !was_released => println!(
-            "If cables were moved without a release, the chain doesn't show it. Say when with `qgate note`."
-        ),
-        (true, true) => {}
-        (true, false) => println!("Now move the controllers' cables to the stations' switch."),
-        (false, true) => eprintln!("A missed node stays released. Run this again once it is well."),
-        (false, false) => eprintln!(
-            "A missed node may still answer for the cell's addresses. Switch it off or unplug it \
-             before you move a cable, and run this again once it is back."
-        ),
-    }
-    Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(Answers { was_released, by_node })
 }
 
 /// If most nodes refuse the order and none takes it, the order is at fault and the nodes are not.

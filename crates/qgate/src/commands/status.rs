@@ -7,7 +7,10 @@ use std::thread;
 use std::time::Duration;
 
 use qgate_admin::Client;
+use qgate_audit::feed::check_halls;
 use qgate_config::Plant;
+
+use super::apply::by_cause;
 
 /// A new leader has its address and its connections within this time.
 const HANDOVER_TIME: Duration = Duration::from_millis(300);
@@ -27,16 +30,27 @@ pub(crate) struct Args {
     /// List every cell and node, and cut no list short
     #[arg(long, conflicts_with = "json")]
     all: bool,
+    /// Show and judge only the cells of this hall, and their nodes
+    #[arg(long, value_name = "NAME")]
+    hall: Option<String>,
+    /// Exit with 0 only if every cell of this node would go on taking writes without it, at its
+    /// present load. Otherwise say why not, and exit with 1
+    #[arg(long, value_name = "NODE", conflicts_with_all = ["json", "all", "hall"])]
+    can_stop: Option<String>,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plant = Plant::load(&args.plant)?;
     let client = Client::new(&plant)?;
+    if let Some(node) = &args.can_stop {
+        return can_stop(&client, &plant.named_node(node)?.name);
+    }
+    check_halls(&plant, args.hall.as_slice())?;
     super::consent::give(&plant);
-    let mut overview = client.overview();
+    let mut overview = client.overview_of(args.hall.as_deref());
     if overview.may_show_a_handover() {
         thread::sleep(HANDOVER_TIME);
-        overview = client.overview();
+        overview = client.overview_of(args.hall.as_deref());
     }
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&overview)?)?;
@@ -45,4 +59,19 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let is_well = overview.delivers_all() && !overview.honours_revoked();
     Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn can_stop(client: &Client, node: &str) -> anyhow::Result<ExitCode> {
+    let objections = client.objections_to_stop(node);
+    if objections.is_empty() {
+        writeln!(io::stdout(), "{node} can stop")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let causes = objections.iter().map(|(cell, why)| (&**cell, why.clone())).collect();
+    writeln!(
+        io::stdout(),
+        "{node} must not stop, for the sake of these cells{}",
+        by_cause(causes)
+    )?;
+    Ok(ExitCode::FAILURE)
 }

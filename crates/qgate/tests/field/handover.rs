@@ -7,6 +7,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
+use qgate_chain::next_level;
 use qgate_modbus::Frame;
 
 use crate::addresses::{FLOATING, GATE, addressed, attach, holder, retrofit};
@@ -36,7 +37,22 @@ const HABITS: [Habit; 4] = [
 fn busy_stations_notice_nothing_of_a_rolling_restart() {
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
-    restart_under_load(addressed(lan, device.address), &device);
+    restart_under_load(addressed(lan, device.address), &device, restart_holders);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn nor_of_an_upgrade_and_the_way_back() {
+    let lan = Lan::new();
+    let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
+    restart_under_load(addressed(lan, device.address), &device, |rig| {
+        let released = rig.program.clone();
+        let next = [vec!["env".into(), format!("{}=1", next_level::VARIABLE)], released.clone()];
+        for program in [next.concat(), released] {
+            rig.program = program;
+            (0..3).for_each(|node| restart(rig, node));
+        }
+    });
 }
 
 #[test]
@@ -49,10 +65,22 @@ fn nor_do_they_in_a_retrofit_on_machines_with_strict_firewalls() {
         node.sh(&format!("sysctl -qw net.ipv4.conf.{}.rp_filter=1", Lan::INTERFACE));
         node.lose("tcp dport 502 ct state invalid");
     }
-    restart_under_load(rig, &device);
+    restart_under_load(rig, &device, restart_holders);
 }
 
-fn restart_under_load(mut rig: Rig, device: &Recorder) {
+fn restart_holders(rig: &mut Rig) {
+    for _ in 0..3 {
+        restart(rig, holder(rig, FLOATING));
+    }
+}
+
+fn restart(rig: &mut Rig, node: usize) {
+    rig.stop(node);
+    rig.start(node);
+    rig.wait_until_healthy();
+}
+
+fn restart_under_load(mut rig: Rig, device: &Recorder, restarts: fn(&mut Rig)) {
     rig.start_all();
     holder(&rig, FLOATING);
     let is_over = &AtomicBool::new(false);
@@ -61,14 +89,7 @@ fn restart_under_load(mut rig: Rig, device: &Recorder) {
             let stream = rig.lan().floor.run(|| connect(GATE));
             scope.spawn(move || habit.write_until(stream, register, is_over))
         }));
-        let restarts = scope.spawn(|| {
-            for _ in 0..3 {
-                let node = holder(&rig, FLOATING);
-                rig.stop(node);
-                rig.start(node);
-                rig.wait_until_healthy();
-            }
-        });
+        let restarts = scope.spawn(|| restarts(&mut rig));
         let restarted = restarts.join();
         is_over.store(true, Ordering::Relaxed);
         restarted.unwrap();

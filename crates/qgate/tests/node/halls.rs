@@ -1,12 +1,43 @@
 //! Changes that are meant for some of a plant's nodes reach just those.
 
 use crate::office::Office;
+use crate::rig::eventually;
 
 const TWO_HALLS: &str = "--cells 2 --halls 2 --controllers 1";
 
 fn try_in_first_hall(office: &Office) {
     office.set_scale("2");
     office.apply("trial --hall h1").ends(0, "3 of 3");
+}
+
+#[test]
+fn status_log_and_release_keep_to_one_hall() {
+    let mut office = Office::start_for("--cells 12 --halls 2 --controllers 1", |_| {});
+    let cells = Vec::from_iter(office.rig.plant.cells.iter().map(|it| it.name.clone()));
+    [(0, 0), (3, 6)].into_iter().for_each(|(node, cell)| office.rig.station(node, cell).set(1));
+    eventually(|| {
+        let log = office.qgate("log --plant plant.toml --hall h2").out;
+        assert!(!log.contains(&cells[0]), "{log}");
+        log.contains(&cells[6]).then_some(()).ok_or(log)
+    });
+
+    let released = office.qgate("release plant.toml --hall h2").ends(0, "Now move").out;
+    assert_eq!(released.matches("has released h2-").count(), 18, "{released}");
+    assert!(!released.contains("h1-"), "{released}");
+    office.qgate("status plant.toml --hall h2").ends(1, "0 of 6 cells writable");
+    office.qgate("release plant.toml --hall h2 --undo").ends(0, "guards");
+    office.await_status(0, |_| true);
+
+    office.run_only(0..3);
+    eventually(|| {
+        let ran = office.qgate("status plant.toml --hall h1 --all");
+        assert!(!ran.out.contains("h2"), "{ran:?}");
+        (ran.code == 0 && ran.out.contains("3 of 3 nodes up")).then_some(()).ok_or(ran.out)
+    });
+    office.qgate("release plant.toml --hall h2").ends(1, "missed");
+    for command in ["status", "release", "log --plant"] {
+        office.qgate(&format!("{command} plant.toml --hall h3")).ends(2, "h3");
+    }
 }
 
 #[test]

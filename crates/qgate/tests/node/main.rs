@@ -39,4 +39,5 @@ mod stolen;
 mod switching;
 mod tags;
 mod tokens;
+mod upgrades;
 mod watch;

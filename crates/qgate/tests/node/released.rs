@@ -1,5 +1,7 @@
 //! The folders, export and plant file of a released version open whole, and its cell goes on.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
@@ -8,9 +10,10 @@ use std::{fs, thread};
 
 use qgate_cell::Phase;
 use qgate_chain::Record;
-use qgate_config::Plant;
+use qgate_config::{Plant, Tls};
 use qgate_history::synthetic::Traffic;
 use qgate_history::{BLOCK_RECORDS, History, Snapshot};
+use rustls::{ServerConnection, StreamOwned};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -143,6 +146,50 @@ fn a_node_that_missed_the_end_of_a_release_before_the_upgrade_does_not_pass_it_o
         let released = fs::read_to_string(dir.join("a/released")).unwrap();
         assert_eq!(released, "", "it has taken up a release that had ended");
     }
+}
+
+#[test]
+fn a_node_that_is_started_beside_peers_of_an_earlier_release_leaves_its_folder_alone() {
+    let copy = copy_of("ba558648");
+    let (dir, file) = (copy.path(), copy.path().join("plant.toml"));
+    // Another test runs on the plant's own addresses.
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.84.", "127.39.")).unwrap();
+    let plant = Plant::load(&file).unwrap();
+    let listing = || {
+        let list =
+            "find a -printf '%p %i %s %T@ %C@\\n' | sort; find a -type f | sort | xargs cksum";
+        Command::new("sh").args(["-c", list]).current_dir(dir).output().unwrap().stdout
+    };
+    let start = |node| {
+        let log = fs::File::create(dir.join(format!("{node}.log"))).unwrap();
+        let mut run = qgate(dir, &format!("run plant.toml --node {node} --data {node}"));
+        Running(run.stderr(log).spawn().unwrap())
+    };
+    let (before, b) = (listing(), &plant.nodes[1]);
+    let old_peer = TcpListener::bind(b.listen_address(b.peer_port)).unwrap();
+    let mut mistake = start("a");
+    // The second greeting shows that the first has not ended the wait.
+    for _ in 0..2 {
+        let tls = ServerConnection::new(Tls::load(&plant, "b").unwrap().server_config()).unwrap();
+        let (mut stream, mut greeting) =
+            (StreamOwned::new(tls, old_peer.accept().unwrap().0), [0; 6]);
+        stream.read_exact(&mut greeting).unwrap();
+        greeting[..2].copy_from_slice(&6u16.to_be_bytes());
+        stream.write_all(&greeting).unwrap();
+    }
+    eventually(|| {
+        let log = fs::read_to_string(dir.join("a.log")).unwrap();
+        let says_why =
+            log.contains("put the earlier program back") && log.contains("older version");
+        says_why.then_some(()).ok_or(log)
+    });
+    Command::new("kill").arg(mistake.0.id().to_string()).status().unwrap();
+    assert!(mistake.0.wait().unwrap().success());
+    assert!(listing() == before, "the folder has changed");
+
+    drop(old_peer);
+    let _two = ["a", "b"].map(start);
+    await_snapshot(&plant, 0, |it| it.peers.iter().any(|peer| peer.connected));
 }
 
 #[test]

@@ -151,6 +151,7 @@ impl Backend for AdminBackend {
         let mut snapshot = Snapshot {
             name: setup.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            levels: Some(setup.confirmed_level.levels()),
             started_ms: self.started_ms,
             plant_digest: setup.edition.plant.digest.clone(),
             roster_digest: Some(setup.roster.digest()),
@@ -252,6 +253,10 @@ impl Backend for AdminBackend {
 
     fn consent(&self, cells: Vec<String>) -> Result<(), BackendError> {
         self.order(ORDER_TIME_MAX, |answer| Order::Consent(cells, answer))
+    }
+
+    fn confirm_level(&self, level: u16, by: Author) -> Result<(), BackendError> {
+        self.order(ORDER_TIME_MAX, |answer| Order::Confirm(level, by, answer))
     }
 
     fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError> {

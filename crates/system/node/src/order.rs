@@ -17,6 +17,8 @@ pub(crate) enum Order {
     Mark(Vec<String>, Sender<()>),
     /// An administrator lets these cells begin.
     Consent(Vec<String>, Sender<Result<(), BackendError>>),
+    /// An administrator confirms the upgrade to this level.
+    Confirm(u16, Author, Sender<Result<(), BackendError>>),
     /// A node that could know of an earlier chain has answered.
     Hear(String, Box<Roster>),
     Stop,

@@ -18,6 +18,7 @@ use qgate_config::{
     StationTls, StationTrust, Tls,
 };
 
+use crate::confirmed_level::ConfirmedLevel;
 use crate::history::Signer;
 use crate::{Error, Options, revisions, roster};
 
@@ -54,6 +55,8 @@ pub(crate) struct Setup {
     pub(crate) fingerprint: Fingerprint,
     /// Set when a peer names another than this, or than before. All of a node's setups share it.
     pub(crate) has_heard_other: Arc<AtomicBool>,
+    /// They share this too.
+    pub(crate) confirmed_level: Arc<ConfirmedLevel>,
     pub(crate) revision: Option<Arc<Revision>>,
     /// A later one that the node can't run. Its keys, tokens and certificates hold all the same.
     pub(crate) heeded: Option<Arc<Revision>>,
@@ -227,6 +230,10 @@ impl Setup {
             name,
             fingerprint,
             has_heard_other: running.map(|it| it.has_heard_other.clone()).unwrap_or_default(),
+            confirmed_level: match running {
+                Some(running) => running.confirmed_level.clone(),
+                None => ConfirmedLevel::load(&options.data)?.into(),
+            },
             revision,
             heeded: None,
             awaits_restart,

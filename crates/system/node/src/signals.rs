@@ -9,7 +9,7 @@ use signal_hook::iterator::Signals;
 
 use crate::order::Order;
 use crate::supervisor::Supervisor;
-use crate::{Error, Options};
+use crate::{Error, Options, old_folder};
 
 /// How long a node may take to stop, however stuck its disk is.
 const STOP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -33,8 +33,13 @@ pub fn run(options: Options) -> Result<(), Error> {
     thread::Builder::new().name("qgate-supervise".into()).spawn(move || {
         let end = move |result| drop(ended.send(Happening::Ended(result)));
         let fail = end.clone();
-        let supervisor = Supervisor::start(options, from_admin, move |error| fail(Err(error)));
-        end(supervisor.and_then(|supervisor| supervisor.obey(&orders)));
+        let serve = || {
+            if !old_folder::await_peer(&options, &orders)? {
+                return Ok(());
+            }
+            Supervisor::start(options, from_admin, move |error| fail(Err(error)))?.obey(&orders)
+        };
+        end(serve());
     })?;
     thread::Builder::new().name("qgate-signals".into()).spawn(move || {
         for signal in &mut signals {

@@ -201,6 +201,12 @@ pub fn history_of(dir: &Path, cell: &str) -> PathBuf {
     DataFolder(dir.to_owned()).histories().join(cell)
 }
 
+/// The format that the log in the data folder `dir` claims, if there is one. This changes nothing.
+pub fn format_of(dir: &Path) -> Result<Option<u16>, Error> {
+    let checkpoint = read_if_present(&DataFolder(dir.to_owned()).checkpoint())?;
+    Ok(checkpoint.and_then(|bytes| Checkpoint::version_of(&bytes)))
+}
+
 /// Says whether this process now has `file` to itself.
 pub(crate) fn try_lock(file: &File, path: &Path) -> Result<bool, Error> {
     match file.try_lock() {

@@ -42,7 +42,7 @@ mod vouching;
 mod writer;
 
 pub use error::Error;
-pub use folder::history_of;
+pub use folder::{format_of, history_of};
 pub use format::{LogDamage, Owner};
 pub use live_tail::LiveTail;
 pub use notice::Notice;

@@ -33,6 +33,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Takes an administrator's word that these new cells may begin their chains.
     fn consent(&self, cells: Vec<String>) -> Result<(), BackendError>;
 
+    /// Marks the data folder with `level` for good, so that no older program runs on it.
+    fn confirm_level(&self, level: u16, by: Author) -> Result<(), BackendError>;
+
     /// Carries out one step of a cell's move, and says where the cell is by this node's roster.
     fn move_cell(&self, order: &MoveOrder, by: Author) -> Result<MoveAnswer, BackendError>;
 

@@ -4,6 +4,7 @@
 //! default. Counts run from the start of the process.
 
 use qgate_cell::{AddressStatus, CellStatus, Traffic};
+use qgate_chain::level::Levels;
 use qgate_config::revision::RevisionId;
 use qgate_config::{Address, Edition};
 use qgate_paths::Path;
@@ -19,6 +20,8 @@ pub struct Snapshot {
     pub name: String,
     /// The program's version.
     pub version: String,
+    /// The levels that it speaks. Versions before 0.7.0 don't say.
+    pub levels: Option<Levels>,
     /// When the process started, in milliseconds of Unix time. Counts restart when it changes.
     pub started_ms: u64,
     /// The fingerprint of the plant file that the node runs on, as it is displayed.

@@ -14,6 +14,7 @@ mod moves;
 mod owed_notes;
 mod own_ports;
 mod releases;
+mod upgrades;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
@@ -46,7 +47,7 @@ use crate::passing::Passing;
 use crate::rule_notes::NotedRules;
 use crate::setup::{Setup, SharedSetup};
 use crate::stations::{Greeter, Listener, Room, StationPort};
-use crate::{Error, Options, outlines, path_checks, peer_port, roster};
+use crate::{Error, Options, outlines, path_checks, peer_port, readiness, roster};
 
 /// How often the wall clock is checked for steps, and the cells for moves.
 const STEP_CHECK_GAP: Duration = Duration::from_secs(1);
@@ -183,6 +184,7 @@ impl Supervisor {
             _path_checks,
             _outlines,
         };
+        upgrades::tell_cells(&supervisor);
         supervisor.apply(&setup)?;
         supervisor.backend.open();
         let Surroundings { setup: shared, history, fence, store, .. } =
@@ -190,6 +192,7 @@ impl Supervisor {
         peer_port::open(peer_port, shared, supervisor.loops.clone(), history, store)?;
 
         supervisor.announce_start(&setup, fence.mode());
+        readiness::announce_when_caught_up(&setup, supervisor.loops.clone())?;
         Ok(supervisor)
     }
 
@@ -211,6 +214,7 @@ impl Supervisor {
             bequests::hand_over(&mut self);
             lapses::follow(&mut self);
             editions::follow_tags(&mut self);
+            upgrades::follow_chains(&self);
             let setup = self.setup();
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);
             match orders.recv_timeout(STEP_CHECK_GAP) {
@@ -239,6 +243,9 @@ impl Supervisor {
                 Ok(Order::Mark(cells, _done)) => births::mark(&self, &cells),
                 Ok(Order::Consent(cells, answer)) => {
                     drop(answer.send(births::consent(&self, cells)))
+                }
+                Ok(Order::Confirm(level, by, answer)) => {
+                    drop(answer.send(upgrades::confirm(&self, level, by)))
                 }
                 Ok(Order::Hear(peer, roster)) => births::hear(&mut self, &peer, &roster),
                 Ok(Order::Stop) | Err(RecvTimeoutError::Disconnected) => return self.stop(),

@@ -2,12 +2,13 @@
 //!
 //! All of this blocks, so it never runs on an event loop.
 
-use std::cmp::Ordering;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::time::Duration;
 
-use qgate_cell::PROTOCOL_VERSION;
+use qgate_cell::Timing;
+use qgate_chain::level::Levels;
+use qgate_config::{Plant, Tls};
 use rustls::{CertificateError, ClientConnection, ServerConnection, StreamOwned};
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -70,38 +71,21 @@ pub(crate) enum HandshakeError {
     BadGreeting,
 }
 
+/// What a node brings to a handshake.
+pub(crate) struct OwnEnd<'a> {
+    pub(crate) plant: &'a Plant,
+    pub(crate) bind: IpAddr,
+    pub(crate) tls: &'a Tls,
+    pub(crate) levels: Levels,
+}
+
 /// Connects to `peer`.
 pub(crate) fn connect(
     setup: &Setup,
     peer: &str,
     purpose: Purpose,
 ) -> Result<Outbound, HandshakeError> {
-    let node = setup.plant.node(peer).ok_or(HandshakeError::UnknownNode)?;
-    let name = node.address(node.peer_port);
-    let address = qgate_names::within(&name, STEP_TIME_MAX).map_err(HandshakeError::Io)?;
-    let socket = socket(setup.node().bind, address)?;
-    // The kernel would wait a second to repeat a lost SYN. A fresh attempt is quicker.
-    socket
-        .connect_timeout(&address.into(), setup.patience())
-        .inspect_err(|_| qgate_names::doubt(&name))?;
-    let socket = TcpStream::from(socket);
-    set_options(&socket, STEP_TIME_MAX)?;
-
-    let tls = ClientConnection::new(setup.tls.client_config(peer), address.ip().into());
-    let mut stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
-    stream.conn.complete_io(&mut stream.sock)?;
-    let ours = Greeting::new(purpose);
-    ours.write(&mut stream)?;
-    let theirs = Greeting::read(&mut stream)?;
-    theirs.check_version()?;
-    if let Purpose::Link { to, .. } = purpose
-        && theirs.to.count != to.count
-    {
-        let count = Some(theirs.to.count).filter(|&count| count > 0);
-        return Err(count.map_or(HandshakeError::BadGreeting, HandshakeError::Loops));
-    }
-    set_options(&stream.sock, STALL_TIME_MAX)?;
-    Ok(stream)
+    OwnEnd::of(setup).dial(peer, purpose)
 }
 
 /// Finds out who has connected, and what for. This node has that many `loops`.
@@ -110,27 +94,79 @@ pub(crate) fn accept(
     loops: u8,
     socket: TcpStream,
 ) -> Result<(String, Purpose, Inbound), HandshakeError> {
-    set_options(&socket, STEP_TIME_MAX)?;
-    let tls = ServerConnection::new(setup.tls.server_config()).map_err(io::Error::other)?;
-    let mut stream = StreamOwned::new(tls, socket);
-    let theirs = Greeting::read(&mut stream)?;
-    let peer = setup.tls.peer_name(&stream.conn).ok_or(HandshakeError::UnknownKey)?.to_owned();
-    // The peer gets a greeting even if the two disagree, so that it can say why, or try again.
-    let Greeting { from, to, .. } = theirs;
-    Greeting { version: PROTOCOL_VERSION, from, to: Lane { count: loops, ..to } }
-        .write(&mut stream)?;
-    theirs.check_version()?;
-    let purpose = match from.index {
-        HISTORY if from.count == ROSTER => Purpose::Roster,
-        HISTORY if from.count == BEQUEST => Purpose::Bequest,
-        HISTORY if from.count == CLOCK => Purpose::Clock,
-        HISTORY => Purpose::History,
-        _ if to.count != loops => return Err(HandshakeError::Loops(from.count)),
-        _ if from.index < from.count && to.index < to.count => Purpose::Link { from, to },
-        _ => return Err(HandshakeError::BadGreeting),
-    };
-    set_options(&stream.sock, STALL_TIME_MAX)?;
-    Ok((peer, purpose, stream))
+    OwnEnd::of(setup).answer(socket, Some(loops))
+}
+
+impl<'a> OwnEnd<'a> {
+    fn of(setup: &'a Setup) -> Self {
+        let levels = setup.confirmed_level.levels();
+        Self { plant: &setup.plant, bind: setup.node().bind, tls: &setup.tls, levels }
+    }
+
+    pub(crate) fn dial(&self, peer: &str, purpose: Purpose) -> Result<Outbound, HandshakeError> {
+        let node = self.plant.node(peer).ok_or(HandshakeError::UnknownNode)?;
+        let name = node.address(node.peer_port);
+        let address = qgate_names::within(&name, STEP_TIME_MAX).map_err(HandshakeError::Io)?;
+        let socket = socket(self.bind, address)?;
+        // The kernel would wait a second to repeat a lost SYN. A fresh attempt is quicker.
+        socket
+            .connect_timeout(&address.into(), Timing::new(self.plant.deadline).redial_after())
+            .inspect_err(|_| qgate_names::doubt(&name))?;
+        let socket = TcpStream::from(socket);
+        set_options(&socket, STEP_TIME_MAX)?;
+
+        let tls = ClientConnection::new(self.tls.client_config(peer), address.ip().into());
+        let mut stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
+        stream.conn.complete_io(&mut stream.sock)?;
+        Greeting::new(self.levels, purpose).write(&mut stream)?;
+        let theirs = Greeting::read(&mut stream)?;
+        self.check_levels(theirs.levels)?;
+        if let Purpose::Link { to, .. } = purpose
+            && theirs.to.count != to.count
+        {
+            let count = Some(theirs.to.count).filter(|&count| count > 0);
+            return Err(count.map_or(HandshakeError::BadGreeting, HandshakeError::Loops));
+        }
+        set_options(&stream.sock, STALL_TIME_MAX)?;
+        Ok(stream)
+    }
+
+    /// A node that has no `loops` yet agrees to whatever number the peer expects.
+    pub(crate) fn answer(
+        &self,
+        socket: TcpStream,
+        loops: Option<u8>,
+    ) -> Result<(String, Purpose, Inbound), HandshakeError> {
+        set_options(&socket, STEP_TIME_MAX)?;
+        let tls = ServerConnection::new(self.tls.server_config()).map_err(io::Error::other)?;
+        let mut stream = StreamOwned::new(tls, socket);
+        let Greeting { levels, from, to } = Greeting::read(&mut stream)?;
+        let peer = self.tls.peer_name(&stream.conn).ok_or(HandshakeError::UnknownKey)?.to_owned();
+        // The peer gets a greeting even if the two disagree, so that it can say why, or try again.
+        let loops = loops.unwrap_or(to.count);
+        Greeting { levels: self.levels, from, to: Lane { count: loops, ..to } }
+            .write(&mut stream)?;
+        self.check_levels(levels)?;
+        let purpose = match from.index {
+            HISTORY if from.count == ROSTER => Purpose::Roster,
+            HISTORY if from.count == BEQUEST => Purpose::Bequest,
+            HISTORY if from.count == CLOCK => Purpose::Clock,
+            HISTORY => Purpose::History,
+            _ if to.count != loops => return Err(HandshakeError::Loops(from.count)),
+            _ if from.index < from.count && to.index < to.count => Purpose::Link { from, to },
+            _ => return Err(HandshakeError::BadGreeting),
+        };
+        set_options(&stream.sock, STALL_TIME_MAX)?;
+        Ok((peer, purpose, stream))
+    }
+
+    fn check_levels(&self, theirs: Levels) -> Result<(), HandshakeError> {
+        match self.levels.shared_with(theirs) {
+            Some(_) => Ok(()),
+            None if theirs.newest < self.levels.newest => Err(HandshakeError::OlderVersion),
+            None => Err(HandshakeError::NewerVersion),
+        }
+    }
 }
 
 /// A socket from which the node can connect to `address`, given the address that it binds.
@@ -149,17 +185,18 @@ fn set_options(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
     SockRef::from(socket).set_tcp_user_timeout(Some(STALL_TIME_MAX))
 }
 
-/// The first six bytes that each side sends. The version stays first in every later form. Counts
-/// come before indexes, or earlier versions would hang up without naming their version.
+/// The first six bytes that each side sends. The levels stay first in every later form: how many
+/// below its own the sender speaks too, and its own. Counts come before indexes, or earlier versions
+/// would hang up without naming their level.
 #[derive(Clone, Copy)]
 struct Greeting {
-    version: u16,
+    levels: Levels,
     from: Lane,
     to: Lane,
 }
 
 impl Greeting {
-    fn new(purpose: Purpose) -> Self {
+    fn new(levels: Levels, purpose: Purpose) -> Self {
         let history = Lane { index: HISTORY, count: 0 };
         let (from, to) = match purpose {
             Purpose::Link { from, to } => (from, to),
@@ -168,12 +205,13 @@ impl Greeting {
             Purpose::Clock => (Lane { count: CLOCK, ..history }, history),
             Purpose::Bequest => (Lane { count: BEQUEST, ..history }, history),
         };
-        Self { version: PROTOCOL_VERSION, from, to }
+        Self { levels, from, to }
     }
 
     fn write(self, stream: &mut impl Write) -> io::Result<()> {
-        let Self { version, from, to } = self;
-        let words = [version.to_be_bytes(), [from.count, to.count], [from.index, to.index]];
+        let Self { levels: Levels { confirmed, newest }, from, to } = self;
+        let levels = [newest - confirmed, newest].map(|it| it as u8);
+        let words = [levels, [from.count, to.count], [from.index, to.index]];
         stream.write_all(words.as_flattened())?;
         stream.flush()
     }
@@ -182,15 +220,8 @@ impl Greeting {
         let mut words = [[0; 2]; 3];
         stream.read_exact(words.as_flattened_mut())?;
         let [from, to] = [0, 1].map(|end| Lane { count: words[1][end], index: words[2][end] });
-        Ok(Self { version: u16::from_be_bytes(words[0]), from, to })
-    }
-
-    fn check_version(self) -> Result<(), HandshakeError> {
-        match self.version.cmp(&PROTOCOL_VERSION) {
-            Ordering::Less => Err(HandshakeError::OlderVersion),
-            Ordering::Greater => Err(HandshakeError::NewerVersion),
-            Ordering::Equal => Ok(()),
-        }
+        let [below, newest] = words[0].map(u16::from);
+        Ok(Self { levels: Levels { confirmed: newest.saturating_sub(below), newest }, from, to })
     }
 }
 

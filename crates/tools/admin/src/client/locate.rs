@@ -1,5 +1,7 @@
 //! Where the cells are, which the nodes may know better than this computer's key folder.
 
+use std::collections::BTreeSet;
+
 use qgate_config::keys::Roster;
 use qgate_config::{Cell, Plant};
 
@@ -29,19 +31,55 @@ impl Chain {
 impl Client {
     /// Asks all nodes at once how they are. Those that don't answer cost 1.5 s together.
     pub fn overview(&self) -> Overview {
+        self.overview_of(None)
+    }
+
+    /// The same, for only the cells of one `hall` and their nodes, if one is given.
+    pub fn overview_of(&self, hall: Option<&str>) -> Overview {
+        let mut reports = self.reports();
+        let (mut placed, mut removed) = self.place(&reports);
+        if hall.is_some() {
+            let is_in_hall = |cell: &Cell| cell.hall.as_deref() == hall;
+            [&mut placed.cells, &mut removed].into_iter().for_each(|it| it.retain(is_in_hall));
+            let cells =
+                placed.cells.iter().chain(self.plant.cells.iter().filter(|it| is_in_hall(it)));
+            let nodes = BTreeSet::from_iter(cells.chain(&removed).flat_map(|it| it.nodes.clone()));
+            placed.nodes.retain(|node| nodes.contains(&node.name));
+            reports.retain(|node, _| nodes.contains(node));
+        }
+        let mut overview = Overview::during_moves(&self.plant, &placed, &reports);
+        overview.add_removed(&self.plant, &removed, &reports);
+        self.compare_files(&mut overview, &placed, &reports);
+        overview
+    }
+
+    /// Each cell of `node` that might not go on taking its writes without it, with the reason.
+    pub fn objections_to_stop(&self, node: &str) -> Vec<(String, String)> {
         let (reports, mut placed) = (self.reports(), Plant::clone(&self.plant));
-        let mut roster = self.own_roster();
+        // These files may be from before a move, or from before the node got a cell.
+        self.roster(&reports).locate(&mut placed);
+        let mut objections =
+            Overview::new(&placed, &reports).objections_to_stop(&placed, &reports, node);
+        let running = reports.get(node).into_iter().flatten().flat_map(|it| &it.snapshot.cells);
+        let unknown =
+            running.filter(|it| !placed.cell(&it.name).is_some_and(|it| it.has_node(node)));
+        let why = format!("these files don't have it on {node}, so get the present ones");
+        objections.extend(unknown.map(|cell| (cell.name.clone(), why.clone())));
+        objections
+    }
+
+    /// The plant with its cells where they are, and its removed cells.
+    fn place(&self, reports: &Reports) -> (Plant, Vec<Cell>) {
+        let (mut roster, mut placed) = (self.own_roster(), Plant::clone(&self.plant));
         let is_as_planned = |cell: &Cell| roster.is_as_planned(cell);
-        if !placed.cells.iter().all(is_as_planned) || overview::recovers_removed_cell(&reports) {
-            roster = self.roster(&reports);
+        if !placed.cells.iter().all(is_as_planned) || overview::recovers_removed_cell(reports) {
+            roster = self.roster(reports);
         }
         // If the roster can't place the cells, the nodes' reports say what is amiss.
-        let is_placed = roster.place_cells(&mut placed, None).is_ok();
-        let placed = if is_placed { &placed } else { &self.plant };
-        let mut overview = Overview::during_moves(&self.plant, placed, &reports);
-        overview.add_removed(&self.plant, &self.removed_cells(&roster, &reports), &reports);
-        self.compare_files(&mut overview, placed, &reports);
-        overview
+        if roster.place_cells(&mut placed, None).is_err() {
+            placed = Plant::clone(&self.plant);
+        }
+        (placed, self.removed_cells(&roster, reports))
     }
 
     /// The chains of the plant file's cells, and then those of removed cells that can still go on.

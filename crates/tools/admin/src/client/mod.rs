@@ -129,6 +129,12 @@ impl Client {
         self.runtime.block_on(join_all(answers))
     }
 
+    /// Has all of `nodes` at once confirm their upgrades, each to its level, and returns their answers.
+    pub fn confirm_levels(&self, nodes: &[(&str, u16)]) -> Vec<Result<(), ClientError>> {
+        let answers = nodes.iter().map(|(node, level)| self.order(node, "/api/upgrade", level));
+        self.runtime.block_on(join_all(answers))
+    }
+
     /// The certificate that browsers and Prometheus must trust for each node, as PEM.
     pub fn web_authorities(&self) -> BTreeMap<String, Result<String, ClientError>> {
         self.get_all("/api/node/authority")

@@ -4,6 +4,7 @@
 mod addresses;
 mod blocked;
 mod problems;
+mod stops;
 mod text;
 mod views;
 
@@ -148,11 +149,12 @@ impl Overview {
         Self::with_fingerprint(plant, plant.fingerprint().to_string(), reports)
     }
 
-    /// The same for a `file` whose cells are where `placed` has them.
+    /// The same for a `file` whose cells are where `placed` has them. That may have only some.
     pub(crate) fn during_moves(file: &Plant, placed: &Plant, reports: &Reports) -> Self {
         let mut overview = Self::with_fingerprint(placed, file.fingerprint().to_string(), reports);
-        for ((wanted, cell), state) in file.cells.iter().zip(&placed.cells).zip(&mut overview.cells)
-        {
+        let planned = HashMap::<_, _>::from_iter(file.cells.iter().map(|it| (&it.name, it)));
+        for (cell, state) in placed.cells.iter().zip(&mut overview.cells) {
+            let wanted = planned[&cell.name];
             let leaving = Vec::from_iter(cell.nodes.iter().filter(|node| !wanted.has_node(node)));
             if !leaving.is_empty() {
                 state.health = Health::Critical;

@@ -106,7 +106,7 @@ impl<'a> Views<'a> {
     }
 
     /// The leader's own view, if it answered and agrees that it leads.
-    fn leaders_view(&self) -> Option<&'a CellSnapshot> {
+    pub(super) fn leaders_view(&self) -> Option<&'a CellSnapshot> {
         let leader = self.leader()?;
         self.of_node(leader).filter(|view| view.status.leader.as_deref() == Some(leader))
     }

@@ -79,6 +79,16 @@ pub(super) async fn accept_loss(operator: Operator, Json(cell): Json<String>) ->
     operator.order(cell.clone(), move |node, by| node.accept_loss(&cell, by)).await
 }
 
+/// The order concerns all of the node's cells.
+pub(super) async fn confirm_level(operator: Operator, Json(level): Json<u16>) -> Answer<()> {
+    let identity = operator.shared.identity();
+    for cell in identity.plant.cells_of(&identity.node.name) {
+        operator.caller.check_cell(&identity.plant, &cell.name)?;
+    }
+    let by = Author { person: operator.caller.name, reason: operator.reason };
+    Ok(Json(call(&operator.shared.backend, move |node| node.confirm_level(level, by)).await?))
+}
+
 impl Operator {
     async fn order<T: Send + 'static>(
         self,

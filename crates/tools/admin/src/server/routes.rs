@@ -69,6 +69,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/accept-loss", post(orders::accept_loss).layer(needs(TokenRole::Operator)))
         .route("/api/declare-lost", post(orders::declare_lost).layer(needs(TokenRole::Operator)))
         .route("/api/consent", post(consent).layer(large).layer(needs(TokenRole::Admin)))
+        .route("/api/upgrade", post(orders::confirm_level).layer(needs(TokenRole::Admin)))
         .route("/api/prune", post(remarks::take_pruning).layer(needs(TokenRole::Admin)))
         .route("/api/apply", post(revisions::offer).layer(large).layer(needs(TokenRole::Admin)))
         .merge(console::assets())

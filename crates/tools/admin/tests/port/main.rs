@@ -9,3 +9,4 @@ mod prometheus;
 mod reference;
 mod rig;
 mod status;
+mod stops;

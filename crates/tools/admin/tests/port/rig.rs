@@ -205,6 +205,10 @@ impl Backend for Script {
         Ok(self.snapshot.lock().unwrap().clone())
     }
 
+    fn confirm_level(&self, _: u16, _: qgate_admin::Author) -> Result<(), BackendError> {
+        Err(BackendError::Unavailable)
+    }
+
     fn honoured(&self) -> Result<qgate_config::Honoured, BackendError> {
         Err(BackendError::Unavailable)
     }

@@ -1,0 +1,177 @@
+//! Patching, upgrading and going back, with the next level that only test builds have.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use qgate_cell::Phase;
+use qgate_chain::next_level::{LEVEL, VARIABLE};
+
+use crate::office::{Office, Ran};
+use crate::rig::{QGATE, Running, eventually};
+
+const NEXT: bool = true;
+const RELEASED: bool = false;
+
+impl Office {
+    /// Stops a node, and starts it on the next program or the released one.
+    fn restart_on(&mut self, node: usize, is_next: bool) -> UnixDatagram {
+        let path = self.folder.join("notify");
+        _ = fs::remove_file(&path);
+        let manager = UnixDatagram::bind(&path).unwrap();
+        manager.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let node = &mut self.rig.cluster.nodes[node];
+        node.stop().unwrap();
+        node.environment.retain(|(name, _)| ![VARIABLE, "NOTIFY_SOCKET"].contains(name));
+        node.environment.push(("NOTIFY_SOCKET", path.into()));
+        node.environment.extend(is_next.then(|| (VARIABLE, "1".into())));
+        node.start().unwrap();
+        manager
+    }
+
+    /// The same, and waits as `systemctl restart` does.
+    fn restart_and_wait(&mut self, node: usize, is_next: bool) {
+        await_news(&self.restart_on(node, is_next), "READY=1");
+    }
+
+    fn next_program(&self, words: &str) -> Ran {
+        Ran::of(self.command(words).env(VARIABLE, "1"))
+    }
+
+    /// Waits until a command exits with `code` and prints `words`.
+    fn await_answer(&self, command: &str, code: i32, words: &str) {
+        eventually(|| {
+            let ran = self.next_program(command);
+            (ran.code == code && ran.out.contains(words)).then_some(()).ok_or(format!("{ran:?}"))
+        });
+    }
+
+    fn write_through_each_node(&self, first: u16) {
+        (0..3).for_each(|node| self.rig.station(node, 0).set(first + node as u16));
+    }
+
+    /// Runs the manual's loop, and does what its `ssh` asks for.
+    fn patch_by_the_manual(&mut self, is_next: bool) {
+        let manual = include_str!("../../../../docs/changes.md");
+        let (_, section) = manual.split_once("## Patching").unwrap();
+        let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
+        let names = Vec::from_iter((0..3).map(|node| self.name(node)));
+        let script = script.replace("h1-a h1-b h1-c", &names.join(" "));
+        let script = format!("ssh() {{ echo \"ssh $*\"; read -r _; }}\n{script}");
+        let programs = Path::new(QGATE).parent().unwrap().display();
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script]).current_dir(&self.folder);
+        shell.env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
+        let mut shell =
+            Running(shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let (mut restarted, mut refusals) = (Vec::new(), 0);
+        for line in BufReader::new(shell.0.stdout.take().unwrap()).lines().map(Result::unwrap) {
+            refusals += u32::from(line.contains("must not stop"));
+            assert!(refusals < 60, "{line}");
+            let Some((_, name)) = line.split_once("systemctl restart qgate@") else { continue };
+            self.restart_and_wait(names.iter().position(|it| it == name).unwrap(), is_next);
+            let value = self.rig.devices[0].values().len() as u16;
+            self.write_through_each_node(value);
+            restarted.push(name.to_owned());
+            writeln!(shell.0.stdin.as_ref().unwrap()).unwrap();
+        }
+        assert_eq!(restarted, names);
+    }
+}
+
+/// Returns all that the node has told its service manager up to `words`.
+fn await_news(manager: &UnixDatagram, words: &str) -> String {
+    let (mut news, mut buffer) = (String::new(), [0; 1024]);
+    while !news.contains(words) {
+        let len = manager.recv(&mut buffer).unwrap_or_else(|it| panic!("{it}, after {news:?}"));
+        news += str::from_utf8(&buffer[..len]).unwrap();
+    }
+    news
+}
+
+#[test]
+fn the_manuals_loop_takes_a_hall_to_the_next_program_and_back() {
+    let mut office = Office::start(|_| {});
+    office.patch_by_the_manual(NEXT);
+    office.await_answer("upgrade plant.toml", 0, "can still be put back");
+    office.patch_by_the_manual(RELEASED);
+    assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..18));
+    let folders = String::from_iter((0..3).map(|node| format!(" data/{}", office.name(node))));
+    office.qgate(&format!("verify plant.toml{folders}")).succeeds();
+}
+
+#[test]
+fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
+    let mut office = Office::start(|_| {});
+    let (last, data) = (office.name(2), office.rig.cluster.nodes[2].data.clone());
+    (0..2).for_each(|node| office.restart_and_wait(node, NEXT));
+    office.await_answer("upgrade plant.toml --confirm", 1, &format!("Upgrade {last} before"));
+    assert!(office.rig.cluster.nodes.iter().all(|node| !node.data.join("level").exists()));
+
+    office.restart_and_wait(2, NEXT);
+    office.await_answer("upgrade plant.toml --confirm --reason MOC-7", 0, "nothing is left");
+    office.write_through_each_node(0);
+    let events = format!("log data/{last} --events");
+    for words in ["admin confirmed level 8: MOC-7", "next_level"] {
+        office.await_answer(&events, 0, words);
+    }
+    let (first, verify) = (office.name(0), "verify plant.toml data/");
+    office.next_program(&format!("{verify}{first} data/{last}")).succeeds();
+    let old = office.qgate(&format!("{verify}{first} data/{last}"));
+    assert!(old.code != 0 && (old.out.clone() + &old.err).contains("newer version"), "{old:?}");
+
+    office.restart_on(2, RELEASED);
+    eventually(|| match office.rig.cluster.nodes[2].ensure_alive() {
+        Err(error) if error.to_string().contains("upgraded to level 8 for good") => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
+
+    // A new machine from an old image is refused, and harms nobody.
+    office.rig.cluster.nodes[2].kill();
+    fs::remove_dir_all(&data).unwrap();
+    office.restart_on(2, RELEASED);
+    office.await_answer("upgrade plant.toml", 0, "the old program is refused");
+    office.await_answer("status plant.toml", 0, "older version of qgate");
+    office.rig.station(0, 0).set(3);
+
+    office.restart_and_wait(2, NEXT);
+    office.rig.await_snapshot(2, |it| it.levels.is_some_and(|it| it.confirmed == LEVEL));
+    office.write_through_each_node(4);
+    assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..7));
+}
+
+#[test]
+fn a_rebooted_node_is_ready_only_once_it_has_caught_up_and_no_other_can_stop_before() {
+    let mut office = Office::start(|_| {});
+    let [a, b, c] = [0, 1, 2].map(|node| office.name(node));
+    let can_stop = |node: &str| format!("status plant.toml --can-stop {node}");
+    office.await_answer(&can_stop(&a), 0, "can stop");
+    office.write_through_each_node(0);
+
+    office.rig.cluster.nodes[2].kill();
+    office.await_answer(&can_stop(&a), 1, &format!("{c} doesn't answer"));
+    office.await_answer(&can_stop(&c), 0, "can stop");
+
+    office.rig.cluster.nodes[1].stop().unwrap();
+    office.rig.cluster.nodes[1].lose_memo().unwrap();
+    let manager = office.restart_on(1, RELEASED);
+    let news = await_news(&manager, "STATUS=catching up");
+    office.rig.await_snapshot(1, |it| it.cells[0].status.phase == Phase::Recovering);
+    office.await_answer(&can_stop(&c), 1, "must not stop");
+    manager.set_nonblocking(true).unwrap();
+    assert!(!news.contains("READY") && manager.recv(&mut [0; 64]).is_err(), "{b} is ready early");
+
+    manager.set_nonblocking(false).unwrap();
+    office.rig.cluster.nodes[2].start().unwrap();
+    await_news(&manager, "READY=1");
+    office.await_answer(&can_stop(&a), 0, "can stop");
+    office.qgate(&can_stop("nobody")).ends(2, "nobody");
+}
+
+#[test]
+fn the_first_node_of_a_new_plant_is_ready_without_its_peers() {
+    Office::plan("--cells 1 --controllers 1", |_| {}).restart_and_wait(0, RELEASED);
+}
