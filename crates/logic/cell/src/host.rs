@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use qgate_consensus::{CellKey, Fifo, Instant, Journal};
-use qgate_device::{Clock, Requester};
+use qgate_device::{Clock, DeviceOutput, Requester};
 
 use crate::gate::SpareWrites;
 use crate::request::Event;
@@ -17,6 +17,8 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) spare_writes: SpareWrites,
     /// The messages that end requests of this node's own stations, for the cell that is being visited.
     pub(crate) own_replies: Vec<u8>,
+    /// Lent to each drive of a device, which then needs no allocation.
+    pub(crate) device_output: DeviceOutput,
     /// When this process last woke from a pause that its peers may have noticed.
     pub(crate) woke_at: Instant,
     /// The length of all its pauses that a peer or a station may have noticed.
@@ -55,6 +57,7 @@ impl<J> Host<J> {
             events: Fifo::default(),
             spare_writes: SpareWrites::default(),
             own_replies: Vec::new(),
+            device_output: DeviceOutput::default(),
             woke_at: Instant::default(),
             slept: Duration::ZERO,
             cut_off: Range::default(),

@@ -42,7 +42,7 @@ mod request;
 mod wire;
 
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, Meaning, RepeatRules};
-pub use engine::{Engine, Visit};
+pub use engine::Engine;
 pub use gate::revisions::{CellRevision, RevisionRef, Rulebook, Verdict};
 pub use leases::Leases;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use qgate_modbus::Exception;
 
-/// Far more than a cell has slow commands under way. Many get no sequel, so the oldest make room.
+/// Far more than a cell has slow commands under way. Many get no follow-up, so the oldest make room.
 pub(crate) const REQUESTS_MAX: usize = 64;
 /// How long anything waits for the answer that follows exception 5, which many devices never give.
-pub(crate) const SEQUEL_WAIT: Duration = Duration::from_secs(30);
+pub(crate) const FOLLOW_UP_WAIT: Duration = Duration::from_secs(30);
 
 /// What one stage of the way back keeps of each such request.
 pub struct Acknowledged<T>(VecDeque<T>);
@@ -33,20 +33,20 @@ impl<T> Acknowledged<T> {
         }
     }
 
-    /// Hands `pass_on` each request that a `sequel` is for. Any but another exception 5 is its last.
+    /// Hands `pass_on` each request that a `follow_up` is for. Any but another exception 5 is its last.
     pub fn follow(
         &mut self,
-        sequel: &[u8],
+        follow_up: &[u8],
         is_for: impl Fn(&T) -> bool,
         pass_on: impl FnMut(&mut T),
     ) {
         self.0.iter_mut().filter(|it| is_for(it)).for_each(pass_on);
-        if !is_acknowledgement(sequel) {
+        if !is_acknowledgement(follow_up) {
             self.forget(is_for);
         }
     }
 
-    /// Stops waiting for the sequels of some requests.
+    /// Stops waiting for the follow-ups of some requests.
     pub fn forget(&mut self, is_chosen: impl Fn(&T) -> bool) {
         self.0.retain(|it| !is_chosen(it));
     }

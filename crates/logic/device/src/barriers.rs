@@ -2,20 +2,20 @@
 //!
 //! | barrier | found by | ends when |
 //! | --- | --- | --- |
-//! | `Hold`, `Verdict`, `Polls`, `Commit`, `Lease` | `Controller::barrier`, for the first write in the queue | the cell learns something, or the wait's time is up |
+//! | `Hold`, `Verdict`, `Polls`, `Commit`, `Lease` | `Queue::barrier`, for the first write in the queue | the cell learns something, or the wait's time is up |
 //! | `Source` | `Connections::mode`, for the whole line | the cell's source address is here |
 //! | `Pause`, `Expiry`, `Repeat`, `Broadcasts` | `DeviceConnection::barrier` | time passes, or a request in flight ends |
 //! | `Unread`, `Unproven`, `TurnedAway` | `Channel::barrier` | the device answers reads |
 //!
 //! Time at a barrier of the first two rows is the gate's, and excuses no late answer.
 //!
-//! No barrier drops a write. One that waits until its deadline is dropped by `controller/drops.rs`.
+//! No barrier drops a write. One that waits until its deadline is dropped by `device/drops.rs`.
 
-use crate::dispatch::Accepts;
+use crate::request::Accepts;
 
 /// Why a write can't leave yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Barrier {
+pub(crate) enum Barrier {
     /// An earlier write on another connection may still arrive.
     Hold,
     /// It may repeat a write that has run, and the leader has yet to find out.

@@ -11,7 +11,7 @@ use qgate_types::Timing;
 use serde::{Deserialize, Serialize};
 
 /// One controller of a cell.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ControllerConfig {
     /// The controller's name.
     pub name: CompactString,
@@ -69,8 +69,6 @@ pub struct DeviceId {
     /// The port of the entry's stations.
     pub(crate) port: u16,
 }
-
-qgate_types::packed!(struct<'a> DeviceId { address, port });
 
 impl DeviceId {
     /// The entry whose stations use `port`, for the device that every node finds at `address`.

@@ -22,7 +22,7 @@ use qgate_consensus::{Host, Instant, MEMORY, PeerId, drift, micros};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ControllerConfig;
-use crate::dispatch::Demand;
+use crate::request::Demand;
 
 /// A peer may repeat its word of a stall after the proof of its end, so the proof is remembered.
 const PROVED_MAX: usize = 64;

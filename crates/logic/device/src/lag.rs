@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qgate_types::{DELAY_MAX, Instant, Timing};
 
-use crate::dispatch::WriteResult;
+use crate::request::WriteResult;
 
 const QUICK_ANSWERS_MIN: u8 = 16;
 

@@ -14,8 +14,6 @@ pub struct StationKey {
     port: [u8; 2],
 }
 
-qgate_types::packed!(struct<'a> StationKey { host, port });
-
 impl StationKey {
     pub(crate) fn host(self) -> [u8; 3] {
         self.host

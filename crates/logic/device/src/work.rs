@@ -23,6 +23,11 @@ pub struct Clock {
 }
 
 impl Clock {
+    /// That of a process which has never been paused or cut off.
+    pub fn at(now: Instant) -> Self {
+        Self { now, awake: now, cut_off: Default::default() }
+    }
+
     /// For how long a cut may have held up the answer to a request that left at `sent_at`. That
     /// goes on after the cut, until the controller's TCP tries again, which doubles its waits.
     pub(crate) fn held_up_by_cut(self, sent_at: Instant) -> Option<Duration> {
@@ -34,11 +39,19 @@ impl Clock {
     }
 }
 
-/// A clock that runs while a controller's line is in working order and this process is awake.
+/// A clock that runs while a device's line is in working order and this process is awake.
+///
+/// Each request notes what it read when its wait for the device began. Time that turns out to have
+/// been the gate's is *discounted* by moving those notes forward.
 #[derive(Default)]
 pub(crate) struct WorkClock {
     before: Duration,
     running_since: Option<Instant>,
+    /// What it read when the cell began to keep the first write from the device.
+    pub(crate) withheld_since: Option<Duration>,
+    /// When a hold was last seen to be to blame for the wait, and what it read then.
+    pub(crate) held_at: Instant,
+    pub(crate) read_when_held: Duration,
 }
 
 impl WorkClock {

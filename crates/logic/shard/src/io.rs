@@ -113,12 +113,6 @@ pub trait Io<J: Journal> {
     /// The sockets of a line.
     fn line(&mut self, line: usize) -> &mut impl Sockets;
 
-    /// Starts loading them.
-    fn prefetch_line(&self, _line: usize) {}
-
-    /// Starts loading what they point to.
-    fn prefetch_line_sockets(&self, _line: usize) {}
-
     /// Pings the peers' machines, and those of these stations.
     fn ping(&mut self, now: Instant, stations: &[SocketAddr]);
 }

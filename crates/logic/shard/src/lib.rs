@@ -28,7 +28,6 @@ use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Instant, Journal, Now};
 use qgate_config::Controller;
-use qgate_device::Report;
 use qgate_load::Pace;
 
 pub use self::io::{Io, Progress, Ready, StationNews};
@@ -61,7 +60,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
         Self {
             stations: Stations::new(network, engine.timing().deadline, room),
             engine,
-            lines: Lines::new(),
+            lines: Lines::default(),
             pace,
             turn: Turn::default(),
             waiting: Waiting::new(now),
@@ -76,14 +75,11 @@ impl<J: Journal, N: Network> Shard<J, N> {
         io: &mut impl Io<J, Network = N>,
         controllers: &[(ControllerId, &Controller)],
     ) {
-        let beats = controllers.iter().map(|&(id, _)| self.engine.timing_of(id).beat());
+        let beats = controllers
+            .iter()
+            .filter_map(|&(id, _)| Some(self.engine.device(id)?.config.timing().beat()));
         self.waiting.sleep_max = beats.min().unwrap_or(Duration::MAX);
         self.lines.set_controllers(io, &mut self.engine, controllers);
-    }
-
-    /// What a controller's line knows of its device.
-    pub fn line_report(&self, now: Instant, controller: ControllerId) -> Report {
-        self.lines.report(now, controller)
     }
 
     /// Hands over every cell.

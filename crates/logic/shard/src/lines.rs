@@ -1,4 +1,4 @@
-//! The controllers' side of a shard: which line to drive, and when.
+//! Which of a shard's devices to drive, and when. The cells own them, and the shard lends the sockets.
 //!
 //! Talking to controllers is most of a shard's work, and the only part that can wait without harm:
 //! a controller's queue gives up polls before it loses a write. So lines get a time budget in
@@ -9,10 +9,9 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use qgate_cell::{ControllerId, Engine, Instant, Journal, Now, Visit};
+use qgate_cell::{ControllerId, Engine, Instant, Journal, Now};
 use qgate_config::Controller;
-use qgate_device::{Line, Report, SocketId};
-use qgate_prefetch::prefetch;
+use qgate_device::SocketId;
 use slab::Slab;
 
 use crate::{Io, Progress};
@@ -22,21 +21,22 @@ const SERVING_TIME_MAX: Duration = Duration::from_millis(2);
 /// A line looks at the clock itself before it sends a write, so the shard's time can be a little old.
 const DRIVES_PER_CLOCK_READ: usize = 8;
 
-/// A shard's connections to controllers.
+/// What is due on a shard's lines. A *slot* is the number of a line's sockets.
+#[derive(Default)]
 pub(crate) struct Lines {
-    lines: Slab<DrivenLine>,
+    lines: Slab<LineSlot>,
     /// The slot of each controller's line, by its [position](ControllerId::position).
     slots: Vec<Vec<Option<usize>>>,
     /// When each line is next due, by slot. Kept apart, so that looking through them is quick.
     timers: Vec<Instant>,
+    /// No line's timer is due before this.
+    timers_from: Instant,
     /// What the sockets have reported, and their lines have yet to hear.
-    news: Vec<(usize, SocketId, bool)>,
+    news: Vec<(usize, (SocketId, bool))>,
     /// The lines that have been found to need a drive since the last pass.
     ready: Vec<usize>,
     /// The lines that are waiting to be driven, most urgent first.
     to_drive: BinaryHeap<Reverse<(Instant, usize)>>,
-    /// No line's timer is due before this.
-    timers_from: Instant,
     pass: Option<Pass>,
     /// The most requests that were left ready for a controller which had just answered.
     pub(crate) longest_queue: usize,
@@ -51,21 +51,14 @@ struct Pass {
     served: usize,
 }
 
-struct DrivenLine {
+struct LineSlot {
     controller: ControllerId,
-    line: Box<Line>,
-    queued: bool,
+    is_queued: bool,
     /// A socket has had news since the line was last driven or found to be idle.
     has_input: bool,
 }
 
 impl Lines {
-    pub(crate) fn new() -> Self {
-        let (lines, slots, timers, news, ready, to_drive, pass, longest_queue) = Default::default();
-        let timers_from = Instant::NEVER;
-        Self { lines, slots, timers, news, ready, to_drive, timers_from, pass, longest_queue }
-    }
-
     /// Keeps lines for exactly these controllers from now on.
     pub(crate) fn set_controllers<J: Journal>(
         &mut self,
@@ -77,55 +70,36 @@ impl Lines {
         let kept = HashSet::from_iter(controllers.iter().map(|&(id, _)| id));
         let removed = self.lines.iter().filter(|(_, it)| !kept.contains(&it.controller));
         for slot in Vec::from_iter(removed.map(|(slot, _)| slot)) {
-            let DrivenLine { controller, mut line, .. } = self.lines.remove(slot);
+            let controller = self.lines.remove(slot).controller;
             self.set_slot(controller, None);
             self.timers[slot] = Instant::NEVER;
-            let now = io.now();
-            engine.attend(now, controller, |cell| line.close(now.instant, io.line(slot), cell));
+            engine.close_line(io.now(), controller, io.line(slot));
             io.close_line(slot);
             self.news.retain(|news| news.0 != slot);
             self.ready.retain(|&queued| queued != slot);
             self.to_drive.retain(|&Reverse((_, queued))| queued != slot);
         }
         for &(controller, settings) in controllers {
-            if let Some(slot) = self.slot_of(controller) {
-                self.lines[slot].line.reconfigure(settings.clone());
-            } else {
-                let slot = self.lines.vacant_key();
+            let slot = self.slot_of(controller).unwrap_or_else(|| {
+                let slot =
+                    self.lines.insert(LineSlot { controller, is_queued: false, has_input: false });
                 io.open_line(slot, controller);
-                let line = Box::new(Line::new(settings.clone(), io.line(slot)));
-                engine.handle_new_line(controller);
-                let entry = DrivenLine { controller, line, queued: false, has_input: false };
-                self.lines.insert(entry);
                 self.set_slot(controller, Some(slot));
                 self.timers.resize(self.timers.len().max(slot + 1), Instant::NEVER);
-            }
-            self.attend(controller);
+                slot
+            });
+            engine.set_line(controller, settings.clone(), io.line(slot));
+            self.queue(slot);
         }
-    }
-
-    /// Starts loading the line in `slot`.
-    pub(crate) fn prefetch_slot<J: Journal>(&self, io: &impl Io<J>, slot: usize) {
-        if let Some(line) = self.lines.get(slot) {
-            prefetch(&*line.line);
-            io.prefetch_line(slot);
-        }
-    }
-
-    /// Starts loading a controller's line.
-    pub(crate) fn prefetch<J: Journal>(&self, io: &impl Io<J>, controller: ControllerId) {
-        self.slot_of(controller).inspect(|&slot| self.prefetch_slot(io, slot));
     }
 
     pub(crate) fn handle_ready(&mut self, slot: usize, socket: SocketId, is_ending: bool) {
-        self.news.extend(self.lines.contains(slot).then_some((slot, socket, is_ending)));
+        self.news.extend(self.lines.contains(slot).then_some((slot, (socket, is_ending))));
     }
 
     /// Notes that the engine has something new for a controller.
     pub(crate) fn attend(&mut self, controller: ControllerId) {
-        if let Some(slot) = self.slot_of(controller) {
-            self.lines[slot].queue(slot, &mut self.ready);
-        }
+        self.slot_of(controller).inspect(|&slot| self.queue(slot));
     }
 
     /// Notes which lines' timers are due.
@@ -134,9 +108,9 @@ impl Lines {
             return;
         }
         self.timers_from = Instant::NEVER;
-        for (slot, &timer) in self.timers.iter().enumerate() {
-            match timer {
-                due if due <= now => self.lines[slot].queue(slot, &mut self.ready),
+        for slot in 0..self.timers.len() {
+            match self.timers[slot] {
+                due if due <= now => self.queue(slot),
                 later => self.timers_from = self.timers_from.min(later),
             }
         }
@@ -151,19 +125,13 @@ impl Lines {
         if self.news.is_empty() {
             return Progress::Done;
         }
-        let slots = self.news.iter().map(|news| news.0);
-        let mut pass = self.pass.unwrap_or_else(|| self.begin_pass(io, slots));
-        let (slot, socket, is_ending) = self.news[pass.served];
-        let entry = &mut self.lines[slot];
-        entry.handle_ready(socket, is_ending);
-        let receive =
-            |cell: &mut Visit<'_>| entry.line.receive(pass.now.instant, io.line(slot), cell);
-        match engine.attend(pass.now, entry.controller, receive) {
-            Some(true) => {
-                entry.has_input = false;
-                self.set_timer(slot);
-            }
-            _ => entry.queue(slot, &mut self.ready),
+        let mut pass = self.pass.unwrap_or_else(|| Pass::begin(io.now()));
+        let (slot, news) = self.news[pass.served];
+        let wake_at = engine.receive(pass.now, self.lines[slot].controller, io.line(slot), news);
+        self.lines[slot].has_input = wake_at.is_none();
+        match wake_at {
+            Some(at) => self.set_timer(slot, at),
+            None => self.queue(slot),
         }
         pass.served += 1;
         if pass.served == self.news.len() {
@@ -178,29 +146,27 @@ impl Lines {
         io: &mut impl Io<J>,
         engine: &mut Engine<J>,
     ) -> Progress {
-        while let Some((slot, socket, is_ending)) = self.news.pop() {
-            self.lines[slot].handle_ready(socket, is_ending);
-            self.lines[slot].queue(slot, &mut self.ready);
+        while let Some((slot, news)) = self.news.pop() {
+            engine.handle_ready(self.lines[slot].controller, news);
+            self.lines[slot].has_input = true;
+            self.queue(slot);
         }
         if self.ready.is_empty() && self.to_drive.is_empty() {
             return Progress::Done;
         }
-        let mut pass = self.pass.unwrap_or_else(|| self.begin_pass(io, self.ready.iter().copied()));
+        let mut pass = self.pass.unwrap_or_else(|| Pass::begin(io.now()));
         for slot in self.ready.drain(..) {
             let due_at = engine.serve_by(pass.now, self.lines[slot].controller);
             self.to_drive.push(Reverse((due_at, slot)));
         }
         let Reverse((_, slot)) = self.to_drive.pop().expect("some line has something to do");
-        let entry = &mut self.lines[slot];
-        entry.queued = false;
-        engine.attend(pass.now, entry.controller, |cell| {
-            entry.line.set_write_source(cell.write_source());
-            entry.line.drive(pass.now.instant, io.line(slot), cell);
-            if std::mem::take(&mut entry.has_input) && entry.line.is_full() {
-                self.longest_queue = cell.ready_requests().max(self.longest_queue);
-            }
-        });
-        self.set_timer(slot);
+        let line = &mut self.lines[slot];
+        line.is_queued = false;
+        let (wake_at, backlog) = engine.drive(pass.now, line.controller, io.line(slot));
+        if std::mem::take(&mut line.has_input) {
+            self.longest_queue = self.longest_queue.max(backlog);
+        }
+        self.set_timer(slot, wake_at);
         pass.served += 1;
         if pass.served.is_multiple_of(DRIVES_PER_CLOCK_READ) {
             pass.now = io.now();
@@ -222,28 +188,14 @@ impl Lines {
         self.timers.iter().copied().min().unwrap_or(Instant::NEVER)
     }
 
-    pub(crate) fn report(&self, now: Instant, controller: ControllerId) -> Report {
-        self.slot_of(controller).map(|slot| self.lines[slot].line.report(now)).unwrap_or_default()
-    }
-
-    fn set_timer(&mut self, slot: usize) {
-        self.timers[slot] = self.lines[slot].line.wake_at();
-        self.timers_from = self.timers_from.min(self.timers[slot]);
-    }
-
-    /// Starts loading what the lines in `slots` will use. Each round follows one more pointer.
-    fn begin_pass<J: Journal>(
-        &self,
-        io: &impl Io<J>,
-        slots: impl Iterator<Item = usize> + Clone,
-    ) -> Pass {
-        for slot in slots.clone() {
-            self.lines[slot].line.prefetch();
-            io.prefetch_line_sockets(slot);
+    fn queue(&mut self, slot: usize) {
+        if !std::mem::replace(&mut self.lines[slot].is_queued, true) {
+            self.ready.push(slot);
         }
-        slots.for_each(|slot| self.lines[slot].line.prefetch_buffers());
-        let now = io.now();
-        Pass { began: now.instant, now, served: 0 }
+    }
+
+    fn set_timer(&mut self, slot: usize, at: Instant) {
+        (self.timers[slot], self.timers_from) = (at, self.timers_from.min(at));
     }
 
     fn go_on(&mut self, pass: Pass, has_more: bool) -> Progress {
@@ -265,15 +217,8 @@ impl Lines {
     }
 }
 
-impl DrivenLine {
-    fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
-        self.line.handle_ready(socket, is_ending);
-        self.has_input = true;
-    }
-
-    fn queue(&mut self, slot: usize, ready: &mut Vec<usize>) {
-        if !std::mem::replace(&mut self.queued, true) {
-            ready.push(slot);
-        }
+impl Pass {
+    fn begin(now: Now) -> Self {
+        Self { began: now.instant, now, served: 0 }
     }
 }

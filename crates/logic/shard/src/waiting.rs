@@ -131,10 +131,8 @@ impl<J: Journal, N: Network> Shard<J, N> {
         let Waiting { ready, has_news, asked_at, quiet_at, .. } = &mut self.waiting;
         *has_news |= io.take_news(ready);
         for &news in ready.iter() {
-            match news {
-                Ready::Line { line, .. } => self.lines.prefetch_slot(io, line),
-                Ready::Station(slot, _) => self.stations.prefetch_slot(slot),
-                Ready::Port(_) | Ready::PingAnswered => {}
+            if let Ready::Station(slot, _) = news {
+                self.stations.prefetch_slot(slot);
             }
         }
         let mut known = None;

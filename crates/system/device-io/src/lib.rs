@@ -1,4 +1,4 @@
-//! The kernel's sockets, for a [`Line`](qgate_device::Line).
+//! The kernel's sockets, for a [`Device`](qgate_device::Device).
 //!
 //! [`DeviceSockets`] makes the system calls and decides nothing. The line's logic is all in
 //! `qgate-device`, which the simulator runs too.

@@ -54,10 +54,6 @@ impl Resolver {
         Ok((address, self.target.get_or_insert_with(aim).1.route()))
     }
 
-    pub(crate) fn prefetch(&self) {
-        self.target.iter().for_each(|(_, cover)| cover.prefetch());
-    }
-
     pub(crate) fn leads_by(&self, route: &Route) -> bool {
         self.target.as_ref().is_some_and(|(_, cover)| cover.is(route))
     }

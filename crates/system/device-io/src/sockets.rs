@@ -107,12 +107,6 @@ impl TcpSockets {
         Self { ways, ..self }
     }
 
-    /// Starts loading what a request on the connection for writes will use.
-    pub fn prefetch(&self) {
-        self.open.first().inspect(|&open| qgate_prefetch::prefetch(open));
-        self.resolver.prefetch();
-    }
-
     pub(crate) fn register(
         &self,
         id: SocketId,

@@ -24,11 +24,6 @@ pub struct DeviceSockets {
 }
 
 impl DeviceSockets {
-    /// Starts loading what a request on the connection for writes will use.
-    pub fn prefetch(&self) {
-        self.tcp.prefetch();
-    }
-
     fn udp(&self, id: SocketId) -> Option<&UdpLink> {
         self.udp.get(id.0)?.as_deref()
     }

@@ -40,14 +40,6 @@ impl LineSockets {
         self.slots[line].as_mut().expect("the line has been opened")
     }
 
-    pub(crate) fn prefetch(&self, line: usize) {
-        qgate_prefetch::prefetch(&self.slots[line]);
-    }
-
-    pub(crate) fn prefetch_sockets(&self, line: usize) {
-        self.slots[line].iter().for_each(DeviceSockets::prefetch);
-    }
-
     /// What an event says about the socket with this number.
     pub(crate) fn news(number: usize, event: &Event) -> Ready {
         let (line, socket) = (number / SocketId::COUNT_MAX, SocketId(number % SocketId::COUNT_MAX));

@@ -3,7 +3,7 @@
 mod addresses;
 mod administration;
 mod cells;
-mod controllers;
+mod devices;
 mod membership;
 mod operator;
 mod passages;
@@ -21,7 +21,6 @@ use qgate_consensus::{
 };
 
 use self::cells::Cells;
-pub use self::controllers::Visit;
 use crate::config::{CellConfig, ControllerConfig};
 use crate::host::Host;
 use crate::replica::Replica;

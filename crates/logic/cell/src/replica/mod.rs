@@ -5,6 +5,7 @@
 //! under way but traffic. The much shorter [`Replica::follow_traffic`] then stands in for the advance,
 //! and committed records wait to be applied by the next sweep.
 
+mod devices;
 mod idle;
 mod placing;
 mod release;

@@ -2,14 +2,19 @@
 
 #![allow(dead_code, reason = "each test program uses a part")]
 
+mod device;
+
+use std::collections::HashMap;
 use std::time::Duration;
 
 use qgate_cell::{
     CellConfig, CellId, ControllerConfig, ControllerId, Engine, Event, Identity, Instant, NoDisk,
     Now, Reply, Request, Restored, Ticket, Timing,
 };
-use qgate_device::{Accepts, Dispatch, RequestSource, WriteResult};
+use qgate_device::SocketId;
 use qgate_types::Delivery;
+
+use self::device::InstantDevice;
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 const CELLS: usize = 42;
@@ -23,6 +28,8 @@ pub(crate) struct Hall {
     now: Now,
     engines: [Engine<NoDisk>; 3],
     controllers: Vec<ControllerId>,
+    /// By node. Only a controller that has been driven has any.
+    sockets: HashMap<(usize, ControllerId), InstantDevice>,
     /// Whether the controllers take writes without answering.
     is_mute: bool,
     packet: Vec<u8>,
@@ -49,6 +56,7 @@ impl Hall {
             controllers.extend(configs.iter().filter_map(find));
         }
         Self {
+            sockets: HashMap::new(),
             is_mute: false,
             now,
             engines,
@@ -78,24 +86,23 @@ impl Hall {
     pub(crate) fn restart(&mut self, idle_turns: usize, mut look: impl FnMut(bool, usize)) {
         let per_cell = self.controllers.len() / CELLS;
         self.engines[2] = start(self.now, 2, 3);
+        self.sockets.retain(|&(node, _), _| node != 2);
         (0..idle_turns).for_each(|_| self.turn());
         add_cells(&mut self.engines[2], self.now, per_cell);
-        let mut probes = [0; CELLS];
         for peer in [0, 1].repeat(20) {
             self.now.instant = self.now.instant + TURN;
             self.engines[2].handle_time(self.now);
             self.send_packets(2, peer);
             self.engines[peer].handle_time(self.now);
             if self.send_packet(peer, 2) {
-                for (cell, controllers) in self.controllers.chunks(per_cell).enumerate() {
+                for controllers in self.controllers.chunks(per_cell) {
+                    let mut probes = 0;
                     for &controller in controllers {
-                        self.engines[2].attend(self.now, controller, |it| {
-                            let next = it.next_request(Accepts::Anything);
-                            probes[cell] += usize::from(matches!(next, Some(Dispatch::Demand(_))));
-                        });
+                        let holds = &self.engines[2].device(controller).unwrap().holds;
+                        probes += usize::from(holds.unanswered().is_some());
                     }
                     let status = self.engines[2].cell_status(controllers[0].cell()).unwrap();
-                    look(status.leader.is_some(), probes[cell]);
+                    look(status.leader.is_some(), probes);
                 }
             }
         }
@@ -186,27 +193,19 @@ impl Hall {
                     self.sent.extend((ticket.function == WRITE[0]).then_some(ticket));
                 }
                 Event::Attend(controller) => {
-                    engine.attend(now, controller, |cell| {
-                        while let Some(next) = cell.next_request(Accepts::Anything) {
-                            match next {
-                                Dispatch::Write(permit) if is_mute => {
-                                    let result = WriteResult::Delivered { sent_at: now.instant };
-                                    cell.handle_write_result(permit, result);
-                                }
-                                Dispatch::Write(permit) => {
-                                    let result = WriteResult::Answered {
-                                        sent_at: now.instant,
-                                        pdu: &WRITE[..5],
-                                    };
-                                    cell.handle_write_result(permit, result);
-                                }
-                                Dispatch::Poll(poll) => {
-                                    cell.handle_poll_result(poll, Some(&[3; 10]))
-                                }
-                                Dispatch::Demand(_) => {}
-                            }
-                        }
+                    let sockets = self.sockets.entry((node, controller)).or_insert_with(|| {
+                        let mut sockets = InstantDevice::default();
+                        let settings =
+                            qgate_config::Controller { max_in_flight: 4, ..Default::default() };
+                        engine.set_line(controller, settings, &mut sockets);
+                        sockets
                     });
+                    (sockets.now, sockets.is_mute) = (now.instant, is_mute);
+                    engine.drive(now, controller, sockets);
+                    while sockets.take_news() {
+                        engine.handle_ready(controller, (SocketId::WRITES, is_mute));
+                        engine.drive(now, controller, sockets);
+                    }
                 }
                 _ => {}
             }

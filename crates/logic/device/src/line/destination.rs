@@ -7,11 +7,13 @@ use qgate_types::Instant;
 use super::sockets::Lookup;
 use super::step::Step;
 use super::timing::{ACK_DELAY_USUAL, REACTION_MAX};
+use crate::border::LineEvent;
 
 /// What the cell's chain says of such a controller.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Destination {
     /// Nothing that still holds. Polls go by this node's own look-up, and writes wait.
+    #[default]
     Unnamed,
     /// All requests go here.
     At(IpAddr),
@@ -42,7 +44,7 @@ impl Aim {
             return false;
         }
         let before = (self.wanted, self.holds_writes);
-        (self.wanted, self.holds_writes) = match step.queue.destination() {
+        (self.wanted, self.holds_writes) = match step.cell.details.destination {
             // The chain's address may be of any age.
             _ if self.chosen.is_none() => (None, true),
             Destination::Unnamed => (self.chosen, true),
@@ -68,7 +70,7 @@ impl Aim {
             Lookup::Pending => step.now + ACK_DELAY_USUAL,
             Lookup::Done(resolution) => {
                 self.chosen = Some(resolution.chosen);
-                step.queue.handle_resolution(resolution);
+                step.tell_of_line(LineEvent::Resolved(resolution));
                 step.now + REACTION_MAX
             }
         };

@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 
+use qgate_consensus::{Lateness, micros};
 use qgate_modbus::Frame;
 use qgate_types::{Instant, drift};
 
+use crate::border::RequestEvent;
 use crate::line::connection::Trail;
 use crate::line::health::Circumstance;
 use crate::line::step::Step;
-use crate::{Permit, Poll, RequestId, WriteResult};
+use crate::request::{Permit, WriteResult};
+use crate::{Poll, RequestId};
 
 /// Whose request it is.
 pub(crate) enum Job {
@@ -61,14 +64,14 @@ impl Job {
     pub(crate) fn id(&self) -> Option<RequestId> {
         match self {
             Self::Write(permit, _) => Some(RequestId::Write(permit.write)),
-            Self::Poll(poll) => Some(RequestId::Poll(poll.turn)),
+            Self::Poll(poll) => Some(RequestId::Poll(poll.number)),
             Self::Probe(..) => None,
         }
     }
 
     pub(crate) fn unit(&self) -> u8 {
         match self {
-            Self::Write(permit, _) => permit.unit(),
+            Self::Write(permit, _) => permit.unit,
             Self::Poll(poll) => poll.unit,
             Self::Probe(unit, _) => *unit,
         }
@@ -76,7 +79,7 @@ impl Job {
 
     pub(crate) fn pdu(&self) -> &[u8] {
         match self {
-            Self::Write(permit, _) => permit.pdu(),
+            Self::Write(permit, _) => &permit.pdu,
             Self::Poll(poll) => &poll.pdu,
             Self::Probe(_, pdu) => pdu,
         }
@@ -101,11 +104,13 @@ impl Job {
     /// Gives the request back to the queue. Of a poll, the queue hears only the answer.
     pub(crate) fn finish(self, step: &mut Step<'_>, result: WriteResult<'_>) {
         match (self, result) {
-            (Self::Write(permit, _), _) => step.queue.handle_write_result(permit, result),
-            (Self::Poll(poll), WriteResult::Answered { pdu, .. }) => {
-                step.queue.handle_poll_result(poll, Some(pdu));
+            (Self::Write(permit, _), _) => {
+                step.device.end_write(step.cell, step.output, permit, result)
             }
-            (Self::Poll(poll), _) => step.queue.handle_poll_result(poll, None),
+            (Self::Poll(poll), WriteResult::Answered { pdu, .. }) => {
+                step.device.end_poll(step.cell, step.output, poll, Some(pdu));
+            }
+            (Self::Poll(poll), _) => step.device.end_poll(step.cell, step.output, poll, None),
             (Self::Probe(..), _) => {}
         }
     }
@@ -120,21 +125,23 @@ impl Flight {
     pub(crate) fn finish_arrived(self, step: &mut Step<'_>, answer: Option<&[u8]>) {
         if let Job::Write(permit, _) = &self.job {
             let timing = step.timing();
-            let due_at = permit.deadline() + timing.wire_margin();
+            let due_at = permit.deadline + timing.wire_margin();
             // This node's clock may be slow.
             let sure_by = due_at - drift(timing.deadline);
             let missing_at = self.missing_at.max(self.sent_at);
             if missing_at > due_at {
-                step.queue.handle_late(permit, missing_at.since(due_at));
+                let late_us = micros(missing_at.since(due_at));
+                step.tell(RequestEvent::Late(permit.write, Lateness::Late { late_us }));
             } else if let arrived_by = self.arrived_by.min(step.sockets.now())
                 && arrived_by > sure_by
             {
-                step.queue.handle_maybe_late(permit, arrived_by.since(sure_by));
+                let within_us = micros(arrived_by.since(sure_by));
+                step.tell(RequestEvent::Late(permit.write, Lateness::MaybeLate { within_us }));
             }
         }
         let sent_at = self.sent_at;
         if self.job.is_probe() && answer.is_none() {
-            step.queue.handle_vain_probe(step.now.since(sent_at));
+            step.device.discount(step.cell.clock, Some(step.now.since(sent_at)));
         }
         let answered = |pdu| WriteResult::Answered { sent_at, pdu };
         self.job.finish(step, answer.map_or(WriteResult::Delivered { sent_at }, answered));

@@ -8,7 +8,7 @@ use qgate_modbus::{Exception, Span};
 use qgate_types::Instant;
 
 use crate::line::codec::Garbled;
-use crate::line::device::{Device, Losses};
+use crate::line::profile::{Losses, Profile};
 use crate::line::sockets::DialError;
 use crate::line::timing::{RETEST_AFTER, TURNAROUND};
 use crate::line::workload::TooSlow;
@@ -186,11 +186,11 @@ pub(crate) enum Refusal {
 }
 
 impl Refusal {
-    pub(crate) fn of(device: &Device) -> Option<Self> {
+    pub(crate) fn of(profile: &Profile) -> Option<Self> {
         let put_off = |(unit, function)| Self::PutOff { unit, function };
-        (device.settings.lacks_echoes().then_some(Self::Echoes))
-            .or_else(|| device.slow_commands.refused().next().map(put_off))
-            .or_else(|| device.debts.unserved().map(Self::Unproven))
+        (profile.settings.lacks_echoes().then_some(Self::Echoes))
+            .or_else(|| profile.slow_commands.refused().next().map(put_off))
+            .or_else(|| profile.debts.unserved().map(Self::Unproven))
     }
 }
 

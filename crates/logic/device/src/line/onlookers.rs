@@ -6,13 +6,13 @@
 
 use qgate_types::Instant;
 
-use crate::Accepts;
 use crate::line::channel::{Channel, ChannelMode};
-use crate::line::device::Device;
 use crate::line::pollers;
+use crate::line::profile::Profile;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, RETEST_AFTER};
+use crate::request::Accepts;
 
 /// How often the pause after a failure may grow fourfold, which makes it about an hour.
 pub(super) const FAILURES_MAX: u32 = 6;
@@ -40,7 +40,7 @@ impl Onlookers {
             Some(since) => self.is_proven() || now < since + ACK_DELAY_USUAL,
             None => now >= self.retry_at,
         };
-        is_at_hand && !step.device.keeps_polls_with_writes() && is_allowed(step)
+        is_at_hand && !step.profile.keeps_polls_with_writes() && is_allowed(step)
     }
 
     /// The polls that writes must take turns with. A probe that may never be read holds up nothing.
@@ -54,7 +54,7 @@ impl Onlookers {
         if self.since.is_none()
             && is_wanted
             && writes.idle_since() != Instant::NEVER
-            && step.backlog().has_onlooker
+            && step.queue().has_onlooker()
             && self.take_polls(step)
         {
             self.since = Some(now);
@@ -66,15 +66,15 @@ impl Onlookers {
             Some(first) => first.is_unserved() || first.opened_at > since && !self.is_proven(),
             None => !self.is_proven(),
         };
-        let mode = if is_wanted && is_allowed(step) && step.authority.leads {
+        let mode = if is_wanted && is_allowed(step) && step.cell.leads {
             SERVE
         } else {
             ChannelMode::Rest
         };
-        step.device.in_flight_elsewhere = writes.in_flight();
-        let has_failed = std::mem::take(&mut step.device.has_evicted)
+        step.profile.in_flight_elsewhere = writes.in_flight();
+        let has_failed = std::mem::take(&mut step.profile.has_evicted)
             || is_in_the_way
-            || now >= self.proof_due_at(step.device)
+            || now >= self.proof_due_at(step.profile)
             || !self.channel.drive_once(step, mode);
         if has_failed {
             // Until then the polls go with the writes, and show whether that connection has broken too.
@@ -89,10 +89,10 @@ impl Onlookers {
         }
     }
 
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
+    pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
         let Some(since) = self.since else { return Instant::NEVER };
-        let own = [since + ACK_DELAY_USUAL, self.proof_due_at(device)].into_iter();
-        own.filter(|&at| at > now).fold(self.channel.wake_at(now, device, SERVE), Instant::min)
+        let own = [since + ACK_DELAY_USUAL, self.proof_due_at(profile)].into_iter();
+        own.filter(|&at| at > now).fold(self.channel.wake_at(now, profile, SERVE), Instant::min)
     }
 
     fn is_proven(&self) -> bool {
@@ -100,8 +100,8 @@ impl Onlookers {
     }
 
     /// It is given up before its probe times out, which would count against the device.
-    fn proof_due_at(&self, device: &Device) -> Instant {
-        let patience = device.settings.timeout * 3 / 4;
+    fn proof_due_at(&self, profile: &Profile) -> Instant {
+        let patience = profile.settings.timeout * 3 / 4;
         self.since.filter(|_| !self.is_proven()).map_or(Instant::NEVER, |since| since + patience)
     }
 }
@@ -110,7 +110,7 @@ impl Onlookers {
 fn is_allowed(step: &Step<'_>) -> bool {
     let settings = step.settings();
     settings.max_connections.is_some_and(|limit| limit > 1)
-        && step.device.takes_further_connections()
-        && step.device.can_vet_connections()
+        && step.profile.takes_further_connections()
+        && step.profile.can_vet_connections()
         && pollers::limit(step) == 0
 }

@@ -9,14 +9,14 @@ use std::time::Duration;
 use qgate_config::Controller;
 use qgate_types::Instant;
 
-use crate::Accepts;
 use crate::line::channel::{Channel, ChannelMode};
 use crate::line::codec::Codec;
-use crate::line::device::Device;
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{HANDSHAKE_WAIT, RETEST_AFTER};
+use crate::request::Accepts;
 
 /// A connection that has had no poll for this long is closed.
 const IDLE_MAX: Duration = RETEST_AFTER.saturating_mul(30);
@@ -52,7 +52,7 @@ impl Pollers {
                 && it.channel.connection.as_ref().is_some_and(|it| now >= it.opened_at + settle)
         };
         limit(step) > 0
-            && !step.device.keeps_polls_with_writes()
+            && !step.profile.keeps_polls_with_writes()
             && match settle.is_zero() {
                 true => self.serving() > 0 || now >= self.grow_at,
                 false => self.pollers.iter().any(has_settled),
@@ -65,7 +65,7 @@ impl Pollers {
         for place in 0..self.pollers.len() {
             self.drive_one(step, place, place < limit);
         }
-        if std::mem::take(&mut step.device.has_evicted)
+        if std::mem::take(&mut step.profile.has_evicted)
             && let Some(newest) = self.pollers.iter().rposition(|it| it.mode != ChannelMode::Rest)
         {
             self.give_up(step, newest);
@@ -88,10 +88,10 @@ impl Pollers {
         }
     }
 
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
+    pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
         let due_at = |poller: &Poller| {
-            let idle_at = Some(poller.idle_at(device)).filter(|&at| at > now);
-            poller.channel.wake_at(now, device, poller.mode).min(idle_at.unwrap_or(Instant::NEVER))
+            let idle_at = Some(poller.idle_at(profile)).filter(|&at| at > now);
+            poller.channel.wake_at(now, profile, poller.mode).min(idle_at.unwrap_or(Instant::NEVER))
         };
         self.pollers.iter().map(due_at).min().unwrap_or(Instant::NEVER)
     }
@@ -103,9 +103,9 @@ impl Pollers {
     fn would_use_another(&self, step: &Step<'_>, writes: &Channel) -> bool {
         let mut serving = self.pollers.iter().filter(|poller| poller.mode != ChannelMode::Rest);
         step.now >= self.grow_at
-            && !step.device.keeps_polls_with_writes()
+            && !step.profile.keeps_polls_with_writes()
             && serving.all(|it| has_poll(&it.channel))
-            && (step.backlog().polls > 0 || !step.settings().settle.is_zero() && has_poll(writes))
+            && (step.queue().has_polls() || !step.settings().settle.is_zero() && has_poll(writes))
     }
 
     fn drive_one(&mut self, step: &mut Step<'_>, place: usize, is_allowed: bool) {
@@ -117,7 +117,7 @@ impl Pollers {
             poller.mode = ChannelMode::Rest;
         }
         poller.channel.drive(step, poller.mode);
-        if poller.mode != ChannelMode::Rest && now >= poller.idle_at(step.device) {
+        if poller.mode != ChannelMode::Rest && now >= poller.idle_at(step.profile) {
             poller.mode = ChannelMode::Rest;
             poller.channel.drive(step, poller.mode);
         }
@@ -146,8 +146,8 @@ impl Pollers {
 }
 
 impl Poller {
-    fn idle_at(&self, device: &Device) -> Instant {
-        let idle_close = Some(device.settings.idle_close).filter(|span| !span.is_zero());
+    fn idle_at(&self, profile: &Profile) -> Instant {
+        let idle_close = Some(profile.settings.idle_close).filter(|span| !span.is_zero());
         if self.channel.idle_since() == Instant::NEVER {
             return Instant::NEVER;
         }
@@ -164,9 +164,9 @@ pub(super) fn has_poll(channel: &Channel) -> bool {
 pub(crate) fn limit(step: &Step<'_>) -> usize {
     let further = step.settings().max_connections.unwrap_or(1) - 1;
     let could_help = further > 0
-        && step.device.speed.is_slow()
-        && step.device.takes_further_connections()
-        && step.authority.leads;
+        && step.profile.speed.is_slow()
+        && step.profile.takes_further_connections()
+        && step.cell.leads;
     if could_help { further.min(SocketId::COUNT_MAX - SocketId::POLLS.0) } else { 0 }
 }
 

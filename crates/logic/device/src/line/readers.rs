@@ -17,15 +17,15 @@ use std::mem;
 
 use qgate_types::{Instant, WriteSource};
 
-use crate::Accepts;
 use crate::line::channel::{Channel, ChannelMode};
-use crate::line::device::Device;
 use crate::line::health::Trouble;
 use crate::line::onlookers::FAILURES_MAX;
 use crate::line::pollers::has_poll;
+use crate::line::profile::Profile;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_MAX, RETEST_AFTER};
+use crate::request::Accepts;
 
 const SERVE: ChannelMode = ChannelMode::Serve(Accepts::Readers(SocketId::POLLS.0), None);
 /// One stall of this node can make two answers seem to come together.
@@ -108,7 +108,7 @@ impl Readers {
     /// What is left for the connection for writes, unless that is everything.
     pub(crate) fn leaves(&self, step: &Step<'_>, writes: &Channel) -> Option<Accepts> {
         match self.state {
-            State::Serving => (!step.device.keeps_polls_with_writes()).then_some(Accepts::Writers),
+            State::Serving => (!step.profile.keeps_polls_with_writes()).then_some(Accepts::Writers),
             _ => self.has_turn(step, writes).then_some(Accepts::Writes),
         }
     }
@@ -132,9 +132,9 @@ impl Readers {
         let is_idle = self.channel.idle_since() != Instant::NEVER;
         let is_wanted = is_wanted
             && is_allowed(step)
-            && step.device.speed.is_slow()
-            && !(step.device.hangs_up.is_some() && is_idle)
-            && !(lacks_source && step.device.may_be_full);
+            && step.profile.speed.is_slow()
+            && !(step.profile.hangs_up.is_some() && is_idle)
+            && !(lacks_source && step.profile.may_be_full);
         if matches!(self.state, State::Closed | State::Wanted) {
             self.state = match is_wanted && source != WriteSource::Pending {
                 true => self.prepare(step, writes, lacks_source),
@@ -147,8 +147,8 @@ impl Readers {
                 None => self.give_up(step, is_wanted, writes),
             }
         }
-        step.device.has_newcomer = matches!(self.state, State::Opening { .. });
-        step.device.has_readers = self.state == State::Serving;
+        step.profile.has_newcomer = matches!(self.state, State::Opening { .. });
+        step.profile.has_readers = self.state == State::Serving;
     }
 
     pub(crate) fn close(&mut self, step: &mut Step<'_>) {
@@ -156,27 +156,27 @@ impl Readers {
             self.channel.close(step);
             self.spare.close(step);
         }
-        let Device { may_be_full, has_newcomer, has_readers, .. } = &mut *step.device;
+        let Profile { may_be_full, has_newcomer, has_readers, .. } = &mut *step.profile;
         (*may_be_full, *has_newcomer, *has_readers) = Default::default();
     }
 
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
+    pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
         let own = match self.state {
             State::Closed | State::Wanted => return Instant::NEVER,
             State::Opening { held_until, needs_spare } => {
                 let mode = if needs_spare { SERVE } else { ChannelMode::Rest };
-                let spare_at = self.spare.wake_at(now, device, mode);
-                [held_until, answers_due_at(self.since, device), spare_at]
+                let spare_at = self.spare.wake_at(now, profile, mode);
+                [held_until, answers_due_at(self.since, profile), spare_at]
             }
-            State::Comparing { sent_at, .. } => [answers_due_at(sent_at, device); 3],
+            State::Comparing { sent_at, .. } => [answers_due_at(sent_at, profile); 3],
             State::Due { .. } | State::Serving => [Instant::NEVER; 3],
         };
         let coming = own.into_iter().filter(|&at| at > now);
-        coming.fold(self.channel.wake_at(now, device, SERVE), Instant::min)
+        coming.fold(self.channel.wake_at(now, profile, SERVE), Instant::min)
     }
 
     fn is_worth_opening(&self, step: &Step<'_>) -> bool {
-        let speed = &step.device.speed;
+        let speed = &step.profile.speed;
         speed.is_slow()
             && (self.proofs >= PROOFS_MIN || costs_writes(step))
             && step.now >= self.retry_at
@@ -192,13 +192,13 @@ impl Readers {
             State::Due { requests } => requests_of(writes) > requests,
             _ => false,
         };
-        is_due && step.backlog().writes == 0 && is_settled(step, writes)
+        is_due && !step.queue().has_writes() && is_settled(step, writes)
     }
 
     fn takes_turn(&self, step: &Step<'_>, writes: &Channel) -> bool {
         self.has_turn(step, writes)
             && writes.idle_since() != Instant::NEVER
-            && step.backlog().polls > 0
+            && step.queue().has_polls()
     }
 
     fn may_evict(&self) -> bool {
@@ -206,19 +206,19 @@ impl Readers {
     }
 
     fn prepare(&mut self, step: &mut Step<'_>, writes: &Channel, lacks_source: bool) -> State {
-        let (now, backlog, may_evict) = (step.now, step.backlog(), self.may_evict());
-        let has_drive =
-            backlog.is_commanded && writes.connection.as_ref().is_some_and(|it| it.has_written);
-        let has_polls = self.state == State::Wanted || backlog.polls > 0 || has_poll(writes);
+        let (now, queue, may_evict) = (step.now, &step.device.queue, self.may_evict());
+        let has_drive = queue.writers.are_in_command()
+            && writes.connection.as_ref().is_some_and(|it| it.has_written);
+        let has_polls = self.state == State::Wanted || queue.has_polls() || has_poll(writes);
         if may_evict && has_drive || !has_polls || !is_settled(step, writes) {
             return State::Closed;
         }
         if may_evict && !self.takes_turn(step, writes) {
             return State::Wanted;
         }
-        (self.since, self.rounds, step.device.has_evicted) = (now, 0, false);
+        (self.since, self.rounds, step.profile.has_evicted) = (now, 0, false);
         let held_until =
-            if may_evict { now + step.device.speed.answered_within(false) } else { now };
+            if may_evict { now + step.profile.speed.answered_within(false) } else { now };
         let needs_spare = match self.room {
             Room::Unknown => true,
             Room::Silent | Room::Short => lacks_source,
@@ -252,7 +252,7 @@ impl Readers {
                     return None;
                 }
                 if answers[1] == 0 || needs_spare && answers_of(&self.spare) == 0 {
-                    return (now < answers_due_at(self.since, step.device)).then_some(self.state);
+                    return (now < answers_due_at(self.since, step.profile)).then_some(self.state);
                 }
                 self.spare.close(step);
                 if needs_spare {
@@ -260,7 +260,7 @@ impl Readers {
                 } else if self.room == Room::Silent {
                     self.room = Room::Short;
                 }
-                step.device.may_be_full = self.room != Room::Ample;
+                step.profile.may_be_full = self.room != Room::Ample;
                 self.next_round(step, writes)
             }
             State::Due { .. } if self.takes_turn(step, writes) => {
@@ -274,7 +274,7 @@ impl Readers {
                 let first_at = first_at.or((answered > 0).then_some(now));
                 let Some(first_at) = first_at.filter(|_| answered == 2) else {
                     let state = State::Comparing { sent_at, answers: before, first_at };
-                    return (now < answers_due_at(sent_at, step.device)).then_some(state);
+                    return (now < answers_due_at(sent_at, step.profile)).then_some(state);
                 };
                 // Served in turn, the second would take as long again.
                 let (first, second) = (first_at.since(sent_at), now.since(first_at));
@@ -300,7 +300,7 @@ impl Readers {
             let requests = requests_of(writes);
             return (self.rounds < ROUNDS_MAX).then_some(State::Due { requests });
         }
-        step.device.health.forget_slowness();
+        step.profile.health.forget_slowness();
         Some(State::Serving)
     }
 
@@ -310,14 +310,14 @@ impl Readers {
         if self.state == State::Serving && now >= self.since + RETEST_AFTER {
             self.failures = 0;
         }
-        if is_opening && step.device.has_evicted {
+        if is_opening && step.profile.has_evicted {
             step.note(Trouble::Evicts);
             self.retry_at = Instant::NEVER;
         } else if was_wanted && (self.state == State::Serving || self.has_first(writes)) {
             // By now it has closed the new connection, or has had the time to close the first.
             let is_refused = self.channel.was_turned_away() || self.spare.was_turned_away();
-            let is_ignored =
-                self.channel.connection.is_some() && now >= answers_due_at(self.since, step.device);
+            let is_ignored = self.channel.connection.is_some()
+                && now >= answers_due_at(self.since, step.profile);
             if is_opening && (is_refused || is_ignored) {
                 let is_in_doubt = !is_refused && self.may_evict();
                 self.room = if is_in_doubt { Room::Silent } else { Room::Short };
@@ -334,24 +334,24 @@ impl Readers {
 
 /// Whether a write can't wait out a poll, or has failed to where that leaves it little time.
 fn costs_writes(step: &Step<'_>) -> bool {
-    let (speed, timing) = (&step.device.speed, step.timing());
+    let (speed, timing) = (&step.profile.speed, step.timing());
     speed.keeps_taking(timing.fair_chance())
         && (speed.keeps_taking(timing.cutoff() - timing.wire_margin())
-            || step.backlog().expired_writes > 0)
+            || step.queue().expired_writes > 0)
 }
 
 /// Drives a connection that gets its first probe and nothing else. Says whether it's still there.
 fn vet(channel: &mut Channel, step: &mut Step<'_>) -> bool {
     let is_asked = requests_of(channel) > 0;
-    step.device.in_flight_elsewhere = if is_asked { usize::MAX } else { 0 };
+    step.profile.in_flight_elsewhere = if is_asked { usize::MAX } else { 0 };
     let is_there = channel.drive_once(step, SERVE);
-    step.device.in_flight_elsewhere = 0;
+    step.profile.in_flight_elsewhere = 0;
     is_there
 }
 
 /// A trial ends before its probe times out, which would count against the device.
-fn answers_due_at(asked_at: Instant, device: &Device) -> Instant {
-    asked_at + device.settings.timeout * 3 / 4
+fn answers_due_at(asked_at: Instant, profile: &Profile) -> Instant {
+    asked_at + profile.settings.timeout * 3 / 4
 }
 
 fn requests_of(channel: &Channel) -> u64 {
@@ -364,8 +364,8 @@ fn answers_of(channel: &Channel) -> u64 {
 
 /// Whether the connection for writes works, and nothing on it is in doubt.
 fn is_settled(step: &Step<'_>, writes: &Channel) -> bool {
-    writes.is_clear(step.device)
-        && !step.device.has_unread_broadcast
+    writes.is_clear(step.profile)
+        && !step.profile.has_unread_broadcast
         && writes.connection.as_ref().is_some_and(|it| it.is_sound())
 }
 
@@ -375,7 +375,7 @@ fn is_allowed(step: &Step<'_>) -> bool {
     settings.max_connections.is_none()
         && !settings.gateway
         && settings.settle.is_zero()
-        && step.authority.leads
-        && step.device.takes_further_connections()
-        && step.device.can_vet_connections()
+        && step.cell.leads
+        && step.profile.takes_further_connections()
+        && step.profile.can_vet_connections()
 }

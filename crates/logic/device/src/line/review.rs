@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qgate_chain::{PutOff, Summary};
 use qgate_types::{Instant, WriteSource};
 
 use super::Connections;
@@ -9,64 +10,66 @@ use super::channel::ChannelMode;
 use super::codec::Codec;
 use super::connection::DeviceConnection;
 use super::destination::Aim;
-use super::device::Device;
 use super::dialer::Goal;
 use super::health::Trouble;
+use super::profile::Profile;
 use super::readers::Readers;
 use super::step::Step;
 use super::timing::{REACTION_MAX, UNREACHABLE_AFTER};
-use crate::{Accepts, Barrier, Succession};
+use crate::barriers::Barrier;
+use crate::border::LineEvent;
+use crate::request::Accepts;
 
 impl Connections {
     /// Looks at every connection that exists or should exist.
     #[inline(never)]
     pub(super) fn review(&mut self, step: &mut Step<'_>) -> Instant {
-        self.set_wanted(step, step.authority.is_wanted);
+        self.set_wanted(step, step.cell.is_wanted);
         let mode = loop {
             self.watch_for_takeover(step);
             let mode = self.mode(step);
             let aside = self.onlookers.in_flight();
             let is_held = self.readers.holds_first(step.now);
-            step.device.in_flight_elsewhere = if is_held { usize::MAX } else { aside };
+            step.profile.in_flight_elsewhere = if is_held { usize::MAX } else { aside };
             self.writes.drive(step, mode);
-            let asked = (step.device.probe.turn(), step.device.must_reconnect);
+            let asked = (step.profile.probe.turn(), step.profile.must_reconnect);
             let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
             self.onlookers.drive(step, is_serving, &self.writes);
-            step.device.in_flight_elsewhere = 0;
-            self.readers.drive(step, (is_serving, self.source), &mut self.writes);
+            step.profile.in_flight_elsewhere = 0;
+            self.readers.drive(step, (is_serving, step.cell.source), &mut self.writes);
             self.polls.drive(step, is_serving, &self.writes);
             // Each part may have learnt something that changes another's work.
             let is_settled = !self.finish_hanging_up(step)
-                && asked == (step.device.probe.turn(), step.device.must_reconnect)
+                && asked == (step.profile.probe.turn(), step.profile.must_reconnect)
                 && is_held == self.readers.holds_first(step.now)
                 && aside <= self.onlookers.in_flight();
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
                 break mode;
             }
         };
-        for (news, unit, function) in step.device.slow_commands.news.drain(..) {
-            step.queue.handle_put_off(news, unit, function);
+        for (news, unit, function) in step.profile.slow_commands.news.drain(..) {
+            step.output.line.push(LineEvent::PutOff(news, unit, function));
         }
         let ping_at = self.drive_ping(step);
         self.report_reach(step);
-        self.report_working(step);
+        let is_working = self.is_in_order(step);
+        step.device.work.set_running(step.cell.clock, is_working);
         let settings = step.settings();
         let has_one_connection =
             settings.max_connections <= Some(1) && settings.idle_close.is_zero();
-        let is_serving =
-            self.is_alone && mode != ChannelMode::Rest && self.is_working == Some(true);
+        let is_serving = self.is_alone && mode != ChannelMode::Rest && is_working;
         self.steady = (has_one_connection && is_serving).then_some(mode);
         self.steady_mode(step);
 
         let own_at = self.follow_traffic(step, mode).min(ping_at);
-        let (now, device) = (step.now, &*step.device);
+        let (now, profile) = (step.now, &*step.profile);
         let release_at =
-            Some(self.release_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
+            Some(self.release_at(profile)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
         own_at
             .min(release_at)
-            .min(self.polls.wake_at(now, device))
-            .min(self.readers.wake_at(now, device))
-            .min(self.onlookers.wake_at(now, device))
+            .min(self.polls.wake_at(now, profile))
+            .min(self.readers.wake_at(now, profile))
+            .min(self.onlookers.wake_at(now, profile))
     }
 
     fn set_wanted(&mut self, step: &mut Step<'_>, is_wanted: bool) {
@@ -74,12 +77,12 @@ impl Connections {
             return;
         }
         (self.reached, self.is_released) = (None, false);
-        step.device.health.silent_since = None;
+        step.profile.health.silent_since = None;
         if self.writes.connection.is_none() {
             self.writes.close(step);
             if is_wanted {
-                step.device.last_transaction = Codec::first_transaction(step.now);
-                meet(step.device);
+                step.profile.last_transaction = Codec::first_transaction(step.now);
+                meet(step.profile);
             }
         }
     }
@@ -87,32 +90,32 @@ impl Connections {
     /// The device may only just have answered an earlier leader. Without ids, this one may also get
     /// the replies that are still owed.
     fn watch_for_takeover(&mut self, step: &mut Step<'_>) {
-        let is_alone = self.is_wanted && step.authority.leads;
+        let is_alone = self.is_wanted && step.cell.leads;
         let was_alone = std::mem::replace(&mut self.is_alone, is_alone);
-        let Device { slow_commands, settings, .. } = &mut *step.device;
+        let Profile { slow_commands, settings, .. } = &mut *step.profile;
         if is_alone != was_alone {
             slow_commands.hand_over();
         }
         if is_alone && slow_commands.news.is_empty() {
-            slow_commands.follow(settings, step.queue.put_off());
+            slow_commands.follow(settings, put_off(step.cell.chain, &step.device.config.device));
         }
-        if is_alone && !was_alone && step.queue.succession().has_predecessor {
-            let Succession { overlap, transit_max, .. } = step.queue.succession();
-            let (mut alone_at, device) = (step.now, &mut *step.device);
-            if device.codec() != Codec::Ids {
+        if is_alone && !was_alone && step.cell.has_predecessor {
+            let (overlap, transit_max) =
+                (step.cell.details.overlap, step.device.config.transit_max);
+            let (mut alone_at, profile) = (step.now, &mut *step.profile);
+            if profile.codec() != Codec::Ids {
                 alone_at = alone_at + overlap;
-                device.debts.take_over(alone_at, transit_max);
+                profile.debts.take_over(alone_at, transit_max);
             }
-            device.quiet_until = device.quiet_until.max(alone_at + device.settings.gap);
-            device.health.taken_over_at = Some(alone_at);
+            profile.quiet_until = profile.quiet_until.max(alone_at + profile.settings.gap);
+            profile.health.taken_over_at = Some(alone_at);
         }
     }
 
     /// What the write connection should do.
     pub(super) fn mode(&mut self, step: &Step<'_>) -> ChannelMode {
-        if self.is_released || step.now >= self.release_at(step.device) {
-            let backlog = step.backlog();
-            self.is_released = backlog.writes + backlog.polls == 0;
+        if self.is_released || step.now >= self.release_at(step.profile) {
+            self.is_released = !step.queue().has_requests();
         }
         if !self.is_wanted || self.is_released || self.is_outdated() {
             return ChannelMode::Rest;
@@ -125,8 +128,8 @@ impl Connections {
             self.readers.leaves(step, &self.writes).unwrap_or(Accepts::Anything)
         };
         // The end that closes first may not use its port again for a minute, so it's not the shared one.
-        let is_pending = step.device.probe.wants_close() || self.aim.holds_writes;
-        let source = if is_pending { WriteSource::Pending } else { self.source };
+        let is_pending = step.profile.probe.wants_close() || self.aim.holds_writes;
+        let source = if is_pending { WriteSource::Pending } else { step.cell.source };
         match source {
             WriteSource::Own => ChannelMode::Serve(accepts, None),
             WriteSource::Pending => Barrier::Source
@@ -139,26 +142,26 @@ impl Connections {
     /// Says whether the write connection has just been ended for a station that left. The device may
     /// watch for having no client, so the next one waits for a request if that costs a write nothing.
     fn finish_hanging_up(&mut self, step: &mut Step<'_>) -> bool {
-        let Some(stayed) = step.device.hangs_up.take_if(|_| self.writes.connection.is_none())
+        let Some(stayed) = step.profile.hangs_up.take_if(|_| self.writes.connection.is_none())
         else {
             return false;
         };
-        let (device, margin) = (&*step.device, step.timing().wire_margin());
+        let (profile, margin) = (&*step.profile, step.timing().wire_margin());
         self.is_released = self.open().next().is_none()
             && stayed >= REACTION_MAX
-            && device.settings.settle.is_zero()
-            && !device.holds_writes()
-            && device.round_trips.least().is_some_and(|it| it < margin);
+            && profile.settings.settle.is_zero()
+            && !profile.holds_writes()
+            && profile.round_trips.least().is_some_and(|it| it < margin);
         true
     }
 
     /// When to let the device have its connections back.
-    fn release_at(&self, device: &Device) -> Instant {
-        if device.settings.idle_close.is_zero() || self.writes.connection.is_none() {
+    fn release_at(&self, profile: &Profile) -> Instant {
+        if profile.settings.idle_close.is_zero() || self.writes.connection.is_none() {
             return Instant::NEVER;
         }
         self.open().map(DeviceConnection::idle_since).max().unwrap_or_default()
-            + device.settings.idle_close
+            + profile.settings.idle_close
     }
 
     fn is_outdated(&self) -> bool {
@@ -171,27 +174,28 @@ impl Connections {
             return false;
         }
         self.close_all(step);
-        let device = &mut *step.device;
-        let settings = self.new_settings.take().map_or_else(|| device.settings.clone(), |it| *it);
-        if settings.address != device.settings.address || self.aim.is_outdated() {
-            (device.familiar, device.read_whole) = Default::default();
+        let profile = &mut *step.profile;
+        let settings = self.new_settings.take().map_or_else(|| profile.settings.clone(), |it| *it);
+        if settings.address != profile.settings.address || self.aim.is_outdated() {
+            (profile.familiar, profile.read_whole) = Default::default();
             self.readers = Readers::new();
         }
-        if settings.address != device.settings.address {
+        if settings.address != profile.settings.address {
             self.aim = Aim::default();
         }
-        if (&settings.address, Codec::of(&settings)) != (&device.settings.address, device.codec()) {
-            device.slow_commands = Default::default();
-            (device.debts, device.shapes, device.adapter, self.is_alone) = Default::default();
+        if (&settings.address, Codec::of(&settings)) != (&profile.settings.address, profile.codec())
+        {
+            profile.slow_commands = Default::default();
+            (profile.debts, profile.shapes, profile.adapter, self.is_alone) = Default::default();
         }
-        device.former_backlog_max = device.backlog_max();
-        device.settings = settings;
-        step.sockets.configure(&step.device.settings);
+        profile.former_backlog_max = profile.backlog_max();
+        profile.settings = settings;
+        step.sockets.configure(&step.profile.settings);
         self.aim.follow(step);
         self.aim.apply(step);
-        step.device.health.forget_advice();
-        (step.device.units, step.device.round_trips) = Default::default();
-        meet(step.device);
+        step.profile.health.forget_advice();
+        (step.profile.units, step.profile.round_trips) = Default::default();
+        meet(step.profile);
         true
     }
 
@@ -223,27 +227,20 @@ impl Connections {
         } else if self.open().any(DeviceConnection::is_stalled) {
             step.note(Trouble::Unacknowledged);
             false
-        } else if self.writes.is_accepted(now, step.device) {
+        } else if self.writes.is_accepted(now, step.profile) {
             true
         } else if failing_since.is_some_and(|since| now >= since + unreachable_after(step)) {
             false
         } else {
             return;
         };
-        let news = (reached, if reached { step.device.health.connects } else { 0 });
+        let news = (reached, if reached { step.profile.health.connects } else { 0 });
         if self.reached.replace(news) != Some(news) {
-            step.queue.handle_reach(reached);
-            step.device.health.note_reach(reached, &step.device.settings);
-            if !reached && step.device.codec() == Codec::Rtu {
-                meet(step.device);
+            step.tell_of_line(LineEvent::Reach(reached));
+            step.profile.health.note_reach(reached, &step.profile.settings);
+            if !reached && step.profile.codec() == Codec::Rtu {
+                meet(step.profile);
             }
-        }
-    }
-
-    fn report_working(&mut self, step: &mut Step<'_>) {
-        let is_working = self.is_in_order(step);
-        if self.is_working.replace(is_working) != Some(is_working) {
-            step.queue.handle_working(is_working);
         }
     }
 
@@ -265,6 +262,11 @@ impl Connections {
     }
 }
 
+/// The functions that the chain says to be refused since `device` has given exception 5.
+fn put_off(chain: &Summary, device: &str) -> Vec<PutOff> {
+    chain.put_off().iter().filter(|it| it.device == device).cloned().collect()
+}
+
 /// How long connecting must fail. A distant controller gets the time for a second attempt.
 fn unreachable_after(step: &Step<'_>) -> Duration {
     UNREACHABLE_AFTER.max(step.handshake_wait())
@@ -274,8 +276,8 @@ fn unreachable_after(step: &Step<'_>) -> Duration {
 ///
 /// One that is short of connections must show that it serves ours. An RTU gateway must show
 /// whether it echoes, since the echo of a write looks just like its confirmation.
-fn meet(device: &mut Device) {
-    if device.must_answer_first() || device.codec() == Codec::Rtu {
-        device.probe.demand();
+fn meet(profile: &mut Profile) {
+    if profile.must_answer_first() || profile.codec() == Codec::Rtu {
+        profile.probe.demand();
     }
 }

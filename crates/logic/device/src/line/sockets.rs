@@ -12,8 +12,8 @@ use crate::line::stream::Void;
 
 /// The TCP sockets from this node to one controller. No method blocks.
 ///
-/// When a socket has news, whether its handshake, bytes or its end, the owner of the line tells it
-/// with [`Line::handle_ready`](crate::line::Line::handle_ready).
+/// When a socket has news, whether its handshake, bytes or its end, their owner tells the device
+/// with [`Device::handle_ready`](crate::Device::handle_ready).
 pub trait Sockets {
     /// The time at this very moment. The caller's reading may be from before a pause.
     fn now(&self) -> Instant;

@@ -148,11 +148,11 @@ mod tests {
 
     #[test]
     fn the_advised_deadline_saves_every_write_of_a_burst_and_is_not_far_too_long() {
-        for (device, burst) in [((10, 1), 8), ((30, 1), 10), ((120, 1), 2), ((60, 4), 30)] {
-            let (expired, advice) = run(device, (burst, 5000), 0..0, 50);
+        for (profile, burst) in [((10, 1), 8), ((30, 1), 10), ((120, 1), 2), ((60, 4), 30)] {
+            let (expired, advice) = run(profile, (burst, 5000), 0..0, 50);
             let deadline = advice.split("deadline_ms = ").nth(1).expect(&advice).parse().unwrap();
-            assert!(expired > 0 && deadline <= 5 * device.0 * burst as u64, "{advice}");
-            assert_eq!(run(device, (burst, 5000), 0..0, deadline), (0, String::new()));
+            assert!(expired > 0 && deadline <= 5 * profile.0 * burst as u64, "{advice}");
+            assert_eq!(run(profile, (burst, 5000), 0..0, deadline), (0, String::new()));
         }
     }
 

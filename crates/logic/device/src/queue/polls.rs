@@ -17,33 +17,45 @@ use qgate_consensus::Instant;
 use qgate_types::DELAY_MAX;
 
 use super::Queue;
-use super::in_flight::SentPoll;
-use crate::dispatch::{Accepts, Asker, Poll, ReadPdu};
-use crate::station_key::StationKey;
+use crate::request::{Accepts, Asker, Poll, ReadPdu};
 
 /// Polls waiting for one controller.
 const POLLS_MAX: usize = 1024;
 /// How many other polls are passed over in the search for twins.
 const SEARCH_MAX: usize = 64;
 
-pub(super) struct WaitingPoll {
+/// One station's poll. Twins that share a request each keep their own.
+pub(crate) struct PollEntry {
     poll: Poll,
-    asker: Asker,
+    pub(crate) asker: Asker,
+    /// What the work clock read when it came.
+    pub(crate) worked: Duration,
     expires: Instant,
     round: u64,
+    state: PollState,
 }
 
-impl WaitingPoll {
-    pub(super) fn unit(&self) -> u8 {
-        self.poll.unit
-    }
+#[derive(Clone, Copy)]
+enum PollState {
+    Waiting,
+    InFlight(SentAs),
+}
 
-    pub(super) fn station(&self) -> StationKey {
-        self.asker.station
-    }
+#[derive(Clone, Copy)]
+struct SentAs {
+    /// The number of the first of the polls that share the request.
+    request: u64,
+    /// The connection that carries it. The one for writes has number 0.
+    connection: usize,
+    at: Instant,
+}
 
-    pub(super) fn worked_mut(&mut self) -> &mut Duration {
-        &mut self.asker.worked
+impl PollEntry {
+    fn sent_as(&self) -> SentAs {
+        match self.state {
+            PollState::InFlight(sent_as) => sent_as,
+            PollState::Waiting => unreachable!("it has been sent"),
+        }
     }
 }
 
@@ -61,22 +73,48 @@ impl Returning {
 }
 
 impl Queue {
-    /// Queues a poll. Without room, the one that would go last is refused.
+    /// Removes the first poll if it has waited too long by `now`.
+    pub fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
+        self.has_expired_poll(now).then(|| self.polls.remove(0).asker)
+    }
+
+    /// Whether a poll is in flight whose answer counts even under another leader.
+    pub fn owes_lasting_answer(&self) -> bool {
+        self.polls.in_flight().any(|it| it.asker.outlasts_route)
+    }
+
+    /// Whether such a poll that was `sent_by` then has been in flight for so long that the answer to
+    /// a second try could be kept back.
+    pub fn has_slow_poll(&self, now: Instant, sent_by: Instant) -> bool {
+        let oldest = self.polls.in_flight().find(|it| it.asker.outlasts_route);
+        oldest
+            .map(|it| it.sent_as().at)
+            .is_some_and(|at| at <= sent_by && at + DELAY_MAX / 2 <= now)
+    }
+
+    /// The unit of the first poll.
+    pub(crate) fn polled_unit(&self) -> Option<u8> {
+        self.polls.first().map(|it| it.poll.unit)
+    }
+
+    /// Queues a poll, now that the work clock reads `worked`. Without room, the one that would go
+    /// last is refused.
     pub(crate) fn push_poll(
         &mut self,
-        poll: Poll,
+        (unit, pdu): (u8, &[u8]),
         asker: Asker,
         expires: Instant,
+        worked: Duration,
     ) -> Option<Asker> {
-        let own = self.polls.iter().rfind(|it| it.station().host() == asker.station.host());
+        let own = self.polls.waiting().rfind(|it| it.asker.station.host() == asker.station.host());
         let round = own.map_or(0, |it| it.round).max(self.round) + 1;
-        self.last_unit = Some(poll.unit);
+        (self.last_unit, self.poll_count) = (Some(unit), self.poll_count + 1);
         self.returning.handle_poll(&asker);
         self.writers.note_request(asker.station);
-        let place = self.polls.partition_point(|it| it.round <= round);
-        self.polls.insert(place, WaitingPoll { poll, asker, expires, round });
-        let is_full = self.polls.len() > POLLS_MAX;
-        self.polls.pop_back_if(|_| is_full).map(|it| it.asker)
+        let poll = Poll { number: self.poll_count, unit, pdu: ReadPdu::from_slice(pdu) };
+        let entry = PollEntry { poll, asker, worked, expires, round, state: PollState::Waiting };
+        self.polls.insert(self.polls.partition_point(|it| it.round <= round), entry);
+        (self.polls.len() > POLLS_MAX).then(|| self.polls.remove(POLLS_MAX).asker)
     }
 
     /// Tells the line of the newest poll. They all wait `until` then, unless a write leaves first or they
@@ -93,64 +131,60 @@ impl Queue {
     }
 
     pub(crate) fn has_expired_poll(&self, now: Instant) -> bool {
-        self.polls.front().is_some_and(|it| it.expires <= now)
+        self.polls.first().is_some_and(|it| it.expires <= now)
     }
 
-    /// Removes the first poll if it has waited too long by `now`.
-    pub fn pop_expired_poll(&mut self, now: Instant) -> Option<Asker> {
-        self.polls.pop_front_if(|it| it.expires <= now).map(|it| it.asker)
-    }
-
-    /// Whether a poll that was `sent_by` then has been in flight for so long that the answer to a
-    /// second try could be kept back.
-    pub fn has_slow_poll(&self, now: Instant, sent_by: Instant) -> bool {
-        self.in_flight.lasting_since().is_some_and(|at| at <= sent_by && at + DELAY_MAX / 2 <= now)
-    }
-
-    pub(crate) fn sent_at(&self, poll: &Poll) -> Option<Instant> {
-        self.in_flight.parts(poll).next().map(|it| it.at)
-    }
-
-    /// Removes one of the stations that shared the request which `poll` stands for.
-    pub(crate) fn pop_served(&mut self, poll: &Poll) -> Option<Asker> {
-        self.in_flight.pop_part(poll)
-    }
-
-    /// Notes that a poll has ended, before [`Self::pop_served`].
-    pub(crate) fn handle_poll_ended(&mut self, now: Instant, poll: &Poll) {
-        let Some(&SentPoll { connection, asker, .. }) = self.in_flight.parts(poll).next() else {
-            return;
-        };
+    /// Notes that a request has ended, and says when it was sent. Then take all who were [served](Self::pop_served).
+    pub(crate) fn handle_poll_ended(&mut self, now: Instant, poll: &Poll) -> Instant {
+        let first = self.parts(poll).next().expect("a poll ends once");
+        let (SentAs { connection, at, .. }, asker) = (first.sent_as(), first.asker);
         // The connection that is now free asks by itself, but others may have waited for this.
         if connection != 0 {
             self.wake();
         }
-        let Some(answer_time) = self.answer_time else { return };
-        let waiting = self.polls.iter().take(SEARCH_MAX);
-        let stations = self.in_flight.parts(poll).map(|it| it.asker);
-        let twins = waiting.clone().filter(|it| it.poll.is_twin_of(poll)).map(|it| it.asker);
-        if stations.clone().chain(twins).any(|it| !it.shares_connection(&asker)) {
-            if now >= self.returning.awaited_until {
-                self.returning.stations.clear();
-            }
-            self.returning.stations.extend(stations);
-            self.returning.awaited_until = now + answer_time / 3;
-            // A station that has asked already isn't waiting for this answer.
-            waiting.for_each(|it| self.returning.handle_poll(&it.asker));
+        if let Some(answer_time) = self.answer_time {
+            self.await_return(now, answer_time, poll, asker);
         }
+        at
+    }
+
+    /// Removes one of the polls that shared the request which `poll` stands for.
+    pub(crate) fn pop_served(&mut self, poll: &Poll) -> Option<PollEntry> {
+        self.polls.end(|it| it.sent_as().request == poll.number)
+    }
+
+    /// Those polls.
+    fn parts(&self, poll: &Poll) -> impl Iterator<Item = &PollEntry> {
+        self.polls.in_flight().filter(|it| it.sent_as().request == poll.number)
+    }
+
+    /// Has the next polls wait for the stations that `poll` has served, if another than `first` wants it too.
+    fn await_return(&mut self, now: Instant, answer_time: Duration, poll: &Poll, first: Asker) {
+        let waiting = self.polls.waiting().take(SEARCH_MAX);
+        let twins = waiting.clone().filter(|it| it.poll.is_twin_of(poll));
+        if self.parts(poll).chain(twins).all(|it| it.asker.shares_connection(&first)) {
+            return;
+        }
+        let served = Vec::from_iter(self.parts(poll).map(|it| it.asker));
+        if now >= self.returning.awaited_until {
+            self.returning.stations.clear();
+        }
+        self.returning.stations.extend(served);
+        self.returning.awaited_until = now + answer_time / 3;
+        // A station that has asked already isn't waiting for this answer.
+        waiting.for_each(|it| self.returning.handle_poll(&it.asker));
     }
 
     /// A poll of the first write's station that waits only for company. Gathering must not reorder the two.
     pub(super) fn gathered_before_write(&self, now: Instant) -> Option<usize> {
-        let station = self.writes.front().filter(|_| now < self.polls_gather_until)?.station;
-        let place = self.polls.iter().position(|it| it.station() == station)?;
+        let station = self.first_write().filter(|_| now < self.polls_gather_until)?.station;
+        let place = self.polls.waiting().position(|it| it.asker.station == station)?;
         self.is_in_order(place, 0).then_some(place)
     }
 
     /// The first poll that may go on a connection now.
     pub(super) fn first_ready_poll(&mut self, now: Instant, accepts: Accepts) -> Option<usize> {
-        if self.polls.is_empty()
-            || !self.has_come(now, self.polls_gather_until)
+        if !self.has_come(now, self.polls_gather_until)
             || !self.returning.stations.is_empty()
                 && !self.has_come(now, self.returning.awaited_until)
         {
@@ -164,57 +198,52 @@ impl Queue {
         })
     }
 
-    /// Takes the poll at `place` for a connection, along with its twins that may go there too.
-    pub(super) fn take_poll(&mut self, place: usize, at: Instant, accepts: Accepts) -> Poll {
-        let (connection, is_aside) =
-            (accepts.connection(), matches!(accepts, Accepts::Onlookers(_)));
-        let first = self.polls.take(place);
-        self.round = first.round;
-        let request = first.poll.turn;
-        let part = |it: &WaitingPoll| SentPoll {
-            request,
-            connection,
-            at,
-            asker: it.asker,
-            unit: it.poll.unit,
-            pdu: ReadPdu::from_slice(&it.poll.pdu),
-        };
-        self.writers.note_poll(at, first.asker.station);
-        self.in_flight.push_poll(part(&first));
-        let mut next = place;
-        while let Some(twin) = (next..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
-            self.polls[other].poll.is_twin_of(&first.poll)
-                && self.is_in_order(other, connection)
-                && (accepts == Accepts::Writers || self.belongs_to(accepts, other))
-                && (!is_aside || self.writers.is_onlooker(at, self.polls[other].station()))
-        }) {
-            self.writers.note_poll(at, self.polls[twin].station());
-            self.in_flight.push_poll(part(&self.polls.take(twin)));
-            next = twin;
+    /// Gives the poll at `place` to a connection, along with its twins that may go there too.
+    pub(super) fn send_poll(&mut self, place: usize, at: Instant, accepts: Accepts) -> Poll {
+        let PollEntry { ref poll, round, .. } = self.polls[place];
+        let (poll, connection) = (poll.clone(), accepts.connection());
+        self.round = round;
+        let mut next = Some(place);
+        while let Some(twin) = next {
+            let entry = self.polls.send(twin);
+            assert!(matches!(entry.state, PollState::Waiting), "a poll is sent once");
+            entry.state = PollState::InFlight(SentAs { request: poll.number, connection, at });
+            self.writers.note_poll(at, entry.asker.station);
+            next = (twin..self.polls.len().min(place + SEARCH_MAX)).find(|&other| {
+                self.polls[other].poll.is_twin_of(&poll)
+                    && self.is_in_order(other, connection)
+                    && (accepts == Accepts::Writers || self.belongs_to(accepts, other))
+                    && (!matches!(accepts, Accepts::Onlookers(_))
+                        || self.writers.is_onlooker(at, self.polls[other].asker.station))
+            });
         }
-        first.poll
+        poll
     }
 
     /// Whether the poll at `place` is for this connection, where readers have one of their own.
     fn belongs_to(&self, accepts: Accepts, place: usize) -> bool {
         match accepts {
-            Accepts::Writers => !self.writers.is_reader(self.polls[place].station()),
-            Accepts::Readers(_) => self.writers.is_reader(self.polls[place].station()),
+            Accepts::Writers => !self.writers.is_reader(self.polls[place].asker.station),
+            Accepts::Readers(_) => self.writers.is_reader(self.polls[place].asker.station),
             _ => true,
         }
     }
 
     /// Whether all the polls that its station sent before the one at `place` are over, or ahead of
-    /// it on `connection`.
+    /// it on `connection`. A controller keeps order only within one connection.
     fn is_in_order(&self, place: usize, connection: usize) -> bool {
         let asker = &self.polls[place].asker;
-        self.in_flight.admits(asker, connection)
-            && !self.polls.range(..place).rev().any(|it| it.asker.shares_connection(asker))
+        let is_elsewhere = |it: &&PollEntry| it.sent_as().connection != connection;
+        let elsewhere = self.polls.in_flight().filter(is_elsewhere);
+        !elsewhere
+            .chain(self.polls.waiting().take(place).rev())
+            .any(|it| it.asker.shares_connection(asker))
     }
 
     fn has_waited_for_twin(&mut self, place: usize, now: Instant) -> bool {
         let Some(answer_time) = self.answer_time else { return true };
-        let sent_at = self.in_flight.twin_sent_at(&self.polls[place].poll);
+        let twin = self.polls.in_flight().rfind(|it| it.poll.is_twin_of(&self.polls[place].poll));
+        let sent_at = twin.map(|it| it.sent_as().at);
         sent_at.is_none_or(|sent_at| self.has_come(now, sent_at + 2 * answer_time))
     }
 }

@@ -1,9 +1,10 @@
-use qgate_chain::Origin;
+use qgate_chain::{Origin, WriteRef};
+use qgate_types::Pdu;
 
 use super::writers::{CALLS_MAX, GRACE};
 use super::*;
-use crate::acknowledged::SEQUEL_WAIT;
-use crate::dispatch::{Asker, Demand, Poll, RequestId};
+use crate::acknowledged::FOLLOW_UP_WAIT;
+use crate::request::{Asker, RequestId, Requester};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -21,7 +22,6 @@ fn write_of(station: u8, index: u64) -> QueuedWrite {
         deadline: Instant::NEVER,
         not_before: Instant(0),
         arrival: Instant(0),
-        worked: Duration::ZERO,
         delay_max: None,
         came_late: false,
         unit: 1,
@@ -30,7 +30,7 @@ fn write_of(station: u8, index: u64) -> QueuedWrite {
         station: address_of(station),
         has_own_id: true,
         may_command: true,
-        is_farewell: false,
+        is_suspect: false,
         leases: None,
     }
 }
@@ -63,22 +63,18 @@ impl Rig {
             station: address_of(station),
             connection: station.into(),
             route: 1,
-            worked: Duration::ZERO,
             outlasts_route: false,
         };
-        let poll = Poll { unit: 1, pdu: pdu.into(), turn: self.requests };
-        self.queue.push_poll(
-            poll,
-            asker,
-            self.poll_timeout.map_or(Instant::NEVER, |it| self.now + it),
-        )
+        let expires = self.poll_timeout.map_or(Instant::NEVER, |it| self.now + it);
+        self.queue.poll_count = self.requests - 1;
+        self.queue.push_poll((1, pdu), asker, expires, Duration::ZERO)
     }
 
     fn write(&mut self, station: u8) {
         self.requests += 1;
         let (arrival, may_command) = (self.now, !self.screens.contains(&station));
         let write = QueuedWrite { arrival, may_command, ..write_of(station, self.requests) };
-        self.queue.push_write(write).unwrap();
+        self.queue.push_write(write, Duration::ZERO).unwrap();
     }
 
     fn next(&mut self, accepts: Accepts) -> Option<Dispatch> {
@@ -86,9 +82,9 @@ impl Rig {
         let at = Readiness {
             now,
             timing,
-            committed: u64::MAX,
+            quorum: Quorum { committed: u64::MAX, links: &[], timing },
             barrier: None,
-            leased_until: Instant::NEVER,
+            read_when_held: Duration::ZERO,
         };
         self.queue.next(&at, accepts)
     }
@@ -150,7 +146,7 @@ impl Rig {
         let Dispatch::Poll(poll) = request else { panic!("{request:?} is no poll") };
         self.queue.handle_poll_ended(self.now, &poll);
         let served = std::iter::from_fn(|| self.queue.pop_served(&poll));
-        served.map(|asker| asker.requester.origin.sequence).collect()
+        served.map(|it| it.asker.requester.origin.sequence).collect()
     }
 
     fn serve(&mut self, accepts: Accepts, answer_time: Duration) -> Vec<u64> {
@@ -207,7 +203,7 @@ fn screens_of_a_slow_controller_fall_into_step_and_one_that_stays_away_is_not_wa
 
     rig.poll(2, &BLOCK);
     assert!(rig.next(Accepts::Polls(2)).is_none());
-    assert_eq!(rig.queue.backlog().due_at, rig.now + 10 * MS);
+    assert_eq!(rig.queue.due_at, rig.now + 10 * MS);
     rig.now = rig.now + 10 * MS;
     assert_eq!(rig.serve(Accepts::Polls(2), 30 * MS), [4]);
 }
@@ -217,7 +213,7 @@ fn at_a_busy_controller_the_greediest_host_loses_its_newest_writes_to_another_ho
     let (mut queue, mut index) = (Queue::default(), 0);
     let mut push = |queue: &mut Queue, host: u8| {
         index += 1;
-        queue.push_write(write_of(10 * host, index)).unwrap();
+        queue.push_write(write_of(10 * host, index), Duration::ZERO).unwrap();
         Vec::from_iter(std::iter::from_fn(|| Some(queue.pop_excess_write(Instant(1))?.write.index)))
     };
     assert!([1, 1, 1, 1, 1, 1, 2].iter().all(|&host| push(&mut queue, host).is_empty()));
@@ -238,7 +234,7 @@ fn polls_gather_until_their_time_has_come_or_they_fill_a_packet() {
         }
         rig.now = rig.now + waited;
         assert_eq!(rig.next(Accepts::Anything).is_some(), leave, "{polls} after {waited:?}");
-        assert!(leave || rig.queue.backlog().due_at == rig.now + MS);
+        assert!(leave || rig.queue.due_at == rig.now + MS);
     }
 }
 
@@ -251,7 +247,7 @@ fn a_write_takes_the_polls_that_gather_along_and_those_of_its_own_station_go_fir
     }
     rig.write(2);
     let sent = std::iter::from_fn(|| match rig.next(Accepts::Anything)? {
-        Dispatch::Poll(poll) => Some(poll.turn),
+        Dispatch::Poll(poll) => Some(poll.number),
         Dispatch::Write(permit) => Some(permit.write.index),
         Dispatch::Demand(_) => None,
     });
@@ -278,7 +274,7 @@ fn a_write_that_will_wait_out_a_device_s_pauses_takes_no_lease() {
             arrival: rig.now,
             ..write_of(10, rig.requests)
         };
-        rig.queue.push_write(write).unwrap();
+        rig.queue.push_write(write, Duration::ZERO).unwrap();
     };
     for (gap, is_leased) in [(MS / 2, true), (10 * MS, false)] {
         let mut rig = Rig::new(Duration::ZERO);
@@ -304,7 +300,7 @@ fn other_stations_polls_leave_the_connection_for_writes_while_the_last_writer_is
 
     // The writer's own poll must feed the watchdog, and so shares no onlooker's request.
     [2, 1, 3].into_iter().for_each(|station| _ = rig.poll(station, &BLOCK));
-    assert!(rig.next(Accepts::Commands).is_none() && rig.queue.backlog().has_onlooker);
+    assert!(rig.next(Accepts::Commands).is_none() && rig.queue.has_onlooker());
     assert_eq!(rig.serve(aside, MS), [3, 5]);
     assert!(rig.next(aside).is_none());
     assert_eq!(rig.serve(Accepts::Commands, MS), [4]);
@@ -353,7 +349,7 @@ fn writes_before_a_poll(answer_time: Duration, recipe: u32) -> u32 {
         }
         match sent < recipe {
             true => rig.write(1),
-            false => rig.now = rig.queue.backlog().due_at,
+            false => rig.now = rig.queue.due_at,
         }
         if matches!(rig.next(Accepts::Anything).unwrap(), Dispatch::Poll(_)) {
             return sent;
@@ -438,17 +434,17 @@ fn a_hang_up_waits_while_a_station_may_get_the_answer_that_follows_exception_5()
     for end in ["it comes", "its station leaves", "it never comes"] {
         let mut rig = Rig::new(Duration::ZERO);
         let slow = rig.send_write(1);
-        rig.queue.expect_sequel(rig.now, (slow, address_of(1)), &[0x86, 5]);
+        rig.queue.expect_follow_up(rig.now, (slow, address_of(1)), &[0x86, 5]);
         for _ in 0..2 {
             rig.send_write(2);
             rig.now = rig.now + GRACE;
         }
         rig.leave(2);
-        assert!(!rig.hangs_up_after(SEQUEL_WAIT / 2));
+        assert!(!rig.hangs_up_after(FOLLOW_UP_WAIT / 2));
         match end {
-            "it comes" => rig.queue.handle_sequel(slow, &[6, 0, 0, 0, 0]),
+            "it comes" => rig.queue.handle_follow_up(slow, &[6, 0, 0, 0, 0]),
             "its station leaves" => rig.leave(1),
-            _ => rig.now = rig.now + SEQUEL_WAIT / 2,
+            _ => rig.now = rig.now + FOLLOW_UP_WAIT / 2,
         }
         assert!(rig.hangs_up_after(MS), "{end}");
     }
@@ -460,8 +456,8 @@ fn a_screen_s_polls_that_get_exception_5_do_not_put_a_hang_up_off_for_ever() {
     rig.send_write(1);
     rig.leave(1);
     assert!((0..2).any(|turn| {
-        rig.queue.expect_sequel(rig.now, (RequestId::Poll(turn), address_of(2)), &[0x83, 5]);
-        rig.hangs_up_after(SEQUEL_WAIT / 2)
+        rig.queue.expect_follow_up(rig.now, (RequestId::Poll(turn), address_of(2)), &[0x83, 5]);
+        rig.hangs_up_after(FOLLOW_UP_WAIT / 2)
     }));
 }
 
@@ -625,14 +621,14 @@ fn a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later() {
 #[test]
 fn a_drive_counts_as_commanded_until_its_connection_is_sure_to_end() {
     let mut rig = Rig::new(Duration::ZERO);
-    assert!(!rig.queue.backlog().is_commanded);
+    assert!(!rig.queue.writers.are_in_command());
     [1, 2].into_iter().for_each(|station| rig.write_and_stay(station));
     rig.send_write(3);
     rig.leave(3);
-    assert!(rig.queue.backlog().is_commanded, "a visitor ends no connection");
+    assert!(rig.queue.writers.are_in_command(), "a visitor ends no connection");
     rig.leave(2);
-    assert!(!rig.queue.backlog().is_commanded && rig.hangs_up_after(GRACE));
-    assert!(rig.queue.backlog().is_commanded);
+    assert!(!rig.queue.writers.are_in_command() && rig.hangs_up_after(GRACE));
+    assert!(rig.queue.writers.are_in_command());
 }
 
 #[test]
@@ -651,9 +647,9 @@ fn a_silence_that_the_device_can_see_for_itself_ends_no_connection() {
 fn nor_does_that_of_a_station_that_awaits_the_answer_after_exception_5() {
     let mut rig = Rig::new(Duration::ZERO);
     let slow = rig.send_write(1);
-    rig.queue.expect_sequel(rig.now, (slow, address_of(1)), &[0x86, 5]);
+    rig.queue.expect_follow_up(rig.now, (slow, address_of(1)), &[0x86, 5]);
     (0..2 * CALLS_MAX).for_each(|_| rig.call_roll(&[1], Some((2, Accepts::Anything))));
-    rig.queue.handle_sequel(slow, &[6, 0, 0, 0, 0]);
+    rig.queue.handle_follow_up(slow, &[6, 0, 0, 0, 0]);
     assert!(!rig.hangs_up_after(GRACE));
 }
 

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Queue;
-use crate::acknowledged::{Acknowledged, SEQUEL_WAIT};
-use crate::dispatch::{Demand, RequestId};
+use crate::acknowledged::{Acknowledged, FOLLOW_UP_WAIT};
+use crate::request::{Demand, RequestId};
 use crate::station_key::StationKey;
 
 /// How much later than on a direct connection a device may learn of that. A station that leaves
@@ -37,7 +37,7 @@ pub struct Presence {
 }
 
 #[derive(Default)]
-pub(super) struct Writers {
+pub(crate) struct Writers {
     /// Sorted by station.
     present: SmallVec<[Writer; 2]>,
     /// Those that had stayed and have lately left. A last write of theirs may still come.
@@ -50,7 +50,7 @@ pub(super) struct Writers {
     loss: Option<Loss>,
     /// For so many more roll calls, a new leader learns who wrote under earlier ones.
     calls_to_enrol: u8,
-    owed: Acknowledged<OwedSequel>,
+    owed: Acknowledged<OwedFollowUp>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +72,7 @@ struct Loss {
     stayed: Duration,
 }
 
-struct OwedSequel {
+struct OwedFollowUp {
     request: RequestId,
     station: StationKey,
     until: Instant,
@@ -118,12 +118,12 @@ impl Writers {
         self.loss.is_some()
     }
 
-    pub(super) fn are_present(&self) -> bool {
+    pub(crate) fn are_present(&self) -> bool {
         !self.present.is_empty()
     }
 
     /// Whether an end of the connection for writes could cost what no hang-up is about to.
-    pub(super) fn are_in_command(&self) -> bool {
+    pub(crate) fn are_in_command(&self) -> bool {
         self.are_present() && self.loss.is_none_or(|it| it.stayed < GRACE)
             || self.owed.iter().next().is_some()
     }
@@ -202,8 +202,8 @@ impl Queue {
     }
 
     pub(super) fn handle_station_left(&mut self, now: Instant, station: StationKey) {
-        let queued = self.writes.iter_mut().filter(|it| it.station == station);
-        queued.for_each(|it| it.is_farewell = true);
+        let queued = self.writes.waiting_mut().filter(|it| it.write.station == station);
+        queued.for_each(|it| it.has_station_left = true);
         self.writers.note_leaving(now, station);
         self.has_news |= self.writers.have_left();
     }
@@ -241,21 +241,21 @@ impl Queue {
     }
 
     /// Keeps the connection for `station`, if more may follow `answer`.
-    pub(crate) fn expect_sequel(
+    pub(crate) fn expect_follow_up(
         &mut self,
         now: Instant,
         (request, station): (RequestId, StationKey),
         answer: &[u8],
     ) {
-        self.writers.owed.note(answer, || OwedSequel {
+        self.writers.owed.note(answer, || OwedFollowUp {
             request,
             station,
-            until: now + SEQUEL_WAIT,
+            until: now + FOLLOW_UP_WAIT,
         });
     }
 
-    pub(crate) fn handle_sequel(&mut self, request: RequestId, sequel: &[u8]) {
-        self.writers.owed.follow(sequel, |it| it.request == request, |_| {});
+    pub(crate) fn handle_follow_up(&mut self, request: RequestId, follow_up: &[u8]) {
+        self.writers.owed.follow(follow_up, |it| it.request == request, |_| {});
         self.has_news |= self.writers.have_left();
     }
 
@@ -270,7 +270,7 @@ impl Queue {
             return None;
         }
         let due_at = self.writers.owed.iter().map(|it| it.until).fold(at + GRACE, Instant::max);
-        if !self.has_come(now, due_at.min(at + SEQUEL_WAIT)) {
+        if !self.has_come(now, due_at.min(at + FOLLOW_UP_WAIT)) {
             return None;
         }
         self.writers.loss = None;

@@ -1,25 +1,27 @@
-//! The node's side: a first-come queue, and an event loop for one line.
+//! The node's side: a cell that commits each write at once, and an event loop for one device.
 
 use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_cell::{Instant, Timing};
+use qgate_cell::{Instant, Lateness, Timing, WriteSource};
 use qgate_chain::{
-    DropReason, Origin, PutOff, PutOffNews, Record, Summary, Topic, WallTime, WriteRef,
+    Answer, DropReason, Origin, Outcome, PutOffNews, Record, Summary, Topic, WallTime, WriteRef,
 };
 use qgate_config::Controller;
+use qgate_consensus::{Host, Identity, NoDisk, Now};
 use qgate_device::{
-    self as real, Accepts, Authority, Backlog, Demand, Line, Poll, Queue, QueuedWrite, Readiness,
-    Report, RequestId, RequestSource, Requester, SocketId, Sockets, Succession, Supersedes,
-    WriteResult,
+    Asker, CellDetails, CellState, Clock, ControllerConfig, Demand, Destination, Device,
+    DeviceOutput, Drive, EndedWrite, Holds, LineEvent, PollEnd, Presence, Queue, QueuedWrite,
+    Quorum, Report, RequestEvent, Requester, SocketId, Sockets, StationKey, Supersedes,
 };
 use qgate_priority::Mutex;
 
 use crate::requests::answer_to;
 
 pub(crate) const MS: Duration = Duration::from_millis(1);
+const DEADLINE: Duration = Duration::from_millis(50);
 /// Stands for "never" in a test that is not about time.
 pub(crate) const AMPLE: Duration = Duration::from_secs(15);
 /// Polls of this unit stand for those of a screen that hasn't written.
@@ -41,7 +43,7 @@ pub(crate) trait Network {
 }
 
 pub(crate) struct Rig<N> {
-    pub(crate) line: Line,
+    pub(crate) device: Device,
     pub(crate) queue: Script,
     pub(crate) network: N,
     settings: Controller,
@@ -59,10 +61,23 @@ pub(crate) struct Script {
     pub(crate) has_predecessor: bool,
     /// An earlier leader's write may still be on its way.
     pub(crate) inherits_write: bool,
+    /// The station that writes stays, and so may be in command.
     pub(crate) has_writers: bool,
+    pub(crate) source: Option<WriteSource>,
+    /// All requests are one station's, so none may pass another. Otherwise writes go first.
+    pub(crate) keeps_order: bool,
+    /// An unanswered write brings neither a hold nor a demand for a probe, so that a test sees what
+    /// the line does by itself.
+    pub(crate) forgets_holds: bool,
+    /// Whether the latest poll was a screen's.
+    is_watched: bool,
     pub(crate) is_deposed: bool,
     pub(crate) lease_ends_at: Option<Instant>,
+    /// What the next drive finds in the queue.
     pub(crate) waiting: VecDeque<Dispatch>,
+    /// All that it has queued, by the number that stands for a record or a turn.
+    orders: Vec<Order>,
+    arrivals: HashMap<u64, Instant>,
     pub(crate) reached: Option<bool>,
     pub(crate) is_working: bool,
     pub(crate) handshakes: Vec<Supersedes>,
@@ -77,9 +92,6 @@ pub(crate) struct Script {
     pub(crate) sequels: Vec<(u64, Vec<u8>)>,
     /// When the latest write that was answered had left.
     pub(crate) sent_at: Instant,
-    last_unit: Option<u8>,
-    /// The units of the writes whose time ran out.
-    expired: Vec<u8>,
     address: Option<std::net::IpAddr>,
     /// Stands in for a pause of the process just after it has taken a write from the queue.
     pub(crate) pause_on_write: Option<fn()>,
@@ -116,9 +128,17 @@ pub(crate) enum Fate {
 
 impl<N: Network> Rig<N> {
     pub(crate) fn on(mut network: N, settings: Controller) -> Self {
-        let queue = Script { wanted: true, ..Script::default() };
-        let line = Line::new(settings.clone(), network.sockets());
-        Self { line, queue, network, settings }
+        let mut queue = Script { wanted: true, ..Script::default() };
+        queue.chain.apply(&Record::Genesis { version: 7, cell: "cell" }, queue.chain.head());
+        let (deadline, timeout) = (DEADLINE, Duration::MAX);
+        let mut device = Device::new(ControllerConfig {
+            device: "device".into(),
+            deadline,
+            timeout,
+            ..Default::default()
+        });
+        device.open_line(settings.clone(), network.sockets());
+        Self { device, queue, network, settings }
     }
 
     pub(crate) fn queue_write(&mut self, unit: u8, within: Duration) -> Order {
@@ -141,7 +161,6 @@ impl<N: Network> Rig<N> {
 
     pub(crate) fn queue_pdu(&mut self, unit: u8, pdu: &[u8]) -> Order {
         let order = Order { unit, pdu: pdu.to_vec() };
-        self.queue.last_unit = Some(unit);
         self.queue.waiting.push_back(Dispatch::Write(Permit(order.clone(), N::now() + AMPLE)));
         order
     }
@@ -186,21 +205,83 @@ impl<N: Network> Rig<N> {
         let mut table = toml::Table::try_from(&self.settings).unwrap();
         table.extend(format!("{key} = {}", value.unwrap()).parse::<toml::Table>().unwrap());
         self.settings = table.try_into().unwrap();
-        self.line.reconfigure(self.settings.clone());
+        self.device.reconfigure_line(self.settings.clone());
     }
 
     pub(crate) fn report(&self) -> Report {
-        self.line.report(N::now())
+        self.device.report(N::now())
     }
 
     pub(crate) fn drive(&mut self) {
         // A node's turn begins so too.
-        self.line.receive(N::now(), self.network.sockets(), &mut self.queue);
-        self.line.drive(N::now(), self.network.sockets(), &mut self.queue);
+        self.queue.fill(&mut self.device, N::now());
+        self.lend(Device::receive);
+        loop {
+            let had_polls = self.device.queue.has_polls();
+            let has_finished = self.lend(Device::drive);
+            let has_news = self.device.queue.take_wakeup()
+                || self.queue.keeps_order && had_polls && !self.device.queue.has_polls();
+            if !self.queue.fill(&mut self.device, N::now()) && has_finished && !has_news {
+                return;
+            }
+        }
     }
 
     pub(crate) fn close(&mut self) {
-        self.line.close(N::now(), self.network.sockets(), &mut self.queue);
+        self.lend(Device::close_line);
+        self.device.open_line(self.settings.clone(), self.network.sockets());
+    }
+
+    /// Whether a request has yet to be given to a connection.
+    pub(crate) fn has_waiting(&self) -> bool {
+        !self.queue.waiting.is_empty() || self.device.queue.has_requests()
+    }
+
+    /// Gives up all that waits, as a cell does with what has waited too long.
+    pub(crate) fn drop_waiting(&mut self) {
+        let keeps_order = std::mem::take(&mut self.queue.keeps_order);
+        self.queue.fill(&mut self.device, N::now());
+        self.queue.keeps_order = keeps_order;
+        while let Some(it) = self.device.queue.pop_write() {
+            self.queue.settle(self.queue.order_of(it.requester), Fate::NotSent(DropReason::Late));
+        }
+        while let Some(it) = self.device.queue.pop_expired_poll(Instant::NEVER) {
+            self.queue.settle(self.queue.order_of(it.requester), Fate::Silence);
+        }
+    }
+
+    fn lend<T>(&mut self, act: impl FnOnce(&mut Device, Drive<'_>) -> T) -> T {
+        let (now, script, mut output) = (N::now(), &mut self.queue, DeviceOutput::default());
+        end_old_holds(&mut self.device, now);
+        if script.forgets_holds {
+            self.device.holds = Holds::default();
+            self.device.holds.note_unanswered(WriteRef { index: u64::MAX, tag: 0 }, 0);
+            self.device.holds.handle_answered(u64::MAX);
+        }
+        let is_behind_polls = script.keeps_order && self.device.queue.has_polls();
+        let committed = if is_behind_polls { 0 } else { u64::MAX };
+        let cell = &CellState {
+            // No sweep finds an expired write here, and that mustn't pass for a pause of the node.
+            quorum: Quorum { committed, links: &[], timing: Timing::new(Duration::MAX) },
+            is_wanted: script.wanted,
+            leads: !script.is_follower,
+            has_predecessor: script.has_predecessor,
+            is_deposed: script.is_deposed,
+            source: script.source.unwrap_or(WriteSource::Own),
+            details: script.details(),
+            ..CellState::without_cell(now, &script.chain)
+        };
+        let before_sending = &mut |write: WriteRef| {
+            let order = &script.orders[write.index as usize - 1];
+            script.unanswered.lock().push(order.clone());
+            script.in_flight.push(order.clone());
+            script.pause_on_write.inspect(|pause| pause());
+        };
+        let sockets = self.network.sockets();
+        let result =
+            act(&mut self.device, Drive { cell, sockets, before_sending, output: &mut output });
+        script.handle(&mut self.device, output);
+        result
     }
 
     /// Drives the line only when it asks, so that a forgotten timer shows as a hang.
@@ -208,8 +289,8 @@ impl<N: Network> Rig<N> {
         let end = N::now() + span;
         self.drive();
         while !done(self) {
-            for (socket, is_ending) in self.network.wait(self.line.wake_at().min(end)) {
-                self.line.handle_ready(socket, is_ending);
+            for (socket, is_ending) in self.network.wait(self.wake_at().min(end)) {
+                self.device.handle_ready(socket, is_ending);
             }
             if N::now() >= end {
                 return false;
@@ -219,9 +300,14 @@ impl<N: Network> Rig<N> {
         true
     }
 
+    /// A cell has a timer of its own for a hold.
+    fn wake_at(&self) -> Instant {
+        let hold_ends_at = self.device.holds.contested_until(&self.device.config);
+        self.device.wake_at().min(if self.device.is_held() { hold_ends_at } else { Instant::NEVER })
+    }
+
     fn order(&mut self, unit: u8, function: u8, last_byte: u8) -> Order {
         LAST_ADDRESS.set(LAST_ADDRESS.get() + 1);
-        self.queue.last_unit = Some(unit);
         let [high, low] = LAST_ADDRESS.get().to_be_bytes();
         Order { unit, pdu: vec![function, high, low, 0, last_byte] }
     }
@@ -238,192 +324,194 @@ impl Script {
         let earlier = self.fates.insert(order, if is_right { Fate::Answered } else { fate });
         assert_eq!(earlier, None, "a request ends once");
     }
-}
 
-impl RequestSource for Script {
-    fn authority(&self) -> Authority {
-        Authority { is_wanted: self.wanted, leads: !self.is_follower, timing: Timing::new(50 * MS) }
+    fn order_of(&self, requester: Requester) -> Order {
+        self.orders[requester.origin.sequence as usize - 1].clone()
     }
 
-    fn succession(&self) -> Succession {
-        let Self { has_predecessor, is_deposed, lease_ends_at, .. } = *self;
-        Succession { has_predecessor, is_deposed, lease_ends_at, ..Succession::default() }
-    }
-
-    fn destination(&self) -> real::Destination {
-        self.address.map_or(real::Destination::Unnamed, real::Destination::At)
-    }
-
-    fn handle_resolution(&mut self, resolution: real::Resolution) {
-        self.address = Some(resolution.chosen);
-    }
-
-    fn backlog(&self) -> Backlog {
-        let polls = self.waiting.iter().filter(|it| matches!(it, Dispatch::Poll(_))).count();
-        let (writes, last_unit) = (self.waiting.len() - polls, self.last_unit);
-
-        Backlog {
-            writes,
-            polls,
-            has_onlooker: matches!(self.waiting.front(), Some(Dispatch::Poll(it)) if it.unit == WATCHED),
-            has_writers: self.has_writers,
-            is_commanded: self.has_writers,
-            last_unit,
-            expired_writes: self.expired.len() as u64,
-            expired_unit: self.expired.last().copied(),
-            polled_unit: self.waiting.iter().find_map(|it| match it {
-                Dispatch::Poll(order) => Some(order.unit),
-                _ => None,
-            }),
-            written_unit: self.waiting.iter().find_map(|it| match it {
-                Dispatch::Write(Permit(order, _)) => Some(order.unit),
-                _ => None,
-            }),
-
-            ..Backlog::default()
+    fn enter(&mut self, order: &Order) -> Requester {
+        self.orders.push(order.clone());
+        Requester {
+            peer: None,
+            origin: Origin { incarnation: 0, sequence: self.orders.len() as u64 },
         }
     }
 
-    fn is_idle(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
-    fn next_request(&mut self, accepts: Accepts) -> Option<real::Dispatch> {
-        let allowed = |dispatch: &Dispatch| match dispatch {
-            Dispatch::Write(_) => accepts.writes(),
-            Dispatch::Poll(order) => match accepts {
-                Accepts::Commands | Accepts::Writers => order.unit != WATCHED,
-                Accepts::Onlookers(_) | Accepts::Readers(_) => order.unit == WATCHED,
-                _ => accepts != Accepts::Writes,
-            },
-            _ => true,
+    /// Puts what is new in the device's queue, and says whether there was anything.
+    fn fill(&mut self, device: &mut Device, now: Instant) -> bool {
+        let (clock, before) = (Clock::at(now), self.waiting.len());
+        let may_enter = |next: &Dispatch, device: &Device, keeps_order: bool| {
+            !(keeps_order && matches!(next, Dispatch::Poll(_)) && device.queue.has_writes())
         };
-        let dispatch = self.waiting.remove(self.waiting.iter().position(allowed)?)?;
-        if let (Dispatch::Write(_), Some(pause)) = (&dispatch, self.pause_on_write) {
-            pause();
+        while let Some(next) =
+            self.waiting.pop_front_if(|it| may_enter(it, device, self.keeps_order))
+        {
+            match next {
+                Dispatch::Demand(demand) => device.queue.demand(demand),
+                Dispatch::Poll(order) => {
+                    let (requester, station) = (self.enter(&order), station_of(order.unit));
+                    self.is_watched = order.unit == WATCHED;
+                    // Each has a connection of its own, so that none waits for another's order.
+                    let connection = requester.origin.sequence;
+                    let asker =
+                        Asker { requester, station, connection, route: 0, outlasts_route: false };
+                    let read = (order.unit, &order.pdu[..]);
+                    if device.push_poll(clock, &Timing::new(DEADLINE), read, asker).is_some() {
+                        // It waits here until the queue has room.
+                        self.waiting.push_front(Dispatch::Poll(order));
+                        break;
+                    }
+                }
+                Dispatch::Write(Permit(order, deadline)) => {
+                    let requester = self.enter(&order);
+                    let write = QueuedWrite {
+                        write: WriteRef { index: requester.origin.sequence, tag: order.id() },
+                        deadline,
+                        not_before: Instant(0),
+                        arrival: now,
+                        delay_max: None,
+                        came_late: false,
+                        is_suspect: false,
+                        unit: order.unit,
+                        pdu: order.pdu.into(),
+                        requester,
+                        station: station_of(1),
+                        has_own_id: order.unit != FIXED_ID_UNIT,
+                        may_command: false,
+                        leases: None,
+                    };
+                    self.arrivals.insert(write.write.index, now);
+                    device.push_write(clock, write).unwrap();
+                }
+            }
         }
-        Some(match dispatch {
-            Dispatch::Write(Permit(order, deadline)) => {
-                self.unanswered.lock().push(order.clone());
-                self.in_flight.push(order.clone());
-                order.commit(deadline)
+        self.name_writers(&mut device.queue);
+        self.waiting.len() < before
+    }
+
+    /// Tells the queue afresh who writes. A screen's poll finds that they have long been silent, and
+    /// any other that they aren't known yet, so that it stays with the writes.
+    fn name_writers(&self, queue: &mut Queue) {
+        queue.handle_takeover();
+        if self.has_writers {
+            let writer = Presence { station: station_of(1), may_command: true, has_left: false };
+            queue.handle_presence(Instant(0), writer);
+        }
+        (0..3).filter(|_| self.is_watched).for_each(|_| queue.call_roll(Instant(0)));
+    }
+
+    fn details(&self) -> CellDetails {
+        let count = |writes: &[Order], unit| writes.iter().filter(|it| it.unit == unit).count();
+        let unanswered = self.unanswered.lock();
+        let units = unanswered.iter().map(|it| it.unit);
+        CellDetails {
+            destination: self.address.map_or(Destination::Unnamed, Destination::At),
+            lease_ends_at: self.lease_ends_at,
+            overlap: Duration::ZERO,
+            owing_units: units
+                .filter(|&it| count(&unanswered, it) > count(&self.in_flight, it))
+                .collect(),
+            inherited_units: (0..=u8::MAX).filter(|_| self.inherits_write).collect(),
+        }
+    }
+
+    fn handle(&mut self, device: &mut Device, output: DeviceOutput) {
+        for event in output.requests {
+            match event {
+                RequestEvent::WriteEnded(ended) => self.end_write(ended),
+                RequestEvent::PollEnded(asker, PollEnd::Answered(pdu, _)) => {
+                    self.settle(
+                        self.order_of(asker.requester),
+                        Fate::AnsweredWith(output.answers[pdu].to_vec()),
+                    );
+                }
+                RequestEvent::PollEnded(asker, _) => {
+                    self.settle(self.order_of(asker.requester), Fate::Silence)
+                }
+                RequestEvent::Late(write, Lateness::Late { late_us }) => {
+                    let order = self.orders[write.index as usize - 1].clone();
+                    self.late.insert(order, Duration::from_micros(late_us.into()));
+                }
+                RequestEvent::Ignored(write) => self.ignored.push(write.tag),
+                RequestEvent::FollowUp(it) => {
+                    self.sequels.push((
+                        self.order_of(it.requester).id(),
+                        output.answers[it.answer].to_vec(),
+                    ));
+                }
+                RequestEvent::Late(..) | RequestEvent::Read(_) | RequestEvent::Stalled(_) => {}
             }
-            Dispatch::Poll(order) => real::Dispatch::Poll(Poll {
-                turn: order.id(),
-                unit: order.unit,
-                pdu: order.pdu.into(),
-            }),
-            Dispatch::Demand(demand) => real::Dispatch::Demand(demand),
-        })
-    }
-
-    fn handle_late(&mut self, permit: &real::Permit, late_by: Duration) {
-        self.late.insert(Order::of(permit), late_by);
-    }
-
-    fn handle_ignored(&mut self, write: WriteRef) {
-        self.ignored.push(write.tag);
-    }
-
-    fn may_owe_write(&self, unit: u8) -> bool {
-        let count = |writes: &[Order]| writes.iter().filter(|it| it.unit == unit).count();
-        count(&self.unanswered.lock()) > count(&self.in_flight)
-    }
-
-    fn inherits_write(&self, _unit: u8) -> bool {
-        self.inherits_write
-    }
-
-    fn put_off(&self) -> Vec<PutOff> {
-        self.chain.put_off().to_vec()
-    }
-
-    fn handle_put_off(&mut self, news: PutOffNews, unit: u8, function: u8) {
-        let (origin, time) = (Origin { incarnation: 0, sequence: self.chain.len() }, WallTime(0));
-        let text = &news.text("device", unit, function);
-        let genesis = self.chain.is_empty().then_some(Record::Genesis { version: 7, cell: "cell" });
-        let note = Record::Note { origin, time, topic: Topic::Exception5, node: "a", text };
-        genesis.into_iter().chain([note]).for_each(|it| self.chain.apply(&it, self.chain.head()));
-    }
-
-    fn handle_handshake(&mut self, _: Instant, superseded: Supersedes) {
-        self.handshakes.push(superseded);
-    }
-
-    fn handle_write_result(&mut self, permit: real::Permit, result: WriteResult<'_>) {
-        let fate = match result {
-            WriteResult::Answered { sent_at, pdu } => {
-                self.sent_at = sent_at;
-                Fate::AnsweredWith(pdu.to_vec())
+        }
+        for event in output.line {
+            match event {
+                LineEvent::Reach(reached) => self.reached = Some(reached),
+                LineEvent::Handshake(_, proof) => {
+                    self.handshakes.push(proof);
+                    device.holds.end_own();
+                }
+                LineEvent::Resolved(resolution) => {
+                    self.address = Some(resolution.chosen);
+                    device.queue.wake();
+                }
+                LineEvent::PutOff(news, unit, function) => self.note_put_off(news, unit, function),
+                LineEvent::Refused => {}
             }
-            WriteResult::Delivered { .. } => Fate::Delivered,
-            WriteResult::NotSent(reason) => Fate::NotSent(reason),
-            WriteResult::Unknown => Fate::Unknown,
+        }
+        self.is_working = device.is_working();
+    }
+
+    fn end_write(&mut self, EndedWrite { write, requester, outcome, .. }: EndedWrite) {
+        let order = self.order_of(requester);
+        let Some(place) = self.in_flight.iter().position(|it| *it == order) else {
+            // The queue has found its time to be up. Whom it blames is not for these tests.
+            assert!(matches!(outcome, Outcome::Dropped(_)), "it left without a word to the cell");
+            return self.settle(order, Fate::NotSent(DropReason::Late));
         };
-        let order = Order::of(&permit);
-        self.in_flight.retain(|it| *it != order);
-        match fate {
-            Fate::AnsweredWith(_) => self.unanswered.lock().retain(|it| it.unit != order.unit),
-            Fate::NotSent(_) => _ = self.unanswered.lock().pop(),
-            _ => {}
-        }
-        self.expired.extend((fate == Fate::NotSent(DropReason::Late)).then(|| permit.unit()));
+        self.in_flight.remove(place);
+        let fate = match outcome.borrowed() {
+            Outcome::Forwarded { answer: Answer::Unknown, .. } => Fate::Delivered,
+            Outcome::Forwarded { answer, waited_us } => {
+                self.sent_at =
+                    self.arrivals[&write.index] + Duration::from_micros(waited_us.into());
+                self.unanswered.lock().retain(|it| it.unit != order.unit);
+                Fate::AnsweredWith(answer.pdu(&order.pdu).unwrap().to_vec())
+            }
+            Outcome::Dropped(reason) => {
+                self.unanswered.lock().pop();
+                Fate::NotSent(reason)
+            }
+            Outcome::InDoubt => Fate::Unknown,
+        };
         self.settle(order, fate);
     }
 
-    fn handle_poll_result(&mut self, poll: Poll, answer: Option<&[u8]>) {
-        let order = Order { unit: poll.unit, pdu: poll.pdu.to_vec() };
-        self.settle(order, answer.map_or(Fate::Silence, |pdu| Fate::AnsweredWith(pdu.to_vec())));
+    fn note_put_off(&mut self, news: PutOffNews, unit: u8, function: u8) {
+        let (origin, time) = (Origin { incarnation: 0, sequence: self.chain.len() }, WallTime(0));
+        let text = &news.text("device", unit, function);
+        let note = Record::Note { origin, time, topic: Topic::Exception5, node: "a", text };
+        self.chain.apply(&note, self.chain.head());
     }
+}
 
-    fn handle_sequel(&mut self, of: RequestId, pdu: &[u8]) {
-        let (RequestId::Write(WriteRef { tag: number, .. }) | RequestId::Poll(number)) = of;
-        self.sequels.push((number, pdu.to_vec()));
-    }
+/// The screen has an address of its own.
+fn station_of(unit: u8) -> StationKey {
+    std::net::SocketAddr::from(([10, 0, 0, 1], 1 + u16::from(unit == WATCHED))).into()
+}
 
-    fn handle_working(&mut self, is_working: bool) {
-        self.is_working = is_working;
-    }
-
-    fn handle_reach(&mut self, reached: bool) {
-        self.reached = Some(reached);
+/// Nothing lies in transit in these tests' networks, so a hold ends soon after its write's deadline.
+fn end_old_holds(device: &mut Device, now: Instant) {
+    if device.is_held() {
+        let identity = Identity { name: "a".into(), incarnation: 0, boot: 0, secret: [0; 32] };
+        let now = Now { instant: now, ..Now::default() };
+        device
+            .holds
+            .advance(&mut Host::new(now, identity, Timing::new(DEADLINE), NoDisk), &device.config);
     }
 }
 
 impl Order {
-    fn of(permit: &real::Permit) -> Self {
-        Self { unit: permit.unit(), pdu: permit.pdu().to_vec() }
-    }
-
     /// Its name in a sequel.
     pub(crate) fn id(&self) -> u64 {
         self.pdu.iter().fold(0, |id, &byte| id << 8 | u64::from(byte))
-    }
-
-    /// Only a queue makes a permit.
-    fn commit(self, deadline: Instant) -> real::Dispatch {
-        let mut queue = Queue::default();
-        let write = QueuedWrite {
-            write: WriteRef { index: 0, tag: self.id() },
-            deadline,
-            not_before: Instant(0),
-            arrival: Instant(0),
-            worked: Duration::ZERO,
-            delay_max: None,
-            came_late: false,
-            unit: self.unit,
-            pdu: self.pdu.into(),
-            requester: Requester { peer: None, origin: Origin { incarnation: 0, sequence: 0 } },
-            station: std::net::SocketAddr::from(([10, 0, 0, 1], 1)).into(),
-            has_own_id: self.unit != FIXED_ID_UNIT,
-            may_command: true,
-            is_farewell: false,
-            leases: None,
-        };
-        queue.push_write(write).unwrap();
-        let (now, timing) = (Instant(0), Timing::new(50 * MS));
-        let at =
-            Readiness { now, timing, committed: 1, barrier: None, leased_until: Instant::NEVER };
-        queue.next(&at, Accepts::Writes).unwrap()
     }
 }

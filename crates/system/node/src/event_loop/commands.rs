@@ -190,7 +190,8 @@ impl System {
         stations: &HashMap<ControllerId, StationCounts>,
     ) -> ControllerSnapshot {
         let id = controller_id(&shard.engine, cell, settings);
-        let (report, stations) = (shard.line_report(clock::instant(), id), &stations[&id]);
+        let device = shard.engine.device(id).expect("its cell is guarded");
+        let (report, stations) = (device.report(clock::instant()), &stations[&id]);
         ControllerSnapshot {
             name: settings.name.clone(),
             address: Some(settings.address.canonical()),
@@ -216,7 +217,7 @@ impl System {
             tls_refusal: stations.tls_refusal.clone(),
             unproved_hosts: stations.unproved_hosts.iter().copied().collect(),
             past_budget: stations.past_budget,
-            traffic: shard.engine.traffic_of(id),
+            traffic: device.traffic,
             connects: report.connects,
             timeouts: report.timeouts,
             bad_answers: report.bad_answers,

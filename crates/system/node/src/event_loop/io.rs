@@ -155,14 +155,6 @@ impl Io<MeteredLog> for System {
         self.lines.of(line)
     }
 
-    fn prefetch_line(&self, line: usize) {
-        self.lines.prefetch(line);
-    }
-
-    fn prefetch_line_sockets(&self, line: usize) {
-        self.lines.prefetch_sockets(line);
-    }
-
     fn ping(&mut self, now: Instant, stations: &[SocketAddr]) {
         self.peers.ping_all(&mut self.pings, now, stations);
     }

@@ -56,7 +56,7 @@ impl Change {
         let lacks_proof = |&slot: &usize| {
             let it = &controllers[slot];
             let is_proved = self.superseded.contains(&slot) && it.reach.is_up();
-            let is_open = it.has_unanswered_write() && controllers.wants_line(slot) && !is_proved;
+            let is_open = it.holds.has_trouble() && controllers.wants_line(slot) && !is_proved;
             !it.is_sending() && (it.is_held() || is_open)
         };
         self.stage = match users().find(lacks_proof) {

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 use qgate_chain::{Summary, WriteRef};
 use qgate_consensus::{Consensus, Instant};
-use qgate_device::{Controller, Destination, Resolution};
+use qgate_device::{Destination, Device, Resolution};
 
 use super::Source;
 use crate::gate::Controllers;
@@ -61,7 +61,7 @@ impl Destinations {
         is_news || name.is_leaving || name.is_outdated
     }
 
-    pub(crate) fn handle_handshake(&mut self, slot: usize, controller: &Controller) {
+    pub(crate) fn handle_handshake(&mut self, slot: usize, controller: &Device) {
         if let Some(name) = self.0.get_mut(&slot).filter(|_| !controller.is_held()) {
             name.superseded = controller.holds.unanswered();
         }
@@ -104,7 +104,7 @@ impl Destinations {
 }
 
 impl Name {
-    fn should_move(&mut self, now: Instant, chain: &Summary, controller: &Controller) -> bool {
+    fn should_move(&mut self, now: Instant, chain: &Summary, controller: &Device) -> bool {
         let Some(present) = chain.destination(&self.device) else { return true };
         self.seen.take_if(|(since, _)| *since != present.since);
         let (_, seen_at) = *self.seen.get_or_insert((present.since, now));

@@ -8,8 +8,8 @@ use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome};
-use qgate_consensus::{CellKey, InlineFifo, Instant, Log, Timing};
-use qgate_device::{Controller, QueuedWrite, Transit, is_unanswered};
+use qgate_consensus::{CellKey, InlineFifo, Instant, Log};
+use qgate_device::{Device, QueuedWrite, Transit, is_unanswered};
 
 use self::identity::{FormerName, List};
 use self::listings::Listings;
@@ -21,7 +21,7 @@ use crate::wire::UnansweredWrite;
 /// Indexed by *slot*. Slots are never reused, so that a number given out stays good.
 pub(crate) struct Controllers {
     cell: CellKey,
-    slots: Vec<Controller>,
+    slots: Vec<Device>,
     former_names: Vec<FormerName>,
     /// The newest lists that this process has had, oldest first.
     lists: Vec<List>,
@@ -76,10 +76,6 @@ impl Controllers {
         self.slots[slot].is_wanted
     }
 
-    pub(crate) fn timing(&self, slot: usize) -> Timing {
-        self.slots[slot].config.timing()
-    }
-
     pub(crate) fn next_deadline(&self, slot: usize) -> Option<Instant> {
         self.slots[slot].queue.next_deadline()
     }
@@ -108,9 +104,14 @@ impl Controllers {
     }
 
     /// Queues a write that has just been appended, if there is room.
-    pub(super) fn push_write(&mut self, slot: usize, write: QueuedWrite) -> Result<(), DropReason> {
+    pub(super) fn push_write(
+        &mut self,
+        host: &Host,
+        slot: usize,
+        write: QueuedWrite,
+    ) -> Result<(), DropReason> {
         let index = write.write.index;
-        self[slot].queue.push_write(write)?;
+        self[slot].push_write(host.clock(), write)?;
         self.uncommitted.push_back((index, slot));
         Ok(())
     }
@@ -141,17 +142,17 @@ impl Controllers {
         slots_in(self.touched | self.occupied, self.slots.len())
     }
 
-    fn busy(&self) -> impl Iterator<Item = &Controller> {
+    fn busy(&self) -> impl Iterator<Item = &Device> {
         self.busy_slots().map(|slot| &self.slots[slot])
     }
 
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Controller> {
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Device> {
         self.touched = u64::MAX;
         self.slots.iter_mut()
     }
 
     pub(in crate::gate) fn are_idle(&self) -> bool {
-        self.busy().all(|it| !it.queue.has_writes() && !it.queue.has_polls())
+        self.busy().all(|it| !it.queue.has_requests())
     }
 
     pub(in crate::gate) fn have_writes(&self) -> bool {
@@ -177,7 +178,7 @@ impl Controllers {
     }
 
     pub(super) fn shrink(&mut self) {
-        self.slots.iter_mut().for_each(Controller::shrink);
+        self.slots.iter_mut().for_each(Device::shrink);
     }
 
     /// Takes the outcome of the log's write at `index`.
@@ -187,7 +188,7 @@ impl Controllers {
         }
         let logged = log.write_at(index);
         let target = logged.and_then(|(_, write)| self.slot_of_logged(index, write.controller));
-        for (slot, Controller { queue, holds, .. }) in self.iter_mut().enumerate() {
+        for (slot, Device { queue, holds, .. }) in self.iter_mut().enumerate() {
             holds.resolve(index, outcome);
             match (logged.filter(|_| target == Some(slot)), outcome) {
                 (None, _) | (_, Outcome::Dropped(_)) => {}
@@ -206,7 +207,7 @@ impl Controllers {
         now: Instant,
         log: &'a Log,
     ) -> impl Iterator<Item = UnansweredWrite> {
-        let known = self.slots.iter().flat_map(move |Controller { config, holds, .. }| {
+        let known = self.slots.iter().flat_map(move |Device { config, holds, .. }| {
             let device = config.id;
             let tell =
                 move |(write, unit, transit)| UnansweredWrite { device, write, unit, transit };
@@ -229,15 +230,15 @@ impl Controllers {
 }
 
 impl Index<usize> for Controllers {
-    type Output = Controller;
+    type Output = Device;
 
-    fn index(&self, slot: usize) -> &Controller {
+    fn index(&self, slot: usize) -> &Device {
         &self.slots[slot]
     }
 }
 
 impl IndexMut<usize> for Controllers {
-    fn index_mut(&mut self, slot: usize) -> &mut Controller {
+    fn index_mut(&mut self, slot: usize) -> &mut Device {
         self.touched |= bit(slot);
         &mut self.slots[slot]
     }

@@ -4,48 +4,26 @@ use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, Progress};
-use qgate_device::{
-    Accepts, Controller, ControllerConfig, Demand, Dropped, QueuedWrite, Requester,
-};
+use qgate_device::{ControllerConfig, Device, PollEnd, QueuedWrite, Quorum, Requester};
 
 use super::Egress;
-use super::polls::{PollEnd, reply_to_poll};
 use crate::host::Host;
 
 impl Egress {
-    /// Ends all that can no longer go to a controller, and says what its line must do next.
-    #[cold]
-    pub(crate) fn review(
-        &mut self,
-        host: &mut Host,
-        consensus: &Consensus,
-        slot: usize,
-        accepts: Accepts,
-    ) -> Option<Demand> {
-        let log = consensus.log();
-        loop {
-            self.expire(host, consensus, slot);
-            match self.controllers[slot].pop_unanswerable_write(host.clock(), log.commit_len()) {
-                Some(dropped) => self.settle_dropped(host, consensus, slot, dropped),
-                None if accepts.writes() && self.drop_blocking_suspect(host, consensus, slot) => {}
-                None => break,
-            }
-        }
-        self.controllers[slot].next_demand(host.instant(), consensus.tip().unwrap_or(log.applied()))
-    }
-
     /// Ends what has run out of time in one controller's queue and holds.
-    pub(super) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
+    pub(crate) fn expire(&mut self, host: &mut Host, consensus: &Consensus, slot: usize) {
         let (clock, log) = (host.clock(), consensus.log());
         self.controllers[slot].note_blame(clock);
-        while let Some(it) = self.controllers[slot].pop_expired_write(host, clock, log.commit_len())
+        let (committed, timing) = (log.commit_len(), host.timing);
+        while let Some(it) = self.controllers[slot]
+            .pop_expired_write(clock, Quorum { committed, links: &host.links, timing })
         {
-            self.settle_dropped(host, consensus, slot, it);
+            self.end_write(host, consensus, slot, it);
         }
         while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(clock.now) {
-            reply_to_poll(host, self.cell, asker, PollEnd::Lost);
+            self.reply_to_poll(host, asker, PollEnd::Lost, &[]);
         }
-        let Controller { config, holds, .. } = &mut self.controllers[slot];
+        let Device { config, holds, .. } = &mut self.controllers[slot];
         if !holds.is_empty() {
             let ended = holds.advance(host, config);
             self.doubt_ended_holds(host, log, slot, ended);
@@ -57,7 +35,7 @@ impl Egress {
     /// brings the records back.
     pub(in crate::gate) fn handle_truncated(&mut self, host: &mut Host, log: &Log, len: u64) {
         let outcome = Outcome::Dropped(DropReason::LeaderLost);
-        for Controller { queue, holds, .. } in self.controllers.iter_mut() {
+        for Device { queue, holds, .. } in self.controllers.iter_mut() {
             holds.handle_truncated(len);
             while let Some(QueuedWrite { write, .. }) = queue.pop_truncated(len) {
                 host.journal.note(self.cell, write, Progress::Settled(outcome));
@@ -93,7 +71,7 @@ impl Egress {
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
-                reply_to_poll(host, self.cell, asker, PollEnd::Lost);
+                self.reply_to_poll(host, asker, PollEnd::Lost, &[]);
             }
         }
         if !strangers.is_empty() {
@@ -108,7 +86,7 @@ impl Egress {
         slot: usize,
         reason: DropReason,
     ) {
-        while let Some(it) = self.controllers[slot].queue.pop_expired_write(Instant::NEVER) {
+        while let Some(it) = self.controllers[slot].queue.pop_write() {
             self.settle(
                 host,
                 consensus,
@@ -129,7 +107,7 @@ impl Egress {
     /// Drops a slow controller's queue once its next write might not be answered by `end`.
     pub(crate) fn finish_by(&mut self, host: &mut Host, consensus: &Consensus, end: Instant) {
         for slot in self.controllers.slots() {
-            let Controller { queue, lag, .. } = &self.controllers[slot];
+            let Device { queue, lag, .. } = &self.controllers[slot];
             let start_by = lag.start_by(end, host.timing.bearable_hold());
             if queue.has_writes() && start_by.is_some_and(|at| host.has_come(at)) {
                 self.drop_queued_writes(host, consensus, slot, DropReason::LeaderLost);
@@ -172,23 +150,5 @@ impl Egress {
             self.refusals.tries.end(host.instant(), write.index, &outcome);
         }
         self.settle_after(host, consensus, (write, slot), requester, outcome, Duration::ZERO);
-    }
-
-    fn settle_dropped(
-        &mut self,
-        host: &mut Host,
-        consensus: &Consensus,
-        slot: usize,
-        dropped: Dropped,
-    ) {
-        let Dropped { queued: QueuedWrite { write, requester, .. }, reason, worked } = dropped;
-        self.settle_after(
-            host,
-            consensus,
-            (write, Some(slot)),
-            requester,
-            Outcome::Dropped(reason),
-            worked,
-        );
     }
 }

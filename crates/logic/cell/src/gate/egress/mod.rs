@@ -19,7 +19,7 @@ mod writes;
 
 use qgate_chain::{Outcome, Record, WriteRef};
 use qgate_consensus::{CellKey, Consensus, Fifo, Instant, Log, PeerIndex, wire};
-pub(crate) use qgate_device::Controller;
+pub(crate) use qgate_device::Device;
 use qgate_device::Requester;
 
 pub(crate) use self::controllers::Controllers;

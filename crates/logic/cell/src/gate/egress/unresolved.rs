@@ -5,7 +5,7 @@
 
 use qgate_chain::{DropReason, Outcome, Outcomes, Record, Summary, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Progress};
-use qgate_device::{Cause, Controller, Hold, Permit, Supersedes, Transit};
+use qgate_device::{Cause, Device, Hold, Supersedes, Transit};
 
 use super::Egress;
 use super::marks::mark_in;
@@ -14,11 +14,8 @@ use crate::host::Host;
 use crate::wire::UnansweredWrite;
 
 impl Egress {
-    /// Holds a controller, here and on the peers, for a write that may lie in a stalled path.
-    pub(crate) fn handle_unacknowledged(&mut self, host: &mut Host, slot: usize, permit: &Permit) {
-        let (write, unit, deadline) = (permit.write(), permit.unit(), permit.deadline());
-        let Controller { config, holds, .. } = &mut self.controllers[slot];
-        holds.add(Hold::new(write, Some(unit), deadline, Cause::StalledHere, config));
+    /// Has the peers, and this node's next process, hold a controller for a write that may lie in a stalled path.
+    pub(crate) fn handle_stalled(&mut self, host: &mut Host, write: WriteRef) {
         host.journal.note(self.cell, write, Progress::Settled(Outcome::InDoubt));
         host.advance_soon();
         self.retell(PEERS);
@@ -33,7 +30,7 @@ impl Egress {
         proof: Supersedes,
     ) {
         let log = consensus.log();
-        let Controller { config, holds, same_port_from, .. } = &mut self.controllers[slot];
+        let Device { config, holds, same_port_from, .. } = &mut self.controllers[slot];
         let chain = consensus.tip().unwrap_or(log.applied());
         // Earlier writes went to another address.
         let moved_at = chain.destination(&config.device).map_or(0, |it| it.since);
@@ -69,7 +66,7 @@ impl Egress {
         let is_settled = log.has_final_outcome(told.write)
             || self.outcomes.get(told.write).is_some_and(|outcome| outcome.is_final());
         let Some(slot) = self.controllers.slot_of_device(told.device) else { return };
-        let Controller { config, holds, .. } = &mut self.controllers[slot];
+        let Device { config, holds, .. } = &mut self.controllers[slot];
         let UnansweredWrite { write, unit, .. } = told;
         match told.transit {
             Transit::Unsuspected => holds.note_unanswered(write, unit),
@@ -89,7 +86,7 @@ impl Egress {
     ///
     /// After a restart of all three nodes, only the chain's summary knows of a write that is sealed.
     /// It has only the controller's name, which under another list may have meant any of them.
-    pub(crate) fn handle_new_line(&mut self, log: &Log, slot: usize) {
+    pub(crate) fn recall_unanswered(&mut self, log: &Log, slot: usize) {
         let name = self.controllers[slot].config.name.clone();
         for unread in log.applied().unread().filter(|it| log.write_at(it.write.index).is_none()) {
             let layout = log.applied().layout_at(unread.write.index);
@@ -98,7 +95,6 @@ impl Egress {
                 self.controllers[slot].holds.note_unanswered(unread.write, unread.unit);
             }
         }
-        self.controllers[slot].handle_new_line();
     }
 
     /// Learns what an earlier process of this node knew when it died.
@@ -203,7 +199,7 @@ impl Egress {
             for slot in
                 self.controllers.slots().filter(|&it| target.is_none_or(|(its, _)| its == it))
             {
-                let Controller { config, holds, .. } = &mut self.controllers[slot];
+                let Device { config, holds, .. } = &mut self.controllers[slot];
                 let hold = Hold::new(write, target.map(|(_, unit)| unit), expires, cause, config);
                 over_at = over_at.max(hold.over_at);
                 if is_chosen(slot) {

@@ -19,7 +19,7 @@ use qgate_chain::{
     Names, Observed, Opened, Outcome, Record, Summary, Topic, WallTime, may_set_values,
 };
 use qgate_consensus::{Consensus, Instant, Log, Now};
-use qgate_device::Poll;
+use qgate_device::{Poll, Reading};
 use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
 use qgate_types::Pdu;
 use run::{Run, Sighting};
@@ -112,14 +112,15 @@ impl Gate {
         host: &mut Host,
         consensus: &mut Consensus,
         slot: usize,
-        (poll, answer): (&Poll, &[u8]),
+        (reading, answers): (&Reading, &[u8]),
     ) -> bool {
+        let (poll, sent_at, answer) =
+            (&reading.poll, reading.sent_at, &answers[reading.answer.clone()]);
         let (Watches { all, len, paced_at }, now) = (&mut self.egress.watches, host.now);
         let Some(watch) = all.iter_mut().find(|it| it.slot == slot) else { return false };
         let (controller, log) = (&self.egress.controllers[slot], consensus.log());
-        let Some(sent_at) = controller.sent_at(poll) else { return false };
         // After a restart, a controller also counts a sealed write whose answer was applied later.
-        let has_unanswered_write = controller.has_unanswered_write()
+        let has_unanswered_write = reading.follows_unanswered_write
             && log.applied().unread().any(|it| it.is_for(&watch.config.name));
         if !consensus.is_open_in(consensus.term())
             || consensus.must_note_loss()

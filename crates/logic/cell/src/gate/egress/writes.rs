@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Transport, Write, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros, wire};
-use qgate_device::{Accepts, Dispatch, Permit, Presence, QueuedWrite, Requester, WriteResult};
+use qgate_device::{EndedWrite, Presence, QueuedWrite, Requester};
 use qgate_repeats::{Kept, Policy, Try};
 use qgate_types::{DATAGRAM_AGE_MAX, Pdu};
 
@@ -18,64 +18,29 @@ use crate::host::Host;
 use crate::wire::{Condition, Message, Proposal};
 
 impl Egress {
-    /// Takes the next thing to send to a controller, after any [review](Self::review).
-    pub(crate) fn next_request(
-        &mut self,
-        host: &mut Host,
-        log: &Log,
-        slot: usize,
-        accepts: Accepts,
-    ) -> Option<Dispatch> {
-        let is_suspect = |write: WriteRef| self.repeats.is_suspect(write.index);
-        let dispatch = self.controllers[slot].next(host, log.commit_len(), is_suspect, accepts);
-        if let Some(Dispatch::Write(permit)) = &dispatch {
-            let write = permit.write();
-            assert!(write.index < log.commit_len(), "only a committed write is sent");
-            assert!(write.index < log.base() || log.contains(write), "it's the committed record");
-            host.journal.note(self.cell, write, Progress::Sending);
-        }
-        dispatch
-    }
-
-    /// Whether anything but a commit or a lease may stand in the way of a controller's requests.
-    pub(crate) fn needs_review(&self, now: Instant, slot: usize) -> bool {
-        self.repeats.has_suspects() || self.controllers[slot].needs_review(now)
-    }
-
-    pub(crate) fn handle_write_result(
+    /// Takes a write that has left its controller's queue for good.
+    pub(crate) fn end_write(
         &mut self,
         host: &mut Host,
         consensus: &Consensus,
         slot: usize,
-        permit: Permit,
-        result: WriteResult<'_>,
+        ended: EndedWrite,
     ) {
-        let (sent, worked) = self.controllers[slot].end_write(host.clock(), &permit, result);
-        let forwarded = |sent_at: Instant, answer| Outcome::Forwarded {
-            waited_us: micros(sent_at.since(sent.arrival)),
-            answer,
-        };
-        let outcome = match result {
-            WriteResult::Answered { sent_at, pdu } => {
-                forwarded(sent_at, Answer::of(permit.pdu(), pdu))
-            }
-            WriteResult::NotSent(reason) => Outcome::Dropped(reason),
-            WriteResult::Delivered { sent_at } => {
-                self.retell(PEERS);
-                forwarded(sent_at, Answer::Unknown)
-            }
+        let EndedWrite { write, requester, outcome, worked } = ended;
+        match outcome {
             // It's called in doubt only when its hold ends, since that outcome ends others' holds.
-            WriteResult::Unknown => {
-                self.handle_unacknowledged(host, slot, &permit);
-                return self.reply_to_write(host, sent.requester, None, Outcome::InDoubt, worked);
+            Outcome::InDoubt => {
+                return self.reply_to_write(host, requester, None, Outcome::InDoubt, worked);
             }
-        };
+            Outcome::Forwarded { answer: Answer::Unknown, .. } => self.retell(PEERS),
+            _ => {}
+        }
         self.settle_after(
             host,
             consensus,
-            (permit.write(), Some(slot)),
-            sent.requester,
-            outcome,
+            (write, Some(slot)),
+            requester,
+            outcome.borrowed(),
             worked,
         );
     }
@@ -238,13 +203,13 @@ impl Egress {
             let came_late =
                 deadline.since(now) < self.controllers[slot].config.timing().fair_chance();
             self.controllers.push_write(
+                host,
                 slot,
                 QueuedWrite {
                     write,
                     deadline,
                     not_before,
                     arrival: arrival.min(now),
-                    worked: self.controllers[slot].worked(host.clock()),
                     // Unit 0 may be a broadcast, which misses no answer.
                     delay_max: delay_max.filter(|_| unit != 0),
                     came_late,
@@ -254,7 +219,7 @@ impl Egress {
                     station: record.station.into(),
                     has_own_id: record.session.is_some_and(|it| it.ids.has_ids()),
                     may_command: self.controllers[slot].config.is_commanded_by(&record),
-                    is_farewell: false,
+                    is_suspect: self.repeats.is_suspect(write.index),
                     leases: is_leased.then_some(links),
                 },
             )

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use super::probes::must_spare;
 use super::{Channel, has_worked, is_on_trial};
 use crate::Supersedes;
+use crate::border::LineEvent;
 use crate::line::connection::DeviceConnection;
 use crate::line::health::Trouble;
 use crate::line::sockets::SocketId;
@@ -37,36 +38,36 @@ impl Channel {
         let was_probing = connection.flights().any(|flight| flight.job.is_probe());
         let ending = match ending {
             Ending::Failed(_) if peer_closed && connection.closes_by.is_some() => {
-                step.device.probe.note_close();
+                step.profile.probe.note_close();
                 Ending::Spent
             }
             Ending::Failed(trouble) if peer_closed => {
-                step.device.probe.note_hang_up(now, was_probing);
+                step.profile.probe.note_hang_up(now, was_probing);
                 // A sound device may close on the probe, which matters only if writes wait for that.
-                if waiting_since.is_some() && (!was_probing || step.device.probe.is_draining()) {
-                    step.device.health.note_cut_off();
+                if waiting_since.is_some() && (!was_probing || step.profile.probe.is_draining()) {
+                    step.profile.health.note_cut_off();
                 }
                 explain_close(step, &connection, trouble)
             }
             other => other,
         };
         if matches!(ending, Ending::Failed(Trouble::SingleUse)) {
-            step.device.reuse.note_failure(now);
+            step.profile.reuse.note_failure(now);
         }
         // The device may by now hold a successor's connection from this port, and uIP takes any reset.
         let is_cut = matches!(ending, Ending::Failed(Trouble::Unacknowledged));
-        if self.shared_source.is_some() && (is_cut || step.queue.succession().is_deposed) {
+        if self.shared_source.is_some() && (is_cut || step.cell.is_deposed) {
             step.sockets.silence(connection.stream.socket);
         }
         let closed = connection.close(step, peer_reset);
 
         let is_done_with =
             peer_closed || matches!(ending, Ending::Spent | Ending::Failed(Trouble::SingleUse));
-        let has_handshakes = !step.device.speaks_udp();
+        let has_handshakes = !step.profile.speaks_udp();
         if closed.has_unknown_write && has_handshakes {
             self.unknown_source = Some(source);
             if peer_reset {
-                step.queue.handle_handshake(now, Supersedes::OwnConnections);
+                step.tell_of_line(LineEvent::Handshake(now, Supersedes::OwnConnections));
             }
         }
         // The shared port is not ours to clear: by then it may be a successor's.
@@ -76,29 +77,29 @@ impl Channel {
         {
             self.dialer.reuse(source, closed.has_unknown_write || closed.was_unacknowledged);
         }
-        if self.carries_writes() && !is_done_with && step.device.must_answer_first() {
-            step.device.probe.demand();
+        if self.carries_writes() && !is_done_with && step.profile.must_answer_first() {
+            step.profile.probe.demand();
         }
         let Ending::Failed(trouble) = ending else { return };
         if matches!(trouble, Trouble::MissedFence) {
             return step.note(trouble);
         }
         // A device may close on a read that it lacks, and take writes all the same.
-        let was_precaution = was_probing && step.device.probe.is_precaution();
+        let was_precaution = was_probing && step.profile.probe.is_precaution();
         if was_probing && !matches!(trouble, Trouble::SingleUse | Trouble::Unacknowledged) {
-            step.device.probe.note_failure();
+            step.profile.probe.note_failure();
         }
         match trouble {
             // Without ids, a probe has more to show.
             Trouble::ClosesOnProbe if step.settings().has_ids() => {
-                step.device.probe.note_caused_close()
+                step.profile.probe.note_caused_close()
             }
             Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,
-            Trouble::SingleUse if !step.device.reuse.is_disproved() => return,
+            Trouble::SingleUse if !step.profile.reuse.is_disproved() => return,
             _ if has_worked => {}
             // The unit that could have shown the connection to work wasn't asked.
             _ if !peer_closed
-                && step.device.units.last_heard.is_some_and(|it| must_spare(step, it)) => {}
+                && step.profile.units.last_heard.is_some_and(|it| must_spare(step, it)) => {}
             _ => {
                 (self.was_turned_away, self.was_closed) = (true, peer_closed);
                 if !has_handshakes {
@@ -106,7 +107,7 @@ impl Channel {
                 }
                 self.dialer.back_off(now);
                 if self.carries_writes() && !was_precaution {
-                    step.device.probe.demand();
+                    step.profile.probe.demand();
                 }
             }
         }
@@ -118,23 +119,23 @@ impl Channel {
 fn explain_close(step: &mut Step<'_>, connection: &DeviceConnection, how: Trouble) -> Ending {
     let now = step.now;
     let idle = now.since(connection.active_at);
-    let newest_at = step.device.connected_at;
+    let newest_at = step.profile.connected_at;
     let makes_room = connection.opened_at < newest_at && now < newest_at + ACK_DELAY_USUAL
-        || step.device.has_newcomer && connection.stream.socket == SocketId::WRITES;
+        || step.profile.has_newcomer && connection.stream.socket == SocketId::WRITES;
     // A close that comes with the answer leaves no time for the trial, and settles it.
-    let is_spent = step.device.is_single_use() && !is_on_trial(connection, now, step.device);
+    let is_spent = step.profile.is_single_use() && !is_on_trial(connection, now, step.profile);
     Ending::Failed(match connection.first_answer_at {
         None if !has_worked(connection, now) => Trouble::TurnedAway,
-        None if step.device.probe.may_cause_closes(now) => Trouble::ClosesOnProbe,
+        None if step.profile.probe.may_cause_closes(now) => Trouble::ClosesOnProbe,
         Some(_) if is_spent && connection.is_idle() => return Ending::Spent,
-        _ if makes_room && !step.device.is_single_use() => {
-            step.device.has_evicted = true;
+        _ if makes_room && !step.profile.is_single_use() => {
+            step.profile.has_evicted = true;
             return Ending::Spent;
         }
         Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
         _ if connection.is_idle() && idle >= connection.probation => {
             // `idle_close_ms` closes nothing while polls go on.
-            if step.device.has_readers && connection.stream.socket == SocketId::WRITES {
+            if step.profile.has_readers && connection.stream.socket == SocketId::WRITES {
                 return Ending::Spent;
             }
             // A new connection costs writes only where it has to settle.

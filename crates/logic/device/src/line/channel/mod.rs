@@ -12,15 +12,15 @@ use qgate_types::{Instant, WriteSource};
 use self::ending::Ending;
 use self::probes::probe;
 use self::requests::keep_alive_at;
-use crate::Accepts;
 use crate::line::connection::{DeviceConnection, Shift};
-use crate::line::device::Device;
 use crate::line::dialer::Dialer;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_POLL, CLOSE_WAIT};
+use crate::request::Accepts;
 
 pub(crate) struct Channel {
     pub(crate) dialer: Dialer,
@@ -62,10 +62,6 @@ impl Channel {
         }
     }
 
-    pub(crate) fn prefetch_batch(&self) {
-        qgate_prefetch::prefetch_end(&self.batch);
-    }
-
     /// Takes replies.
     pub(crate) fn receive(&mut self, step: &mut Step<'_>) {
         if let Some(Err(trouble)) = self.connection.as_mut().map(|it| it.receive(step)) {
@@ -77,7 +73,8 @@ impl Channel {
     /// Takes replies, replaces the connection if need be, and sends requests.
     pub(crate) fn drive(&mut self, step: &mut Step<'_>, mode: ChannelMode) {
         self.serve(step, mode);
-        if self.connection.is_none() && !(self.carries_writes() && step.device.hangs_up.is_some()) {
+        if self.connection.is_none() && !(self.carries_writes() && step.profile.hangs_up.is_some())
+        {
             self.dial(step, mode);
             self.serve(step, mode);
         }
@@ -131,13 +128,13 @@ impl Channel {
 
     /// Whether it keeps requests waiting because of a lost reply, an unanswered write or another leader.
     pub(crate) fn is_recovering(&self, step: &Step<'_>) -> bool {
-        let Device { debts, probe, .. } = &*step.device;
+        let Profile { debts, probe, .. } = &*step.profile;
         let mut flights = self.connection.iter().flat_map(|it| it.flights());
         // Such a write may be a broadcast, and a poll can follow it on its own connection.
         let is_here = self.connection.as_ref().is_some_and(|it| it.has_unanswered_write());
         let settles = |it: &DeviceConnection| step.now < it.opened_at + step.settings().settle;
         let is_settling = self.connection.as_deref().is_some_and(settles);
-        probe.is_draining() && step.device.holds_writes() && !is_here && !is_settling
+        probe.is_draining() && step.profile.holds_writes() && !is_here && !is_settling
             || step.now < debts.silent_until()
             || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
             || may_have_successor(step)
@@ -160,28 +157,28 @@ impl Channel {
     }
 
     /// Whether there is a connection that the device means to serve.
-    pub(crate) fn is_accepted(&self, now: Instant, device: &Device) -> bool {
+    pub(crate) fn is_accepted(&self, now: Instant, profile: &Profile) -> bool {
         self.connection.as_ref().is_some_and(|connection| {
-            has_worked(connection, now) || !(self.was_turned_away || device.holds_writes())
+            has_worked(connection, now) || !(self.was_turned_away || profile.holds_writes())
         })
     }
 
     /// When the channel next needs attention, given that it has had some at `now`.
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device, mode: ChannelMode) -> Instant {
+    pub(crate) fn wake_at(&self, now: Instant, profile: &Profile, mode: ChannelMode) -> Instant {
         let Some(connection) = &self.connection else {
             return self.goal(mode).map_or(Instant::NEVER, |_| self.dialer.due_at());
         };
-        let accepted_at = match self.is_accepted(now, device) {
+        let accepted_at = match self.is_accepted(now, profile) {
             true => Instant::NEVER,
             false => connection.opened_at + connection.probation,
         };
         let coming = |at| if at > now { at } else { Instant::NEVER };
-        (connection.wake_at(now, device))
+        (connection.wake_at(now, profile))
             .min(coming(accepted_at))
             .min(connection.closes_by.map_or(Instant::NEVER, coming))
-            .min(coming(device.probe.next_at))
-            .min(coming(keep_alive_at(connection, device)))
-            .min(coming(spent_at(connection, device)))
+            .min(coming(profile.probe.next_at))
+            .min(coming(keep_alive_at(connection, profile)))
+            .min(coming(spent_at(connection, profile)))
     }
 
     fn carries_writes(&self) -> bool {
@@ -216,27 +213,27 @@ impl Channel {
             (self.was_turned_away, self.dialer.failing_since) = (false, None);
         }
         if may_have_successor(step) {
-            step.device.quiet_until = step.device.quiet_until.max(now + ACK_POLL);
+            step.profile.quiet_until = step.profile.quiet_until.max(now + ACK_POLL);
         }
         // A write that expires at the last moment leaves its room to the next request.
         while let Some(accepts) = self.intake(step, connection, mode) {
             if connection.closes_by.is_some()
-                || self.carries_writes() && step.device.probe.wants_close()
+                || self.carries_writes() && step.profile.probe.wants_close()
             {
                 return await_close(step, connection);
             }
             if let Some(restart) = self.restart(step, connection, accepts) {
                 self.batch.push(restart);
-            } else if connection.requests == 0 || !step.device.is_single_use() {
+            } else if connection.requests == 0 || !step.profile.is_single_use() {
                 self.fill_batch(step, connection, accepts);
-            } else if connection.is_idle() && is_on_trial(connection, now, step.device) {
+            } else if connection.is_idle() && is_on_trial(connection, now, step.profile) {
                 self.add_probe(step, connection);
-            } else if now >= spent_at(connection, step.device) {
+            } else if now >= spent_at(connection, step.profile) {
                 return Ok(Some(Ending::Spent));
             }
             if self.batch.is_empty()
                 && !(self.carries_writes()
-                    && (step.device.must_reconnect || step.device.hangs_up.is_some()))
+                    && (step.profile.must_reconnect || step.profile.hangs_up.is_some()))
             {
                 return Ok(None);
             }
@@ -246,8 +243,8 @@ impl Channel {
     }
 
     fn add_probe(&mut self, step: &Step<'_>, connection: &DeviceConnection) {
-        if connection.room(step.now, step.device) > 0 {
-            self.batch.extend(probe(step).filter(|it| !step.device.refuses(it)));
+        if connection.room(step.now, step.profile) > 0 {
+            self.batch.extend(probe(step).filter(|it| !step.profile.refuses(it)));
         }
     }
 
@@ -259,16 +256,16 @@ impl Channel {
         mode: ChannelMode,
     ) -> Option<Accepts> {
         let ChannelMode::Serve(accepts, shared) = mode else { return None };
-        if connection.shift == Shift::Likely && step.now >= step.device.quiet_until
-            || self.carries_writes() && step.device.hangs_up.is_some()
+        if connection.shift == Shift::Likely && step.now >= step.profile.quiet_until
+            || self.carries_writes() && step.profile.hangs_up.is_some()
         {
             return None;
         }
-        if self.carries_writes() && step.device.must_reconnect {
+        if self.carries_writes() && step.profile.must_reconnect {
             // A handshake from any other port would prove nothing.
             let source = Some(connection.stream.path.source);
-            step.device.must_reconnect = shared.is_some() || source == self.unknown_source;
-            if step.device.must_reconnect {
+            step.profile.must_reconnect = shared.is_some() || source == self.unknown_source;
+            if step.profile.must_reconnect {
                 return None;
             }
         }
@@ -295,7 +292,7 @@ fn await_close(
             step.sockets.half_close(connection.stream.socket)?;
         }
         Some(by) if step.now >= by => {
-            step.device.probe.forget_failures();
+            step.profile.probe.forget_failures();
             return Ok(Some(Ending::Retired));
         }
         _ => {}
@@ -308,8 +305,8 @@ fn may_have_successor(step: &Step<'_>) -> bool {
     if step.settings().has_ids() {
         return false;
     }
-    step.queue.succession().lease_ends_at.is_some_and(|at| step.sockets.now() >= at)
-        || !step.authority.leads && step.backlog().writes > 0
+    step.cell.details.lease_ends_at.is_some_and(|at| step.sockets.now() >= at)
+        || !step.cell.leads && step.queue().has_writes()
 }
 
 fn has_worked(connection: &DeviceConnection, now: Instant) -> bool {
@@ -317,24 +314,24 @@ fn has_worked(connection: &DeviceConnection, now: Instant) -> bool {
 }
 
 /// Whether to find out if the device serves a second request on this connection after all.
-fn is_on_trial(connection: &DeviceConnection, now: Instant, device: &Device) -> bool {
-    let settings = &device.settings;
+fn is_on_trial(connection: &DeviceConnection, now: Instant, profile: &Profile) -> bool {
+    let settings = &profile.settings;
     (connection.requests, connection.answers) == (1, 1)
         && settings.reuse_connections
         && settings.answers_reads
-        && device.reuse.is_trial_due(now)
+        && profile.reuse.is_trial_due(now)
         // A trial that failed would add to the debt, and pass for an ignored probe.
-        && device.probe_unit(None).is_none_or(|unit| !device.debts.is_owing(unit))
+        && profile.probe_unit(None).is_none_or(|unit| !profile.debts.is_owing(unit))
 }
 
 /// When to replace a connection that is good for only one request.
-fn spent_at(connection: &DeviceConnection, device: &Device) -> Instant {
-    if !device.is_single_use() || connection.requests == 0 || !connection.is_idle() {
+fn spent_at(connection: &DeviceConnection, profile: &Profile) -> Instant {
+    if !profile.is_single_use() || connection.requests == 0 || !connection.is_idle() {
         Instant::NEVER
-    } else if device.settings.max_connections == Some(1) {
+    } else if profile.settings.max_connections == Some(1) {
         // Until the device closes it, it may turn the next one away.
         connection.active_at + CLOSE_WAIT
     } else {
-        device.adapter.listens_until()
+        profile.adapter.listens_until()
     }
 }

@@ -4,9 +4,10 @@ use std::io::ErrorKind;
 
 use super::{Channel, ChannelMode};
 use crate::Supersedes;
+use crate::border::LineEvent;
 use crate::line::connection::DeviceConnection;
-use crate::line::device::RoundTrips;
 use crate::line::dialer::{End, Goal, Handshake};
+use crate::line::profile::RoundTrips;
 use crate::line::sockets::DialError;
 use crate::line::step::Step;
 use crate::line::timing::RETEST_AFTER;
@@ -21,14 +22,14 @@ impl Channel {
 
     pub(super) fn dial(&mut self, step: &mut Step<'_>, mode: ChannelMode) {
         let Some(goal) = self.goal(mode) else { return self.dialer.reset(step.sockets) };
-        if self.carries_writes() && std::mem::take(&mut step.device.must_reconnect) {
+        if self.carries_writes() && std::mem::take(&mut step.profile.must_reconnect) {
             self.dialer.reset(step.sockets);
         }
         // After an outage, the way there may be a slower one.
         if self.carries_writes()
             && self.dialer.failing_since.is_some_and(|at| step.now >= at + RETEST_AFTER)
         {
-            step.device.round_trips = RoundTrips::default();
+            step.profile.round_trips = RoundTrips::default();
         }
         let wait = step.handshake_wait();
         let Handshake { began_at, path, end } = match self.dialer.advance(
@@ -41,12 +42,12 @@ impl Channel {
             Ok(None) => return,
             Err(error) => {
                 // The device may admit only the shared address, and the lead must not move for that.
-                if self.carries_writes() && step.device.probe.wants_close() {
-                    step.device.probe.forget_failures();
+                if self.carries_writes() && step.profile.probe.wants_close() {
+                    step.profile.probe.forget_failures();
                 }
                 let is_refused = matches!(&error, DialError::Failed(it) if it.kind() == ErrorKind::ConnectionRefused);
                 if is_refused && matches!(goal, Goal::Connect(Some(_))) {
-                    step.queue.handle_refusal();
+                    step.tell_of_line(LineEvent::Refused);
                 }
                 return self.note_outage(step, error.into());
             }
@@ -54,22 +55,22 @@ impl Channel {
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
             let socket = self.dialer.socket;
-            step.device.round_trips.note(step.sockets.least_round_trip(socket));
+            step.profile.round_trips.note(step.sockets.least_round_trip(socket));
             let connection = DeviceConnection::new(socket, path, step);
             self.connection = Some(Box::new(connection));
             self.shared_source = is_shared.then_some(path.source);
             self.is_superseded = false;
-            step.device.health.connects += 1;
-            step.device.connected_at = step.now;
+            step.profile.health.connects += 1;
+            step.profile.connected_at = step.now;
         }
         let superseded = match end {
             End::Refused => None,
-            _ if step.device.speaks_udp() => None,
+            _ if step.profile.speaks_udp() => None,
             _ if is_shared => Some(Supersedes::AllConnections),
             _ => (self.unknown_source == Some(path.source)).then_some(Supersedes::OwnConnections),
         };
         if let Some(superseded) = superseded {
-            step.queue.handle_handshake(began_at, superseded);
+            step.tell_of_line(LineEvent::Handshake(began_at, superseded));
         }
     }
 }

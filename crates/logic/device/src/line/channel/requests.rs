@@ -5,12 +5,13 @@ use qgate_types::Instant;
 
 use super::Channel;
 use super::probes::{Way, is_premature, may_probe, obey, probe, probe_for_debts};
+use crate::Demand;
 use crate::line::codec::Codec;
 use crate::line::connection::DeviceConnection;
-use crate::line::device::Device;
 use crate::line::flight::Job;
+use crate::line::profile::Profile;
 use crate::line::step::Step;
-use crate::{Accepts, Demand, Dispatch, WriteResult};
+use crate::request::{Accepts, Dispatch, WriteResult};
 
 impl Channel {
     /// Takes as many requests as the connection has room for.
@@ -20,15 +21,15 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) {
-        let room = connection.room(step.now, step.device);
-        let room = room.saturating_sub(step.device.in_flight_elsewhere);
+        let room = connection.room(step.now, step.profile);
+        let room = room.saturating_sub(step.profile.in_flight_elsewhere);
         while self.batch.len() < room {
             let Some(job) = self.next_job(step, connection, offered) else { break };
-            let is_broadcast = step.device.is_broadcast(job.unit());
-            let (units, now) = (&step.device.units, step.now);
+            let is_broadcast = step.profile.is_broadcast(job.unit());
+            let (units, now) = (&step.profile.units, step.now);
             let backs_off = units.backs_off(job.unit(), job.is_write(), now)
                 || units.ignores(job.unit(), job.pdu(), now);
-            if step.device.refuses(&job) {
+            if step.profile.refuses(&job) {
                 if job.is_probe() {
                     break;
                 }
@@ -44,17 +45,17 @@ impl Channel {
                 continue;
             }
             let is_last =
-                is_broadcast || connection.shift.is_tested() || step.device.may_misread(&job);
+                is_broadcast || connection.shift.is_tested() || step.profile.may_misread(&job);
             self.batch.push(job);
             if is_last {
                 break;
             }
         }
-        let is_stale = step.now >= keep_alive_at(connection, step.device);
+        let is_stale = step.now >= keep_alive_at(connection, step.profile);
         if room > 0 && self.batch.is_empty() && is_stale && may_probe(step) {
-            let unit = step.device.probe_unit(None).unwrap_or(1);
-            let read = Job::Probe(unit, step.device.probe_pdu(unit));
-            self.batch.extend(Some(read).filter(|it| !step.device.refuses(it)));
+            let unit = step.profile.probe_unit(None).unwrap_or(1);
+            let read = Job::Probe(unit, step.profile.probe_pdu(unit));
+            self.batch.extend(Some(read).filter(|it| !step.profile.refuses(it)));
         }
     }
 
@@ -70,33 +71,33 @@ impl Channel {
         if connection.has_repeat() {
             return probe_for_debts(step).or_else(|| connection.take_repeat());
         }
-        if step.device.units.witness.is_some() && step.backlog().writes == 0 && may_probe(step) {
+        if step.profile.units.witness.is_some() && !step.queue().has_writes() && may_probe(step) {
             return step
-                .device
+                .profile
                 .units
                 .witness
                 .take()
-                .map(|it| Job::Probe(it, step.device.probe_pdu(it)));
+                .map(|it| Job::Probe(it, step.profile.probe_pdu(it)));
         }
-        if !step.device.holds_writes()
+        if !step.profile.holds_writes()
             && connection.unanswered.wants_probe()
-            && let Some(unit) = connection.unanswered.take_probe(step.backlog().written_unit)
+            && let Some(unit) = connection.unanswered.take_probe(step.queue().written_unit())
         {
-            return Some(Job::Probe(unit, step.device.probe_pdu(unit)));
+            return Some(Job::Probe(unit, step.profile.probe_pdu(unit)));
         }
         loop {
-            let (accepts, wants_read) = match self.is_clear(step.device) {
+            let (accepts, wants_read) = match self.is_clear(step.profile) {
                 true => (offered, false),
                 false => match self.find_way(step, connection, offered)? {
                     Way::Read(read) => return Some(read),
                     Way::Queue { accepts, wants_read } => (accepts, wants_read),
                 },
             };
-            match step.queue.next_request(accepts) {
+            match step.next_request(accepts) {
                 Some(Dispatch::Demand(demand)) => {
                     obey(step, connection, demand);
                     if demand == Demand::Reconnect
-                        || self.carries_writes() && step.device.hangs_up.is_some()
+                        || self.carries_writes() && step.profile.hangs_up.is_some()
                     {
                         return None;
                     }
@@ -108,11 +109,11 @@ impl Channel {
     }
 
     /// Whether it has no [barrier](Self::barrier), and no cause for a read of its own.
-    pub(crate) fn is_clear(&self, device: &Device) -> bool {
+    pub(crate) fn is_clear(&self, profile: &Profile) -> bool {
         self.carries_writes()
             && !self.was_turned_away
-            && !device.probe.is_demanded()
-            && device.codec() == Codec::Ids
+            && !profile.probe.is_demanded()
+            && profile.codec() == Codec::Ids
     }
 }
 
@@ -125,7 +126,7 @@ pub(super) fn accept(
     match dispatch {
         Dispatch::Write(permit) => {
             let timing = step.timing();
-            let send_by = permit.send_by() - connection.stream.head_start(step.sockets, &timing);
+            let send_by = permit.send_by - connection.stream.head_start(step.sockets, &timing);
             Some(Job::Write(permit, send_by))
         }
         Dispatch::Poll(poll) => Some(Job::Poll(poll)),
@@ -136,7 +137,7 @@ pub(super) fn accept(
     }
 }
 
-pub(super) fn keep_alive_at(connection: &DeviceConnection, device: &Device) -> Instant {
-    let interval = device.settings.keep_alive;
+pub(super) fn keep_alive_at(connection: &DeviceConnection, profile: &Profile) -> Instant {
+    let interval = profile.settings.keep_alive;
     if interval.is_zero() { Instant::NEVER } else { connection.idle_since() + interval }
 }

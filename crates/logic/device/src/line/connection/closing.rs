@@ -3,10 +3,10 @@
 use qgate_chain::DropReason;
 
 use super::DeviceConnection;
-use crate::WriteResult;
 use crate::line::codec::Codec;
 use crate::line::step::Step;
 use crate::line::stream::SocketStream;
+use crate::request::WriteResult;
 
 /// What a closed connection leaves behind.
 pub(crate) struct Closed {
@@ -33,7 +33,7 @@ impl DeviceConnection {
         self.date_arrivals(step.sockets);
         let SocketStream { socket, acknowledged, written, .. } = self.stream;
         step.sockets.close(socket);
-        step.device.adapter.note_close(step.now);
+        step.profile.adapter.note_close(step.now);
 
         let mut has_unknown_write = false;
         let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);
@@ -46,7 +46,7 @@ impl DeviceConnection {
                 continue;
             }
             if self.codec != Codec::Ids && !flight.is_broadcast {
-                step.device.note_lost(job);
+                step.profile.note_lost(job);
             }
             unanswered_unit = job.is_write().then(|| job.unit()).or(unanswered_unit);
             if flight.bytes.end <= acknowledged && !peer_reset {
@@ -57,7 +57,7 @@ impl DeviceConnection {
             }
         }
         if let Some(unit) = unanswered_unit {
-            step.device.probe.demand_drain(Some(unit), step.device.backlog_max());
+            step.profile.probe.demand_drain(Some(unit), step.profile.backlog_max());
         }
         Closed { was_unacknowledged: acknowledged < written, has_unknown_write }
     }

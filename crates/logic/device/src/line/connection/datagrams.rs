@@ -10,9 +10,9 @@ use std::time::Duration;
 use qgate_types::Instant;
 
 use super::DeviceConnection;
-use crate::line::device::Device;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::Segment;
 use crate::line::step::Step;
 use crate::line::timing::ACK_POLL;
@@ -22,10 +22,10 @@ const REPEAT_AFTER: Duration = ACK_POLL.saturating_mul(5);
 
 /// When to send the first copy of a request. A slow device, or a gateway's other unit, may well be
 /// at work on it, and would then spend as long again on the copy.
-pub(super) fn repeat_at(job: &Job, sent_at: Instant, device: &Device) -> Instant {
-    let is_quick = device.speed.answers() > 1
-        && device.speed.answer_time() < REPEAT_AFTER / 2
-        && device.units.last_heard == Some(job.unit());
+pub(super) fn repeat_at(job: &Job, sent_at: Instant, profile: &Profile) -> Instant {
+    let is_quick = profile.speed.answers() > 1
+        && profile.speed.answer_time() < REPEAT_AFTER / 2
+        && profile.units.last_heard == Some(job.unit());
     if is_quick && !job.is_write() { sent_at + REPEAT_AFTER } else { Instant::NEVER }
 }
 

@@ -12,9 +12,9 @@ use qgate_types::Instant;
 
 use super::DeviceConnection;
 use super::lost_answers::Gap;
-use crate::line::device::Device;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::{Overheard, Segment};
 use crate::line::step::Step;
 use crate::line::timing::ACK_POLL;
@@ -61,12 +61,12 @@ impl Trail {
 }
 
 impl DeviceConnection {
-    pub(super) fn new_trail(&self, job: &Job, sent_at: Instant, device: &Device) -> Trail {
+    pub(super) fn new_trail(&self, job: &Job, sent_at: Instant, profile: &Profile) -> Trail {
         // Nothing comes back for a broadcast even if all is well.
-        let is_worth_asking = device.link.is_lossy() || !device.is_broadcast(job.unit());
+        let is_worth_asking = profile.link.is_lossy() || !profile.is_broadcast(job.unit());
         let ask_at = match self.can_interject && is_worth_asking {
-            true => sent_at + device.link.patience(job.is_write(), self.round_trip),
-            false if device.speaks_udp() => super::datagrams::repeat_at(job, sent_at, device),
+            true => sent_at + profile.link.patience(job.is_write(), self.round_trip),
+            false if profile.speaks_udp() => super::datagrams::repeat_at(job, sent_at, profile),
             false => Instant::NEVER,
         };
         Trail {
@@ -88,11 +88,11 @@ impl DeviceConnection {
     pub(crate) fn repair(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
         if self.inquiry.is_none() && step.now < self.ask_at() {
             return Ok(());
-        } else if step.device.speaks_udp() {
+        } else if step.profile.speaks_udp() {
             return self.repeat_read(step);
         }
         // By now the device may have a successor's connection from this address and port.
-        if step.queue.succession().is_deposed || !self.can_interject {
+        if step.cell.is_deposed || !self.can_interject {
             self.flights.iter_mut().for_each(|it| it.trail.ask_at = Instant::NEVER);
         } else {
             self.inquire(step)?;
@@ -171,7 +171,7 @@ impl DeviceConnection {
 
     /// Takes note of the device's segments. Returns what the last empty one acknowledged.
     fn overhear(&mut self, step: &mut Step<'_>) -> Option<u64> {
-        let (now, least_gap, link) = (step.now, self.question_gap(), &mut step.device.link);
+        let (now, least_gap, link) = (step.now, self.question_gap(), &mut step.profile.link);
         let (inquiry, mut told) = (self.inquiry.as_mut()?, None);
         while let Some(Overheard { bytes, acknowledged }) =
             step.sockets.overhear(self.stream.socket)
@@ -250,7 +250,7 @@ impl DeviceConnection {
     pub(super) fn interject(&mut self, step: &mut Step<'_>, segment: Segment<'_>) {
         let leaves = !matches!(segment, Segment::Filler { .. });
         match step.sockets.interject(self.stream.socket, segment) {
-            Ok(()) => step.device.link.losses.extra_segments += u64::from(leaves),
+            Ok(()) => step.profile.link.losses.extra_segments += u64::from(leaves),
             Err(error) => self.can_interject &= error.kind() != ErrorKind::Unsupported,
         }
     }

@@ -11,14 +11,14 @@ use qgate_modbus::reply_length;
 use qgate_types::Instant;
 
 use super::DeviceConnection;
-use crate::WriteResult;
 use crate::line::codec::Codec;
-use crate::line::device::Device;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::Segment;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, ACK_POLL};
+use crate::request::WriteResult;
 
 /// The most answers that may wait behind a gap. A small device has little room for them.
 pub(super) const HELD_BACK_MAX: usize = 4;
@@ -86,9 +86,9 @@ impl DeviceConnection {
     }
 
     /// When [`Self::recover_answers`] next has something to do, given that it has run at `now`.
-    pub(super) fn recover_at(&self, now: Instant, device: &Device) -> Instant {
+    pub(super) fn recover_at(&self, now: Instant, profile: &Profile) -> Instant {
         let Some(gap) = self.gap() else { return Instant::NEVER };
-        let times = self.give_up_times(gap, device).into_iter().chain([self.complain_at(gap)]);
+        let times = self.give_up_times(gap, profile).into_iter().chain([self.complain_at(gap)]);
         times.filter(|&at| at > now).fold(Instant::NEVER, Instant::min)
     }
 
@@ -117,7 +117,7 @@ impl DeviceConnection {
         // A segment is overheard a moment before it can be read, so only its start shows a gap.
         inquiry.gap = (inquiry.furthest.0 > received).then(|| {
             known.unwrap_or_else(|| {
-                step.device.link.note_lost_answer();
+                step.profile.link.note_lost_answer();
                 self.flights.iter_mut().for_each(|it| it.trail.is_delayed = true);
                 Gap { start: received, found_at: step.now, complaint_rounds: 0 }
             })
@@ -127,13 +127,14 @@ impl DeviceConnection {
 
     /// Finds the requests whose answers add up to all that the device has sent.
     fn count_answers(&mut self, step: &mut Step<'_>) {
-        let (now, device) = (step.now, &mut *step.device);
+        let (now, profile) = (step.now, &mut *step.profile);
         let Some((_, sent)) = self.inquiry.as_ref().map(|it| it.furthest) else { return };
         let first = self.flights.iter().take_while(|it| !it.trail.is_open()).count();
-        let is_plain = self.flights.iter().all(|it| device.link.answers_plainly(it.job.is_write()));
+        let is_plain =
+            self.flights.iter().all(|it| profile.link.answers_plainly(it.job.is_write()));
         // The missing bytes may be an earlier request's answer.
         let may_owe =
-            self.silences > 0 || self.sequels.awaits_any() || device.slow_commands.awaits_any();
+            self.silences > 0 || self.follow_ups.awaits_any() || profile.slow_commands.awaits_any();
         if may_owe || self.codec != Codec::Ids && !is_plain {
             return;
         }
@@ -145,7 +146,7 @@ impl DeviceConnection {
                 return;
             }
             let Some(len) = reply_length(flight.job.pdu()) else { return };
-            end += self.wire_len(flight, len, device);
+            end += self.wire_len(flight, len, profile);
             let is_exception = |it: &Flight| {
                 let data = reply_length(it.job.pdu()).map(|len| (len - EXCEPTION_LEN) as u64);
                 data == end.checked_sub(sent)
@@ -159,50 +160,50 @@ impl DeviceConnection {
                 for flight in self.flights.range_mut(first..=place) {
                     (flight.trail.answered_by, flight.trail.ask_at) = (Some(sent), Instant::NEVER);
                 }
-                device.quiet_until = device.quiet_until.max(now + device.settings.gap);
+                profile.quiet_until = profile.quiet_until.max(now + profile.settings.gap);
                 return;
             }
         }
     }
 
     /// How many bytes are still to come for `flight`, if its answer's PDU has this length.
-    fn wire_len(&self, flight: &Flight, pdu_len: usize, device: &Device) -> u64 {
-        let awaits_echo = self.codec == Codec::Rtu && device.echoes() && !flight.is_echoed;
+    fn wire_len(&self, flight: &Flight, pdu_len: usize, profile: &Profile) -> u64 {
+        let awaits_echo = self.codec == Codec::Rtu && profile.echoes() && !flight.is_echoed;
         let echo = if awaits_echo { flight.bytes.end - flight.bytes.start } else { 0 };
         echo + (self.codec.overhead() + pdu_len) as u64
     }
 
     fn should_give_up(&self, step: &Step<'_>, gap: Gap, end: u64) -> bool {
-        let (now, backlog) = (step.now, step.backlog());
-        let [for_write, for_any, for_none] = self.give_up_times(gap, step.device);
+        let (now, queue) = (step.now, step.queue());
+        let [for_write, for_any, for_none] = self.give_up_times(gap, step.profile);
         let holds_back_others = self.flights.iter().any(|it| it.trail.answered_by != Some(end));
-        let is_due = self.can_repeat(step.device)
-            || now >= for_write && backlog.writes > 0 && self.room(now, step.device) == 0
-            || now >= for_any && (holds_back_others || backlog.writes + backlog.polls > 0)
+        let is_due = self.can_repeat(step.profile)
+            || now >= for_write && queue.has_writes() && self.room(now, step.profile) == 0
+            || now >= for_any && (holds_back_others || queue.has_requests())
             || now >= for_none;
         // The gate would have to run its retry, or else stop the station's like commands for a while.
         let is_needed = |it: &Flight| {
             it.trail.answered_by == Some(end)
-                && matches!(&it.job, Job::Write(permit, _) if !permit.has_own_id())
+                && matches!(&it.job, Job::Write(permit, _) if !permit.has_own_id)
         };
         // A firewall may have stopped the last filler.
         is_due && !self.flights.iter().any(is_needed) && !self.stream.awaits_filler()
     }
 
     /// Whether a read may be asked again. One that a write has followed must not see that write.
-    fn can_repeat(&self, device: &Device) -> bool {
+    fn can_repeat(&self, profile: &Profile) -> bool {
         self.flights.iter().all(|it| !it.job.is_write())
             && self.repeats.rounds < REPEATS_MAX
-            && !device.is_single_use()
+            && !profile.is_single_use()
     }
 
     /// When to give the oldest answer up if a write can't be sent for it, if any request waits for
     /// it, and if none does.
-    fn give_up_times(&self, gap: Gap, device: &Device) -> [Instant; 3] {
+    fn give_up_times(&self, gap: Gap, profile: &Profile) -> [Instant; 3] {
         let Some((oldest, newest)) = self.flights.front().zip(self.flights.back()) else {
             return [Instant::NEVER; 3];
         };
-        let answered_at = newest.sent_at + device.link.answered_within(newest.job.is_write());
+        let answered_at = newest.sent_at + profile.link.answered_within(newest.job.is_write());
         let coaxed_at = answered_at.max(gap.found_at + COAXING) + self.question_gap();
         [coaxed_at, gap.found_at + COAXING_MAX, oldest.timeout_at]
     }
@@ -211,13 +212,13 @@ impl DeviceConnection {
     fn give_up(&mut self, step: &mut Step<'_>, end: u64) -> Result<(), Trouble> {
         let repeated = self.repeats.fresh;
         while let Some(flight) = self.flights.pop_front_if(|it| it.trail.answered_by == Some(end)) {
-            self.shift.note_silence(step.device, &flight.job);
+            self.shift.note_silence(step.profile, &flight.job);
             // The missing bytes may have been noise of just that length.
             if self.codec != Codec::Ids {
-                let (job, can_repeat) = (&flight.job, self.can_repeat(step.device));
-                step.device.debts.enter(job.unit(), job.pdu());
+                let (job, can_repeat) = (&flight.job, self.can_repeat(step.profile));
+                step.profile.debts.enter(job.unit(), job.pdu());
                 if can_repeat {
-                    step.device.debts.probe_next(job.unit());
+                    step.profile.debts.probe_next(job.unit());
                 } else {
                     self.drop_repeats(step);
                 }
@@ -226,7 +227,7 @@ impl DeviceConnection {
                     continue;
                 }
             }
-            if !flight.job.is_write() && self.can_repeat(step.device) {
+            if !flight.job.is_write() && self.can_repeat(step.profile) {
                 self.repeats.push(flight.job);
                 self.flights.iter_mut().for_each(|later| later.trail.goes_again = true);
                 continue;
@@ -240,7 +241,7 @@ impl DeviceConnection {
         self.input.clear();
         self.unanswered = Default::default();
         (self.padding, self.short_reply_at, self.active_at) = (0, Instant::NEVER, step.now);
-        step.device.shapes.forget_replies();
+        step.profile.shapes.forget_replies();
         let (acknowledged, void) = (self.stream.acknowledged, self.stream.make_void(end));
         self.interject(step, Segment::Filler { acknowledged, void });
         // By Nagle's rule, the device keeps its next answer until this one is acknowledged.

@@ -3,7 +3,7 @@
 //! | module | its one job |
 //! | --- | --- |
 //! | this one | Sending |
-//! | `replies`, `order`, `sequels` | What comes back, whose it is if it has no id, and what follows exception 5 |
+//! | `replies`, `order`, `follow_ups` | What comes back, whose it is if it has no id, and what follows exception 5 |
 //! | `shifts` | Whether the device may have left part of a request unread |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
@@ -15,12 +15,12 @@
 mod arrival;
 mod closing;
 mod datagrams;
+mod follow_ups;
 mod inquiry;
 mod lost_answers;
 mod order;
 mod overdue;
 mod replies;
-mod sequels;
 mod shifts;
 mod timeouts;
 mod timers;
@@ -32,27 +32,27 @@ use std::time::Duration;
 use qgate_chain::DropReason;
 use qgate_modbus::function::LISTEN_ONLY;
 use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
-use qgate_prefetch::prefetch_end;
 use qgate_types::{Fifo, Instant};
 
+use self::follow_ups::FollowUps;
 use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
 use self::lost_answers::{HELD_BACK_MAX, Repeats};
 use self::overdue::Overdue;
-use self::sequels::Sequels;
 pub(crate) use self::shifts::Shift;
 use self::unanswered::Unanswered;
+use crate::barriers::Barrier;
 use crate::line::codec::Codec;
-use crate::line::device::{BROADCASTS_MAX, Device};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::{Circumstance, Trouble};
+use crate::line::profile::{BROADCASTS_MAX, Profile};
 use crate::line::sockets::{SocketId, SocketPath, Sockets};
 use crate::line::step::Step;
 use crate::line::stream::SocketStream;
 use crate::line::timing::{
     ACK_DELAY_USUAL, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part,
 };
-use crate::{Barrier, WriteResult};
+use crate::request::WriteResult;
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
 const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
@@ -117,29 +117,29 @@ pub(crate) struct DeviceConnection {
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
     repeats: Repeats,
-    sequels: Sequels,
+    follow_ups: FollowUps,
 }
 
 impl DeviceConnection {
     pub(crate) fn new(socket: SocketId, path: SocketPath, step: &Step<'_>) -> Self {
-        let (now, device) = (step.now, &*step.device);
+        let (now, profile) = (step.now, &*step.profile);
         Self {
             stream: SocketStream::new(socket, path),
             opened_at: now,
             // Without reads, only time can show that, and the device may soon close it for being idle.
-            probation: match device.settings.answers_reads {
-                true if device.speaks_udp() => Duration::MAX,
+            probation: match profile.settings.answers_reads {
+                true if profile.speaks_udp() => Duration::MAX,
                 true => REACTION_MAX,
                 false => UNREACHABLE_AFTER,
             },
-            active_at: now + device.settings.settle,
+            active_at: now + profile.settings.settle,
             first_answer_at: None,
             closes_by: None,
             requests: 0,
             answers: 0,
             has_written: false,
-            codec: device.codec(),
-            round_trip: device.ping_time(),
+            codec: profile.codec(),
+            round_trip: profile.ping_time(),
             flights: Fifo::default(),
             dated: 0,
             timed_from: 0,
@@ -163,25 +163,19 @@ impl DeviceConnection {
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
             repeats: Repeats::new(),
-            sequels: Sequels::default(),
+            follow_ups: FollowUps::default(),
         }
-    }
-
-    pub(crate) fn prefetch_buffers(&self) {
-        self.flights.prefetch();
-        prefetch_end(&self.output[..0]);
-        prefetch_end(&self.input);
     }
 
     /// How many more requests may be sent now.
-    pub(crate) fn room(&self, now: Instant, device: &Device) -> usize {
-        if self.barrier(now, device).is_some() {
+    pub(crate) fn room(&self, now: Instant, profile: &Profile) -> usize {
+        if self.barrier(now, profile).is_some() {
             return 0;
         }
-        let settings = &device.settings;
+        let settings = &profile.settings;
         let is_alone =
-            self.codec != Codec::Ids || !settings.gap.is_zero() || device.is_single_use();
-        let limit = if is_alone { 1 } else { device.speed.window(settings) };
+            self.codec != Codec::Ids || !settings.gap.is_zero() || profile.is_single_use();
+        let limit = if is_alone { 1 } else { profile.speed.window(settings) };
         if self.is_idle() {
             return limit;
         }
@@ -242,7 +236,7 @@ impl DeviceConnection {
         self.output.clear();
         for job in jobs.drain(..) {
             match leaves_at < job.send_by() {
-                true => self.stage(job, (step.now, sent_at), step.device),
+                true => self.stage(job, (step.now, sent_at), step.profile),
                 false => job.finish(step, WriteResult::NotSent(DropReason::Late)),
             }
         }
@@ -270,14 +264,14 @@ impl DeviceConnection {
         }
     }
 
-    fn stage(&mut self, job: Job, (chosen_at, sent_at): (Instant, Instant), device: &mut Device) {
-        let mut transaction = self.codec.next_transaction(device.last_transaction);
-        while self.sequels.may_begin(&transaction.to_be_bytes())
-            || self.shift.shuns(device, transaction)
+    fn stage(&mut self, job: Job, (chosen_at, sent_at): (Instant, Instant), profile: &mut Profile) {
+        let mut transaction = self.codec.next_transaction(profile.last_transaction);
+        while self.follow_ups.may_begin(&transaction.to_be_bytes())
+            || self.shift.shuns(profile, transaction)
         {
             transaction = self.codec.next_transaction(transaction);
         }
-        device.last_transaction = transaction;
+        profile.last_transaction = transaction;
         let start = self.stream.written + self.output.len() as u64;
         let frame = Frame { transaction, unit: job.unit(), pdu: job.pdu() };
         self.codec.encode(frame, &mut self.output);
@@ -287,57 +281,57 @@ impl DeviceConnection {
             Circumstance::Pipelined
         } else if self.answers == 0 {
             Circumstance::FreshConnection
-        } else if self.silences == 0 && sent_at < self.active_at + device.settings.gap + TURNAROUND
+        } else if self.silences == 0 && sent_at < self.active_at + profile.settings.gap + TURNAROUND
         {
             Circumstance::BackToBack
         } else {
             Circumstance::Ordinary
         };
         // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
-        let is_trial = self.requests > 0 && device.is_single_use();
-        let patience = if is_trial { device.speed.answer_patience() } else { Duration::MAX };
+        let is_trial = self.requests > 0 && profile.is_single_use();
+        let patience = if is_trial { profile.speed.answer_patience() } else { Duration::MAX };
         // If this process is paused, a read without an id must not come out among a successor's.
         let leaves_by = match self.codec == Codec::Ids || job.is_write() {
             true => job.send_by(),
-            false => chosen_at + device.settings.timeout.clamp(ACK_DELAY_USUAL, READ_LIFE_MAX),
+            false => chosen_at + profile.settings.timeout.clamp(ACK_DELAY_USUAL, READ_LIFE_MAX),
         };
         let flight = Flight {
             leaves_by,
             transaction,
             bytes,
             sent_at,
-            timeout_at: sent_at + patience.min(device.settings.timeout),
-            turn: device.probe.turn(),
+            timeout_at: sent_at + patience.min(profile.settings.timeout),
+            turn: profile.probe.turn(),
             has_missed_fence: false,
             was_ack_delayed: false,
             stalled_at: None,
             is_watched: false,
             missing_at: Instant::default(),
             arrived_by: Instant::NEVER,
-            is_broadcast: device.is_broadcast(job.unit()),
+            is_broadcast: profile.is_broadcast(job.unit()),
             is_echoed: false,
             odd_reply: None,
             needs_proof: false,
             circumstance,
-            trail: self.new_trail(&job, sent_at, device),
+            trail: self.new_trail(&job, sent_at, profile),
             job,
         };
         if flight.is_broadcast {
-            self.pause_after_broadcast(&flight, sent_at, device);
+            self.pause_after_broadcast(&flight, sent_at, profile);
         } else {
-            device.health.silent_since.get_or_insert(sent_at);
+            profile.health.silent_since.get_or_insert(sent_at);
         }
         if self.codec != Codec::Ids {
-            device.adapter.note_request(sent_at);
+            profile.adapter.note_request(sent_at);
             if !flight.is_broadcast {
-                device.debts.meet(flight.job.unit());
+                profile.debts.meet(flight.job.unit());
             }
         }
         if !flight.job.is_probe() {
-            device.units.note_request(flight.job.unit(), flight.job.is_write(), sent_at);
+            profile.units.note_request(flight.job.unit(), flight.job.is_write(), sent_at);
         }
         if flight.job.pdu().starts_with(&LISTEN_ONLY) {
-            device.listener = Some((flight.job.unit(), sent_at));
+            profile.listener = Some((flight.job.unit(), sent_at));
         }
         self.has_written |= flight.job.is_write();
         self.flights.push_back(flight);
@@ -345,42 +339,43 @@ impl DeviceConnection {
     }
 
     /// Keeps the line quiet until the units have had a broadcast that reached the device `at`.
-    fn pause_after_broadcast(&self, flight: &Flight, at: Instant, device: &mut Device) {
+    fn pause_after_broadcast(&self, flight: &Flight, at: Instant, profile: &mut Profile) {
         let pause = match self.codec {
             Codec::Rtu => {
                 let bytes = (flight.bytes.end - flight.bytes.start) as u32;
-                let on_the_line = rtu::line_time(bytes, device.settings.baud.unwrap_or(BAUD_USUAL));
-                on_the_line + TURNAROUND.max(device.settings.gap)
+                let on_the_line =
+                    rtu::line_time(bytes, profile.settings.baud.unwrap_or(BAUD_USUAL));
+                on_the_line + TURNAROUND.max(profile.settings.gap)
             }
-            Codec::Ids | Codec::Order(_) => TCP_TURNAROUND.max(device.settings.gap),
+            Codec::Ids | Codec::Order(_) => TCP_TURNAROUND.max(profile.settings.gap),
         };
-        device.quiet_until = device.quiet_until.max(at + pause);
+        profile.quiet_until = profile.quiet_until.max(at + pause);
     }
 
-    fn barrier(&self, now: Instant, device: &Device) -> Option<Barrier> {
+    fn barrier(&self, now: Instant, profile: &Profile) -> Option<Barrier> {
         let broadcasts = || self.flights.iter().filter(|it| it.is_broadcast).count();
-        if now < self.ready_at(device) {
+        if now < self.ready_at(profile) {
             Some(Barrier::Pause)
         } else if self.flights.back()?.trail.goes_again {
             Some(Barrier::Repeat)
-        } else if self.shift.is_tested() || device.may_misread(&self.flights.back()?.job) {
+        } else if self.shift.is_tested() || profile.may_misread(&self.flights.back()?.job) {
             Some(Barrier::Unfamiliar)
         } else if self.fence_limit() <= now + ACK_POLL {
             Some(Barrier::Expiry)
         } else {
-            (device.settings.broadcast_unit_0 && broadcasts() >= BROADCASTS_MAX)
+            (profile.settings.broadcast_unit_0 && broadcasts() >= BROADCASTS_MAX)
                 .then_some(Barrier::Broadcasts)
         }
     }
 
     /// Nothing is sent before this.
-    fn ready_at(&self, device: &Device) -> Instant {
-        let ready_at = device.quiet_until.max(self.opened_at + device.settings.settle);
+    fn ready_at(&self, profile: &Profile) -> Instant {
+        let ready_at = profile.quiet_until.max(self.opened_at + profile.settings.settle);
         match self.codec {
             Codec::Ids => ready_at,
-            _ => {
-                ready_at.max(device.debts.silent_until()).max(device.slow_commands.awaited_until())
-            }
+            _ => ready_at
+                .max(profile.debts.silent_until())
+                .max(profile.slow_commands.awaited_until()),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Whose reply it is, where replies carry no ids. [`Debts`](crate::line::device::Debts) has the rule.
+//! Whose reply it is, where replies carry no ids. [`Debts`](crate::line::profile::Debts) has the rule.
 
 use qgate_config::AfterException5;
 use qgate_modbus::function::sets_addresses;
@@ -7,9 +7,9 @@ use qgate_modbus::{Access, Exception, Frame};
 use super::DeviceConnection;
 use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::Codec;
-use crate::line::device::{Device, Fit, Lead, Withheld};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
+use crate::line::profile::{Fit, Lead, Profile, Withheld};
 use crate::line::step::Step;
 
 /// What has become known of a reply that may have been a copy.
@@ -26,37 +26,37 @@ impl DeviceConnection {
     pub(super) fn take_in_order(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
         let Some(place) = self.flights.iter().position(|it| !it.is_broadcast) else { return false };
         self.stream.refresh_acknowledged(step.sockets);
-        let (flight, device) = (&mut self.flights[place], &mut *step.device);
-        let (asked, dialect) = (flight.job.unit(), device.settings.dialect());
-        let fit = device.shapes.fit(dialect, asked, flight.job.pdu(), reply.pdu);
-        let may_be_copy = fit < Fit::Exact && device.shapes.is_repeat(reply);
+        let (flight, profile) = (&mut self.flights[place], &mut *step.profile);
+        let (asked, dialect) = (flight.job.unit(), profile.settings.dialect());
+        let fit = profile.shapes.fit(dialect, asked, flight.job.pdu(), reply.pdu);
+        let may_be_copy = fit < Fit::Exact && profile.shapes.is_repeat(reply);
         if flight.bytes.end > self.stream.acknowledged
             || fit == Fit::None
             || fit == Fit::Odd && may_be_copy
         {
             return false;
         }
-        device.debts.meet(reply.unit);
-        let fits = |unit, pdu: &[u8]| device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
+        profile.debts.meet(reply.unit);
+        let fits = |unit, pdu: &[u8]| profile.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd;
         // The chain has every earlier leader's writes, and no read's reply looks like a confirmation.
-        if (device.debts.has_unknown(asked) || device.debts.is_unsure(asked))
+        if (profile.debts.has_unknown(asked) || profile.debts.is_unsure(asked))
             && fit == Fit::Exact
             && sets_addresses(reply.pdu[0])
-            && !step.queue.may_owe_write(asked)
-            && !device.debts.requests(asked).any(|(unit, pdu)| fits(unit, pdu))
-            && !device.debts.rule_out_unknown(asked, flight.sent_at)
+            && !step.cell.details.owing_units.contains(&asked)
+            && !profile.debts.requests(asked).any(|(unit, pdu)| fits(unit, pdu))
+            && !profile.debts.rule_out_unknown(asked, flight.sent_at)
         {
             let flight = self.flights.take(place);
             self.note_answer(step, &flight, reply.pdu);
             flight.finish_arrived(step, Some(reply.pdu));
             return true;
         }
-        let debtor = device.debts.debtor(asked, reply.unit, fits);
+        let debtor = profile.debts.debtor(asked, reply.unit, fits);
         if may_be_copy {
             // A unit that clamps to the value of the last write confirms with these very bytes.
-            if debtor.is_none() && !device.debts.is_owing(asked) {
-                if device.settings.answers_reads && !device.is_single_use() {
-                    let wait = (device.settings.timeout / 2).max(device.speed.answer_patience());
+            if debtor.is_none() && !profile.debts.is_owing(asked) {
+                if profile.settings.answers_reads && !profile.is_single_use() {
+                    let wait = (profile.settings.timeout / 2).max(profile.speed.answer_patience());
                     flight.timeout_at = flight.timeout_at.min(step.now + wait);
                     flight.needs_proof = true;
                 }
@@ -65,7 +65,7 @@ impl DeviceConnection {
             return false;
         }
         if fit == Fit::Odd {
-            if debtor.is_none_or(|it| it == asked && device.debts.has_unknown(it)) {
+            if debtor.is_none_or(|it| it == asked && profile.debts.has_unknown(it)) {
                 (flight.odd_reply, flight.needs_proof) = (Some(reply.pdu.to_vec()), false);
             }
             return false;
@@ -73,30 +73,30 @@ impl DeviceConnection {
         // That write may have come in after the unit's probes, and then this one's own reply follows.
         // An exception 5 that an answer may follow is noted at once, which holds up the next write.
         let is_final = !is_acknowledgement(reply.pdu)
-            || device.settings.after_exception_5 == Some(AfterException5::Nothing);
+            || profile.settings.after_exception_5 == Some(AfterException5::Nothing);
         if flight.job.is_write()
             && is_final
-            && !device.debts.is_owing(asked)
-            && device.can_vet_connections()
-            && step.queue.inherits_write(asked)
+            && !profile.debts.is_owing(asked)
+            && profile.can_vet_connections()
+            && step.cell.details.inherited_units.contains(&asked)
         {
             (flight.odd_reply, flight.needs_proof) = (Some(reply.pdu.to_vec()), true);
             flight.timeout_at = step.now;
             return true;
         }
-        device.shapes.note_reply(reply, fit);
+        profile.shapes.note_reply(reply, fit);
         let flight = self.flights.take(place);
         let now = step.now;
-        let pace = device.speed.answer_patience().max(now.since(flight.sent_at));
-        device.debts.note_reply(asked, now, pace, device.settings.timeout);
+        let pace = profile.speed.answer_patience().max(now.since(flight.sent_at));
+        profile.debts.note_reply(asked, now, pace, profile.settings.timeout);
         let has_size = flight.job.is_probe() && Exception::of_reply(reply.pdu).is_none();
-        let can_ask_again = has_size || !flight.job.is_probe() && device.settings.answers_reads;
-        let is_proof = debtor.is_none() && !(can_ask_again && device.debts.take_doubt(asked));
+        let can_ask_again = has_size || !flight.job.is_probe() && profile.settings.answers_reads;
+        let is_proof = debtor.is_none() && !(can_ask_again && profile.debts.take_doubt(asked));
         if debtor.is_none() && has_size && fit == Fit::Exact {
-            device.debts.note_proof(asked, flight.job.pdu(), device.settings.probe_pdu());
+            profile.debts.note_proof(asked, flight.job.pdu(), profile.settings.probe_pdu());
         }
         if is_proof {
-            device.debts.clear(asked);
+            profile.debts.clear(asked);
             self.end_doubt(step, asked, Verdict::Own);
             self.note_answer(step, &flight, reply.pdu);
             flight.finish_arrived(step, Some(reply.pdu));
@@ -104,27 +104,27 @@ impl DeviceConnection {
         }
         let is_same_read = matches!(flight.job, Job::Poll(_))
             && (reply.unit, fit, Exception::of_reply(reply.pdu)) == (asked, Fit::Exact, None)
-            && device.debts.serve_stuck(asked, flight.job.pdu(), |unit, pdu| {
-                device.settings.classify(pdu) != Ok(Access::Read)
-                    || device.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd
+            && profile.debts.serve_stuck(asked, flight.job.pdu(), |unit, pdu| {
+                profile.settings.classify(pdu) != Ok(Access::Read)
+                    || profile.shapes.fit(dialect, unit, pdu, reply.pdu) > Fit::Odd
             });
         self.unanswered.note_stray_reply(reply.pdu);
         match debtor {
-            Some(other) if other != asked => device.note_unsure(&flight.job),
-            _ => device.debts.enter(asked, flight.job.pdu()),
+            Some(other) if other != asked => profile.note_unsure(&flight.job),
+            _ => profile.debts.enter(asked, flight.job.pdu()),
         }
         // An exception, or a station's reply, is too much like what an earlier leader may be owed.
         // So is any reply that comes after a stall.
-        let is_prompt_probe = has_size && !device.debts.has_ignored_probe(asked);
+        let is_prompt_probe = has_size && !profile.debts.has_ignored_probe(asked);
         let is_struck_off = debtor.is_none()
-            || (is_prompt_probe || !device.debts.is_unsure(asked))
-                && device.strike_off([reply.unit, asked], reply.pdu) == Some(asked);
+            || (is_prompt_probe || !profile.debts.is_unsure(asked))
+                && profile.strike_off([reply.unit, asked], reply.pdu) == Some(asked);
         // Each such answer shortens the list, until one size is missing from it.
-        if has_size && is_struck_off && fit == Fit::Exact && device.debts.hurry(asked) {
-            self.shift.note_silence(device, &flight.job);
+        if has_size && is_struck_off && fit == Fit::Exact && profile.debts.hurry(asked) {
+            self.shift.note_silence(profile, &flight.job);
             self.note_life(step, &flight);
         } else if is_same_read {
-            device.units.note_answer(asked, flight.job.pdu());
+            profile.units.note_answer(asked, flight.job.pdu());
             self.end_unproved(step, flight, Some(reply.pdu));
         } else {
             self.withhold(step, flight, debtor.unwrap_or(asked), reply);
@@ -135,8 +135,8 @@ impl DeviceConnection {
     /// Ends `flight` without `reply`, which `debtor` may have owed.
     fn withhold(&mut self, step: &mut Step<'_>, flight: Flight, debtor: u8, reply: Frame<'_>) {
         self.end_doubt(step, flight.job.unit(), Verdict::Unknown);
-        let (device, job) = (&mut *step.device, &flight.job);
-        let (now, timeout) = (step.now, device.settings.timeout);
+        let (profile, job) = (&mut *step.profile, &flight.job);
+        let (now, timeout) = (step.now, profile.settings.timeout);
         let is_odd = flight.odd_reply.as_deref() == Some(reply.pdu);
         let withheld = Withheld {
             debtor,
@@ -149,19 +149,19 @@ impl DeviceConnection {
             is_signed: reply.unit == job.unit(),
             rtu_unit: (self.codec == Codec::Rtu).then_some(reply.unit),
         };
-        device.debts.await_silence(withheld, now, timeout);
+        profile.debts.await_silence(withheld, now, timeout);
         if is_acknowledgement(reply.pdu) {
-            let Device { slow_commands, settings, .. } = device;
+            let Profile { slow_commands, settings, .. } = profile;
             slow_commands.note_exception(settings, now, (job.unit(), job.pdu()[0]), None);
         }
         if matches!(job, Job::Poll(_)) {
-            device.probe.note_withheld_poll(now, timeout);
-            if device.debts.is_stuck(job.unit()) && device.settings.back_off_dead_units {
-                device.units.note_vain_poll(
+            profile.probe.note_withheld_poll(now, timeout);
+            if profile.debts.is_stuck(job.unit()) && profile.settings.back_off_dead_units {
+                profile.units.note_vain_poll(
                     job.unit(),
                     now,
                     2 * timeout,
-                    step.queue.backlog().expired_writes,
+                    step.device.queue.expired_writes,
                 );
             }
         }
@@ -170,12 +170,12 @@ impl DeviceConnection {
 
     /// Ends `flight`, whose reply has left its unit in debt.
     fn end_unproved(&mut self, step: &mut Step<'_>, flight: Flight, answer: Option<&[u8]>) {
-        let device = &mut *step.device;
+        let profile = &mut *step.profile;
         // The device serves this connection, and a write's confirmation may yet end the debt.
-        if device.debts.is_stuck(flight.job.unit()) && !device.probe.is_draining() {
-            device.probe.note_answer(flight.turn, None, step.now);
+        if profile.debts.is_stuck(flight.job.unit()) && !profile.probe.is_draining() {
+            profile.probe.note_answer(flight.turn, None, step.now);
         }
-        self.shift.note_silence(device, &flight.job);
+        self.shift.note_silence(profile, &flight.job);
         self.note_life(step, &flight);
         flight.finish_arrived(step, answer);
     }
@@ -186,24 +186,24 @@ impl DeviceConnection {
         let Some(reply) = self.flights[0].odd_reply.clone() else { return false };
         let flight = self.flights.take(0);
         let unit = flight.job.unit();
-        if step.device.debts.is_owing(unit) {
-            step.device.debts.enter(unit, flight.job.pdu());
+        if step.profile.debts.is_owing(unit) {
+            step.profile.debts.enter(unit, flight.job.pdu());
             self.withhold(step, flight, unit, Frame { transaction: 0, unit, pdu: &reply });
             return true;
         }
-        self.shift.note_silence(step.device, &flight.job);
+        self.shift.note_silence(step.profile, &flight.job);
         // A better reply may only be late.
-        step.device.note_lost(&flight.job);
+        step.profile.note_lost(&flight.job);
         let dialect = step.settings().dialect();
-        if step.device.shapes.fit(dialect, unit, flight.job.pdu(), &reply) == Fit::Odd {
-            step.device.shapes.note_habit(unit, flight.job.pdu(), &reply);
+        if step.profile.shapes.fit(dialect, unit, flight.job.pdu(), &reply) == Fit::Odd {
+            step.profile.shapes.note_habit(unit, flight.job.pdu(), &reply);
             step.note(Trouble::OddReply(unit));
         }
         self.note_life(step, &flight);
         match flight.needs_proof && self.doubted.is_none() {
             true => self.doubted = Some(Box::new(flight)),
             false => {
-                step.device.debts.note_faint(unit);
+                step.profile.debts.note_faint(unit);
                 flight.finish_arrived(step, Some(&reply));
             }
         }
@@ -221,7 +221,7 @@ impl DeviceConnection {
     pub(super) fn end_doubt(&mut self, step: &mut Step<'_>, unit: u8, verdict: Verdict<'_>) {
         let Some(mut flight) = self.doubted.take_if(|it| it.job.unit() == unit) else { return };
         let kept = flight.odd_reply.take();
-        let Device { shapes, settings, .. } = &*step.device;
+        let Profile { shapes, settings, .. } = &*step.profile;
         let fits_exactly = |reply: &[u8]| {
             shapes.fit(settings.dialect(), unit, flight.job.pdu(), reply) == Fit::Exact
         };

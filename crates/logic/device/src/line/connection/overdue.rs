@@ -12,9 +12,9 @@ use qgate_types::Instant;
 
 use super::DeviceConnection;
 use super::timers::patience;
-use crate::line::device::Device;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::Sockets;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_MAX, ACK_DELAY_USUAL, ACK_POLL};
@@ -99,7 +99,7 @@ impl DeviceConnection {
         let checked_before = std::mem::replace(&mut self.acknowledgements_checked_at, now);
         let is_lost = |flight: &Flight| {
             let has_expired = now >= flight.job.send_by();
-            now >= self.give_up_at(flight, step.device)
+            now >= self.give_up_at(flight, step.profile)
                 || has_expired && flight.bytes.end > self.stream.departed(step.sockets)
         };
         if self.unacknowledged().any(is_lost) {
@@ -118,11 +118,11 @@ impl DeviceConnection {
                 && checked_before < *send_by
                 && *send_by <= now
             {
-                step.queue.handle_unacknowledged(permit);
+                step.device.hold_for(step.output, permit);
             }
         }
-        if !step.device.speaks_udp() {
-            self.watch_path(now, step.device);
+        if !step.profile.speaks_udp() {
+            self.watch_path(now, step.profile);
         }
 
         let acknowledged = self.stream.acknowledged;
@@ -130,7 +130,7 @@ impl DeviceConnection {
         let is_done = |flight: &Flight| flight.is_broadcast && flight.bytes.end <= acknowledged;
         while let Some(done) = self.flights.iter().position(is_done) {
             let arrived_at = checked_before - ACK_DELAY_USUAL;
-            self.pause_after_broadcast(&self.flights[done], arrived_at, step.device);
+            self.pause_after_broadcast(&self.flights[done], arrived_at, step.profile);
             self.abandon(step, done);
         }
         Ok(())
@@ -152,10 +152,10 @@ impl DeviceConnection {
     }
 
     /// Asks for pings while a request is overdue, and marks the requests that are still missing.
-    fn watch_path(&mut self, now: Instant, device: &Device) {
+    fn watch_path(&mut self, now: Instant, profile: &Profile) {
         // A write that left near its cutoff would be late long before the usual ping.
         let is_quick =
-            device.speed.acknowledges_writes_at_once() && !device.is_short_of_connections();
+            profile.speed.acknowledges_writes_at_once() && !profile.is_short_of_connections();
         for flight in self.flights.iter_mut().filter(|it| is_quick && !it.is_broadcast) {
             flight.is_watched |=
                 now >= (flight.sent_at + ACK_POLL).max(flight.job.send_by() - ACK_POLL);
@@ -166,7 +166,7 @@ impl DeviceConnection {
             pinged_at: now,
             is_answered: false,
             unanswered_since: None,
-            patient_until: flight.sent_at + patience(flight, device),
+            patient_until: flight.sent_at + patience(flight, profile),
             clear_since: None,
             told_by: Instant::default(),
         });
@@ -184,7 +184,7 @@ impl DeviceConnection {
         }
         // A stall that was put down to a quick device would hide a longer one.
         let clear_since = self.overdue.and_then(|it| it.clear_since);
-        let is_the_devices = device.speed.ack_patience() > ACK_DELAY_USUAL
+        let is_the_devices = profile.speed.ack_patience() > ACK_DELAY_USUAL
             || clear_since.is_some_and(|since| now >= since + ACK_POLL);
         for flight in self.flights.iter_mut().filter(|it| it.bytes.end > self.stream.acknowledged) {
             flight.was_ack_delayed |= is_the_devices && now >= flight.sent_at + ACK_DELAY_USUAL;

@@ -8,12 +8,13 @@ use qgate_modbus::{Exception, Frame, HEADER_LEN, Length, may_confirm_itself, rep
 use qgate_types::Instant;
 
 use super::DeviceConnection;
+use super::follow_ups;
 use super::order::Verdict;
-use super::sequels;
+use crate::border::RequestEvent;
 use crate::line::codec::{self, Codec, Garbled, Parsed};
-use crate::line::device::Device;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, FRAME_GAP, HANDSHAKE_WAIT};
@@ -56,7 +57,7 @@ impl DeviceConnection {
                 step.sockets.acknowledge(socket)?;
             }
             if !self.input.is_empty() && !self.is_readable {
-                step.device.link.note_oddity();
+                step.profile.link.note_oddity();
             }
         }
         self.is_readable = false;
@@ -72,7 +73,7 @@ impl DeviceConnection {
         self.short_reply_at = Instant::NEVER;
         let mut input = mem::take(&mut self.input);
         let used = self.take_frames(step, &input, is_all);
-        input.drain(..used.inspect_err(|_| step.device.health.bad_answers += 1)?);
+        input.drain(..used.inspect_err(|_| step.profile.health.bad_answers += 1)?);
         self.input = input;
         Ok(())
     }
@@ -89,8 +90,8 @@ impl DeviceConnection {
             // With nothing owed, padding or noise can't be the start of anything.
             let is_owed = !self.flights.is_empty()
                 || !self.abandoned.is_empty()
-                || self.sequels.may_begin(rest);
-            let length = match self.parse(rest, step.device) {
+                || self.follow_ups.may_begin(rest);
+            let length = match self.parse(rest, step.profile) {
                 Ok(Parsed::Reply { frame, length, padding }) => {
                     // A frame that was cut short ends with the start of the next, and garbage follows.
                     let is_next_owed = self.flights.len() + self.abandoned.len() > 1;
@@ -115,7 +116,7 @@ impl DeviceConnection {
                 }
                 Ok(Parsed::Echo(length)) => {
                     if self.flights.iter().any(|flight| !may_confirm_itself(flight.job.pdu())) {
-                        step.device.adapter.note_echo();
+                        step.profile.adapter.note_echo();
                     }
                     self.flights.iter_mut().for_each(|flight| flight.is_echoed = true);
                     length
@@ -130,7 +131,7 @@ impl DeviceConnection {
         Ok(input.len() - rest.len())
     }
 
-    fn parse<'a>(&self, input: &'a [u8], device: &Device) -> Result<Parsed<'a>, Garbled> {
+    fn parse<'a>(&self, input: &'a [u8], profile: &Profile) -> Result<Parsed<'a>, Garbled> {
         let mut awaited = self.flights.iter().filter(|flight| !flight.is_broadcast);
         let flight = match (self.codec, input) {
             (Codec::Ids, &[high, low, ..]) => {
@@ -145,13 +146,13 @@ impl DeviceConnection {
         match (self.codec, flight) {
             (Codec::Rtu, None) => Ok(Parsed::Noise(input.len())),
             (Codec::Rtu, Some(flight)) => {
-                let expects_echo = device.echoes() && !flight.is_echoed;
+                let expects_echo = profile.echoes() && !flight.is_echoed;
                 codec::parse_rtu(
                     input,
                     flight.request(),
                     &self.output,
                     expects_echo,
-                    device.adapter.padding(),
+                    profile.adapter.padding(),
                 )
             }
             _ if self.padding > 0 && !starts_reply() => Ok(Parsed::Noise(1)),
@@ -182,12 +183,12 @@ impl DeviceConnection {
         if !is_taken {
             self.unanswered.note_stray_reply(reply.pdu);
         }
-        if !is_taken && !self.sequels.take(step, reply) {
+        if !is_taken && !self.follow_ups.take(step, reply) {
             self.discard(step, bytes);
         }
         if self.codec == Codec::Rtu && Length::of_reply(reply.pdu) != Length::Open {
-            let (now, device) = (step.now, &mut *step.device);
-            device.quiet_until = device.quiet_until.max(now + device.adapter.note_end(now));
+            let (now, profile) = (step.now, &mut *step.profile);
+            profile.quiet_until = profile.quiet_until.max(now + profile.adapter.note_end(now));
         }
         bytes.len()
     }
@@ -197,7 +198,7 @@ impl DeviceConnection {
     fn take_by_id(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
         let position = self.flights.iter().position(|it| it.transaction == reply.transaction);
         if position.is_some_and(|it| it > 0) {
-            step.device.link.note_oddity();
+            step.profile.link.note_oddity();
         }
         if let Some(flight) = position.map(|position| self.flights.take(position)) {
             // The id came back, so the request and all before it have arrived.
@@ -214,7 +215,7 @@ impl DeviceConnection {
                 let (_, sent_at) = self.abandoned.remove(newer).expect("it has just been found");
                 // The newer ones may still lie in the device.
                 (self.silences, self.has_answered_late) = (self.silences.min(newer as u32), true);
-                if !step.device.is_broadcast(reply.unit) {
+                if !step.profile.is_broadcast(reply.unit) {
                     step.note(Trouble::Late { took: step.now.since(sent_at) });
                 }
             }
@@ -225,7 +226,7 @@ impl DeviceConnection {
 
     /// Learns what a reply shows even if it may be another request's: the device serves this connection.
     pub(super) fn note_life(&mut self, step: &mut Step<'_>, flight: &Flight) {
-        let (now, device) = (step.now, &mut *step.device);
+        let (now, profile) = (step.now, &mut *step.profile);
         self.answers += 1;
         if !flight.trail.goes_again {
             self.repeats.rounds = 0;
@@ -233,14 +234,15 @@ impl DeviceConnection {
         self.active_at = now;
         self.first_answer_at.get_or_insert(now);
         (self.silences, self.stray_bytes, self.stray_transaction) = (0, 0, None);
-        (device.health.answered_at, device.health.has_timed_out) = (Some(now), false);
-        device.health.silent_since = self.flights.front().map(|_| now);
-        device.probe.note_life(flight.job.is_probe());
+        (profile.health.answered_at, profile.health.has_timed_out) = (Some(now), false);
+        profile.health.silent_since = self.flights.front().map(|_| now);
+        profile.probe.note_life(flight.job.is_probe());
         if self.answers == 2 {
-            device.reuse.note_second_answer();
+            profile.reuse.note_second_answer();
         }
-        if !device.settings.gap.is_zero() {
-            device.quiet_until = device.quiet_until.max(step.sockets.now() + device.settings.gap);
+        if !profile.settings.gap.is_zero() {
+            profile.quiet_until =
+                profile.quiet_until.max(step.sockets.now() + profile.settings.gap);
         }
     }
 
@@ -248,34 +250,34 @@ impl DeviceConnection {
     pub(super) fn note_answer(&mut self, step: &mut Step<'_>, flight: &Flight, pdu: &[u8]) {
         let (now, job, had_noise) = (step.now, &flight.job, self.stray_bytes > 0);
         self.note_life(step, flight);
-        self.sequels.note_answer(step, flight, pdu);
-        self.shift.note_answer(step.device, job, pdu);
+        self.follow_ups.note_answer(step, flight, pdu);
+        self.shift.note_answer(step.profile, job, pdu);
         if job.is_probe() {
-            step.device.probe.note_own_answer(pdu);
+            step.profile.probe.note_own_answer(pdu);
         }
         self.unanswered_write.take_if(|&mut (_, end)| end <= flight.bytes.start);
         if self.stream.socket == SocketId::WRITES {
             Self::count_for_probe(step, flight, pdu);
-            step.device.has_unread_broadcast &= self.unanswered_write.is_some();
+            step.profile.has_unread_broadcast &= self.unanswered_write.is_some();
         }
-        let device = &mut *step.device;
-        device.health.note_answer(now, job.unit(), job.is_write(), pdu);
-        device.health.note_answered_in(flight.circumstance);
+        let profile = &mut *step.profile;
+        profile.health.note_answer(now, job.unit(), job.is_write(), pdu);
+        profile.health.note_answered_in(flight.circumstance);
         if self.codec == Codec::Rtu
             && !may_confirm_itself(job.pdu())
             && !flight.is_echoed
-            && device.adapter.note_no_echo(had_noise)
+            && profile.adapter.note_no_echo(had_noise)
         {
-            device.probe.demand();
+            profile.probe.demand();
         }
         if reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual)
             || Exception::of_reply(pdu) == Some(Exception::ACKNOWLEDGE)
         {
-            device.link.note_oddity();
+            profile.link.note_oddity();
         }
         let took = now.since(flight.sent_at);
-        device.round_trips.note_answer(took, flight.stalled_at.is_some());
-        self.round_trip = device.ping_time();
+        profile.round_trips.note_answer(took, flight.stalled_at.is_some());
+        self.round_trip = profile.ping_time();
         if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
             if took > COSTLY && Self::note_unit_failure(step, flight) {
                 step.note(Trouble::UnitDown(job.unit()));
@@ -283,30 +285,32 @@ impl DeviceConnection {
             return;
         }
         if Exception::of_reply(pdu) != Some(Exception::GATEWAY_NO_PATH) {
-            self.unanswered.take_ignored(flight).for_each(|it| step.queue.handle_ignored(it));
+            self.unanswered
+                .take_ignored(flight)
+                .for_each(|it| step.output.requests.push(RequestEvent::Ignored(it)));
         }
-        device.units.note_answer(job.unit(), job.pdu());
+        profile.units.note_answer(job.unit(), job.pdu());
         if job.is_probe() {
-            device.units.last_probed = Some(job.unit());
+            profile.units.last_probed = Some(job.unit());
         }
-        device.listener.take_if(|&mut (unit, since)| {
+        profile.listener.take_if(|&mut (unit, since)| {
             (unit == job.unit() || unit == 0) && since <= flight.sent_at
         });
         if flight.stalled_at.is_none() && !flight.trail.is_delayed {
-            device.link.note_answer(took, job.is_write());
-            let (was_slow, speed) = (device.speed.is_slow(), &mut device.speed);
+            profile.link.note_answer(took, job.is_write());
+            let (was_slow, speed) = (profile.speed.is_slow(), &mut profile.speed);
             speed.note_answer(now, took, job.is_write());
             speed.note_acknowledgement(took, flight.was_ack_delayed, job.is_write());
             if was_slow || speed.is_slow() {
-                step.queue.handle_answer_time(speed.answer_time());
+                step.device.queue.set_answer_time(speed.answer_time());
             }
         }
     }
 
     fn count_for_probe(step: &mut Step<'_>, Flight { job, turn, .. }: &Flight, pdu: &[u8]) {
-        let probe = &mut step.device.probe;
+        let probe = &mut step.profile.probe;
         if !probe.is_evaded_by(pdu) {
-            let timeout_at = step.now + step.device.settings.timeout;
+            let timeout_at = step.now + step.profile.settings.timeout;
             probe.note_answer(*turn, job.is_probe().then(|| job.unit()), timeout_at);
         } else if job.is_probe() && probe.note_evasion(step.now) {
             step.note(Trouble::ProbeIgnored);
@@ -317,31 +321,31 @@ impl DeviceConnection {
     pub(super) fn note_unit_failure(step: &mut Step<'_>, flight: &Flight) -> bool {
         let (now, job) = (step.now, &flight.job);
         let waited = now.since(flight.sent_at).min(step.settings().timeout);
-        let (backlog, device) = (step.backlog(), &mut *step.device);
-        if !device.settings.back_off_dead_units {
+        let (queue, profile) = (&step.device.queue, &mut *step.profile);
+        if !profile.settings.back_off_dead_units {
             return false;
         }
-        let backs_off = device.units.note_failure(job.unit(), job.is_write(), now, waited);
+        let backs_off = profile.units.note_failure(job.unit(), job.is_write(), now, waited);
         // A write that expires behind such polls never gets to show that its own unit is alive.
         let has_cost_a_write =
-            mem::replace(&mut device.units.expired_writes, backlog.expired_writes)
-                < backlog.expired_writes;
+            mem::replace(&mut profile.units.expired_writes, queue.expired_writes)
+                < queue.expired_writes;
         if has_cost_a_write && !backs_off && matches!(job, Job::Poll(_)) {
-            device.units.witness =
-                backlog.expired_unit.filter(|&it| it != job.unit() && device.may_witness(it));
+            profile.units.witness =
+                queue.expired_unit.filter(|&it| it != job.unit() && profile.may_witness(it));
         }
         backs_off
     }
 
     /// Returns the length of `bytes`.
     fn discard(&mut self, step: &mut Step<'_>, bytes: &[u8]) -> usize {
-        let device = &mut *step.device;
+        let profile = &mut *step.profile;
         self.stray_bytes += bytes.len();
-        device.link.note_oddity();
-        device.health.bad_answers += u64::from(self.padding == 0);
+        profile.link.note_oddity();
+        profile.health.bad_answers += u64::from(self.padding == 0);
         self.padding = self.padding.saturating_sub(bytes.len());
-        for stray in device.note_stray(bytes, step.now) {
-            sequels::take_without_id(step, &stray);
+        for stray in profile.note_stray(bytes, step.now) {
+            follow_ups::take_without_id(step, &stray);
             self.unanswered.note_stray_reply(&stray.reply);
             stray.debtor.inspect(|&unit| self.end_doubt(step, unit, Verdict::Better(&stray.reply)));
         }

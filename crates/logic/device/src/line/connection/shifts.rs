@@ -7,8 +7,8 @@
 use qgate_modbus::function::*;
 use qgate_modbus::{Frame, HEADER_LEN};
 
-use crate::line::device::Device;
 use crate::line::flight::Job;
+use crate::line::profile::Profile;
 
 /// With these bits, neither byte of a transaction id is a function.
 const INERT_ID: u16 = u16::from_be_bytes([EXCEPTION_BIT; 2]);
@@ -32,30 +32,30 @@ pub(crate) enum Shift {
 }
 
 impl Shift {
-    pub(super) fn note_answer(&mut self, device: &mut Device, job: &Job, answer: &[u8]) {
+    pub(super) fn note_answer(&mut self, profile: &mut Profile, job: &Job, answer: &[u8]) {
         if let Self::Tested { clears } = *self
             && job.is_probe()
         {
             let is_whole = answer[0] & !EXCEPTION_BIT == job.pdu()[0];
-            device.read_whole.extend(clears.filter(|_| is_whole));
+            profile.read_whole.extend(clears.filter(|_| is_whole));
             *self = if is_whole { Self::No } else { Self::Likely };
-        } else if device.has_misread(job, answer) {
-            self.suspect(device, job);
+        } else if profile.has_misread(job, answer) {
+            self.suspect(profile, job);
         }
     }
 
-    pub(super) fn note_silence(&mut self, device: &Device, job: &Job) {
-        if device.may_misread(job) && device.is_broadcast(job.unit()) {
-            self.suspect(device, job);
-        } else if self.is_tested() || device.may_misread(job) {
+    pub(super) fn note_silence(&mut self, profile: &Profile, job: &Job) {
+        if profile.may_misread(job) && profile.is_broadcast(job.unit()) {
+            self.suspect(profile, job);
+        } else if self.is_tested() || profile.may_misread(job) {
             *self = Self::Likely;
         }
     }
 
-    fn suspect(&mut self, device: &Device, job: &Job) {
-        let can_test = *self == Self::No && device.can_vet_connections();
+    fn suspect(&mut self, profile: &Profile, job: &Job) {
+        let can_test = *self == Self::No && profile.can_vet_connections();
         if job.pdu().len() > 1 {
-            *self = can_test.then(|| test_after(device, job)).flatten().unwrap_or(Self::Likely);
+            *self = can_test.then(|| test_after(profile, job)).flatten().unwrap_or(Self::Likely);
         }
     }
 
@@ -64,9 +64,9 @@ impl Shift {
     }
 
     /// Whether the next request must have another id than this.
-    pub(super) fn shuns(self, device: &Device, transaction: u16) -> bool {
+    pub(super) fn shuns(self, profile: &Profile, transaction: u16) -> bool {
         self.is_tested()
-            && device.settings.fixed_transaction.is_none()
+            && profile.settings.fixed_transaction.is_none()
             && transaction & INERT_ID != INERT_ID
     }
 
@@ -79,10 +79,11 @@ impl Shift {
 
 /// The test for `job`, unless a server that had left its body unread might find a command in that
 /// and the probe.
-fn test_after(device: &Device, job: &Job) -> Option<Shift> {
-    let unit = if device.is_broadcast(job.unit()) { device.probe_unit(None)? } else { job.unit() };
-    let (body, pdu) = (&job.pdu()[1..], device.probe_pdu(unit));
-    let transaction = device.settings.fixed_transaction.unwrap_or(INERT_ID);
+fn test_after(profile: &Profile, job: &Job) -> Option<Shift> {
+    let unit =
+        if profile.is_broadcast(job.unit()) { profile.probe_unit(None)? } else { job.unit() };
+    let (body, pdu) = (&job.pdu()[1..], profile.probe_pdu(unit));
+    let transaction = profile.settings.fixed_transaction.unwrap_or(INERT_ID);
     let mut bytes = body.to_vec();
     Frame { transaction, unit, pdu: &pdu }.encode(&mut bytes);
 
@@ -101,8 +102,8 @@ fn test_after(device: &Device, job: &Job) -> Option<Shift> {
             continue;
         }
         let passes_for_probe =
-            function == pdu[0] && start != body.len() && !device.settings.has_ids();
-        if passes_for_probe || may_be_command(function, device) {
+            function == pdu[0] && start != body.len() && !profile.settings.has_ids();
+        if passes_for_probe || may_be_command(function, profile) {
             return None;
         }
         let end = start + HEADER_LEN + 1;
@@ -115,10 +116,10 @@ fn test_after(device: &Device, job: &Job) -> Option<Shift> {
 }
 
 /// The specification assigns or reserves these codes, or leaves them to vendors.
-fn may_be_command(function: u8, device: &Device) -> bool {
+fn may_be_command(function: u8, profile: &Profile) -> bool {
     match function {
         ..=READ_INPUT_REGISTERS | EXCEPTION_BIT.. => false,
         WRITE_COIL..=READ_FIFO | 41..=43 | 65..=72 | 90 | 91 | 100..=110 | 125..=127 => true,
-        _ => device.familiar & 1 << function != 0,
+        _ => profile.familiar & 1 << function != 0,
     }
 }

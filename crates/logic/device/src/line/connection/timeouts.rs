@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{DeviceConnection, Shift};
+use crate::border::RequestEvent;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
@@ -19,23 +20,23 @@ impl DeviceConnection {
         }
         self.silences += 1;
         let flight = &self.flights[0];
-        step.device.speed.note_timeout(flight.sent_at, flight.timeout_at);
+        step.profile.speed.note_timeout(flight.sent_at, flight.timeout_at);
         let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
         let has_stopped = self.codec != Codec::Ids
             && self.silences == 1
             && self.answers == 1
-            && step.device.units.last_heard == Some(flight.job.unit())
-            && step.device.reuse.note_stop();
-        if self.answers == 1 && (step.device.is_single_use() || is_hung || has_stopped) {
+            && step.profile.units.last_heard == Some(flight.job.unit())
+            && step.profile.reuse.note_stop();
+        if self.answers == 1 && (step.profile.is_single_use() || is_hung || has_stopped) {
             return Err(Trouble::SingleUse);
         }
         let (now, unit, timeout) = (step.now, flight.job.unit(), step.settings().timeout);
         match &flight.job {
             Job::Write(permit, _) if self.is_shown_ignored(flight) => {
-                step.queue.handle_ignored(permit.write());
+                step.output.requests.push(RequestEvent::Ignored(permit.write));
             }
             Job::Write(permit, _) => {
-                let seemed_alive = !step.device.units.is_failing(unit);
+                let seemed_alive = !step.profile.units.is_failing(unit);
                 self.unanswered.push(permit, self.stream.written, seemed_alive);
             }
             _ => {}
@@ -43,36 +44,36 @@ impl DeviceConnection {
         let backs_off = Self::note_unit_failure(step, flight);
         let is_ignored = matches!(flight.job, Job::Poll(_))
             && step.settings().back_off_dead_units
-            && step.device.units.note_ignored(unit, flight.job.pdu(), now, timeout);
-        let is_new = step.device.health.answered_at.is_none();
-        let circumstance = step.device.health.blame(now, flight.circumstance);
+            && step.profile.units.note_ignored(unit, flight.job.pdu(), now, timeout);
+        let is_new = step.profile.health.answered_at.is_none();
+        let circumstance = step.profile.health.blame(now, flight.circumstance);
         let trouble = match self.stray_transaction {
             _ if !self.input.is_empty() => Trouble::CutShort { timeout },
             Some(got) if got != flight.transaction => Trouble::WrongId(got),
             _ if flight.job.is_probe() && is_new => Trouble::never_answered(step.settings()),
             _ if flight.job.is_probe() => Trouble::ProbeIgnored,
-            _ if unit == 0 && step.device.units.last_heard != Some(0) => Trouble::SilentUnitZero,
+            _ if unit == 0 && step.profile.units.last_heard != Some(0) => Trouble::SilentUnitZero,
             _ if is_ignored => Trouble::poll_ignored(unit, flight.job.pdu()),
             _ if backs_off => Trouble::UnitDown(unit),
             _ => Trouble::silence(unit, circumstance, step.settings()),
         };
-        let is_owed = !flight.job.is_probe() && step.device.units.last_heard == Some(unit);
-        step.device.health.note_timeout(is_owed && !is_ignored);
+        let is_owed = !flight.job.is_probe() && step.profile.units.last_heard == Some(unit);
+        step.profile.health.note_timeout(is_owed && !is_ignored);
         // Without ids, most devices then send the late answer to nobody.
         let is_spoilt = self.codec != Codec::Ids
             && (self.unanswered.is_empty()
-                || step.device.is_single_use()
+                || step.profile.is_single_use()
                 || !step.settings().answers_reads);
         if is_spoilt || !self.input.is_empty() || self.silences >= SILENCES_MAX {
             return Err(trouble);
         }
-        if step.device.speaks_udp() {
+        if step.profile.speaks_udp() {
             let is_of_a_unit =
                 matches!(trouble, Trouble::UnitDown(_) | Trouble::PollIgnored { .. });
             return Err(if is_of_a_unit { trouble } else { Trouble::NoDatagram(unit) });
         }
         if self.codec != Codec::Ids {
-            step.device.note_lost(&flight.job);
+            step.profile.note_lost(&flight.job);
         }
         step.note(trouble);
         self.abandon(step, 0);
@@ -85,10 +86,10 @@ impl DeviceConnection {
         while let Some(oldest) = self.flights.front()
             && !oldest.job.is_write()
             && oldest.bytes.end <= self.stream.acknowledged
-            && step.now >= oldest.sent_at + step.device.speed.answer_patience()
+            && step.now >= oldest.sent_at + step.profile.speed.answer_patience()
         {
             if self.codec != Codec::Ids {
-                step.device.note_lost(&oldest.job);
+                step.profile.note_lost(&oldest.job);
             }
             self.silences += 1;
             self.abandon(step, 0);
@@ -104,21 +105,21 @@ impl DeviceConnection {
             self.abandoned.truncate(ABANDONED_MAX - 1);
             self.abandoned.push_front((flight.transaction, flight.sent_at));
         }
-        self.shift.note_silence(step.device, &flight.job);
+        self.shift.note_silence(step.profile, &flight.job);
         if flight.is_broadcast && self.shift == Shift::Likely {
             // The reset would take it along if it were still unread, as behind an earlier broadcast.
             let earlier = if self.has_unanswered_write() { REACTION_MAX } else { Duration::ZERO };
-            let read_by = step.now + earlier + 2 * step.device.speed.longer_answer_time();
-            step.device.quiet_until = step.device.quiet_until.max(read_by);
+            let read_by = step.now + earlier + 2 * step.profile.speed.longer_answer_time();
+            step.profile.quiet_until = step.profile.quiet_until.max(read_by);
         }
         if flight.job.is_write() {
             self.unanswered_write = Some((flight.job.unit(), flight.bytes.end));
-            step.device.has_unread_broadcast |= flight.is_broadcast;
+            step.profile.has_unread_broadcast |= flight.is_broadcast;
         } else if flight.job.is_probe() {
-            step.device.probe.note_failure();
+            step.profile.probe.note_failure();
             // A device that answers nothing may only be starting up.
-            if step.device.health.answered_at > Some(flight.sent_at) {
-                step.device.probe.note_silence();
+            if step.profile.health.answered_at > Some(flight.sent_at) {
+                step.profile.probe.note_silence();
             }
         }
         flight.finish_arrived(step, None);

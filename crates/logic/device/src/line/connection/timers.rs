@@ -7,9 +7,9 @@ use qgate_types::Instant;
 use super::DeviceConnection;
 use super::overdue::Overdue;
 use crate::line::codec::Codec;
-use crate::line::device::Device;
 use crate::line::flight::Flight;
 use crate::line::health::Trouble;
+use crate::line::profile::Profile;
 use crate::line::sockets::Guard;
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, ACK_POLL};
@@ -19,20 +19,21 @@ const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
 
 impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
-    pub(crate) fn wake_at(&self, now: Instant, device: &Device) -> Instant {
-        let ready_at = Some(self.ready_at(device)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
+    pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
+        let ready_at =
+            Some(self.ready_at(profile)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
         match self.is_idle() {
             true => ready_at,
-            false => (ready_at.min(self.due_at(device)))
+            false => (ready_at.min(self.due_at(profile)))
                 .min(self.stream.fence_due_at(self.fence_limit()))
                 .min(self.ask_at())
-                .min(self.recover_at(now, device)),
+                .min(self.recover_at(now, profile)),
         }
     }
 
     pub(crate) fn handle_time(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
         let now = step.now;
-        if now >= self.due_at(step.device) {
+        if now >= self.due_at(step.profile) {
             // If this process was paused, the answer may have come with no event seen yet.
             self.is_readable = true;
             self.receive(step)?;
@@ -45,16 +46,16 @@ impl DeviceConnection {
                 self.time_out_oldest(step)?;
             }
         }
-        if self.codec != Codec::Ids && now >= step.device.debts.due_at() {
+        if self.codec != Codec::Ids && now >= step.profile.debts.due_at() {
             self.is_readable = true;
             self.receive(step)?;
-            let Device { debts, settings, .. } = &mut *step.device;
+            let Profile { debts, settings, .. } = &mut *step.profile;
             debts.advance(now, settings.timeout, settings.answers_reads);
         }
-        while let Some((unit, request)) = step.device.slow_commands.pop_overdue(now) {
+        while let Some((unit, request)) = step.profile.slow_commands.pop_overdue(now) {
             step.note(Trouble::Unfinished { unit, timeout: step.settings().timeout });
-            request.inspect(|pdu| step.device.debts.enter(unit, pdu));
-            step.device.debts.probe_next(unit);
+            request.inspect(|pdu| step.profile.debts.enter(unit, pdu));
+            step.profile.debts.probe_next(unit);
         }
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
@@ -67,25 +68,25 @@ impl DeviceConnection {
     }
 
     /// When the oldest request times out, or an acknowledgement starts to matter.
-    fn due_at(&self, device: &Device) -> Instant {
+    fn due_at(&self, profile: &Profile) -> Instant {
         let Some(oldest) = self.flights.front() else { return Instant::NEVER };
         let poll_at = self.acknowledgements_checked_at + ACK_POLL;
         let matters_at = |flight: &Flight| match flight.is_broadcast {
             true => poll_at,
             false if flight.bytes.end <= self.stream.acknowledged => Instant::NEVER,
             // Only its answer will come. From its deadline on, a write holds later ones back.
-            false if device.speaks_udp() => match flight.job.send_by() {
+            false if profile.speaks_udp() => match flight.job.send_by() {
                 send_by if self.acknowledgements_checked_at < send_by => send_by,
                 _ => Instant::NEVER,
             },
             false => {
                 let patience = match flight.was_ack_delayed {
-                    true => patience(flight, device),
-                    false => patience(flight, device).min(ACK_DELAY_USUAL),
+                    true => patience(flight, profile),
+                    false => patience(flight, profile).min(ACK_DELAY_USUAL),
                 };
                 let check_at =
                     (flight.sent_at + patience).min(flight.job.send_by() - ACK_POLL).max(poll_at);
-                check_at.min(self.give_up_at(flight, device))
+                check_at.min(self.give_up_at(flight, profile))
             }
         };
         let first = oldest.timeout_at.min(self.short_reply_at);
@@ -93,12 +94,12 @@ impl DeviceConnection {
     }
 
     /// When to reset the connection if `flight` is still unacknowledged.
-    pub(super) fn give_up_at(&self, flight: &Flight, device: &Device) -> Instant {
-        if device.speaks_udp() {
+    pub(super) fn give_up_at(&self, flight: &Flight, profile: &Profile) -> Instant {
+        if profile.speaks_udp() {
             return Instant::NEVER;
         }
         let send_by = flight.job.send_by();
-        let is_pipelined = device.settings.max_in_flight > 1 || self.flights.len() > 1;
+        let is_pipelined = profile.settings.max_in_flight > 1 || self.flights.len() > 1;
         let unguarded_until = match self.stream.path.guard {
             Guard::Fence => Instant::NEVER,
             // With several segments out, TCP probes for a lost tail after two round trips.
@@ -111,9 +112,9 @@ impl DeviceConnection {
 }
 
 /// How long `flight` may go unacknowledged before the device is pinged.
-pub(super) fn patience(flight: &Flight, device: &Device) -> Duration {
-    let usual = device.speed.ack_patience();
+pub(super) fn patience(flight: &Flight, profile: &Profile) -> Duration {
+    let usual = profile.speed.ack_patience();
     // A false alarm has the followers connect, which can cost the leader a scarce connection.
-    let may_hurry = usual == ACK_DELAY_USUAL && !device.is_short_of_connections();
-    if may_hurry && device.speed.is_prompt(flight.job.is_write()) { usual / 2 } else { usual }
+    let may_hurry = usual == ACK_DELAY_USUAL && !profile.is_short_of_connections();
+    if may_hurry && profile.speed.is_prompt(flight.job.is_write()) { usual / 2 } else { usual }
 }

@@ -7,8 +7,8 @@
 use qgate_chain::WriteRef;
 use qgate_modbus::function::EXCEPTION_BIT;
 
-use crate::Permit;
 use crate::line::flight::Flight;
+use crate::request::Permit;
 
 /// A dead unit never proves anything, so the oldest make room.
 const WRITES_MAX: usize = 64;
@@ -33,7 +33,7 @@ struct TimedOut {
 
 impl Unanswered {
     pub(super) fn push(&mut self, permit: &Permit, written: u64, seemed_alive: bool) {
-        let (write, unit, function) = (permit.write(), permit.unit(), permit.pdu()[0]);
+        let (write, unit, function) = (permit.write, permit.unit, permit.pdu[0]);
         let is_worth_a_probe = seemed_alive && self.writes.iter().all(|it| it.unit != unit);
         self.writes.drain(..(self.writes.len() + 1).saturating_sub(WRITES_MAX));
         self.writes.push(TimedOut { write, unit, function, written, is_worth_a_probe });

@@ -145,7 +145,7 @@ fn a_pulled_cable_is_noticed_and_mended_without_waiting_for_tcp() {
         assert_eq!(rig.write(1), Fate::Answered);
         assert_eq!(rig.queue.reached, Some(true));
 
-        rig.run_until(|rig| rig.line.wake_at() == qgate_cell::Instant::NEVER);
+        rig.run_until(|rig| rig.device.wake_at() == qgate_cell::Instant::NEVER);
         rig.close();
         assert_eq!(rig.read(1), Fate::Answered);
         let connection = device.log.all().last().unwrap().connection;

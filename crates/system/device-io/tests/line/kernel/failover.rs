@@ -24,7 +24,7 @@ fn a_node_whose_reset_was_lost_frees_the_slot_for_the_new_leader() {
         old.queue.wanted = false;
         assert_eq!(old.fate(&poll), Fate::Silence);
         controller.heal();
-        old.run_until(|rig| rig.line.wake_at() == qgate_cell::Instant::NEVER);
+        old.run_until(|rig| rig.device.wake_at() == qgate_cell::Instant::NEVER);
 
         let write = with_one_connection(&device).write(2);
         assert_eq!(write, Fate::Answered);

@@ -61,7 +61,7 @@ fn linux_repeats_a_write_s_answer_when_it_has_answered_the_next_request() {
     on_each_kind_of_way(|rig, _, node, _| {
         node.lose("tcp flags & psh == psh numgen inc mod 1000 == 0");
         let (write, poll) = (rig.queue_write(1, AMPLE), rig.queue_poll(1, 5));
-        rig.run_until(|rig| rig.queue.waiting.is_empty());
+        rig.run_until(|rig| !rig.has_waiting());
         // A line that ran meanwhile would give up on a slow machine.
         await_unread_bytes(node);
         assert_eq!((rig.fate(&write), rig.fate(&poll)), (Fate::Answered, Fate::Answered));
@@ -242,7 +242,7 @@ fn on_a_way(address: &str, source: Option<&str>, test: &Test<'_>) {
 fn connected(device: &Device, source: Option<&str>) -> Rig {
     let mut rig = Rig::new(device.address, |_| {});
     if let Some(source) = source {
-        rig.line.set_write_source(WriteSource::Shared(source.parse().unwrap()));
+        rig.queue.source = Some(WriteSource::Shared(source.parse().unwrap()));
     }
     assert_eq!(rig.read(1), Fate::Answered);
     rig

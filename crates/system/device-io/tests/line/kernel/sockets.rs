@@ -46,18 +46,18 @@ fn writes_come_from_the_shared_port_and_each_handshake_from_there_is_reported() 
     let shared = TcpListener::bind("127.77.0.2:0").unwrap().local_addr().unwrap();
     let from_shared = Fate::AnsweredWith([&[65], &shared.port().to_be_bytes()[..]].concat());
     let mut rig = Rig::new(device.address, |_| {});
-    rig.line.set_write_source(WriteSource::Pending);
+    rig.queue.source = Some(WriteSource::Pending);
     let write = rig.queue_write(1, AMPLE);
     assert_ne!(rig.read(1), from_shared);
     assert!(device.log.receipts(&write).is_empty() && rig.queue.handshakes.is_empty());
 
-    rig.line.set_write_source(WriteSource::Shared(shared));
+    rig.queue.source = Some(WriteSource::Shared(shared));
     assert_eq!(rig.fate(&write), from_shared);
     rig.queue.waiting.push_back(Dispatch::Demand(Demand::Reconnect));
     assert_eq!(rig.write(1), from_shared);
     assert_eq!(rig.queue.handshakes, [Supersedes::AllConnections; 2]);
 
-    rig.line.set_write_source(WriteSource::Own);
+    rig.queue.source = Some(WriteSource::Own);
     assert_ne!(rig.write(1), from_shared);
     rig.queue.waiting.push_back(Dispatch::Demand(Demand::Reconnect));
     assert_ne!(rig.write(1), from_shared);
@@ -106,7 +106,7 @@ fn a_device_that_ignores_the_probe_shows_by_closing_that_it_reads() {
     });
     let shared = TcpListener::bind("127.77.0.3:0").unwrap().local_addr().unwrap();
     let mut rig = Rig::new(device.address, |it| it.timeout = 250 * MS);
-    rig.line.set_write_source(WriteSource::Shared(shared));
+    rig.queue.source = Some(WriteSource::Shared(shared));
     rig.queue.waiting.push_back(Dispatch::Demand(Demand::ProbeAny));
     assert!(matches!(rig.write(1), Fate::Answered | Fate::Delivered));
 }

@@ -57,7 +57,7 @@ fn no_write_is_risked_while_the_device_still_holds_a_connection_that_we_reset() 
     assert_eq!([rig.read(1), rig.read(SILENT_UNIT)], [Fate::Answered, Fate::Silence]);
     assert_eq!(rig.write(1), Fate::Answered);
 
-    rig.line.reconfigure(Controller { timeout: 2 * TIMEOUT, ..settings });
+    rig.device.reconfigure_line(Controller { timeout: 2 * TIMEOUT, ..settings });
     assert_eq!(rig.write(1), Fate::Answered);
 }
 
@@ -192,8 +192,9 @@ fn a_line_finishes_its_work_before_it_leaves_or_moves() {
     let other = Device::on_request(async |peer, request| peer.answer(&request));
     let mut rig = Rig::new(slow.address, |_| {});
     let (first, second) = (rig.queue_write(1, AMPLE), rig.queue_write(1, AMPLE));
-    rig.run_until(|rig| rig.queue.waiting.len() == 1);
-    rig.line.reconfigure(Controller { address: other.address.into(), ..Controller::default() });
+    rig.run_until(|rig| rig.device.is_sending());
+    rig.device
+        .reconfigure_line(Controller { address: other.address.into(), ..Controller::default() });
     assert_eq!((rig.fate(&first), rig.fate(&second)), (Fate::Answered, Fate::Answered));
     assert_eq!((slow.log.all().len(), other.log.all().len()), (1, 1));
 }

@@ -100,6 +100,7 @@ fn no_poll_passes_a_broadcast_on_another_connection() {
     });
     let mut rig =
         Rig::new(device.address, |it| (it.broadcast_unit_0, it.max_connections) = (true, Some(4)));
+    rig.queue.forgets_holds = true;
     assert_eq!([rig.read(1), rig.write(0)], [Fate::Answered, Fate::Delivered]);
     let poll = rig.queue_poll(1, 1);
     assert_eq!(rig.fate(&poll), Fate::Answered);
@@ -164,7 +165,7 @@ fn a_device_that_is_stalled_from_the_upgrade_on_gets_no_write_until_it_reads_aga
         rig.queue.waiting.push_back(Dispatch::Demand(Demand::ProbeAny));
         let write = rig.queue_write(1, 30 * TIMEOUT);
         rig.run_for(20 * TIMEOUT);
-        assert!(matches!(rig.queue.waiting.back(), Some(Dispatch::Write(_))), "it was sent");
+        assert!(rig.device.queue.has_writes(), "it was sent");
         assert_eq!(rig.fate(&write), Fate::Answered);
     }
 }

@@ -158,6 +158,7 @@ fn a_late_answer_is_discarded_and_the_write_is_not_sent_again() {
         peer.behave().await;
     });
     let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.forgets_holds = true;
     assert_eq!((rig.write(1), rig.write(1)), (Fate::Delivered, Fate::Answered));
     rig.assert_advice("timeout_ms = ");
     let report = rig.report();
@@ -283,6 +284,7 @@ fn a_broadcast_is_sent_once_and_its_silence_is_no_fault() {
     rig.assert_advice("broadcast_unit_0");
 
     let mut rig = Rig::new(device.address, |it| (it.broadcast_unit_0, it.timeout) = (true, AMPLE));
+    rig.queue.forgets_holds = true;
     let fates = [rig.write(0), rig.write(1), rig.write(0), rig.read(0), rig.read(1)];
     use Fate::{Answered, Delivered, Silence};
     assert_eq!(fates, [Delivered, Answered, Delivered, Silence, Answered]);

@@ -75,7 +75,7 @@ impl Plc {
         let mut rig = Rig::new(self.device.address, |it| it.timeout = 1000 * MS);
         if has_source_address {
             let source = SocketAddr::from(([10, 0, 2, 100], 40_000));
-            rig.line.set_write_source(WriteSource::Shared(source));
+            rig.queue.source = Some(WriteSource::Shared(source));
         }
         rig
     }

@@ -344,7 +344,7 @@ fn a_declared_answer_holds_the_line_and_costs_no_request() {
         assert_eq!(rig.fate(&slow), Fate::AnsweredWith(vec![0x90, 5]));
         assert_eq!(rig.fate(&rejected), Fate::AnsweredWith(vec![0x90, 3]));
         assert_eq!(rig.queue.sequels, [(slow.id(), answer_to(&slow.pdu))]);
-        assert!(rig.queue.chain.is_empty());
+        assert_eq!(rig.queue.chain.len(), 1, "it has only its genesis");
     }
 }
 

@@ -37,6 +37,7 @@ fn no_write_is_sent_twice_and_only_an_answer_shows_that_one_arrived() {
     for seed in 0..10 {
         fastrand::seed(seed);
         let mut rig = rig(0.15, MS);
+        rig.queue.forgets_holds = true;
         for _ in 0..40 {
             assert!(matches!(rig.read(1), Fate::Answered | Fate::Silence));
             let write = rig.queue_write(1, 20 * TIMEOUT);
@@ -57,7 +58,7 @@ fn no_write_is_sent_twice_and_only_an_answer_shows_that_one_arrived() {
 fn max_connections_gives_a_slow_device_no_second_socket() {
     let mut rig = rig(0.0, 10 * MS);
     let (protocol, max_connections) = (Protocol::Udp, Some(4));
-    rig.line.reconfigure(Controller { protocol, max_connections, ..Controller::default() });
+    rig.device.reconfigure_line(Controller { protocol, max_connections, ..Controller::default() });
     let polls = [(); 30].map(|()| rig.queue_poll(1, 1));
     assert!(polls.iter().all(|it| rig.fate(it) == Fate::Answered));
     assert_eq!(rig.report().connects, 1);
@@ -67,7 +68,7 @@ fn max_connections_gives_a_slow_device_no_second_socket() {
 fn a_lost_read_of_a_quick_device_costs_the_write_behind_it_nothing() {
     let mut rig = rig(0.0, MS);
     (0..3).for_each(|_| assert_eq!(rig.read(1), Fate::Answered));
-    rig.network.loss = 1.0;
+    (rig.queue.keeps_order, rig.network.loss) = (true, 1.0);
     let (read, write) = (rig.queue_poll(1, 1), rig.queue_write(1, 45 * MS));
     rig.run_for(15 * MS);
     rig.network.loss = 0.0;

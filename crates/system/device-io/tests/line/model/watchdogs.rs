@@ -63,6 +63,7 @@ fn an_onlooker_gets_a_second_connection_which_takes_turns_with_the_first() {
         peer.answer(&request);
     });
     let mut rig = with_room(&device);
+    rig.queue.keeps_order = true;
     assert_eq!(rig.write(1), Fate::Answered);
     for _ in 0..3 {
         let onlookers = rig.queue_poll(WATCHED, 1);
@@ -221,7 +222,7 @@ fn a_drive_keeps_its_connection_when_it_is_renamed() {
     for (timeout, connects) in [(TIMEOUT, 1), (2 * TIMEOUT, 2)] {
         assert_eq!(rig.write(1), Fate::Answered);
         let (name, address) = ("hoist".into(), device.address.into());
-        rig.line.reconfigure(Controller { name, address, timeout, ..Controller::default() });
+        rig.device.reconfigure_line(Controller { name, address, timeout, ..Controller::default() });
         assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, connects));
     }
 }

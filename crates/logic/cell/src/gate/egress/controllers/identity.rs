@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use qgate_chain::{Attempt, Hash, Layout, Names, Record, Summary};
 use qgate_consensus::{Consensus, micros};
 
-use super::{Controller, Controllers};
+use super::{Controllers, Device};
 use crate::config::{ControllerConfig, DeviceId};
 use crate::host::Host;
 
@@ -51,7 +51,7 @@ impl Controllers {
         let (mut strangers, mut slots) = (Vec::new(), Vec::new());
         for (place, (config, slot)) in configs.into_iter().zip(kept).enumerate() {
             let slot = slot.unwrap_or_else(|| {
-                self.slots.push(Controller::new(config.clone()));
+                self.slots.push(Device::new(config.clone()));
                 self.slots.len() - 1
             });
             let known = &mut self.slots[slot];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_consensus::{Consensus, ControllerSet, Instant, PEERS, Phase};
-use qgate_device::Controller;
+use qgate_device::Device;
 use qgate_types::DELAY_MAX;
 
 use super::Controllers;
@@ -129,7 +129,7 @@ impl Controllers {
 
     /// How long the requests can wait that no other node's write keeps back, if there are any.
     pub(in crate::gate) fn bearable_wait(&self, now: Instant) -> Option<Duration> {
-        let waiting = self.busy().filter(|it| it.queue.has_writes() || it.queue.has_polls());
+        let waiting = self.busy().filter(|it| it.queue.has_requests());
         let free = waiting.filter(|it| !it.holds.is_contested(now, &it.config));
         free.map(|it| it.config.timing().bearable_hold()).min()
     }
@@ -154,7 +154,7 @@ impl Controllers {
     }
 
     /// Whether its deadline is longer than another's, or it hasn't shown itself to be quick.
-    pub(in crate::gate) fn is_slow(&self, controller: &Controller) -> bool {
+    pub(in crate::gate) fn is_slow(&self, controller: &Device) -> bool {
         let mut listed = self.slots.iter().filter(|it| it.place.is_some());
         !controller.lag.is_quick()
             || listed.any(|it| it.config.deadline < controller.config.deadline)

@@ -91,7 +91,7 @@ impl Oven {
     /// The records for a poll of unit 1. Those without a change commit at once.
     fn poll_at(&mut self, sent_at: Instant, pdu: &[u8], answer: &[u8]) -> Vec<Run> {
         self.now = self.now + SECOND / 1000;
-        let poll = Poll { turn: 0, unit: 1, pdu: pdu.into() };
+        let poll = Poll { number: 0, unit: 1, pdu: pdu.into() };
         let now = Now { instant: self.now, wall: NOON };
         let sightings = self.watch.compare(now, sent_at, (&poll, answer), std::iter::empty());
         let runs = Vec::from_iter(Run::all(&sightings));
@@ -106,7 +106,7 @@ impl Oven {
     }
 
     fn commit(&mut self, pdu: &[u8], run: &Run) {
-        self.watch.note_logged(self.now, &Poll { turn: 0, unit: 1, pdu: pdu.into() }, run);
+        self.watch.note_logged(self.now, &Poll { number: 0, unit: 1, pdu: pdu.into() }, run);
         self.apply(&run.record(ORIGIN, NOON, ("oven", 1)));
     }
 

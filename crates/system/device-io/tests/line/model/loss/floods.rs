@@ -158,6 +158,7 @@ fn run(stack: Stack, quirk: Quirk, loss: Loss, seed: u64) -> Score {
             it.match_replies = MatchReplies::Order;
         }
     });
+    rig.queue.forgets_holds = true;
     let mut rng = Rng::with_seed(seed);
     rig.network.loses = loser(loss, rng.fork());
 
@@ -171,7 +172,7 @@ fn run(stack: Stack, quirk: Quirk, loss: Loss, seed: u64) -> Score {
         rig.run_for(rng.u32(if is_slow { 100..600 } else { 0..50 }) * MS / 10);
     }
     rig.network.loses = Box::new(|_| false);
-    rig.run_until(|rig| rig.queue.waiting.is_empty());
+    rig.run_until(|rig| !rig.has_waiting());
     let score = judge(&mut rig, &device, &requests);
     // After a timeout, the line no longer counts a request.
     assert!(

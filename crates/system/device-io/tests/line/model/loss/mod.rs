@@ -29,6 +29,7 @@ impl Rig {
         let mut settings = Controller { address: device.address.into(), ..Controller::default() };
         adjust(&mut settings);
         let mut rig = Self::on(Link::new(stack), settings);
+        rig.queue.keeps_order = true;
         (0..8).for_each(|_| _ = (rig.read(1), rig.write(1)));
         rig
     }

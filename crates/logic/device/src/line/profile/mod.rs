@@ -41,7 +41,7 @@ use crate::line::timing::{ACK_DELAY_MAX, SILENCES_MAX};
 pub(crate) const BROADCASTS_MAX: usize = 12;
 
 #[derive(Default)]
-pub(crate) struct Device {
+pub(crate) struct Profile {
     pub(crate) settings: Controller,
     pub(crate) health: Diagnostics,
     pub(crate) link: Link,
@@ -97,7 +97,7 @@ pub(crate) struct Stray {
     pub(crate) reply: Vec<u8>,
 }
 
-impl Device {
+impl Profile {
     pub(crate) fn codec(&self) -> Codec {
         Codec::of(&self.settings)
     }
@@ -241,15 +241,15 @@ impl Device {
         let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
         self.adapter.note_stray(bytes);
         self.debts.note_stray(bytes, now, timeout);
-        let may_be_sequel = self.slow_commands.awaits_any();
-        if !self.debts.awaits_any() && !may_be_sequel {
+        let may_be_follow_up = self.slow_commands.awaits_any();
+        if !self.debts.awaits_any() && !may_be_follow_up {
             self.strays = Strays::default();
             return Vec::new();
         }
         self.strays.push(bytes);
         let mut replies = Vec::new();
         while let Some((signed, reply)) =
-            self.strays.pop(is_rtu, |it| may_be_sequel || self.debts.awaits(it))
+            self.strays.pop(is_rtu, |it| may_be_follow_up || self.debts.awaits(it))
         {
             // It isn't late, and so doesn't break the silence that such a device needs.
             if !self.settings.answers_reads

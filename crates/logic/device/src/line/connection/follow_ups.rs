@@ -2,33 +2,33 @@
 //!
 //! The exception ends its request, since many devices say no more. If the real answer comes after
 //! all, it goes to the same station. Without ids it may come on any connection, so the device's
-//! [`SlowCommands`](crate::line::device::SlowCommands) keep those requests.
+//! [`SlowCommands`](crate::line::profile::SlowCommands) keep those requests.
 
 use qgate_modbus::Frame;
 
 use crate::acknowledged::is_acknowledgement;
 use crate::line::codec::may_bear_id;
-use crate::line::device::{Device, Fit, Stray};
 use crate::line::flight::Flight;
+use crate::line::profile::{Fit, Profile, Stray};
 use crate::line::step::Step;
 use crate::{Acknowledged, RequestId};
 
-/// The requests on one connection that may yet get a sequel, each with its transaction id.
+/// The requests on one connection that may yet get a follow-up, each with its transaction id.
 #[derive(Default)]
-pub(super) struct Sequels(Acknowledged<(u16, RequestId)>);
+pub(super) struct FollowUps(Acknowledged<(u16, RequestId)>);
 
-impl Sequels {
+impl FollowUps {
     pub(super) fn awaits_any(&self) -> bool {
         self.0.iter().next().is_some()
     }
 
-    /// Whether a sequel with an id may begin with these bytes.
+    /// Whether a follow-up with an id may begin with these bytes.
     pub(super) fn may_begin(&self, bytes: &[u8]) -> bool {
         self.0.iter().any(|it| may_bear_id(bytes, it.0))
     }
 
     pub(super) fn note_answer(&mut self, step: &mut Step<'_>, flight: &Flight, answer: &[u8]) {
-        let (job, Device { slow_commands, settings, .. }) = (&flight.job, &mut *step.device);
+        let (job, Profile { slow_commands, settings, .. }) = (&flight.job, &mut *step.profile);
         if settings.has_ids() {
             job.id().inspect(|&id| self.0.note(answer, || (flight.transaction, id)));
         } else if is_acknowledgement(answer) {
@@ -37,11 +37,13 @@ impl Sequels {
         }
     }
 
-    /// Passes on a reply that no request in flight has taken if its id is a sequel's, and says whether it is.
+    /// Passes on a reply that no request in flight has taken if its id is a follow-up's, and says whether it is.
     pub(super) fn take(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
         let mut owner = None;
         self.0.follow(reply.pdu, |it| it.0 == reply.transaction, |it| owner = Some(it.1));
-        owner.inspect(|&id| step.queue.handle_sequel(id, reply.pdu)).is_some()
+        owner
+            .inspect(|&id| step.device.pass_on_follow_up(step.cell, step.output, id, reply.pdu))
+            .is_some()
     }
 }
 
@@ -52,11 +54,11 @@ pub(super) fn take_without_id(step: &mut Step<'_>, stray: &Stray) {
     if stray.debtor.is_some() && !is_acknowledgement(reply) {
         return;
     }
-    let Device { slow_commands, settings, shapes, .. } = &mut *step.device;
+    let Profile { slow_commands, settings, shapes, .. } = &mut *step.profile;
     if let Some((request, Some(id))) =
         slow_commands.note_stray_reply(settings, step.now, unit, reply)
         && shapes.fit(settings.dialect(), unit, &request, reply) > Fit::Odd
     {
-        step.queue.handle_sequel(id, reply);
+        step.device.pass_on_follow_up(step.cell, step.output, id, reply);
     }
 }
