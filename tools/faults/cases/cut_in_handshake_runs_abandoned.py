@@ -13,7 +13,7 @@ from ..modbus import Station, write
 from ..network import lose
 from ..plant import PORT
 
-BUG, EXPECT = 2283, Expect.FAULT
+BUG, EXPECT = 2283, Expect.SOUND
 ALL_BUT_SYN = f"{SCREENS_CABLE[0]} tcp flags & syn == 0"
 
 

@@ -28,7 +28,9 @@ def run(trigger: bool) -> None:
     Device(NETWORK_DEVICE, "plc")
     oven = controller(address=NETWORK_DEVICE, settings=f'floating_address = "{FLOATING[0]}"')
     cells = cell(settings='source_address = "10.9.0.100"', controllers=oven)
-    plant = Plant(cells, "deadline_ms = 250", on_network=True).start_all()
+    plant = Plant(
+        cells, "deadline_ms = 250\nstation_timeout_ms = 5000", on_network=True
+    ).start_all()
     plug_distant("scada", "10.9.0.21/24", 0.6 if trigger else 0.05)
     results: list[bool] = []
     for register in range(8):

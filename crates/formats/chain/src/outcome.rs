@@ -74,6 +74,9 @@ pub enum DropReason {
     /// Its device has no ids, and the plant file lacks `echoes` or `after_exception_5`, without which
     /// its answer could be mistaken.
     Undeclared = 15,
+    /// The station in command had fallen silent, so its device got no request until its `watchdog_ms`
+    /// had passed.
+    Watchdog = 16,
 }
 
 const IN_DOUBT: u8 = 0;
@@ -193,7 +196,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -210,6 +213,7 @@ impl DropReason {
         Self::Replayed,
         Self::Revised,
         Self::Undeclared,
+        Self::Watchdog,
     ];
 
     /// The word in logs and metrics.
@@ -231,6 +235,7 @@ impl DropReason {
             Self::Replayed => "replayed",
             Self::Revised => "revised",
             Self::Undeclared => "undeclared",
+            Self::Watchdog => "watchdog",
         }
     }
 
@@ -240,7 +245,7 @@ impl DropReason {
             Self::Denied | Self::AddressMoved | Self::Duplicate => 2,
             Self::ControllerSilent => 4,
             Self::OutOfRange | Self::IdInUse | Self::Replayed | Self::Revised => 5,
-            Self::Undeclared => 7,
+            Self::Undeclared | Self::Watchdog => 7,
             _ => 1,
         }
     }

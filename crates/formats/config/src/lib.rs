@@ -46,6 +46,6 @@ pub use rules::{
 pub use station_tls::{
     CertificateFileError, NodeCertificate, StationCertificate, StationTls, StationTrust,
 };
-pub use stations::{Caller, Station, Subnet};
+pub use stations::{Caller, Commanders, Station, Subnet};
 pub use tls::Tls;
 pub use values::Address;

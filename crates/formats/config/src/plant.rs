@@ -336,6 +336,11 @@ pub struct Controller {
     /// The stations whose loss ends the device's connection for writes, so that its watchdog trips.
     /// Without it, that is every station that has written. Set `[]` if the device has no watchdog.
     pub commanded_by: Option<Vec<String>>,
+    /// Set it to the time of a watchdog that goes by the writer's address, which other stations'
+    /// requests would feed. Once the host in `commanded_by` has been silent for this long, the device
+    /// gets no other host's request for as long again. 0 means never.
+    #[serde(rename = "watchdog_ms", with = "millis")]
+    pub watchdog: Duration,
     /// If the device serves only one request on each connection, turning it off saves the requests
     /// by which the node would learn that.
     pub reuse_connections: bool,
@@ -360,6 +365,9 @@ pub struct Controller {
     /// Turn it on if its unit ids name separate devices. Otherwise the auditor's answers allow that
     /// they are all one, unless `protocol` is `"rtu-over-tcp"`.
     pub gateway: bool,
+    /// Turn it on if the other ports of its host lead to other devices, as behind a router that
+    /// forwards ports. Otherwise the auditor's answers allow that they are one, but for a gateway's.
+    pub separate_device: bool,
     /// Ranges where reading has effects, such as `["input 100-119"]`. Such a read is treated as a
     /// write.
     #[serde(with = "spans")]
@@ -472,6 +480,7 @@ impl Default for Controller {
             echoes: None,
             after_exception_5: None,
             commanded_by: None,
+            watchdog: Duration::ZERO,
             reuse_connections: true,
             back_off_dead_units: true,
             use_source_address: true,
@@ -482,6 +491,7 @@ impl Default for Controller {
             fixed_transaction: None,
             broadcast_unit_0: false,
             gateway: false,
+            separate_device: false,
             logged_reads: Vec::new(),
             repeat_window: None,
             run_once: Vec::new(),

@@ -43,6 +43,7 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("10.0.1.2", "Gate-C.example.", 18, "already used by the peer_port of b"),
         ("7401", "74010", 7, "up to 65535"),
         ("6002", "6002\ntls_port = 6802", 35, "put station_ca ="),
+        ("6002", "6002\nwatchdog_ms = 900", 35, "name the station that feeds it"),
         ("6002", "6002\ntls_port = 6001", 35, "already used by paint/oven"),
         ("6002", "6002\nmax_in_flight = 2\nprotocol = \"udp\"", 35, "over UDP, one request"),
         ("[[cell]]", "[cell]", 21, "needs double brackets"),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use qgate_chain::{Hash, Write};
-use qgate_config::Station;
+use qgate_config::Commanders;
 use qgate_modbus::Span;
 use qgate_repeats::Policy;
 use qgate_types::Timing;
@@ -41,7 +41,7 @@ pub struct ControllerConfig {
     /// The addresses where a change that no write explains is logged.
     pub watch: Vec<Span>,
     /// The stations whose loss it must see, unless that is every one that writes.
-    pub commanders: Option<Vec<Station>>,
+    pub commanders: Option<Commanders>,
 }
 
 /// What the plant file says of the repeats of one controller's writes.
@@ -105,7 +105,9 @@ impl ControllerConfig {
 
     /// Whether it must see the loss of the station that sent `write`.
     pub fn is_commanded_by(&self, write: &Write<'_>) -> bool {
-        self.commanders.as_ref().is_none_or(|all| all.iter().any(|it| it.has(write.into())))
+        self.commanders
+            .as_ref()
+            .is_none_or(|all| all.stations.iter().any(|it| it.has(write.into())))
     }
 }
 

@@ -15,6 +15,11 @@ pub struct StationKey {
 }
 
 impl StationKey {
+    /// Whether both connections come from one host.
+    pub fn shares_host(self, other: Self) -> bool {
+        self.host == other.host
+    }
+
     pub(crate) fn host(self) -> [u8; 3] {
         self.host
     }

@@ -53,9 +53,9 @@ impl Freshness {
         self.age.patience()
     }
 
-    /// Takes the `station_timeout_ms` of its station and of its controller.
-    pub fn set_patience(&mut self, of_station: Option<Duration>, of_controller: Option<Duration>) {
-        self.age.set_patience(of_station.or(of_controller).unwrap_or(STATION_TIMEOUT));
+    /// Takes the `station_timeout_ms` of its station or its controller, and that one's deadline.
+    pub fn set_patience(&mut self, stated: Option<Duration>, deadline: Duration) {
+        self.age.set_patience(stated.unwrap_or(STATION_TIMEOUT), deadline);
     }
 
     /// A time before which a write that came then can't have been sent, unless it is undated.
@@ -78,7 +78,7 @@ impl Freshness {
 
     /// Takes over a proof that was made elsewhere.
     pub fn begin_at(&mut self, clear_at: Instant) {
-        *self.age = Age::new(clear_at, self.round_trip(), self.patience());
+        self.age.restart(clear_at, self.round_trip());
     }
 
     /// The shortest round trip to its station that is known.
@@ -88,7 +88,7 @@ impl Freshness {
 
     /// Takes what another node knew of its station.
     pub(crate) fn resume(&mut self, round_trip: Duration, has_answered: bool) {
-        *self.age = Age::new(self.age.clear_at(), round_trip, self.patience());
+        self.age.restart(self.age.clear_at(), round_trip);
         if has_answered {
             self.age.note_answer();
         }

@@ -262,6 +262,19 @@ fn a_panels_change_of_one_bit_is_no_change_of_its_neighbour() {
     assert!(page.contains("bypass oven 0 → 1") && !page.contains("1 → 1"), "{page}");
 }
 
+/// Bug 2540.
+#[test]
+fn a_separate_device_is_apart_from_its_host_s_other_ports_and_one_under_all_its_unit_ids() {
+    let mut bodies = begun();
+    set(&mut bodies, 1, 41, 5);
+    settle(&mut bodies, command("port2", 5 * SECOND, &[6, 0, 41, 0, 9]), CONFIRMED);
+    let other_unit = Write { unit: 2, ..command("port2", 20 * SECOND, &[6, 0, 41, 0, 7]) };
+    settle(&mut bodies, other_unit, CONFIRMED);
+    let mut site = Site::honest(&["a"], &bodies).with_controller("port2", "127.0.0.9:5021");
+    site.add_setting("separate_device=true");
+    assert_eq!([10, 30].map(|it| crate::state::values(&site, it)), ["5 9", "5 other_unit 7"]);
+}
+
 #[test]
 fn a_device_that_is_listed_under_two_addresses_is_one_device() {
     let mut bodies = begun();

@@ -3,7 +3,7 @@
 use std::fs;
 
 use qgate_audit::log::Utc;
-use qgate_chain::{Observed, Outcome, Record, Write};
+use qgate_chain::{Observed, Opened, Outcome, Record, Write};
 
 use crate::modelled::{closed, opened};
 use crate::records::{CONFIRMED, ORIGIN, SECOND, after, command, pad, settle};
@@ -142,6 +142,25 @@ fn a_value_that_the_device_may_have_rounded_accuses_nobody() {
         assert_eq!(state(&site, 40), format!("20 {by}"));
         let page = report(&site);
         assert!(page.contains(finding) && page.contains("through the gate") == (known_until == 25));
+    }
+}
+
+/// Bug 1371.
+#[test]
+fn a_connection_that_was_passed_to_another_controller_silences_no_alarm() {
+    let mut bodies = traffic(0);
+    set(&mut bodies, 10, 40, 1);
+    let Record::Opened(to_oven) = opened(30 * SECOND) else { unreachable!() };
+    let to_belt = Record::Opened(Opened { controller: "belt", ..to_oven });
+    bodies.extend([to_belt, closed(bodies.len() as u64, 31 * SECOND)].map(|it| it.to_body()));
+    poll(&mut bodies, (None, 50), 40, &[[9; 2]]);
+    poll(&mut bodies, (Some(69), 70), 40, &[[9, 4]]);
+    let site = Site::honest(&["a"], &bodies).with_controller("belt", "127.0.0.8:5020");
+    for _ in 0..2 {
+        assert_eq!(alarms(&site)[0], "oven unit 1 holding 40 held [9] in place of [1]");
+        let lines = ["9 holds another value than was written", "4 not through the gate"];
+        assert_eq!([60, 80].map(|it| state(&site, it)), lines);
+        site.outline("a");
     }
 }
 

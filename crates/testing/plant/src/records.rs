@@ -90,7 +90,9 @@ pub(crate) struct Attempt {
     pub(crate) opens_connection: u8,
     /// 1 if its transaction id differed from that of the first request on its connection.
     pub(crate) has_own_id: u8,
-    pub(crate) padding: [u8; 5],
+    pub(crate) padding: [u8; 3],
+    /// The client's own port.
+    pub(crate) port: u16,
 }
 
 /// What a cell's screens and clients counted.

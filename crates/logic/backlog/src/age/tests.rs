@@ -44,6 +44,19 @@ fn the_first_repeat_of_a_lost_write_runs_and_none_past_the_limit() {
     }
 }
 
+/// Bug 2283.
+#[test]
+fn no_round_trip_lets_a_write_leave_after_its_station_s_timeout() {
+    let ms = Duration::from_millis;
+    for (timeout, deadline) in [(300, 50), (500, 50), (500, 80), (1000, 50), (3000, 500)] {
+        for round_trip in (0..2500).step_by(10) {
+            let mut age = Age::new(at(START_MS), ms(round_trip), STATION_TIMEOUT);
+            age.set_patience(ms(timeout), ms(deadline));
+            assert!(age.doubt_at() + ms(deadline) <= at(START_MS + timeout), "{round_trip}");
+        }
+    }
+}
+
 /// Bug 2222.
 #[test]
 fn a_duplicate_of_an_old_acknowledgement_hides_no_stall() {

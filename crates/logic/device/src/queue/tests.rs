@@ -652,15 +652,3 @@ fn nor_does_that_of_a_station_that_awaits_the_answer_after_exception_5() {
     rig.queue.handle_follow_up(slow, &[6, 0, 0, 0, 0]);
     assert!(!rig.hangs_up_after(GRACE));
 }
-
-#[test]
-// Open bug 1311.
-#[should_panic(expected = "it comes from the same address")]
-fn a_second_host_s_writes_do_not_feed_a_watchdog_that_goes_by_the_address() {
-    let mut rig = Rig::new(Duration::ZERO);
-    [1, 12].into_iter().for_each(|station| rig.write_and_stay(station));
-    rig.leave(1);
-    assert!(rig.hangs_up_after(GRACE));
-    rig.write(12);
-    assert!(rig.next(Accepts::Commands).is_none(), "it comes from the same address");
-}

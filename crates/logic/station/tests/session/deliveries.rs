@@ -84,7 +84,7 @@ fn the_station_s_timeout_counts_from_the_earliest_sending_whoever_took_the_time(
         ] {
             let mut rig = Rig::new(SETTINGS);
             rig.session.freshness.dating = Dating::Own;
-            rig.session.freshness.set_patience(Some(patience * MS), None);
+            rig.session.freshness.set_patience(Some(patience * MS), SETTINGS.deadline);
             rig.wait(150);
             let write = ask(&mut rig, &command(1, 1), runs_once);
             rig.wait(ms);
@@ -451,7 +451,7 @@ fn a_distant_station_has_its_round_trip_to_acknowledge_an_answer() {
         [(1_000, 600, Delivered), (500, 400, Delivered), (500, 600, Undelivered)]
     {
         let mut rig = cut_off();
-        rig.session.freshness.set_patience(Some(patience * MS), None);
+        rig.session.freshness.set_patience(Some(patience * MS), SETTINGS.deadline);
         rig.wire.state.round_trip_min = ms * MS;
         rig.exchange(&command(1, 1));
         rig.wait(ms - 1);

@@ -265,7 +265,10 @@ fn engine_controller(
             tells_of_drops: controller.on_drop == qgate_config::OnDrop::Exception,
         },
         watch: controller.watch.clone(),
-        commanders: plant.commanders(controller).map(|all| all.cloned().collect()),
+        commanders: plant.commanders(controller).map(|all| qgate_config::Commanders {
+            stations: all.cloned().collect(),
+            watchdog: controller.watchdog,
+        }),
     }
 }
 

@@ -24,6 +24,21 @@ struct Command {
     records: Vec<Logged>,
 }
 
+impl Command {
+    /// The positions of the frames that a record may be of. It names its connection, on which frames
+    /// are logged in their order.
+    fn frames_of(&self, record: Option<Logged>) -> Vec<usize> {
+        let all = 0..self.attempts.len();
+        let Some(Logged { port, index, .. }) = record else { return all.collect() };
+        let frames = Vec::from_iter(all.filter(|&it| self.attempts[it].port == port));
+        let logged = || self.records.iter().filter(|it| it.port == port);
+        if logged().count() == frames.len() {
+            return vec![frames[logged().take_while(|it| it.index != index).count()]];
+        }
+        frames
+    }
+}
+
 impl Inquiry<'_> {
     pub(super) fn check_commands(&mut self) {
         let (evidence, tag) = (self.evidence, self.evidence.clients.tag);
@@ -50,7 +65,7 @@ impl Inquiry<'_> {
     fn check_command(&mut self, command: &Command) {
         let traces = self.trace_attempts(command);
         for (position, (trace, attempt)) in traces.iter().zip(&command.attempts).enumerate() {
-            self.check_deadline(self.evidence.clients.tag, trace);
+            self.check_deadline(self.evidence.clients.tag, trace, position + 1 < traces.len());
             let (earlier, arrived) = (&traces[..position], trace.arrived_ns.is_some());
             let is_resend = attempt.is_resend != 0;
             let was_carried_out = is_resend && earlier.iter().any(|t| t.arrived_ns.is_some());
@@ -114,18 +129,21 @@ impl Inquiry<'_> {
         let records = records.iter().find(|records| records.len() == command.arrivals.len());
         for (number, &position) in command.arrivals.iter().enumerate().rev() {
             let Arrival { at_ns, id, controller } = self.evidence.arrivals[position];
-            let cause = traces.iter_mut().rfind(|trace| {
-                trace.arrived_ns.is_none()
+            let record = records.map(|all| all[number]);
+            let frames = command.frames_of(record);
+            let cause = traces.iter_mut().enumerate().rfind(|(frame, trace)| {
+                frames.contains(frame)
+                    && trace.arrived_ns.is_none()
                     && trace.sent.scheduled_ns <= at_ns
                     && u64::from(trace.sent.controller) == controller
             });
-            let Some(cause) = cause else {
+            let Some((_, cause)) = cause else {
                 let rule =
                     if command.arrivals.len() == 1 { Rule::Stray } else { Rule::ForwardedTwice };
                 self.find(rule, || format!("command {} arrived at {at_ns} ns", id.sequence));
                 continue;
             };
-            (cause.arrived_ns, cause.logged) = (Some(at_ns), records.map(|all| all[number]));
+            (cause.arrived_ns, cause.logged) = (Some(at_ns), record);
             self.received.push((position, *cause));
             if records.is_none() {
                 let possible = with(&[Outcome::Forwarded, Outcome::InDoubt]);

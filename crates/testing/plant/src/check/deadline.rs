@@ -18,12 +18,15 @@ const AGE_MAX_US: u32 = 430_000;
 
 impl Inquiry<'_> {
     /// Counts from the end of the `send`, the first moment at which the write had surely left.
-    pub(super) fn check_deadline(&mut self, tag: u32, trace: &Trace) {
+    pub(super) fn check_deadline(&mut self, tag: u32, trace: &Trace, was_resent: bool) {
         let Some(arrived_us) = trace.arrived_us() else { return };
         // A controller that has lost its core dates a write by the newest packet in its socket.
         let seen_us = |place, by_us| self.seen_us(tag, trace, place, by_us);
         let arrived_us = seen_us(Sighting::AT_CONTROLLER, arrived_us).unwrap_or(arrived_us);
-        let at_node_us = seen_us(Sighting::AT_NODE, arrived_us);
+        // A sighting past the limit may be of the next frame, so it counts only if there is no other.
+        let young_us = arrived_us.min(trace.sent.sent_us.saturating_add(AGE_MAX_US));
+        let at_node_us = (seen_us(Sighting::AT_NODE, young_us).filter(|_| was_resent))
+            .or_else(|| seen_us(Sighting::AT_NODE, arrived_us));
         let deadline_us = self.checker.scenario.spec.shape.write_deadline_ms().saturating_mul(1000);
         let exceeds = |from_us: u32, to_us: u32| to_us.saturating_sub(from_us) > deadline_us;
         let (sent_us, unacknowledged_us) = (trace.sent.sent_us, trace.sent.unacknowledged_us);

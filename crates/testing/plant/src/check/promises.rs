@@ -22,7 +22,7 @@ impl Inquiry<'_> {
         let copied_len = evidence.logs.as_ref().map(CellLogs::copied_len);
         for sequence in 0..self.traces.len() {
             let trace = self.traces[sequence];
-            self.check_deadline(evidence.stations.tag, &trace);
+            self.check_deadline(evidence.stations.tag, &trace, false);
             if trace.sent.fate == Sent::ANSWERED && trace.arrived_ns.is_none() {
                 self.blame(Rule::FakeAnswer, &trace);
             }

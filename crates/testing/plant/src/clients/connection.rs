@@ -12,6 +12,7 @@ use crate::traffic::UNIT;
 /// Dropping it closes it in the ordinary way, so its kernel goes on delivering what was sent.
 pub(super) struct Connection {
     stream: TcpStream,
+    port: u16,
     input: Vec<u8>,
     /// The transaction id of its first request.
     first_transaction: Option<u16>,
@@ -21,7 +22,17 @@ impl Connection {
     pub(super) fn open(address: SocketAddr) -> io::Result<Self> {
         let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
         stream.set_nodelay(true)?;
-        Ok(Self { stream, input: Vec::new(), first_transaction: None })
+        Ok(Self {
+            port: stream.local_addr()?.port(),
+            stream,
+            input: Vec::new(),
+            first_transaction: None,
+        })
+    }
+
+    /// Its own, by which the log names it.
+    pub(super) fn port(&self) -> u16 {
+        self.port
     }
 
     pub(super) fn first_transaction(&self) -> Option<u16> {

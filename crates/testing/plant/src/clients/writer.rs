@@ -150,7 +150,7 @@ impl Writer<'_> {
             fate: Sent::UNANSWERED,
             ..Sent::default()
         };
-        let first = connection.first_transaction();
+        let (first, port) = (connection.first_transaction(), connection.port());
         let result = connection.send(self.transaction, &pdu[..len]);
         sent.sent_us = sent.offset_us(now_ns());
         let result = result.and_then(|()| {
@@ -169,6 +169,7 @@ impl Writer<'_> {
             opens_connection: first.is_none().into(),
             has_own_id: first.is_some_and(|first| first != self.transaction).into(),
             padding: [0; _],
+            port,
         });
         result
     }

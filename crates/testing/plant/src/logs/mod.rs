@@ -37,6 +37,8 @@ pub(crate) struct Logged {
     pub(crate) id: WriteId,
     /// The controller's position in the cell.
     pub(crate) controller: Option<u8>,
+    /// Its station's port.
+    pub(crate) port: u16,
     pub(crate) outcome: Outcome,
     /// About when it reached its first node, by that node's clock.
     pub(crate) time_us: i64,
@@ -87,6 +89,7 @@ struct RawLine<'a> {
 #[derive(Deserialize)]
 struct WriteLine<'a> {
     index: u64,
+    station: std::net::SocketAddr,
     controller: &'a str,
     pdu: &'a str,
     outcome: Outcome,
@@ -114,6 +117,7 @@ impl Folder<'_> {
                 hash: start_of(&hex::decode_to_array(line.hash).map_err(not_hex)?),
                 id: WriteId::of(&hex::decode(line.pdu).map_err(not_hex)?),
                 controller: controller.map(|position| position as u8),
+                port: line.station.port(),
                 outcome: line.outcome,
                 time_us: line.time.as_microsecond(),
                 waited_us: line.waited_us,

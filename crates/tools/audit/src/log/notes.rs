@@ -25,7 +25,7 @@ const CONTESTED: &str = "a node has halted because its chain contradicts its pee
     says which is the cell's. These records may be of an abandoned chain, or lack the newest";
 const BROADCAST: &str = "went to another unit id or controller name, which may reach this device too. \
     To see such writes, search by address alone. If the unit ids are separate devices, give the \
-    controller `gateway = true`";
+    controller `gateway = true`, and if its host's ports are, `separate_device = true`";
 const UNNAMED: &str = "can't be told by a station's name, since the host had another name or none \
     at that time, or the log had no room for all. To see such writes, search by address";
 const NO_QUORUM: &str = "the node that answered is not part of a quorum, or none could confirm it. Its \

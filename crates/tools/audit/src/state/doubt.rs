@@ -48,7 +48,7 @@ impl Doubt {
             Self::UnknownEffect => "a command had an unknown effect",
             Self::OtherUnit => {
                 "it may have been written under another unit id or controller name, which \
-                 `gateway = true` declares to be another device"
+                 `gateway = true` or `separate_device = true` declares to be another device"
             }
             Self::Overtaken => "a late write may have run out of order",
             Self::Released => "the cell was released",

@@ -70,12 +70,14 @@ impl Ledger {
     }
 
     /// Whether a change at an address may be nobody's doing: no earlier poll has shown the value that
-    /// was written, or a break since then may hide another write.
+    /// was written, or a break since then may hide another write. So may a connection that was passed
+    /// to another controller, since only a leader that saw it knew which controllers share a host.
     pub(super) fn is_unclear(&self, place: Place, poll: &Poll) -> bool {
         let Some(held) = self.held(place) else { return false };
         let hides = |it: &Break| it.doubt == Doubt::Unvouched && it.index > held.basis().index;
         held.since.station().and(poll.since.0).is_some_and(|since| since <= held.since.time)
             || self.breaks.iter().any(hides)
+            || poll.is_first && self.has_passage_after(held.basis().index)
     }
 
     /// How many of the changes in a record that comes next are of such values, and how many aren't.
@@ -112,10 +114,8 @@ impl Ledger {
             held.iter().any(|it| is_later(it.last.index) && fits(Some(it.bits)))
                 || rivals.iter().any(|it| is_later(it.cause.index) && fits(it.bits))
         };
-        let passed = self.devices.iter().flat_map(|it| &it.breaks);
-        let passed = passed.filter(|it| it.doubt == Doubt::Passed);
         let is_explained = held.last.is_wide
-            || self.known_breaks().chain(&device.breaks).chain(passed).any(|it| is_later(it.index))
+            || self.known_breaks().chain(&device.breaks).any(|it| is_later(it.index))
             || device.units().filter_map(|unit| device.slot(Address { unit, ..at })).any(explains);
         held.bits.word(0xFFFF).filter(|_| !is_explained)?.try_into().ok()
     }

@@ -19,6 +19,8 @@ struct Wire {
     address: Address,
     /// Its unit ids name separate devices.
     is_gateway: bool,
+    /// The other ports of its host lead to other devices.
+    is_separate: bool,
     /// The other controllers that may be its device.
     twins: Vec<String>,
     /// Another cell lists its address too, and logs its own writes to it.
@@ -59,18 +61,22 @@ impl Wiring {
         let wires = cell.controllers.iter().map(|it| {
             let address = it.address.canonical();
             let is_gateway = it.gateway || it.protocol == Protocol::RtuOverTcp;
-            let is_shared = shared.contains(&address);
-            (it.name.clone(), Wire { address, is_gateway, twins: Vec::new(), is_shared })
+            let (is_separate, is_shared) =
+                (is_gateway || it.separate_device, shared.contains(&address));
+            (
+                it.name.clone(),
+                Wire { address, is_gateway, is_separate, twins: Vec::new(), is_shared },
+            )
         });
         Self { wires: Arc::new(wires.collect()), is_guess: false }.paired()
     }
 
-    /// Finds the twins. All the ports of a host may lead to one device, but for a gateway's.
+    /// Finds the twins. All the ports of a host may lead to one device, unless the plant file parts them.
     fn paired(mut self) -> Self {
-        let gateways = self.wires.values().filter(|it| it.is_gateway).map(|it| it.address.clone());
-        let gateways = HashSet::<_>::from_iter(gateways);
+        let separate = self.wires.values().filter(|it| it.is_separate).map(|it| it.address.clone());
+        let separate = HashSet::<_>::from_iter(separate);
         let device = |Wire { address, .. }: &Wire| {
-            (address.host.clone(), gateways.contains(address).then_some(address.port))
+            (address.host.clone(), separate.contains(address).then_some(address.port))
         };
         let mut names = HashMap::<_, Vec<_>>::new();
         self.wires.iter().for_each(|it| names.entry(device(it.1)).or_default().push(it.0.clone()));
@@ -84,14 +90,15 @@ impl Wiring {
         Self { is_guess: true, ..self }
     }
 
-    /// A device that the plant file calls a gateway `today` was one before the file said so.
+    /// A device that the plant file calls a gateway or separate `today` was so before the file said so.
     pub(crate) fn with_gateways_of(mut self, today: &Self) -> Self {
         let mut is_changed = false;
-        for (name, new) in today.wires.iter().filter(|it| it.1.is_gateway) {
-            if self.wires.get(name).is_some_and(|it| !it.is_gateway && it.address == new.address) {
+        for (name, new) in today.wires.iter().filter(|it| it.1.is_separate) {
+            let lacks_it = |it: &Wire| !it.is_separate || new.is_gateway && !it.is_gateway;
+            if self.wires.get(name).is_some_and(|it| lacks_it(it) && it.address == new.address) {
                 Arc::make_mut(&mut self.wires)
                     .entry(name.clone())
-                    .and_modify(|it| it.is_gateway = true);
+                    .and_modify(|it| (it.is_separate, it.is_gateway) = (true, new.is_gateway));
                 is_changed = true;
             }
         }

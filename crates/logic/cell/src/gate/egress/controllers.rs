@@ -3,16 +3,19 @@
 mod identity;
 mod listings;
 mod placing;
+mod watchdog;
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome};
 use qgate_consensus::{CellKey, InlineFifo, Instant, Log};
-use qgate_device::{Device, QueuedWrite, Transit, is_unanswered};
+use qgate_device::{Device, Presence, QueuedWrite, StationKey, Transit, is_unanswered};
 
 use self::identity::{FormerName, List};
 use self::listings::Listings;
+use self::watchdog::{Caller, Watchdog};
 use crate::config::{ControllerConfig, ControllerId};
 use crate::host::Host;
 use crate::request::Event;
@@ -39,6 +42,8 @@ pub(crate) struct Controllers {
     troubled: u64,
     /// The same, of those that had holds or waiting requests.
     occupied: u64,
+    /// Those of the slots with `watchdog_ms`, as far as this leader has met them.
+    watchdogs: BTreeMap<usize, Watchdog>,
     /// The leader is leaving, and takes no new write for those that may be slow.
     pub(crate) are_winding_down: bool,
 }
@@ -57,6 +62,7 @@ impl Controllers {
             touched: 0,
             troubled: 0,
             occupied: 0,
+            watchdogs: BTreeMap::new(),
             are_winding_down: false,
         };
         controllers.configure(configs, 0);
@@ -111,9 +117,41 @@ impl Controllers {
         write: QueuedWrite,
     ) -> Result<(), DropReason> {
         let index = write.write.index;
+        let caller =
+            Caller { station: write.station, commands: write.may_command, expires: write.deadline };
+        if !self.admits(host.instant(), slot, caller) {
+            return Err(DropReason::Watchdog);
+        }
         self[slot].push_write(host.clock(), write)?;
         self.uncommitted.push_back((index, slot));
         Ok(())
+    }
+
+    /// Whether a poll may be queued, or would feed a watchdog that must trip.
+    pub(super) fn admits_poll(&mut self, now: Instant, slot: usize, station: StationKey) -> bool {
+        let expires = now + self.slots[slot].config.timeout;
+        self.admits(now, slot, Caller { station, commands: false, expires })
+    }
+
+    pub(super) fn handle_presence(&mut self, now: Instant, slot: usize, presence: Presence) {
+        self[slot].queue.handle_presence(now, presence);
+        if presence.may_command
+            && let Some((watchdog, _)) = self.watchdog(now, slot)
+        {
+            watchdog.enrol(presence.station);
+        }
+    }
+
+    fn admits(&mut self, now: Instant, slot: usize, caller: Caller) -> bool {
+        let has_waiting = self.slots[slot].is_occupied();
+        self.watchdog(now, slot)
+            .is_none_or(|(it, limit)| it.admits(now, caller, limit, has_waiting))
+    }
+
+    fn watchdog(&mut self, now: Instant, slot: usize) -> Option<(&mut Watchdog, Duration)> {
+        let limit = self.slots[slot].config.commanders.as_ref()?.watchdog;
+        (!limit.is_zero())
+            .then(|| (self.watchdogs.entry(slot).or_insert(Watchdog::new(now)), limit))
     }
 
     /// Wakes the queues that have a write among the first `len` records.
@@ -175,6 +213,7 @@ impl Controllers {
 
     pub(super) fn clear_polls(&mut self) {
         self.iter_mut().for_each(|controller| controller.queue.clear_polls());
+        self.watchdogs.clear();
     }
 
     pub(super) fn shrink(&mut self) {

@@ -46,7 +46,7 @@ impl Egress {
     }
 
     pub(in crate::gate) fn handle_writer(&mut self, now: Instant, slot: usize, presence: Presence) {
-        self.controllers[slot].queue.handle_presence(now, presence);
+        self.controllers.handle_presence(now, slot, presence);
     }
 
     /// Appends the outcomes and receipts that the leader knows and its log lacks.

@@ -70,6 +70,28 @@ fn two_frames_that_are_under_way_together_each_get_their_own_arrival() {
     assert_eq!(rules(&[], &[UNREPORTED, UNREPORTED], overlap), []);
 }
 
+/// Bug 2541.
+#[test]
+fn a_resend_that_was_held_back_does_not_excuse_a_first_try_that_ran_late() {
+    let held_back = Frame { arrives: false, ..RESENT };
+    for ports in [[7, 8], [7, 7]] {
+        let found = |forwarded: usize| {
+            rules(&[], &[UNREPORTED, held_back], |e| {
+                // One frame runs just after the resend has left, and the other is dropped.
+                e.arrivals[9].at_ns = 1301 * MILLISECOND;
+                let record = e.writes().pop().unwrap();
+                for (number, port) in ports.into_iter().enumerate() {
+                    e.attempts[number].port = port;
+                    let outcome =
+                        if number == forwarded { Outcome::Forwarded } else { Outcome::Dropped };
+                    e.writes().push(Logged { index: 9 + number as u64, port, outcome, ..record });
+                }
+            })
+        };
+        assert_eq!([0, 1].map(found), [vec![Rule::Late], vec![]], "{ports:?}");
+    }
+}
+
 #[test]
 fn a_resend_after_its_follower_was_killed_gets_the_first_answer() {
     let recognised = Frame { arrives: false, ..RESENT };

@@ -36,6 +36,7 @@ fn flawless() -> Evidence {
             hash: hash(index),
             id,
             controller: Some(0),
+            port: 0,
             outcome,
             time_us: 0,
             waited_us: Some(1000),

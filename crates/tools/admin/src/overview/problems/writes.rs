@@ -213,6 +213,11 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "its device's answer could be mistaken",
             "Add the setting that the controller's own problem here names, and apply the plant file.",
         ),
+        DropReason::Watchdog => (
+            "the station in command had fallen silent",
+            "The device got no request for its watchdog_ms, so that it stops. Look at the station in \
+             its commanded_by.",
+        ),
         DropReason::Revised => (
             "the plant's revision changed under it",
             "If it goes on, look for a node that lacks the newest revision.",
