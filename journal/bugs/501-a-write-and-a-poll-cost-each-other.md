@@ -19,9 +19,10 @@ None. It costs availability only, and earlier fixes of this trade-off moved the 
 [A later rule for overload](../capacity.md#the-rule) leaves the second case at 0.1 to 0.85% of the writes, in 24 seeds.
 
 ## Test
-`slow_disks_cost_a_healthy_cell_no_poll` keeps the former limit over many seeds, as an expected failure. The test beside it bounds the loss at four polls and no write.
+`no_election_and_no_loss_when_healthy` bounds the loss at four polls and no write.
 `polls_give_way_before_writes` holds each of those 24 seeds to 1% of the writes.
-Two more expected failures lose a poll that is read together with its writes, as two disks stall for 20 to 29 ms. Requests that come 0.1 ms apart lost none in 1,000 seeds, and a test demands that of 300.
+An expected failure that searched 64 seeds for such a loss found none once a connection had one ring, and was deleted.
+Two expected failures lose a poll that is read together with its writes, as two disks stall for 20 to 29 ms. Requests that come 0.1 ms apart lost none in 1,000 seeds, and a test demands that of 300.
 
 ## After an outage
 No write now passes a poll while an outage's writes are being logged. In 24 simulated outages, the last node lost 35 polls in place of 516, and 33,570 writes after its peers' return in place of 33,319.

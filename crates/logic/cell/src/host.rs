@@ -9,11 +9,13 @@ use qgate_device::{Clock, DeviceOutput, Requester};
 
 use crate::gate::SpareWrites;
 use crate::request::Event;
+use crate::sessions::Sessions;
 use crate::wire::Message;
 
 /// The time, the links and the disk, with what only the gates share.
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
+    pub(crate) sessions: Sessions,
     pub(crate) spare_writes: SpareWrites,
     /// The messages that end requests of this node's own stations, for the cell that is being visited.
     pub(crate) own_replies: Vec<u8>,
@@ -37,7 +39,6 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) unreached_at: Option<Instant>,
     /// Until when some cell may be logging the writes of an outage.
     pub(crate) aftermath_until: Instant,
-    turns: u64,
     pub(crate) base: qgate_consensus::Host<J>,
 }
 
@@ -55,6 +56,7 @@ impl<J> Host<J> {
     pub(crate) fn new(base: qgate_consensus::Host<J>) -> Self {
         Self {
             events: Fifo::default(),
+            sessions: Sessions::default(),
             spare_writes: SpareWrites::default(),
             own_replies: Vec::new(),
             device_output: DeviceOutput::default(),
@@ -67,7 +69,6 @@ impl<J> Host<J> {
             full_at: None,
             unreached_at: None,
             aftermath_until: Instant::default(),
-            turns: 0,
             base,
         }
     }
@@ -90,12 +91,6 @@ impl Host {
     pub(crate) fn clock(&self) -> Clock {
         let (now, cut_off) = (self.instant(), (self.cut_off.start, self.cut_off.end));
         Clock { now, awake: now - self.slept, cut_off }
-    }
-
-    /// Numbers this process's requests in the order of their coming.
-    pub(crate) fn next_turn(&mut self) -> u64 {
-        self.turns += 1;
-        self.turns
     }
 }
 

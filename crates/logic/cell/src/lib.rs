@@ -15,7 +15,7 @@
 //!    since a packet may say that they have been acted on.
 //! 6. Calls [`Engine::attend`] for each controller that has work and room, and drains
 //!    the events again.
-//! 7. Writes the replies to its stations, and calls [`Engine::handle_deliveries`] as they arrive.
+//! 7. Sends the replies of [its sessions](Sessions::next_to_send), and calls [`Engine::handle_verdicts`] as they arrive.
 //! 8. Sleeps until a socket is ready or [`Engine::wake_at`].
 //!
 //! # Inside
@@ -25,6 +25,7 @@
 //! | `engine` | Routes each input to its cell, and keeps the time for all of them |
 //! | `replica` | One cell on this node. It joins [`qgate_consensus`] to the next two, and owns nothing else |
 //! | `gate` | Stations' requests, from their arrival to the controller and back |
+//! | `sessions` | The stations' connections, by their ids |
 //! | `placement` | Which node should lead |
 //! | `wire` | What peers say to each other |
 
@@ -39,6 +40,7 @@ mod placement;
 mod replica;
 mod report;
 mod request;
+mod sessions;
 mod wire;
 
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, Meaning, RepeatRules};
@@ -53,9 +55,11 @@ pub use qgate_consensus::{
 };
 pub use qgate_device::Traffic;
 pub use qgate_types::{
-    AddressConfig, AddressStatus, Claim, Demand, Parcel, Pdu, Readiness, Reply, SOURCE_PORTS, Side,
-    Sightings, SocketState, Standing, Stragglers, StreamEnd, Tenure, Ticket, WriteSource,
+    AddressConfig, AddressStatus, Claim, Demand, EntryId, Parcel, Pdu, Readiness, Reply,
+    SOURCE_PORTS, Side, Sightings, SocketState, Standing, Stragglers, StreamEnd, Tenure,
+    WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Departure, Event, Request, TIMEOUT_MIN};
+pub use request::{Departure, Event, TIMEOUT_MIN};
+pub use sessions::{Milestone, Sessions, TimedWrite};
 pub use wire::PROTOCOL_VERSION;

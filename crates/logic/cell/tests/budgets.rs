@@ -48,3 +48,12 @@ fn a_write_keeps_to_its_budget() {
 fn a_poll_keeps_to_its_budget() {
     check(false, 33, [1.4, 0.01, 0.0, 0.0, 0.0, 0.1, 46.0]);
 }
+
+#[test]
+fn a_connection_that_floods_a_cell_leaves_room_for_another() {
+    // These two connections are to one cell at one node, and no turn serves them.
+    let (mut hall, [flood, other]) = (Hall::new(), [0, 3]);
+    assert!((0..1 << 13).all(|number| hall.request_on(flood, number, false)));
+    assert!((0..100).all(|number| hall.request_on(other, number, false)));
+    assert!(!hall.request_on(flood, 0, false));
+}

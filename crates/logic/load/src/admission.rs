@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use qgate_types::{Fifo, Instant, Ticket, Timing};
+use qgate_types::{Instant, Timing};
 
 use crate::intake::{Intake, Reading};
 
@@ -30,10 +30,9 @@ const LOSS_GAP_DEADLINES: u32 = 3;
 /// that has sent more hasn't waited for their answers.
 const STALE_POLLS_KEPT: u32 = 4;
 
-/// What one station's connection has under way, and how its writes have fared.
+/// How the writes of one station's connection have fared.
 #[derive(Default)]
 pub struct Admission {
-    under_way: Fifo<AdmittedWrite>,
     /// A moving average of a write's time, divided by its place among those under way.
     time_per_write: Duration,
     losses: Losses,
@@ -42,14 +41,6 @@ pub struct Admission {
     has_lost_to_overload: bool,
     /// Until then, its next input may have been waiting in the station.
     held_back_until: Instant,
-}
-
-struct AdmittedWrite {
-    ticket: Ticket,
-    at: Instant,
-    age: Duration,
-    /// It's 1 if no other was under way.
-    place: u32,
 }
 
 /// A run of writes that ran out of time in a queue, or that were refused for that.
@@ -61,11 +52,6 @@ struct Losses {
 }
 
 impl Admission {
-    /// Starts loading its oldest write.
-    pub fn prefetch(&self) {
-        self.under_way.prefetch();
-    }
-
     /// Starts a read of the connection, and returns the terms on which its requests are judged.
     pub fn begin_read(&mut self, now: Instant, timing: &Timing, reading: Reading) -> Reading {
         // Its station may have held requests back for want of an acknowledgement. Emptying the
@@ -85,19 +71,19 @@ impl Admission {
         self.stale_polls <= STALE_POLLS_KEPT && !reading.is_slowed && !reading.is_hopeless
     }
 
-    /// The same for a write. If so, it's under way until its [reply](Self::handle_reply).
+    /// The same for a write, with so many of its connection's `ahead` of it.
     pub fn admit_write(
         &mut self,
         now: Instant,
         reading: Reading,
         timing: &Timing,
-        ticket: Ticket,
+        ahead: u32,
         arrival: Instant,
     ) -> bool {
         if reading.is_hopeless {
             return false;
         }
-        let (age, place) = (now.since(arrival), self.under_way.len() as u32 + 1);
+        let (age, place) = (now.since(arrival), ahead + 1);
         let takes = match place {
             1 => self.time_per_write.min(timing.deadline * LONE_WRITE_PERCENT / 100),
             _ => self.time_per_write * place,
@@ -113,7 +99,6 @@ impl Admission {
             self.has_lost_to_overload = true;
             return false;
         }
-        self.under_way.push_back(AdmittedWrite { ticket, at: now, age, place });
         true
     }
 
@@ -121,36 +106,27 @@ impl Admission {
         self.has_lost_to_overload
     }
 
-    /// Takes the end of a request, with how long it `waited` if it was a forwarded write, or
-    /// [`qgate_types::wait_of_drop`] if a dropped one.
-    /// Says whether it was a write.
-    pub fn handle_reply(
+    /// Takes the end of a write with this arrival, which was admitted `at` that time with so many `ahead`
+    /// of it. It `waited` so long to be forwarded, or has [`qgate_types::wait_of_drop`].
+    pub fn handle_write(
         &mut self,
         intake: &mut Intake,
         timing: &Timing,
-        ticket: Ticket,
-        waited: Option<Duration>,
-    ) -> bool {
-        // A logged read has a poll's function, so only the search can tell them apart.
-        let place = self.under_way.iter().position(|it| it.ticket == ticket);
-        let Some(write) = place.and_then(|place| self.under_way.remove(place)) else {
-            return false;
-        };
-        let waited = match waited {
-            Some(Duration::MAX) => {
-                self.losses.add(write.at, timing);
-                // Those behind it went sooner for its loss, so the queue is longer than they make it seem.
-                (timing.deadline * 2).max(write.age + intake.now().since(write.at))
-            }
-            Some(waited) => waited,
-            None => return true,
-        };
-        let took = waited.saturating_sub(write.age) / write.place;
+        (arrival, at): (Instant, Instant),
+        ahead: u32,
+        mut waited: Duration,
+    ) {
+        let age = at.since(arrival);
+        if waited == Duration::MAX {
+            self.losses.add(at, timing);
+            // Those behind it went sooner for its loss, so the queue is longer than they make it seem.
+            waited = (timing.deadline * 2).max(age + intake.now().since(at));
+        }
+        let took = waited.saturating_sub(age) / (ahead + 1);
         self.time_per_write = (self.time_per_write * 3 + took) / 4;
-        if write.place == 1 {
+        if ahead == 0 {
             intake.handle_write_time(took);
         }
-        true
     }
 }
 

@@ -6,16 +6,12 @@ use std::time::Duration;
 
 use qgate_chain::DropReason;
 use qgate_load::{Admission, Intake, Reading};
-use qgate_types::{Instant, Ticket, Timing, wait_of_drop};
+use qgate_types::{Instant, Timing, wait_of_drop};
 
 const DEADLINE: Duration = Duration::from_millis(50);
 
 fn at_us(us: u64) -> Instant {
     Instant(1_000_000_000 + us * 1000)
-}
-
-fn ticket(transaction: u16) -> Ticket {
-    Ticket { connection: 0, number: 0, transaction, unit: 1, function: 6 }
 }
 
 fn host(number: u32) -> IpAddr {
@@ -44,9 +40,10 @@ impl Loop {
         self.admission.begin_read(now, &self.timing, reading)
     }
 
-    fn end(&mut self, ticket: Ticket, end: Result<Duration, DropReason>) {
-        let waited = end.map_or_else(wait_of_drop, Some);
-        self.admission.handle_reply(&mut self.intake, &self.timing, ticket, waited);
+    fn end(&mut self, write: (Instant, Instant), ahead: u32, end: Result<Duration, DropReason>) {
+        if let Some(waited) = end.map_or_else(wait_of_drop, Some) {
+            self.admission.handle_write(&mut self.intake, &self.timing, write, ahead, waited);
+        }
     }
 
     /// Each millisecond brings a write and a poll, which are read `age_ms` late. Returns how many of
@@ -61,8 +58,8 @@ impl Loop {
         for now in during_ms.map(|ms| at_us(ms * 1000)) {
             let reading = self.read(now, age);
             polls += u32::from(!self.admission.admit_poll(reading, &self.timing, now - age));
-            match self.admission.admit_write(now, reading, &self.timing, ticket(0), now - age) {
-                true => self.end(ticket(0), end),
+            match self.admission.admit_write(now, reading, &self.timing, 0, now - age) {
+                true => self.end((now - age, now), 0, end),
                 false => writes += 1,
             }
         }
@@ -73,18 +70,18 @@ impl Loop {
 /// Offers a write at each of these microseconds to a queue that spends 100 µs on each that it
 /// takes, in time or not. Returns how many were forwarded, and how many refused.
 fn offer(times_us: impl Iterator<Item = u64>) -> (u32, u32) {
-    let (mut node, mut queue) = (Loop::new(), VecDeque::<(Ticket, Instant, Instant)>::new());
+    let (mut node, mut queue) = (Loop::new(), VecDeque::<(u32, Instant, Instant)>::new());
     let (mut free_at, mut forwarded, mut refused) = (Instant(0), 0, 0);
-    for (number, now) in times_us.map(at_us).enumerate() {
-        while let Some((ticket, arrival, at)) = queue.pop_front_if(|(.., at)| *at <= now) {
+    for now in times_us.map(at_us) {
+        while let Some((ahead, arrival, at)) = queue.pop_front_if(|(.., at)| *at <= now) {
             let waited = Some(at.since(arrival)).filter(|&waited| waited < node.timing.cutoff());
             forwarded += u32::from(waited.is_some());
-            node.end(ticket, waited.ok_or(DropReason::ControllerBusy));
+            node.end((arrival, arrival), ahead, waited.ok_or(DropReason::ControllerBusy));
         }
-        let (reading, ticket) = (node.read(now, Duration::ZERO), ticket(number as u16));
-        if node.admission.admit_write(now, reading, &node.timing, ticket, now) {
+        let (reading, ahead) = (node.read(now, Duration::ZERO), queue.len() as u32);
+        if node.admission.admit_write(now, reading, &node.timing, ahead, now) {
             free_at = free_at.max(now) + Duration::from_micros(100);
-            queue.push_back((ticket, now, free_at));
+            queue.push_back((ahead, now, free_at));
         } else {
             refused += 1;
         }
@@ -152,7 +149,7 @@ fn a_flood_is_set_aside_while_another_host_is_served_through_stalls() {
         }
         assert!(is_served);
         if let Some(reading) = intake.next_set_aside(now) {
-            assert!(!Admission::default().admit_write(now, reading, &timing, ticket(0), now));
+            assert!(!Admission::default().admit_write(now, reading, &timing, 0, now));
             to_queue.push(reading.connection);
             set_aside += 1;
         }
@@ -168,24 +165,9 @@ fn a_node_that_wakes_keeps_its_stale_writes_and_only_a_few_stale_polls() {
         let Loop { admission, timing, .. } = &mut node;
         let polls = (0..40).filter(|_| admission.admit_poll(reading, timing, at_us(0)));
         assert_eq!(polls.count(), kept);
-        assert!((0..40).all(|n| admission.admit_write(now, reading, timing, ticket(n), at_us(0))));
+        assert!((0..40).all(|n| admission.admit_write(now, reading, timing, n, at_us(0))));
         assert!(admission.admit_poll(reading, timing, now));
     }
-}
-
-#[test]
-fn logged_reads_that_have_ended_are_no_longer_under_way() {
-    let (mut node, ms) = (Loop::new(), Duration::from_millis);
-    for number in 0..1000 {
-        let (now, read) =
-            (at_us(u64::from(number) * 1000), Ticket { function: 3, ..ticket(number) });
-        let reading = node.read(now, Duration::ZERO);
-        assert!(node.admission.admit_write(now, reading, &node.timing, read, now));
-        node.end(read, Ok(ms(1)));
-    }
-    assert_eq!(node.run(1000..1025, 7, Ok(ms(25))), (0, 0));
-    assert_eq!(node.run(1025..1150, 7, Ok(ms(25))), (0, 125));
-    assert_eq!(node.run(1150..1250, 30, Ok(ms(44))), (100, 100));
 }
 
 /// On a slow network every write takes long, and refusing polls there saves none.
@@ -206,13 +188,13 @@ fn poll_without_end(connections: u64, write_ms: u64) -> (u32, u32) {
         while let Some(reading) = intake.next(now) {
             intake.handle_read(1, Duration::ZERO);
             if to_queue.is_empty() {
-                assert!(admission.admit_write(now, reading, timing, ticket(0), now));
+                assert!(admission.admit_write(now, reading, timing, 0, now));
             }
             to_queue.push(reading.connection);
             let is_served = admission.admit_poll(reading, timing, now);
             *if is_served { &mut counts.0 } else { &mut counts.1 } += u32::from(turn >= 400);
         }
-        node.end(ticket(0), Ok(Duration::from_millis(write_ms)));
+        node.end((now, now), 0, Ok(Duration::from_millis(write_ms)));
     }
     counts
 }

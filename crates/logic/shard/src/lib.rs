@@ -32,9 +32,7 @@ use qgate_load::Pace;
 
 pub use self::io::{Io, Progress, Ready, StationNews};
 use self::lines::Lines;
-pub use self::stations::{
-    Advice, Fate, Listener, Network, PortPlan, Room, StationCounts, Stations,
-};
+pub use self::stations::{Advice, Listener, Network, PortPlan, Room, StationCounts, Stations};
 pub use self::timers::Timer;
 pub use self::turn::Stage;
 use self::turn::Turn;

@@ -58,7 +58,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
             Timer::Engine => self.engine.wake_at(),
             Timer::Peers => io.peers_due_at(&self.engine),
             Timer::Lines => self.lines.wake_at(),
-            Timer::Answers => self.stations.answers_due_at(),
+            Timer::Answers => self.stations.answers_due_at(self.engine.peek_sessions()),
             Timer::Pings => self.stations.pings_due_at(),
             Timer::Probes => self.stations.probes_due_at(),
             Timer::Receipts => self.stations.chase_due_at(),

@@ -130,11 +130,6 @@ impl<J: Journal, N: Network> Shard<J, N> {
     fn take_news(&mut self, io: &mut impl Io<J, Network = N>) {
         let Waiting { ready, has_news, asked_at, quiet_at, .. } = &mut self.waiting;
         *has_news |= io.take_news(ready);
-        for &news in ready.iter() {
-            if let Ready::Station(slot, _) = news {
-                self.stations.prefetch_slot(slot);
-            }
-        }
         let mut known = None;
         let mut now = || *known.get_or_insert_with(|| io.instant());
         for news in ready.drain(..) {
@@ -143,9 +138,12 @@ impl<J: Journal, N: Network> Shard<J, N> {
                     self.lines.handle_ready(line, socket, is_ending);
                 }
                 Ready::Port(slot) => self.stations.handle_port_event(slot, *quiet_at),
-                Ready::Station(slot, news) => {
-                    self.stations.handle_news(now(), slot, news, *quiet_at)
-                }
+                Ready::Station(slot, news) => self.stations.handle_news(
+                    self.engine.sessions(),
+                    (now(), *quiet_at),
+                    slot,
+                    news,
+                ),
                 Ready::PingAnswered => self.stations.handle_ping_answered(now()),
             }
         }

@@ -13,49 +13,58 @@
 //! count of ids takes a next request that differs. At a `run_once` address, that must also come before
 //! its station gives up, and the station must send one request at a time.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_types::{
-    Carrier, DATAGRAM_AGE_MAX, DELAY_MAX, Delivery, Fifo, Instant, TIMEOUT_MIN, Ticket,
-};
+use qgate_types::{Carrier, DATAGRAM_AGE_MAX, DELAY_MAX, Delivery, Instant, TIMEOUT_MIN};
 
+use crate::entry::{Entry, Phase, SentAnswer, State, Unjudged};
+use crate::ring::Ring;
 use crate::{Socket, TcpState};
 
-/// With this many answers to judge, the next read asks the kernel. That bounds the search for a repeat.
+/// With this many answers to judge, the next write asks the kernel. That bounds the search for a repeat.
 const SENT_MAX: usize = 32;
 /// The longest step of the clock by which Linux times a connection.
 const TICK_MAX: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
-pub(crate) struct Deliveries {
-    /// The writes whose answers have not left.
-    awaited: Fifo<Awaited>,
-    sent: Fifo<Sent>,
-    /// The answered datagram that ends a count, with its digest.
-    last_counted: Option<(Ticket, u64)>,
-    /// How long its station waits for a reply.
-    pub(crate) patience: Duration,
+/// What has become of one write's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// The number of its frame.
+    pub number: u32,
+    /// What the relay calls it, unless that never kept it.
+    pub sequence: Option<u64>,
+    /// Whether its station has had it.
+    pub delivery: Delivery,
+}
+
+/// What a connection has shown of whether its station takes its replies in time.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Evidence {
+    /// How many frames have had no reply, broadcasts aside.
+    pub(crate) unreplied: u64,
+    /// When the newest of those came, unless a reply has left since.
+    pub(crate) asked_at: Option<Instant>,
+    /// The station has sent a frame without waiting for the last one's reply.
+    pub(crate) is_pipeline: bool,
+    /// The digest of the newest write, which may be a read that the plant logs.
+    pub(crate) last_write: Option<u64>,
+    /// A reply was late or repeated, so the station may read that one in place of the next.
+    pub(crate) may_be_behind: bool,
+    /// That was so as the last reply left.
+    was_behind: bool,
     /// How many segments the kernel had repeated at the last look.
     repeats: u32,
     /// [`TcpState::busy`] at that look.
     busy: Duration,
-    /// A bit for each function code that a write has had, which spares most polls any search.
-    functions: u64,
-    /// How many frames have had no reply, broadcasts aside.
-    unreplied: u64,
-    /// When the newest of those came, unless a reply has left since.
-    asked_at: Option<Instant>,
+    /// A bit for the digest of each answer that has left since all were judged. It spares most frames
+    /// the search for an equal one.
+    sent_digests: u128,
     /// If the newest frame is a datagram, it was sent between these times.
     datagram: Range<Instant>,
-    /// The digest of the newest write, which may be a read that the plant logs.
-    pub(crate) last_write: Option<u64>,
-    /// A reply was late or repeated, so the station may read that one in place of the next.
-    may_be_behind: bool,
-    /// That was so as the last reply left.
-    was_behind: bool,
-    /// The station has sent a frame without waiting for the last one's reply.
-    is_pipeline: bool,
+    /// The answered datagram that ends a count, with its id and its digest.
+    last_counted: Option<(Verdict, (u16, u64))>,
     /// Until then its station can't have timed out, since it had hardly begun to connect.
     pub(crate) brief_until: Instant,
     has_hung_up: bool,
@@ -64,256 +73,215 @@ pub(crate) struct Deliveries {
     is_reset_drawn: bool,
     /// If the station has reset the connection, the verdict for having done so promptly.
     pub(crate) reset: Option<Delivery>,
-    /// A repeat waits for the verdicts on the answers up to this count of bytes.
+    /// A repeat waits for the verdicts on the answers up to this count of bytes, unless it's 0.
     hurried_until: u64,
     /// The station has been made to acknowledge those up to this one.
     nudged_until: u64,
-    /// Until the caller takes them.
-    pub(crate) verdicts: Vec<(Ticket, Delivery)>,
+    /// Until the cell takes them.
+    pub(crate) verdicts: VecDeque<Verdict>,
 }
 
-/// A write, as far as the rules care.
-#[derive(Clone, Copy)]
-pub(crate) struct Write {
-    pub(crate) ticket: Ticket,
-    pub(crate) digest: u64,
-    /// It came no earlier than this.
-    pub(crate) came_from: Instant,
-    /// It was sent no earlier than this, unless it is undated.
-    pub(crate) sent_from: Option<Instant>,
-    pub(crate) runs_once: bool,
-    /// Its id continues a count.
-    pub(crate) is_counted: bool,
-}
-
-struct Awaited {
-    write: Write,
-    given_up_at: Instant,
-}
-
-struct Sent {
-    write: Write,
-    given_up_at: Instant,
-    /// Where the answer lies among the connection's bytes.
-    bytes: Range<u64>,
-    answered_at: Instant,
-    /// When it had reached the socket.
-    left_at: Instant,
-    /// Only a further request can show that it has arrived.
-    awaits_request: bool,
-    /// The connection had been [busy](TcpState::busy) for at least so long before it left.
-    busy: Duration,
-}
-
-impl Sent {
-    /// By when it was acknowledged. The kernel dates only the newest acknowledgement, but it also adds
-    /// up for how long any was missing, and that holds however late this node looks.
-    fn acknowledged_by(&self, now: Instant, state: &TcpState) -> Instant {
-        let missing_for = state.busy.saturating_sub(self.busy) + TICK_MAX;
-        (now - state.since_acknowledged).min(self.left_at + missing_for)
-    }
-
-    /// Whether the next sweep may come too late to date its acknowledgement.
-    fn is_pressing(&self, now: Instant) -> bool {
-        self.given_up_at < now + DELAY_MAX
-    }
-}
-
-impl Deliveries {
+impl Evidence {
     /// Notes any frame.
-    pub(crate) fn handle_frame(
-        &mut self,
-        came: Instant,
-        (id, digest): (u16, u64),
-        is_broadcast: bool,
-    ) {
+    pub(crate) fn handle_frame(&mut self, came: Instant, is_broadcast: bool) {
         self.is_pipeline |= self.asked_at.is_some_and(|at| came < at + DELAY_MAX);
-        // A station sends its next datagram once it has a reply, or has given up. So a cut that has
-        // kept several can bring them closer together, but only by its timeout for each.
-        let Range { start, end } = self.datagram;
-        self.datagram = end.min(start + self.patience).max(came - DATAGRAM_AGE_MAX)..came;
         if !is_broadcast {
             (self.unreplied, self.asked_at) = (self.unreplied + 1, Some(came));
         }
-        if let Some((ticket, last)) = self.last_counted.take() {
-            let is_resend = (ticket.transaction, last) == (id, digest);
-            let delivery = if is_resend { Delivery::Undelivered } else { Delivery::Delivered };
-            self.verdicts.push((ticket, delivery));
+    }
+
+    /// Notes that it was a datagram with this id and digest, from a station of this `patience`.
+    pub(crate) fn handle_datagram(
+        &mut self,
+        ring: &mut Ring,
+        came: Instant,
+        frame @ (_, digest): (u16, u64),
+        patience: Duration,
+    ) {
+        // A station sends its next datagram once it has a reply, or has given up. So a cut that has
+        // kept several can bring them closer together, but only by its timeout for each.
+        let Range { start, end } = self.datagram;
+        self.datagram = end.min(start + patience).max(came - DATAGRAM_AGE_MAX)..came;
+        if let Some((verdict, last)) = self.last_counted.take() {
+            let delivery = if last == frame { Delivery::Undelivered } else { Delivery::Delivered };
+            self.verdicts.push_back(Verdict { delivery, ..verdict });
         }
-        if let Some(it) = self.sent.back_mut().filter(|it| it.awaits_request) {
+        let Some(entry) = ring.newest_sent().map(|it| &mut ring[it]) else { return };
+        if let (State::Sent(it @ SentAnswer { awaits_request: true, .. }), Some(write)) =
+            (&mut entry.state, &mut entry.unjudged)
+        {
             // An equal frame may be its retry, which a queue has kept for less long.
-            if it.write.digest == digest {
-                it.given_up_at = it.answered_at;
+            if entry.digest == digest {
+                write.given_up_at = it.answered_at;
             }
             it.awaits_request =
-                self.is_pipeline || !(it.answered_at..it.given_up_at).contains(&came);
+                self.is_pipeline || !(it.answered_at..write.given_up_at).contains(&came);
         }
     }
 
-    /// Notes that a frame's reply leaves.
-    pub(crate) fn handle_replied(&mut self, now: Instant) {
-        let is_late = self.asked_at.is_some_and(|at| now >= at + self.patience);
+    /// Notes that a frame's reply leaves, for a station of this `patience`.
+    pub(crate) fn handle_replied(&mut self, now: Instant, patience: Duration) {
+        let is_late = self.asked_at.is_some_and(|at| now >= at + patience);
         self.was_behind = std::mem::replace(&mut self.may_be_behind, is_late);
-        (self.unreplied, self.asked_at) = (self.unreplied - 1, None);
+        (self.unreplied, self.asked_at) = (self.unreplied.saturating_sub(1), None);
     }
 
-    /// Whether the station may be waiting for a reply.
-    pub(crate) fn lacks_reply(&self) -> bool {
-        self.unreplied > 0
-    }
-
-    /// Carries on from another node, where the station may have been left to wait.
-    pub(crate) fn resume(&mut self, lacks_reply: bool) {
-        (self.unreplied, self.is_pipeline) = (lacks_reply.into(), lacks_reply);
-        self.brief_until = Instant::default();
-    }
-
-    /// Notes that the newest frame is a write.
-    pub(crate) fn handle_write(&mut self, write: Write, carrier: &Carrier) {
-        self.functions |= bit(write.ticket.function);
-        self.last_write = Some(write.digest);
-        let sent_from = match write.sent_from {
-            _ if write.runs_once && carrier.is_udp() => Some(self.datagram.start),
-            None if !write.runs_once => Some(write.came_from),
+    /// When the station of the newest frame, a write, can have sent it at the earliest. It came no
+    /// earlier than `came_from`, and its connection may prove that it was sent after `sent_from`.
+    pub(crate) fn earliest_sending(
+        &self,
+        (came_from, sent_from): (Instant, Option<Instant>),
+        runs_once: bool,
+        carrier: &Carrier,
+    ) -> Option<Instant> {
+        match sent_from {
+            _ if runs_once && carrier.is_udp() => Some(self.datagram.start),
+            None if !runs_once => Some(came_from),
             sent_from => sent_from,
-        };
-        let given_up_at = sent_from.map(|at| at + self.patience).unwrap_or_default();
-        self.awaited.push_back(Awaited { write, given_up_at });
-    }
-
-    /// Whether a write has had this function code, or one with the same bit.
-    #[inline]
-    pub(crate) fn may_be_write(&self, function: u8) -> bool {
-        self.functions & bit(function) != 0
-    }
-
-    /// Notes that a request, which may be a write, gets no answer.
-    pub(crate) fn handle_unanswered(&mut self, ticket: Ticket) {
-        if self.take(ticket).is_some() {
-            self.verdicts.push((ticket, Delivery::Undelivered));
         }
     }
 
-    /// Notes that its answer leaves `now`, as these `bytes` of the connection.
+    /// Gives the write at `place` its verdict, unless it has had one or is no write.
+    pub(crate) fn judge(&mut self, ring: &mut Ring, place: usize, delivery: Delivery) {
+        let entry = &mut ring[place];
+        let Some(Unjudged { sequence, .. }) = entry.unjudged.take() else { return };
+        match &mut entry.state {
+            State::WaitingWrite(write) => write.verdict = Some(delivery),
+            _ => {
+                self.verdicts.push_back(Verdict { number: entry.header.number, sequence, delivery })
+            }
+        }
+        if entry.state.phase() == Phase::Sent {
+            ring.set(place, State::Settled);
+        }
+    }
+
+    /// Notes that the answer at `place` leaves `now`, as these `bytes` of the connection, and gives
+    /// its next state.
     pub(crate) fn handle_sent(
         &mut self,
+        (ring, place): (&mut Ring, usize),
         now: Instant,
-        ticket: Ticket,
         bytes: Range<u64>,
         carrier: &Carrier,
-    ) {
-        let Some(Awaited { write, given_up_at }) = self.take(ticket) else { return };
-        if given_up_at <= now || self.was_behind && write.runs_once {
-            return self.verdicts.push((ticket, Delivery::Undelivered));
-        } else if carrier.is_udp() && write.is_counted && !write.runs_once {
-            let earlier = self.last_counted.replace((ticket, write.digest));
-            return self.verdicts.extend(earlier.map(|it| (it.0, Delivery::Delivered)));
-        }
-        let sent = Sent {
-            write,
-            given_up_at,
-            bytes,
-            answered_at: now,
-            left_at: now,
-            awaits_request: write.runs_once && carrier.is_udp(),
-            busy: self.busy,
+    ) -> State {
+        let Entry { header, digest, unjudged: Some(write), .. } = ring[place] else {
+            return State::Settled;
         };
+        if write.given_up_at <= now || self.was_behind && write.runs_once {
+            self.judge(ring, place, Delivery::Undelivered);
+            return State::Settled;
+        } else if carrier.is_udp() && write.is_counted && !write.runs_once {
+            let (number, sequence) = (header.number, write.sequence);
+            let verdict = Verdict { number, sequence, delivery: Delivery::Delivered };
+            let earlier = self.last_counted.replace((verdict, (header.transaction, digest)));
+            self.verdicts.extend(earlier.map(|it| it.0));
+            ring[place].unjudged = None;
+            return State::Settled;
+        }
         // Its station may delay the acknowledgement.
-        if sent.is_pressing(now) && !carrier.is_udp() {
-            self.hurried_until = sent.bytes.end;
+        if write.is_pressing(now) && !carrier.is_udp() {
+            self.hurried_until = bytes.end;
         }
-        self.sent.push_back(sent);
-    }
-
-    /// Notes that the socket has just taken bytes from this count on. A pause may have come before that.
-    pub(crate) fn handle_left(&mut self, socket: &mut impl Socket, from: u64) {
-        let mut now = None;
-        for it in self.sent.iter_mut().rev().take_while(|it| from < it.bytes.end) {
-            it.left_at = *now.get_or_insert_with(|| socket.instant());
-        }
-    }
-
-    /// Whether a write's answer has yet to leave.
-    pub(crate) fn has_awaited(&self) -> bool {
-        !self.awaited.is_empty()
-    }
-
-    /// Whether an answer that has left awaits its verdict.
-    pub(crate) fn has_sent(&self) -> bool {
-        !self.sent.is_empty()
+        self.sent_digests = bit(digest) | if ring.has(Phase::Sent) { self.sent_digests } else { 0 };
+        let (awaits_request, busy) = (write.runs_once && carrier.is_udp(), self.busy);
+        State::Sent(SentAnswer { bytes, answered_at: now, left_at: now, awaits_request, busy })
     }
 
     /// Whether to ask the kernel before a frame goes on. An equal one would pass for a retry, and the
     /// reply to any other would blur the time of an acknowledgement.
-    pub(crate) fn is_urgent_for(&self, came: Instant, function: u8, digest: u64) -> bool {
-        self.sent.front().is_some_and(|it| it.is_pressing(came))
-            || self.may_be_write(function)
-                && (self.sent.len() >= SENT_MAX
-                    || self.sent.iter().any(|it| it.write.digest == digest))
+    pub(crate) fn is_urgent_for(&self, ring: &Ring, came: Instant, frame: (u64, bool)) -> bool {
+        let (Some(oldest), (digest, is_write)) = (ring.first(Phase::Sent), frame) else {
+            return false;
+        };
+        ring[oldest].sent().1.is_pressing(came)
+            || is_write && ring.count(Phase::Sent) >= SENT_MAX
+            || self.sent_digests & bit(digest) != 0
+                && ring.places(Phase::Sent).any(|it| ring[it].digest == digest)
     }
 
-    pub(crate) fn hurry(&mut self) {
-        self.hurried_until = self.sent.back().map_or(0, |it| it.bytes.end);
+    pub(crate) fn hurry(&mut self, ring: &Ring) {
+        self.hurried_until = ring.newest_sent().map_or(0, |it| ring[it].sent().0.bytes.end);
     }
 
-    pub(crate) fn is_hurried(&self) -> bool {
-        self.sent.front().is_some_and(|it| it.bytes.end <= self.hurried_until)
+    pub(crate) fn is_hurried(&self, ring: &Ring) -> bool {
+        let is_hurried = |it: usize| ring[it].sent().0.bytes.end <= self.hurried_until;
+        self.hurried_until > 0 && ring.places(Phase::Sent).any(is_hurried)
     }
 
     /// Says once for each hurried answer that its station should be made to acknowledge it.
-    pub(crate) fn take_nudge(&mut self) -> bool {
-        self.is_hurried()
+    pub(crate) fn take_nudge(&mut self, ring: &Ring) -> bool {
+        self.is_hurried(ring)
             && std::mem::replace(&mut self.nudged_until, self.hurried_until) < self.hurried_until
     }
 
     /// Looks whether a station that may have timed out has closed, before an answer leaves.
     /// Afterwards that close would pass for a prompt one. Where a write runs once, any close counts.
-    pub(crate) fn mind_earlier_close(&mut self, now: Instant, socket: &mut impl Socket) {
-        if self.awaited.front().is_some_and(|it| now.since(it.write.came_from) >= TIMEOUT_MIN)
-            || self.awaited.iter().any(|it| it.write.runs_once)
-        {
+    pub(crate) fn mind_earlier_close(
+        &mut self,
+        ring: &mut Ring,
+        now: Instant,
+        socket: &mut impl Socket,
+    ) {
+        let is_at_risk = |(entry, write): (&Entry, &Unjudged)| {
+            write.runs_once || now.since(entry.came_from) >= TIMEOUT_MIN
+        };
+        if self.last_write.is_some() && ring.awaited().any(is_at_risk) {
             let state = socket.state();
             self.note_counts(&state);
             if !state.is_established {
-                self.handle_hung_up(socket);
+                self.handle_hung_up(ring, socket);
             }
         }
     }
 
-    /// The same with no cause for haste. A datagram is left until its node can know of a cut that lost it.
-    pub(crate) fn sweep(&mut self, now: Instant, socket: &mut impl Socket) {
-        let is_young = self.sent.back().is_some_and(|it| now < it.answered_at + TIMEOUT_MIN)
-            && self.sent.front().is_some_and(|it| now < it.answered_at + DELAY_MAX);
-        if !(is_young && socket.carrier().is_udp()) {
-            self.look(socket);
+    /// Looks with no cause for haste. A datagram is left until its node can know of a cut that lost it.
+    pub(crate) fn sweep(&mut self, ring: &mut Ring, now: Instant, socket: &mut impl Socket) {
+        let ages = || ring.places(Phase::Sent).map(|it| now.since(ring[it].sent().0.answered_at));
+        let is_young = || ages().any(|it| it < TIMEOUT_MIN) && ages().all(|it| it < DELAY_MAX);
+        if !(socket.carrier().is_udp() && is_young()) {
+            self.look(ring, socket);
         }
     }
 
     /// Asks the kernel, if any answer awaits its verdict.
-    pub(crate) fn look(&mut self, socket: &mut impl Socket) {
-        if self.has_sent() {
+    pub(crate) fn look(&mut self, ring: &mut Ring, socket: &mut impl Socket) {
+        if ring.has(Phase::Sent) {
             let state = socket.state();
-            self.handle_state(socket, &state);
+            self.handle_state(ring, socket, &state);
         }
     }
 
     /// Takes the counts that the kernel has just given.
-    pub(crate) fn handle_state(&mut self, socket: &mut impl Socket, state: &TcpState) {
+    pub(crate) fn handle_state(
+        &mut self,
+        ring: &mut Ring,
+        socket: &mut impl Socket,
+        state: &TcpState,
+    ) {
         self.note_counts(state);
-        let mut known = None;
-        let mut now = || *known.get_or_insert_with(|| socket.instant());
-        while let Some(it) = self.sent.front() {
-            let due = it.given_up_at.min(it.answered_at + DELAY_MAX + state.round_trip_min);
+        let (mut sent, mut known) = (ring.cursor(Phase::Sent), None);
+        while let Some(place) = sent.next(ring) {
+            let now = *known.get_or_insert_with(|| socket.instant());
+            let (it, &Unjudged { given_up_at, .. }) = ring[place].sent();
+            let due = given_up_at.min(it.answered_at + DELAY_MAX + state.round_trip_min);
             let delivery = match it.bytes.end <= state.bytes_acknowledged && !it.awaits_request {
-                true if it.acknowledged_by(now(), state).max(it.left_at) < it.given_up_at => {
+                true if it.acknowledged_by(now, state).max(it.left_at) < given_up_at => {
                     Delivery::Delivered
                 }
-                false if now() < due => return,
+                false if now < due => continue,
                 _ => Delivery::Undelivered,
             };
-            self.verdicts.push((it.write.ticket, delivery));
-            self.sent.pop_front();
+            self.judge(ring, place, delivery);
         }
+        if !self.is_hurried(ring) {
+            self.hurried_until = 0;
+        }
+    }
+
+    /// Notes that the connection is not new, and may have any answers to judge.
+    pub(crate) fn handle_restored(&mut self) {
+        (self.brief_until, self.sent_digests) = (Instant::default(), u128::MAX);
     }
 
     fn note_counts(&mut self, state: &TcpState) {
@@ -322,62 +290,93 @@ impl Deliveries {
     }
 
     /// Notes a reset, with the verdict that a prompt one earns.
-    pub(crate) fn handle_reset(&mut self, verdict: Delivery) {
-        self.is_reset_drawn |= self.reset.replace(verdict).is_none() && self.has_sent();
+    pub(crate) fn handle_reset(&mut self, ring: &Ring, verdict: Delivery) {
+        self.is_reset_drawn |= self.reset.replace(verdict).is_none() && ring.has(Phase::Sent);
     }
 
     /// Notes that the station has closed.
-    pub(crate) fn handle_hung_up(&mut self, socket: &mut impl Socket) {
+    pub(crate) fn handle_hung_up(&mut self, ring: &mut Ring, socket: &mut impl Socket) {
         let is_news = !std::mem::replace(&mut self.has_hung_up, true);
         self.was_brief |= is_news && socket.instant() < self.brief_until;
-        if !(self.has_sent() || self.has_awaited()) {
+        if !(ring.has(Phase::Sent) || ring.has_awaited()) {
             return;
         }
         let state = socket.state();
-        self.handle_state(socket, &state);
+        self.handle_state(ring, socket, &state);
         let Some(verdict) = self.reset else { return };
         let now = socket.instant();
-        let was_read = self.sent.back().is_some_and(|it| {
+        let was_read = ring.newest_sent().map(|it| ring[it].sent()).is_some_and(|(it, write)| {
             // The timeout of a request without a reply may have caused that reset, unless the station
             // had sat it out.
-            let may_wait = self.is_pipeline || it.write.runs_once;
+            let may_wait = self.is_pipeline || write.runs_once;
             is_news
-                && !self.has_awaited()
-                && !(self.lacks_reply() && may_wait)
+                && !ring.has_awaited()
+                && !(self.unreplied > 0 && may_wait)
                 && it.bytes.start <= state.bytes_acknowledged
-                && now < it.given_up_at.min(it.answered_at + TIMEOUT_MIN)
+                && now < write.given_up_at.min(it.answered_at + TIMEOUT_MIN)
         });
         // A reset that no timely answer has drawn may end the wait of a station that had only half closed.
-        let is_drawn =
-            self.is_reset_drawn && self.sent.front().is_some_and(|it| now < it.given_up_at);
+        let is_drawn = self.is_reset_drawn
+            && ring.first(Phase::Sent).is_some_and(|it| now < ring[it].sent().1.given_up_at);
         if was_read {
-            self.judge_all(|_| verdict);
+            self.judge_all(ring, |_| verdict);
         } else if self.was_brief && (now < self.brief_until || is_drawn) {
             // That shows no answer to have been read, which a `run_once` address demands.
-            self.judge_all(|runs_once| if runs_once { Delivery::Undelivered } else { verdict });
+            self.judge_all(
+                ring,
+                |runs_once| if runs_once { Delivery::Undelivered } else { verdict },
+            );
         }
     }
 
     /// Gives all that are left a verdict, by whether they run once.
-    pub(crate) fn judge_all(&mut self, verdict: impl Fn(bool) -> Delivery) {
-        self.verdicts.extend(self.last_counted.take().map(|it| (it.0, Delivery::Undelivered)));
-        let sent = self.sent.drain(..).map(|it| it.write);
-        let all = sent.chain(self.awaited.drain(..).map(|it| it.write));
-        self.verdicts.extend(all.map(|it| (it.ticket, verdict(it.runs_once))));
-    }
-
-    /// Gives back the room that a flood took.
-    pub(crate) fn shrink(&mut self) {
-        self.awaited.shrink();
-        self.sent.shrink();
-    }
-
-    fn take(&mut self, ticket: Ticket) -> Option<Awaited> {
-        let place = self.awaited.iter().position(|it| it.write.ticket.number == ticket.number)?;
-        Some(self.awaited.take(place))
+    pub(crate) fn judge_all(&mut self, ring: &mut Ring, verdict: impl Fn(bool) -> Delivery) {
+        if let Some((last, _)) = self.last_counted.take() {
+            self.verdicts.push_back(Verdict { delivery: Delivery::Undelivered, ..last });
+        }
+        for place in 0..ring.entries().len() {
+            if let Some(write) = ring[place].unjudged {
+                self.judge(ring, place, verdict(write.runs_once));
+            }
+        }
     }
 }
 
-fn bit(function: u8) -> u64 {
-    1 << (function % 64)
+impl Ring {
+    /// Whether a write's answer has yet to leave.
+    pub(crate) fn has_awaited(&self) -> bool {
+        self.awaited().next().is_some()
+    }
+
+    /// The writes without a verdict whose answers have yet to leave.
+    fn awaited(&self) -> impl Iterator<Item = (&Entry, &Unjudged)> {
+        let phases = [Phase::Answered, Phase::ProposedWrite, Phase::WaitingWrite];
+        let entries = phases.into_iter().flat_map(|it| self.places(it)).map(|it| &self[it]);
+        entries.filter_map(|it| Some((it, it.unjudged.as_ref()?)))
+    }
+
+    /// The place of the last answer to leave, of those that await their verdicts.
+    fn newest_sent(&self) -> Option<usize> {
+        self.places(Phase::Sent).max_by_key(|&it| self[it].sent().0.bytes.end)
+    }
+}
+
+impl SentAnswer {
+    /// By when it was acknowledged. The kernel dates only the newest acknowledgement, but it also adds
+    /// up for how long any was missing, and that holds however late this node looks.
+    fn acknowledged_by(&self, now: Instant, state: &TcpState) -> Instant {
+        let missing_for = state.busy.saturating_sub(self.busy) + TICK_MAX;
+        (now - state.since_acknowledged).min(self.left_at + missing_for)
+    }
+}
+
+impl Unjudged {
+    /// Whether the next sweep may come too late to date the acknowledgement of its answer.
+    fn is_pressing(&self, now: Instant) -> bool {
+        self.given_up_at < now + DELAY_MAX
+    }
+}
+
+fn bit(digest: u64) -> u128 {
+    1 << (digest % 128)
 }

@@ -1,7 +1,6 @@
 //! The one rule for whether a station can tell its replies apart by their transaction ids.
 
 use qgate_chain::IdStyle;
-use serde::{Deserialize, Serialize};
 
 /// An id that comes again within this many requests is reused. That is enough for a station that
 /// has an id for each message in its table.
@@ -10,14 +9,14 @@ pub(crate) const RECENT: u32 = 16;
 const COUNTED_MIN: u32 = 256;
 
 /// What a connection's ids have shown. Retries show nothing, and never come here.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Ids {
-    opening: Option<u16>,
-    last: u16,
+    pub(crate) opening: Option<u16>,
+    pub(crate) last: u16,
     /// How many steps of one have led to `last`.
-    run: u32,
+    pub(crate) run: u32,
     /// The newest request's id was a recent one.
-    has_reused: bool,
+    pub(crate) has_reused: bool,
     /// The newest request had an id of its own.
     pub(crate) are_usable: bool,
 }

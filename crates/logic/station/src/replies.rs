@@ -1,180 +1,184 @@
-//! Takes a connection's replies from the ends of their requests to its socket.
+//! Takes a connection's replies from their entries to its socket.
 //!
 //! A reply is framed only as it leaves. Until then a further request can still take it back.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::io;
 
-use qgate_chain::DropReason;
-use qgate_modbus::{Exception, Frame, HEADER_LEN};
-use qgate_types::{Delivery, Instant, Pdu, Ticket};
+use qgate_modbus::Frame;
+use qgate_types::{Delivery, Instant, Pdu};
 
-use crate::Socket;
-use crate::deliveries::Deliveries;
-use crate::ids::RECENT;
-use crate::input::{Framing, Input};
-use crate::ring::{Entered, Fate, Incoming, Ring, Told, Unread, digest};
+use crate::entry::{Entry, Phase, State, Told};
+use crate::input::Framing;
+use crate::pairing::{Ruling, Unread, digest, last_reply};
+use crate::{Header, LateAt, Session, Socket};
 
-#[derive(Default)]
-pub(crate) struct Replies {
-    pub(crate) ring: Ring,
-    pub(crate) deliveries: Deliveries,
-    ready: Vec<Ready>,
-    /// The ids and replies of the last writes, for a resend on this connection.
-    given: VecDeque<(u16, Pdu)>,
-    /// About how many bytes those have that have come since the last write.
-    ready_bytes: usize,
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Output {
     /// What the socket has yet to take.
-    unsent: Vec<u8>,
+    pub(crate) unsent: Vec<u8>,
     /// How many bytes it has taken.
     pub(crate) sent: u64,
+    /// The number of the oldest write whose answer may be among the unsent bytes.
+    pub(crate) leaving_from: Option<u32>,
+    /// Second answers to requests that have had exception 5, whose entries may be long gone.
+    pub(crate) late_replies: Vec<(Header, Pdu)>,
     /// Whether replies are to leave now. Answers to polls may be gathering instead.
     pub(crate) must_send: bool,
 }
 
-struct Ready {
-    ticket: Ticket,
-    told: Told,
-    pdu: Pdu,
-    /// From then on it's kept back, since its station could take it for another request's.
-    late_at: Instant,
-}
-
-impl Replies {
-    /// Enters a frame. If it resends a write that this connection has had answered, it gets that answer.
-    pub(crate) fn handle_frame(&mut self, mut frame: Incoming) -> Entered {
-        let id = frame.id.filter(|&id| frame.may_be_resend && !self.ring.ids.is_next(id));
-        let given = id.and_then(|id| self.given.iter().rfind(|it| it.0 == id));
-        frame.may_be_resend = id.is_some();
-        frame.was_rejected =
-            given.is_some_and(|it| Exception::of_reply(&it.1).is_some_and(Exception::is_rejection));
-        let mut entered = self.ring.handle_frame(&frame);
-        if let Some(&(transaction, ref pdu)) = given.filter(|_| entered.is_resend) {
-            Framing::Mbap.encode(Frame { transaction, unit: frame.kind[0], pdu }, &mut self.unsent);
-            (self.must_send, entered.barred) = (true, Some(DropReason::Replayed));
-            self.deliveries.handle_replied(*frame.came.end());
-        }
-        entered
+impl Session {
+    /// Takes a second answer to a request that has had its reply. It leaves unless the station
+    /// could take it for a later request's.
+    pub fn handle_late_reply(&mut self, header: Header, pdu: &[u8]) {
+        self.output.late_replies.push((header, pdu.into()));
     }
 
-    pub(crate) fn push(&mut self, late_at: Instant, ticket: Ticket, told: Told, pdu: Pdu) {
-        self.ready_bytes += HEADER_LEN + pdu.len();
-        self.ready.push(Ready { ticket, told, pdu, late_at });
+    /// Has its replies so far leave with the next [`Self::write`].
+    pub fn send_soon(&mut self) {
+        self.output.must_send = self.has_replies();
     }
 
-    pub(crate) fn handle_silence(&mut self, ticket: Ticket) {
-        self.ring.handle_silence(ticket);
-        self.deliveries.handle_unanswered(ticket);
-    }
-
-    pub(crate) fn send_soon(&mut self) {
-        self.must_send = !self.is_empty();
+    /// Whether it has replies that are to leave now.
+    pub fn must_send(&self) -> bool {
+        self.output.must_send
     }
 
     /// Sends the replies whose turn has come, as far as the socket takes them in one call.
-    pub(crate) fn write(&mut self, socket: &mut impl Socket, input: &mut Input) -> io::Result<()> {
-        if !self.ready.is_empty() {
-            self.release(socket, input);
+    pub fn write(&mut self, socket: &mut impl Socket) -> io::Result<()> {
+        if self.ring.has(Phase::Answered) || !self.output.late_replies.is_empty() {
+            self.frame_replies(socket);
         }
-        if !self.unsent.is_empty() {
-            let sent = match socket.send(&self.unsent) {
+        let Output { unsent, sent, .. } = &mut self.output;
+        if !unsent.is_empty() {
+            let len = match socket.send(unsent) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
                 result => result?,
             };
-            self.unsent.drain(..sent);
-            self.deliveries.handle_left(socket, self.sent);
-            self.sent += sent as u64;
+            unsent.drain(..len);
+            let from = std::mem::replace(sent, *sent + len as u64);
+            if let Some(oldest) = self.output.leaving_from {
+                self.note_leaving(socket.instant(), oldest, from);
+            }
         }
-        self.must_send = !self.unsent.is_empty();
+        self.output.must_send = !self.output.unsent.is_empty();
         Ok(())
     }
 
-    /// Gives up on all that has not left.
-    pub(crate) fn close(&mut self) {
-        self.ready.clear();
-        self.deliveries.judge_all(|_| Delivery::Undelivered);
+    /// How many bytes its socket has refused.
+    pub fn unsent_bytes(&self) -> usize {
+        self.output.unsent.len()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.unsent.is_empty()
+    pub(crate) fn has_replies(&self) -> bool {
+        let Output { unsent, late_replies, .. } = &self.output;
+        self.ring.has(Phase::Answered) || !unsent.is_empty() || !late_replies.is_empty()
     }
 
-    /// How many replies have yet to be framed.
-    pub(crate) fn waiting(&self) -> usize {
-        self.ready.len()
+    /// Gives a resend the reply that the entry at `place` has had.
+    pub(crate) fn replay(&mut self, now: Instant, place: usize) {
+        let Entry { header: Header { transaction, unit, .. }, ref pdu, .. } = self.ring[place];
+        Framing::Mbap.encode(Frame { transaction, unit, pdu }, &mut self.output.unsent);
+        self.output.must_send = true;
+        self.evidence.handle_replied(now, self.freshness.patience());
     }
 
-    pub(crate) fn unsent_bytes(&self) -> usize {
-        self.ready_bytes + self.unsent.len()
+    /// Ends a request whose station is told nothing. It `is_ignored` if it's a poll whose controller
+    /// gave no answer.
+    pub(crate) fn end_in_silence(&mut self, place: usize, is_ignored: bool) {
+        self.note_silence(place, is_ignored);
+        self.ring.set(place, State::Settled);
     }
 
-    /// Gives back the room that a flood took.
-    pub(crate) fn shrink(&mut self) {
-        self.ready.shrink_to(32);
-        self.unsent.shrink_to(4096);
-        self.ring.shrink();
-        self.deliveries.shrink();
+    pub(crate) fn note_silence(&mut self, place: usize, is_ignored: bool) {
+        self.pairing.handle_silence(&mut self.ring, place, is_ignored);
+        self.evidence.judge(&mut self.ring, place, Delivery::Undelivered);
     }
 
-    pub(crate) fn prefetch(&self) {
-        qgate_prefetch::prefetch_end(&self.ready);
-        qgate_prefetch::prefetch_end(&self.unsent);
-        self.ring.prefetch();
-    }
-
-    fn release(&mut self, socket: &mut impl Socket, input: &mut Input) {
-        let (now, framing) = (socket.instant(), input.framing.expect("a request has come"));
-        let Self { ring, deliveries, ready, unsent, given, .. } = self;
-        deliveries.mind_earlier_close(now, socket);
-        let mut unread = None;
-        if ring.goes_by_order() {
-            ready.sort_unstable_by_key(|it| {
-                (Reverse(ring.age(it.ticket.number)), it.told == Told::Sequel)
-            });
-        }
-        ready.retain_mut(|&mut Ready { ticket, told, ref pdu, ref mut late_at }| {
-            if *late_at <= now {
-                ring.handle_silence(ticket);
-                deliveries.handle_unanswered(ticket);
-                return false;
-            }
-            let Ticket { transaction, unit, .. } = ticket;
-            let look = |digest| {
-                let bytes = unread.get_or_insert_with(|| input.unread(socket));
-                find_unread(framing, bytes, transaction, digest)
+    fn frame_replies(&mut self, socket: &mut impl Socket) {
+        let (now, framing) = (socket.instant(), self.input.framing.expect("a request has come"));
+        self.evidence.mind_earlier_close(&mut self.ring, now, socket);
+        let (mut answered, mut unread) = (self.ring.cursor(Phase::Answered), None);
+        while let Some(place) = answered.next(&self.ring) {
+            let Entry { header, late_at, state: State::Answered(told), .. } = self.ring[place]
+            else {
+                unreachable!("it's in that phase");
             };
-            let fate = ring.handle_reply(now, (ticket, told), look);
-            let start = self.sent + unsent.len() as u64;
-            if fate == Fate::Leaves {
-                framing.encode(Frame { transaction, unit, pdu }, unsent);
-                input.handle_reply(now);
-                if told != Told::Sequel {
-                    deliveries.handle_replied(now);
-                }
-                if deliveries.may_be_write(ticket.function) {
-                    given.drain(..given.len().saturating_sub(RECENT as usize));
-                    given.push_back((transaction, pdu.clone()));
-                }
+            if late_at.has_come(now) {
+                self.end_in_silence(place, false);
+                continue;
             }
-            match (fate, told) {
+            let look = |digest| {
+                let bytes = unread.get_or_insert_with(|| self.input.unread(socket));
+                find_unread(framing, bytes, header.transaction, digest)
+            };
+            match self.pairing.handle_reply(&mut self.ring, now, (place, told), look) {
+                Ruling::Leaves => self.frame_reply((now, framing), (place, told), socket),
                 // The request ahead of it decides whether that wait is the device's.
-                (Fate::Waits, _) => {
-                    *late_at = Instant::NEVER;
-                    return true;
-                }
-                _ if !deliveries.may_be_write(ticket.function) => return false,
-                (Fate::Leaves, Told::Answer) => {
-                    let bytes = start..self.sent + unsent.len() as u64;
-                    deliveries.handle_sent(now, ticket, bytes, socket.carrier());
-                    return false;
-                }
-                _ => {}
+                Ruling::Waits => self.ring[place].late_at = LateAt::NEVER,
+                Ruling::KeptBack => self.end_unanswered(place),
             }
-            deliveries.handle_unanswered(ticket);
-            false
-        });
-        self.ready_bytes = 0;
+        }
+        if !self.output.late_replies.is_empty() {
+            self.frame_late_replies(now, framing, socket);
+        }
+    }
+
+    fn frame_reply(
+        &mut self,
+        (now, framing): (Instant, Framing),
+        (place, told): (usize, Told),
+        socket: &impl Socket,
+    ) {
+        let (entry, Output { unsent, sent, leaving_from, .. }) =
+            (&mut self.ring[place], &mut self.output);
+        let Header { number, transaction, unit } = entry.header;
+        let start = *sent + unsent.len() as u64;
+        framing.encode(Frame { transaction, unit, pdu: &entry.pdu }, unsent);
+        entry.has_replied = true;
+        self.input.handle_reply(now);
+        self.evidence.handle_replied(now, self.freshness.patience());
+        if told != Told::Answer || entry.unjudged.is_none() {
+            return self.end_unanswered(place);
+        }
+        let (bytes, ring) = (start..*sent + unsent.len() as u64, &mut self.ring);
+        *leaving_from =
+            Some(leaving_from.filter(|&it| ring.age(it) > ring.age(number)).unwrap_or(number));
+        let state = self.evidence.handle_sent((ring, place), now, bytes, socket.carrier());
+        ring.set(place, state);
+    }
+
+    /// Settles a request whose reply, if it has left, is no write's answer.
+    fn end_unanswered(&mut self, place: usize) {
+        self.evidence.judge(&mut self.ring, place, Delivery::Undelivered);
+        self.ring.set(place, State::Settled);
+    }
+
+    #[cold]
+    fn frame_late_replies(&mut self, now: Instant, framing: Framing, socket: &mut impl Socket) {
+        for (header @ Header { transaction, unit, .. }, pdu) in self.output.late_replies.drain(..) {
+            let look = || find_unread(framing, &self.input.unread(socket), transaction, 0);
+            if self.pairing.admits_late_reply(&self.ring, header, look) {
+                framing.encode(Frame { transaction, unit, pdu: &pdu }, &mut self.output.unsent);
+                self.input.handle_reply(now);
+                if let Some(place) = last_reply(&self.ring, transaction) {
+                    self.ring[place].pdu = pdu;
+                }
+            }
+        }
+    }
+
+    /// Notes that the socket has `now` taken bytes from this count on, since a pause may have come
+    /// between the framing and the send. No answer among them is to a frame before the `oldest`.
+    fn note_leaving(&mut self, now: Instant, oldest: u32, from: u64) {
+        let len = self.ring.entries().len();
+        for place in len.saturating_sub(self.ring.age(oldest) as usize)..len {
+            if let State::Sent(answer) = &mut self.ring[place].state
+                && from < answer.bytes.end
+            {
+                answer.left_at = now;
+            }
+        }
+        self.output.leaving_from.take_if(|_| self.output.unsent.is_empty());
     }
 }
 

@@ -1,44 +1,64 @@
-//! Requests in, replies out.
-
-mod moving;
+//! One station's connection: its ring, and what it has shown of its station.
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, IdStyle};
-use qgate_modbus::{Access, Dialect, Exception, Frame, Layouts, RequestLength};
-use qgate_types::{Delivery, Instant, Now, Pdu, Reply, TIMEOUT_MIN, Ticket, Timing};
+use qgate_chain::DropReason;
+use qgate_modbus::{Dialect, Exception, Layouts, RequestLength};
+use qgate_types::{Carrier, Delivery, Instant, Now, Pdu, Reply, TIMEOUT_MIN, Timing};
 
-use crate::deliveries::Write;
-use crate::input::{Dated, Framing, Input};
+use crate::deliveries::Evidence;
+use crate::entry::{Phase, Told};
+use crate::input::Input;
+use crate::pairing::Pairing;
 use crate::presence::Presence;
-use crate::replies::Replies;
-use crate::ring::{Entered, Incoming, Told, digest};
-use crate::{Freshness, ReadError, Scratch, Socket, TcpState};
+use crate::replies::Output;
+use crate::ring::Ring;
+use crate::{Freshness, Header, ReadError, Socket, TcpState, Verdict};
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
 /// So where several share a controller that is full, its queue must refuse polls first.
 pub const OUTSTANDING_MAX: usize = 768;
-/// Enough for a socket's usual buffer, and an end if the station goes on sending.
-const DRAINING_READS_MAX: usize = 256;
 
-/// One station's connection.
+/// One station's connection, with all its open requests.
 pub struct Session {
+    /// Who is at its far end.
+    pub station: Station,
     /// Whether its writes can be taken for new.
     pub freshness: Freshness,
-    id: u64,
-    settings: Settings,
-    input: Input,
-    presence: Presence,
+    /// While this is set, it releases no poll.
+    pub defers_polls: bool,
+    pub(crate) settings: Settings,
+    pub(crate) input: Input,
+    pub(crate) ring: Ring,
+    pub(crate) output: Output,
+    pub(crate) pairing: Pairing,
+    pub(crate) evidence: Evidence,
+    pub(crate) presence: Presence,
     /// When it began, which may have been on another node.
-    opened_at: Instant,
+    pub(crate) opened_at: Instant,
     /// When a request last came.
-    active_at: Instant,
-    replies: Replies,
-    /// Requests that await their end.
-    outstanding: usize,
-    has_written: bool,
+    pub(crate) active_at: Instant,
+    /// When a poll last had its controller's answer.
+    pub(crate) answered_at: Instant,
+    pub(crate) has_written: bool,
+}
+
+/// What a write's record says of its station.
+#[derive(Clone, Debug)]
+pub struct Station {
+    /// Its end of the connection.
+    pub address: SocketAddr,
+    /// What the plant file calls it, in at most 255 bytes.
+    pub name: String,
+    /// What it speaks.
+    pub carrier: Carrier,
+    /// The `station_timeout_ms` that applies to it, if the plant file states one.
+    pub timeout: Option<Duration>,
+    /// It began to connect no earlier than this.
+    pub connecting_from: Instant,
 }
 
 /// What the plant file says of a session's controller.
@@ -60,61 +80,34 @@ pub struct Settings {
     pub broadcasts: bool,
 }
 
-/// A whole request, not yet checked.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrived<'a> {
-    /// What its reply must name.
-    pub ticket: Ticket,
-    /// Its PDU, which isn't empty.
-    pub pdu: &'a [u8],
-    /// A time no later than its arrival for the deadline, and one no earlier for the record.
-    pub at: Now,
-    /// When it most likely came.
-    pub came_at: Instant,
-    /// Nothing proves when it was sent.
-    pub is_undated: bool,
-    /// By how much the record's time may be too late, if that is enough to mislead a search.
-    pub early_ms: u32,
-    /// What its connection's ids show of it.
-    pub style: IdStyle,
-    /// Set if it will get no reply. A write must then only be logged, as dropped for this reason.
-    pub barred: Option<DropReason>,
-    /// News of earlier writes, which must go ahead of it.
-    pub deliveries: &'a [(Ticket, Delivery)],
-}
-
-/// What the caller has done with a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Taken {
-    /// It only reads, and will end with [`Session::handle_reply`].
-    Poll,
-    /// It is logged, and will end in the same way.
-    Write,
-    /// The same, at a `run_once` address.
-    RunOnce,
-    /// It goes no further. A station that is told of drops gets this exception.
-    Refused(Option<Exception>),
-}
-
 impl Session {
     /// Begins on a socket that is in this `state`, and can have received nothing before `empty_at`.
-    /// No other session of the process may ever have its `id`.
-    pub fn new(now: Instant, id: u64, settings: Settings, state: &TcpState, empty_at: Now) -> Self {
-        let mut replies = Replies::default();
+    /// Its owner must name its [station](Self::station) before the first read.
+    pub fn new(now: Instant, settings: Settings, state: &TcpState, empty_at: Now) -> Self {
+        let mut evidence = Evidence::default();
         if state.repeats == 0 {
-            replies.deliveries.brief_until =
-                now + TIMEOUT_MIN - state.since_sent - state.round_trip;
+            evidence.brief_until = now + TIMEOUT_MIN - state.since_sent - state.round_trip;
         }
         Self {
+            station: Station {
+                address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+                name: String::new(),
+                carrier: Carrier::Tcp,
+                timeout: None,
+                connecting_from: now,
+            },
             freshness: Freshness::new(now, state),
-            id,
+            defers_polls: false,
             settings,
             input: Input::new(empty_at),
+            ring: Ring::default(),
+            output: Output::default(),
+            pairing: Pairing::default(),
+            evidence,
             presence: Presence::new(empty_at.instant),
             opened_at: now - state.since_sent,
             active_at: empty_at.instant,
-            replies,
-            outstanding: 0,
+            answered_at: Instant::default(),
             has_written: false,
         }
     }
@@ -137,124 +130,15 @@ impl Session {
 
     /// Notes that it has been reset, and whether its address `is_floating`.
     pub fn handle_reset(&mut self, is_floating: bool) {
-        self.replies.deliveries.handle_reset(if is_floating {
-            Delivery::Reset
-        } else {
-            Delivery::Closed
-        });
+        let verdict = if is_floating { Delivery::Reset } else { Delivery::Closed };
+        self.evidence.handle_reset(&self.ring, verdict);
     }
 
     /// Whether it has input, and has kept up with its replies well enough to be given more.
     pub fn wants_read(&self) -> bool {
-        let owed = self.outstanding + self.replies.waiting();
-        self.input.is_readable() && owed < OUTSTANDING_MAX && !self.must_send()
-    }
-
-    /// Reads once, and hands each whole request to `take`. An error ends the input.
-    pub fn read(
-        &mut self,
-        now: Now,
-        socket: &mut impl Socket,
-        scratch: &mut Scratch,
-        mut take: impl FnMut(Arrived<'_>) -> Taken,
-    ) -> Result<(), ReadError> {
-        let Self { input, replies, settings, .. } = self;
-        let mut has_looked = false;
-        replies.deliveries.patience = self.freshness.patience();
-        let result = input.read(now, (socket, scratch), settings, |socket, dated| {
-            let Dated { frame: Frame { transaction, unit, pdu }, framing, at, came_at, early_ms } =
-                dated;
-            let digest = digest(unit, pdu);
-            let is_write = settings.dialect.classify(pdu) == Ok(Access::Write);
-            let is_broadcast = unit == 0 && settings.broadcasts && is_write;
-            replies.deliveries.handle_frame(came_at, (transaction, digest), is_broadcast);
-            if !has_looked && replies.deliveries.is_urgent_for(came_at, pdu[0], digest) {
-                has_looked = true;
-                replies.deliveries.look(socket);
-            }
-            // That takes in the reads that a plant has logged.
-            let is_logged = is_write || replies.deliveries.last_write == Some(digest);
-            let frame = Incoming {
-                id: (framing == Framing::Mbap).then_some(transaction),
-                digest,
-                kind: [unit, pdu[0]],
-                came: at.instant..=came_at,
-                may_be_resend: is_logged,
-                was_rejected: false,
-                is_write: is_logged,
-                follows_loss: replies.deliveries.last_write == Some(digest)
-                    && replies.deliveries.has_awaited()
-                    && socket.state().has_reordered,
-                is_broadcast,
-            };
-            let Entered { number, style, barred, .. } = replies.handle_frame(frame);
-            let ticket =
-                Ticket { connection: self.id, number, transaction, unit, function: pdu[0] };
-            let sent_from = self.freshness.earliest_sending(came_at);
-            let deliveries = &replies.deliveries.verdicts;
-            let taken = take(Arrived {
-                ticket,
-                pdu,
-                at,
-                came_at,
-                is_undated: sent_from.is_none(),
-                early_ms,
-                style,
-                barred,
-                deliveries,
-            });
-            replies.deliveries.verdicts.clear();
-            match taken {
-                Taken::Poll => self.outstanding += 1,
-                Taken::Write | Taken::RunOnce => {
-                    (self.outstanding, self.has_written) = (self.outstanding + 1, true);
-                    let write = Write {
-                        ticket,
-                        digest,
-                        came_from: at.instant,
-                        sent_from,
-                        runs_once: taken == Taken::RunOnce,
-                        is_counted: replies.ring.ids.has_count() && style.has_ids(),
-                    };
-                    replies.deliveries.handle_write(write, socket.carrier());
-                }
-                Taken::Refused(Some(exception)) if settings.tells_of(exception) => {
-                    replies.push(Instant::NEVER, ticket, Told::Denial, refusal(exception, ticket));
-                    replies.send_soon();
-                }
-                Taken::Refused(_) => replies.ring.handle_silence(ticket),
-            }
-        });
-        self.mind_hang_up(socket);
-        if let Some(last_byte) = result.inspect_err(|_| self.input.end())? {
-            self.active_at = now.instant;
-            self.presence.handle_heard(last_byte);
-            self.freshness.handle_read(now.instant, self.replies.sent);
-        }
-        Ok(())
-    }
-
-    /// Hands `take` the requests that lie unread, none of which will get a reply.
-    pub fn drain(
-        &mut self,
-        now: Now,
-        socket: &mut impl Socket,
-        scratch: &mut Scratch,
-        mut take: impl FnMut(Arrived<'_>),
-    ) {
-        self.input.look_again();
-        let mut verdicts = Vec::new();
-        for _ in 0..DRAINING_READS_MAX {
-            if self.input.is_readable() {
-                // An error ends the input.
-                _ = self.read(now, socket, scratch, |arrived| {
-                    verdicts.extend_from_slice(arrived.deliveries);
-                    take(arrived);
-                    Taken::Refused(None)
-                });
-            }
-        }
-        self.replies.deliveries.verdicts.append(&mut verdicts);
+        self.input.is_readable()
+            && self.outstanding() + self.ring.count(Phase::Answered) < OUTSTANDING_MAX
+            && !self.must_send()
     }
 
     /// Reads no more. The session is finished when its last reply is out.
@@ -265,119 +149,73 @@ impl Session {
     /// Judges the answers that have left, and ends the input if a frame has stayed unfinished for
     /// too long.
     pub fn sweep(&mut self, now: Instant, socket: &mut impl Socket) -> Result<(), ReadError> {
-        self.replies.deliveries.sweep(now, socket);
-        self.replies.shrink();
+        self.evidence.sweep(&mut self.ring, now, socket);
+        self.forget_timed_out(now);
+        self.ring.shrink();
+        self.output.unsent.shrink_to(4096);
         self.input.end_passage(now, socket);
         self.input.check_partial_frame(now)
     }
 
-    /// Takes the end of a request. A reply that hasn't left by `late_at` is kept back.
-    pub fn handle_reply(&mut self, late_at: Instant, ticket: Ticket, reply: Reply) {
-        self.outstanding -= 1;
-        match reply {
-            // A station that has sent its FIN still gets it, in case it only half closed.
-            Reply::Answer(pdu) => self.replies.push(late_at, ticket, Told::Answer, pdu),
-            Reply::Dropped(reason) if self.settings.tells_of(exception_for(reason)) => {
-                let exception = exception_for(reason);
-                let is_refusal = exception == Exception::GATEWAY_NO_PATH;
-                let told = if is_refusal { Told::Refusal } else { Told::Denial };
-                self.replies.push(late_at, ticket, told, refusal(exception, ticket));
-            }
-            Reply::Dropped(_) | Reply::Silence => self.replies.handle_silence(ticket),
-            Reply::Ignored => {
-                self.replies.ring.handle_ignored(ticket);
-                self.replies.handle_silence(ticket);
-            }
-        }
-    }
-
-    /// Takes a second answer to a request that has had its reply. It leaves unless the station
-    /// could take it for a later request's.
-    pub fn handle_sequel(&mut self, ticket: Ticket, pdu: &[u8]) {
-        self.replies.push(Instant::NEVER, ticket, Told::Sequel, pdu.into());
-        self.send_soon();
-    }
-
-    /// Has its replies so far leave with the next [`Self::write`].
-    pub fn send_soon(&mut self) {
-        self.replies.send_soon();
-    }
-
-    /// Whether it has replies that are to leave now.
-    pub fn must_send(&self) -> bool {
-        self.replies.must_send
-    }
-
-    /// Sends as much as the socket takes, in one call.
-    pub fn write(&mut self, socket: &mut impl Socket) -> io::Result<()> {
-        self.replies.write(socket, &mut self.input)
+    /// What names the frame with this number, unless it has been forgotten.
+    pub fn header(&self, number: u32) -> Option<Header> {
+        self.ring.place_of(number).map(|it| self.ring[it].header)
     }
 
     /// Whether an answer has left that isn't yet known to have arrived.
     pub fn awaits_verdict(&self) -> bool {
-        self.replies.deliveries.has_sent()
+        self.ring.has(Phase::Sent)
     }
 
     /// Whether such a verdict can't wait for the next sweep.
     pub fn must_hurry(&self) -> bool {
-        (self.has_hung_up() || self.has_ended()) && self.awaits_verdict()
-            || self.replies.deliveries.is_hurried()
+        self.awaits_verdict()
+            && (self.has_hung_up() || self.has_ended() || self.evidence.is_hurried(&self.ring))
     }
 
     /// Has the answers so far judged as soon as they can be, by [`Self::chase`].
     pub fn hurry(&mut self) {
-        self.replies.deliveries.hurry();
+        self.evidence.hurry(&self.ring);
     }
 
     /// Looks whether those have arrived, and says whether to do so again in a moment. Nothing is
     /// lost on the way to a station that `is_local`. Any other is made to acknowledge them at once.
     pub fn chase(&mut self, socket: &mut impl Socket, is_local: bool) -> bool {
-        let deliveries = &mut self.replies.deliveries;
         let mut state = socket.state();
         if is_local && state.is_established && !self.input.hung_up {
-            state.bytes_acknowledged = state.bytes_acknowledged.max(self.replies.sent);
+            state.bytes_acknowledged = state.bytes_acknowledged.max(self.output.sent);
         }
-        deliveries.handle_state(socket, &state);
-        if deliveries.take_nudge() {
+        self.evidence.handle_state(&mut self.ring, socket, &state);
+        if self.evidence.take_nudge(&self.ring) {
             // Without the privilege to probe, the station's delayed acknowledgement must do.
-            _ = self.freshness.nudge(socket, self.replies.sent);
+            _ = self.freshness.nudge(socket, self.output.sent);
         }
-        deliveries.is_hurried()
+        self.evidence.is_hurried(&self.ring)
     }
 
-    /// Gives its last verdicts, before the socket is closed.
+    /// Gives its last verdicts, before the socket is closed. Its open requests still go on to their ends.
     pub fn close(&mut self, socket: &mut impl Socket) {
         match self.input.hung_up {
-            true => self.mind_hang_up(socket),
-            false => self.replies.deliveries.look(socket),
+            true => self.evidence.handle_hung_up(&mut self.ring, socket),
+            false => self.evidence.look(&mut self.ring, socket),
         }
-        self.replies.close();
+        self.evidence.judge_all(&mut self.ring, |_| Delivery::Undelivered);
     }
 
-    /// Takes what has become of its writes' answers. Each [`Taken::Write`] gets exactly one verdict,
-    /// here or in [`Arrived::deliveries`].
-    pub fn deliveries(&mut self) -> impl Iterator<Item = (Ticket, Delivery)> {
-        self.replies.deliveries.verdicts.drain(..)
+    /// What has become of another write's answer. Each write gets exactly one verdict, here or with
+    /// its release. Act on them before the next release, which could pass for a retry.
+    pub fn next_verdict(&mut self) -> Option<Verdict> {
+        self.evidence.verdicts.pop_front()
     }
 
-    /// Whether [`Self::deliveries`] has any.
-    pub fn has_deliveries(&self) -> bool {
-        !self.replies.deliveries.verdicts.is_empty()
-    }
-
-    /// Says so of every [`Taken::Write`], and of few polls.
-    pub fn may_be_write(&self, ticket: Ticket) -> bool {
-        self.replies.deliveries.may_be_write(ticket.function)
-    }
-
-    /// How many bytes of replies it holds, apart from those that wait for an earlier one.
-    pub fn unsent_bytes(&self) -> usize {
-        self.replies.unsent_bytes()
+    /// Whether [`Self::next_verdict`] has one.
+    pub fn has_verdicts(&self) -> bool {
+        !self.evidence.verdicts.is_empty()
     }
 
     /// How many requests await their end.
     pub fn outstanding(&self) -> usize {
-        self.outstanding
+        self.ring.open()
     }
 
     /// When a request last came.
@@ -414,22 +252,22 @@ impl Session {
     fn has_wound_up(&self) -> bool {
         // The answers ahead of a break must first arrive, or a reset could destroy them. The writes
         // behind it must first end, or their retries could reach the log before them.
-        let Replies { ring, deliveries, .. } = &self.replies;
-        let is_over = ring.is_over() && !deliveries.has_sent() && !deliveries.has_awaited();
+        let is_over =
+            self.pairing.is_over(&self.ring) && !self.awaits_verdict() && !self.ring.has_awaited();
         // Whoever has ended the input, the station still acknowledges its last answers.
-        let may_confirm = deliveries.reset.is_none() && self.awaits_verdict();
-        (is_over || self.has_ended() && self.outstanding == 0 && !may_confirm)
-            && self.replies.is_empty()
+        let may_confirm = self.evidence.reset.is_none() && self.awaits_verdict();
+        (is_over || self.has_ended() && self.outstanding() == 0 && !may_confirm)
+            && !self.has_replies()
     }
 
-    /// Whether its newest request, retries aside, had no [id of its own](IdStyle::has_ids).
+    /// Whether its newest request, retries aside, had no [id of its own](qgate_chain::IdStyle::has_ids).
     pub fn lacks_ids(&self) -> bool {
-        !self.replies.ring.ids.are_usable
+        !self.pairing.ids.are_usable
     }
 
     /// Whether it must close, because the replies under one of its ids can't keep their order.
     pub fn is_broken(&self) -> bool {
-        self.replies.ring.is_broken()
+        self.pairing.is_broken
     }
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.
@@ -445,20 +283,9 @@ impl Session {
     /// Works on the proof that its next write is young, and says when to go on.
     pub fn prove(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<Instant> {
         let state = socket.state();
-        self.replies.deliveries.handle_state(socket, &state);
+        self.evidence.handle_state(&mut self.ring, socket, &state);
         let is_drained = || self.input.cut_if_drained();
-        self.freshness.prove(now, (socket, &state), self.replies.sent, is_drained)
-    }
-
-    /// Starts loading what a reply uses beyond the session itself.
-    pub fn prefetch_for_reply(&self) {
-        self.replies.prefetch();
-    }
-
-    fn mind_hang_up(&mut self, socket: &mut impl Socket) {
-        if self.input.hung_up {
-            self.replies.deliveries.handle_hung_up(socket);
-        }
+        self.freshness.prove(now, (socket, &state), self.output.sent, is_drained)
     }
 }
 
@@ -468,19 +295,19 @@ impl Settings {
         Layouts { dialect: self.dialect, declared }
     }
 
-    fn tells_of(&self, exception: Exception) -> bool {
+    /// What the station of a request for this `function` is told of its end, if anything.
+    pub(crate) fn tell(&self, reply: Reply, function: u8) -> Option<(Told, Pdu)> {
+        let (told, exception) = match reply {
+            Reply::Answer(pdu) => return Some((Told::Answer, pdu)),
+            Reply::Silence | Reply::Ignored => return None,
+            Reply::Dropped(DropReason::Denied) => (Told::Denial, Exception::ILLEGAL_FUNCTION),
+            Reply::Dropped(DropReason::OutOfRange) => (Told::Denial, Exception::ILLEGAL_VALUE),
+            Reply::Dropped(_) => (Told::Refusal, Exception::GATEWAY_NO_PATH),
+        };
+        self.tells_of(exception).then(|| (told, Pdu::from_slice(&exception.reply_to(function))))
+    }
+
+    pub(crate) fn tells_of(&self, exception: Exception) -> bool {
         self.tells_of_drops || self.tells_of_denials && exception != Exception::GATEWAY_NO_PATH
     }
-}
-
-fn exception_for(reason: DropReason) -> Exception {
-    match reason {
-        DropReason::Denied => Exception::ILLEGAL_FUNCTION,
-        DropReason::OutOfRange => Exception::ILLEGAL_VALUE,
-        _ => Exception::GATEWAY_NO_PATH,
-    }
-}
-
-fn refusal(exception: Exception, ticket: Ticket) -> Pdu {
-    Pdu::from_slice(&exception.reply_to(ticket.function))
 }

@@ -18,20 +18,13 @@ pub const DELAY_MAX: Duration = Duration::from_millis(300);
 /// A PDU, which needs no allocation unless it has more than about twenty registers.
 pub type Pdu = SmallVec<[u8; 48]>;
 
-/// All that is needed to frame the reply to a request, and to find who gets it.
+/// Names a request's entry in the session of the node where it arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Ticket {
-    /// The station's connection, never used for another in this process. The requests of one
-    /// connection take effect in the order in which they were handed in.
+pub struct EntryId {
+    /// The station's connection, never used for another in this process.
     pub connection: u64,
     /// How many requests came before it on that connection, modulo 2³².
     pub number: u32,
-    /// The station's transaction id.
-    pub transaction: u16,
-    /// The unit id.
-    pub unit: u8,
-    /// The function code.
-    pub function: u8,
 }
 
 /// What a station's requests come by.
@@ -74,9 +67,9 @@ impl Carrier {
 
     /// What a write's record says of its connection.
     #[inline]
-    pub fn session(&self, ticket: Ticket, ids: IdStyle) -> Session<'_> {
+    pub fn session(&self, entry: EntryId, ids: IdStyle) -> Session<'_> {
         let transport = if self.is_udp() { Transport::Udp } else { Transport::Tcp };
-        let (number, ordinal) = (ticket.connection as u32, ticket.number);
+        let (number, ordinal) = (entry.connection as u32, entry.number);
         Session { number, ordinal, ids, transport, undated: false, certificate: self.certificate() }
     }
 }
@@ -95,7 +88,7 @@ pub enum Reply {
 }
 
 /// What has become of a write's answer, as its station's connection saw it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Delivery {
     /// The station's TCP took it before the station can have given up.
     Delivered,

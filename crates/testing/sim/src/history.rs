@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_cell::{Counters, Reply, Ticket};
+use qgate_cell::{Counters, Reply};
 use qgate_chain::{Hash, WallTime, Write, WriteRef};
 use qgate_modbus::Exception;
 
@@ -421,4 +421,19 @@ impl Cell {
     pub fn chain(&self) -> &[Entry] {
         self.copies.iter().max_by_key(|copy| copy.len()).expect("there are three copies")
     }
+}
+
+/// Where a request is among a run's connections, and what its frame says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket {
+    /// The number of its connection.
+    pub connection: u64,
+    /// How many requests came before it there.
+    pub number: u32,
+    /// Its transaction id.
+    pub transaction: u16,
+    /// Its unit id.
+    pub unit: u8,
+    /// Its function code.
+    pub function: u8,
 }

@@ -59,7 +59,9 @@ impl<J: Journal> Engine<J> {
 
     /// Whether a write of this node's stations to a controller has yet to end.
     pub fn has_open_write(&self, ControllerId { cell, slot }: ControllerId) -> bool {
-        self.cells.get(cell.number).is_some_and(|it| it.gate.ingress.has_open_write(slot))
+        self.cells
+            .get(cell.number)
+            .is_some_and(|it| it.gate.ingress.has_open_write(&self.host, slot))
     }
 
     /// Whether the stations of a controller's floating address have been told that it's here.

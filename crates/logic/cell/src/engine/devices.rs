@@ -85,15 +85,6 @@ impl<J: Journal> Engine<J> {
         next.unwrap_or(now.instant + self.host.base.timing.cutoff())
     }
 
-    /// Whether a poll that came at `arrival` should be served however busy the node is, since its
-    /// cell is only logging the writes of an outage.
-    pub fn spares_poll(&self, controller: ControllerId, arrival: Instant) -> bool {
-        let cell = self.cells.get(controller.cell.number);
-        cell.is_some_and(|it| {
-            it.gate.ingress.was_delayed_by_outage(arrival, self.host.aftermath_until)
-        })
-    }
-
     /// Reports a change in whether this node's network path to a controller is cut, as found
     /// without connecting to it. At first it's taken to be whole.
     pub fn handle_path(

@@ -20,12 +20,13 @@ use qgate_consensus::{
     Timing, Urgency,
 };
 
+use qgate_types::TIMEOUT_MIN;
+
 use self::cells::Cells;
 use crate::config::{CellConfig, ControllerConfig};
 use crate::host::Host;
 use crate::replica::Replica;
 use crate::request::Event;
-use crate::request::TIMEOUT_MIN;
 
 /// All the cells of one node, and its links to their other nodes.
 pub struct Engine<J> {
@@ -111,6 +112,7 @@ impl<J: Journal> Engine<J> {
         if let Some(mut replica) = self.cells.remove(cell) {
             self.partings.extend(replica.consensus.parting().map(|it| (cell, it)));
             replica.gate.addresses.forget_holders(&mut self.host);
+            self.host.sessions.forget_cell(cell);
             self.first_sequence = self.first_sequence.max(replica.depart(&mut self.host));
         }
     }
@@ -198,7 +200,7 @@ impl<J: Journal> Engine<J> {
     /// Wake earlier for [`Self::packet_due_at`] of each peer that can be sent to.
     pub fn wake_at(&self) -> Instant {
         let host = &self.host;
-        if !host.events.is_empty() {
+        if !host.events.is_empty() || host.sessions.has_news() {
             return host.now.instant;
         }
         let suspicions = host.links.iter().map(|link| link.liveness.suspect_at(&host.timing));

@@ -5,7 +5,6 @@ use qgate_consensus::{CellId, Health, Instant, KeptKey, PEERS, Phase};
 
 use super::Replica;
 use crate::host::Host;
-use crate::request::{Access, Request};
 
 /// Keeps a release that has only been heard of, since the next process may not recover. The key
 /// holds when it began.
@@ -68,17 +67,12 @@ impl Replica {
         self.release == Release::Closed
     }
 
-    /// How a request is taken. A node that is leaving or closing the cell must get rid of those that
-    /// it has, and so starts no more.
-    pub(crate) fn admits(&self, access: Access, request: &Request<'_>) -> Access {
+    /// Whether it starts no more requests that come in this floating `epoch`, or at the node's own
+    /// address. A node that is leaving or closing the cell must get rid of those that it has.
+    pub(crate) fn is_ending(&self, epoch: Option<u64>) -> bool {
         // A floating address is served until its connections have been handed over.
-        let is_ending = self.consensus.is_leaving() && request.epoch.is_none()
-            || matches!(self.release, Release::Closing | Release::Closed);
-        match access {
-            Access::Poll if is_ending => Access::UnwantedPoll,
-            Access::Write if is_ending => Access::Unwanted,
-            _ => access,
-        }
+        self.consensus.is_leaving() && epoch.is_none()
+            || matches!(self.release, Release::Closing | Release::Closed)
     }
 
     /// Takes this node's own word on when it released the cell, if it has.

@@ -3,18 +3,21 @@
 #![allow(dead_code, reason = "each test program uses a part")]
 
 mod device;
+mod wire;
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use qgate_cell::{
     CellConfig, CellId, ControllerConfig, ControllerId, Engine, Event, Identity, Instant, NoDisk,
-    Now, Reply, Request, Restored, Ticket, Timing,
+    Now, Restored, Timing,
 };
 use qgate_device::SocketId;
-use qgate_types::Delivery;
+use qgate_modbus::{Dialect, Frame};
+use qgate_station::{Scratch, Session, Settings, Socket, Taken, WriteTerms};
 
 use self::device::InstantDevice;
+use self::wire::Wire;
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 const CELLS: usize = 42;
@@ -22,7 +25,16 @@ const CONTROLLERS_PER_CELL: usize = 4;
 pub(crate) const DEADLINE: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_micros(500);
 const LOOK_GAP_NS: u64 = 250_000_000;
-const WRITE: &[u8] = &[16, 0, 40, 0, 4, 8, 1, 2, 3, 4, 5, 6, 7, 8];
+const WRITE: [u8; 14] = [16, 0, 40, 0, 4, 8, 1, 2, 3, 4, 5, 6, 7, 8];
+const SETTINGS: Settings = Settings {
+    takes_rtu: false,
+    dialect: Dialect::Standard,
+    request_lengths: None,
+    deadline: DEADLINE,
+    tells_of_drops: false,
+    tells_of_denials: false,
+    broadcasts: false,
+};
 
 pub(crate) struct Hall {
     now: Now,
@@ -33,8 +45,9 @@ pub(crate) struct Hall {
     /// Whether the controllers take writes without answering.
     is_mute: bool,
     packet: Vec<u8>,
-    /// The answers to writes that await the next look at their connections.
-    sent: Vec<Ticket>,
+    /// A connection to each controller at each node. Its place here is its id.
+    wires: Vec<Wire>,
+    scratch: Scratch,
     pub(crate) answered: u64,
     /// Of all the packets so far.
     pub(crate) bytes: usize,
@@ -55,6 +68,12 @@ impl Hall {
             let find = |it: &ControllerConfig| engines[0].controller(CellId::of(&name), &it.name);
             controllers.extend(configs.iter().filter_map(find));
         }
+        let mut wires = Vec::from_iter((0..3 * controllers.len()).map(|_| Wire::default()));
+        for (id, wire) in wires.iter_mut().enumerate() {
+            let mut session = Session::new(now.instant, SETTINGS, &wire.state(), now);
+            session.station.address = ([10, 0, 0, 1], id as u16).into();
+            engines[id % 3].sessions().insert(id as u64, controllers[id / 3], session);
+        }
         Self {
             sockets: HashMap::new(),
             is_mute: false,
@@ -62,7 +81,8 @@ impl Hall {
             engines,
             controllers,
             packet: Vec::new(),
-            sent: Vec::new(),
+            wires,
+            scratch: Scratch::default(),
             answered: 0,
             bytes: 0,
         }
@@ -76,7 +96,7 @@ impl Hall {
     /// Has each controller take one write, which it doesn't answer.
     pub(crate) fn leave_writes_unanswered(&mut self) {
         self.is_mute = true;
-        (0..self.controllers.len()).for_each(|it| self.request_on(3 * it, it as u64, true));
+        (0..self.controllers.len()).for_each(|it| _ = self.request_on(3 * it, it as u64, true));
         (0..20).for_each(|_| self.turn());
     }
 
@@ -85,8 +105,10 @@ impl Hall {
     /// knows the leader, and how many controllers it would probe.
     pub(crate) fn restart(&mut self, idle_turns: usize, mut look: impl FnMut(bool, usize)) {
         let per_cell = self.controllers.len() / CELLS;
+        let sessions = std::mem::take(self.engines[2].sessions());
         self.engines[2] = start(self.now, 2, 3);
         self.sockets.retain(|&(node, _), _| node != 2);
+        *self.engines[2].sessions() = sessions;
         (0..idle_turns).for_each(|_| self.turn());
         add_cells(&mut self.engines[2], self.now, per_cell);
         for peer in [0, 1].repeat(20) {
@@ -108,57 +130,63 @@ impl Hall {
         }
     }
 
-    fn request_on(&mut self, connection: usize, number: u64, is_write: bool) {
-        let pdu = if is_write { WRITE } else { &[3, 0, number as u8, 0, 4] };
-        let transaction = number as u16;
-        let request = Request {
-            ticket: Ticket {
-                connection: connection as u64,
-                number: number as u32,
-                transaction,
-                unit: 1,
-                function: pdu[0],
-            },
-            controller: self.controllers[connection / 3],
-            station_name: "",
-            carrier: &qgate_types::Carrier::Tcp,
-            denied: false,
-            station: ([10, 0, 0, 1], connection as u16).into(),
-            arrival: self.now,
-            came_at: self.now.instant,
-            open_for: Default::default(),
-            is_undated: false,
-            station_timeout: None,
-            early_ms: 0,
-            // The connections of a flood have long counted their ids on.
-            style: qgate_chain::IdStyle::Counting,
-            epoch: None,
-            pdu,
-        };
+    /// Says whether its cell has taken it.
+    pub(crate) fn request_on(&mut self, connection: usize, number: u64, is_write: bool) -> bool {
+        let (mut write, poll) = (WRITE, [3, 0, number as u8, 0, 4]);
+        write[6..].copy_from_slice(&number.to_be_bytes());
+        let (wire, id) = (&mut self.wires[connection], connection as u64);
+        wire.transaction = wire.transaction.wrapping_add(1);
+        let pdu = if is_write { &write[..] } else { &poll };
+        Frame { transaction: wire.transaction, unit: 1, pdu }.encode(&mut wire.unread);
+        wire.now = self.now.instant;
         let engine = &mut self.engines[connection % 3];
-        if is_write {
-            engine.handle_write(self.now, request)
-        } else {
-            engine.handle_poll(self.now, request)
+        let open = engine.sessions()[id].outstanding();
+        engine.sessions()[id].handle_readable(self.now, false);
+        let taken = if is_write { Taken::Write(WriteTerms::default()) } else { Taken::Poll };
+        engine.read_station(self.now, (id, None), (wire, &mut self.scratch), |_, _| taken).unwrap();
+        engine.sessions()[id].outstanding() > open
+    }
+
+    /// Those of the first node.
+    pub(crate) fn sessions(&mut self) -> &mut qgate_cell::Sessions {
+        self.engines[0].sessions()
+    }
+
+    /// Has the first connection release its polls so far, and defer one more.
+    pub(crate) fn keep_a_poll_open(&mut self) {
+        self.engines[0].handle_time(self.now);
+        self.sessions()[0].defers_polls = true;
+        self.request_on(0, 0, false);
+    }
+
+    fn send_replies(&mut self, node: usize) {
+        let sessions = self.engines[node].sessions();
+        while let Some(id) = sessions.next_to_send() {
+            let wire = &mut self.wires[id as usize];
+            wire.now = self.now.instant;
+            sessions[id].write(wire).unwrap();
+            self.answered += std::mem::take(&mut wire.answers);
         }
+        sessions.timed_writes.clear();
+        sessions.hurried.clear();
     }
 
     pub(crate) fn turn(&mut self) {
         self.now.instant = self.now.instant + TURN;
         if self.now.instant.0.is_multiple_of(LOOK_GAP_NS) {
-            for ticket in self.sent.drain(..) {
-                let (connection, delivered) =
-                    (ticket.connection as usize, [(ticket, Delivery::Delivered)]);
-                self.engines[connection % 3].handle_deliveries(
-                    self.now,
-                    self.controllers[connection / 3],
-                    delivered.into_iter(),
-                );
+            for (id, wire) in (0..).zip(&mut self.wires) {
+                let engine = &mut self.engines[id as usize % 3];
+                wire.now = self.now.instant;
+                engine.sessions()[id].sweep(wire.now, wire).unwrap();
+                if engine.sessions()[id].has_verdicts() {
+                    engine.handle_verdicts(self.now, id);
+                }
             }
         }
         for node in 0..3 {
             self.engines[node].handle_time(self.now);
             self.handle_events(node);
+            self.send_replies(node);
             if self.engines[node].poll_flush(self.now).is_some() {
                 self.engines[node].handle_flushed(self.now);
             }
@@ -188,10 +216,6 @@ impl Hall {
         let (engine, now, is_mute) = (&mut self.engines[node], self.now, self.is_mute);
         while let Some(event) = engine.poll_event() {
             match event {
-                Event::Reply { reply: Reply::Answer(_), ticket, .. } => {
-                    self.answered += 1;
-                    self.sent.extend((ticket.function == WRITE[0]).then_some(ticket));
-                }
                 Event::Attend(controller) => {
                     let sockets = self.sockets.entry((node, controller)).or_insert_with(|| {
                         let mut sockets = InstantDevice::default();

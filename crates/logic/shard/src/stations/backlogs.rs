@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::net::SocketAddr;
 
-use qgate_cell::Instant;
+use qgate_cell::{Engine, Instant, Journal, Sessions};
+use qgate_station::Session;
 
-use super::connection::Connection;
+use super::endpoint::Endpoint;
 use super::{Network, Stations};
 
 /// How many stations' machines one round of pings goes to.
@@ -13,10 +14,12 @@ const PINGED_HOSTS_MAX: usize = 3;
 
 impl<N: Network> Stations<N> {
     /// Notes a packet from a peer.
-    pub(crate) fn handle_peer_heard(&mut self, now: Instant) {
+    pub(crate) fn handle_peer_heard(&mut self, engine: &mut Engine<impl Journal>, now: Instant) {
         if self.reach.handle_peer_heard(now) {
             let reach = self.reach.clone();
-            self.reset_where(now, |each| !each.is_local && reach.is_suspect(each.opened_at));
+            self.reset_where(engine, now, |each, _| {
+                !each.is_local && reach.is_suspect(each.opened_at)
+            });
         }
     }
 
@@ -26,7 +29,11 @@ impl<N: Network> Stations<N> {
     }
 
     /// If nobody has been heard of late, returns the stations to ping along with the peers.
-    pub(crate) fn poll_pings(&mut self, now: Instant) -> Option<Vec<SocketAddr>> {
+    pub(crate) fn poll_pings(
+        &mut self,
+        sessions: &Sessions,
+        now: Instant,
+    ) -> Option<Vec<SocketAddr>> {
         // A node that is still starting has nobody to ping, and so learns nothing from silence.
         if self.ports.is_empty() {
             self.reach.handle_heard(now);
@@ -34,9 +41,9 @@ impl<N: Network> Stations<N> {
         if !self.reach.poll_ping(now) {
             return None;
         }
-        let remote = self.connections.iter().filter(|(_, each)| !each.is_local);
+        let remote = self.endpoints.iter().filter(|(_, each)| !each.is_local);
         let mut stations =
-            Vec::from_iter(remote.map(|(_, each)| (each.session.active_at(), each.station)));
+            Vec::from_iter(remote.map(|(_, each)| (sessions[each.id].active_at(), each.station)));
         stations.sort_by_key(|&(active_at, station)| (station.ip(), Reverse(active_at)));
         stations.dedup_by_key(|(_, station)| station.ip());
         stations.sort_by_key(|&(active_at, _)| Reverse(active_at));
@@ -55,21 +62,24 @@ impl<N: Network> Stations<N> {
 
     pub(super) fn reset_where(
         &mut self,
+        engine: &mut Engine<impl Journal>,
         now: Instant,
-        mut was_cut_off: impl FnMut(&mut Connection<N>) -> bool,
+        mut was_cut_off: impl FnMut(&mut Endpoint<N>, &mut Session) -> bool,
     ) {
-        let all = self.connections.iter_mut();
-        let slots = all.filter_map(|(slot, each)| was_cut_off(each).then_some(slot));
-        Vec::from_iter(slots).into_iter().for_each(|slot| self.reset(now, slot));
+        let slots = self.endpoints.iter_mut().filter_map(|(slot, each)| {
+            let session = &mut engine.sessions()[each.id];
+            was_cut_off(each, session).then_some(slot)
+        });
+        Vec::from_iter(slots).into_iter().for_each(|slot| self.reset(engine, now, slot));
     }
 
-    pub(super) fn reset(&mut self, now: Instant, slot: usize) {
+    pub(super) fn reset(&mut self, engine: &mut Engine<impl Journal>, now: Instant, slot: usize) {
         if let Some(count) = self.reset_log.admit(now) {
-            let station = self.connections[slot].station;
+            let station = self.endpoints[slot].station;
             tracing::warn!(%station, count, "reset a connection whose station was out of reach");
         }
-        N::reset_on_close(&mut self.connections[slot].socket);
-        self.connections[slot].is_reset = true;
-        self.close(slot);
+        N::reset_on_close(&mut self.endpoints[slot].socket);
+        self.endpoints[slot].is_reset = true;
+        self.close(engine, slot);
     }
 }

@@ -3,9 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 
-use qgate_cell::{Instant, Now, Reply, SocketState, Stragglers, Ticket};
-use qgate_chain::WallTime;
+use qgate_cell::{Instant, Now, SocketState, Stragglers};
 use qgate_station::Socket;
+use qgate_types::EntryId;
 
 /// The sockets on which stations reach one shard. No call blocks, and dropping a socket closes it.
 pub trait Network {
@@ -66,8 +66,8 @@ pub trait Network {
         socket.peek(&mut [0]) == 0
     }
 
-    /// Has the socket's news come as [`Ready::Station`](crate::Ready::Station). The tickets of its
-    /// requests will name it as `id`.
+    /// Has the socket's news come as [`Ready::Station`](crate::Ready::Station). Its session will
+    /// have this `id`.
     fn add_socket(&mut self, socket: &mut Self::Socket, slot: usize, id: u64) -> io::Result<()>;
 
     /// Whether a connection's station is on this machine.
@@ -91,31 +91,9 @@ pub trait Network {
     /// Has an adopted connection receive what its station sent to the other node.
     fn inject(socket: &mut Self::Socket, stragglers: &Stragglers) -> io::Result<()>;
 
-    /// Hears what becomes of each request, for a simulator's record.
-    fn observe(&mut self, _: Ticket, _fate: impl FnOnce() -> Fate) {}
-
     /// Whether a write that the admission would take may be taken. A simulator can inject an
     /// overload here.
-    fn has_time_for(&self, _: Ticket) -> bool {
+    fn has_time_for(&self, _: EntryId) -> bool {
         true
     }
-}
-
-/// What a shard has done with a request.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Fate {
-    /// It has handed it to the engine.
-    Taken {
-        /// Its time for the record.
-        time: WallTime,
-        /// The epoch of its floating address, if it came to one.
-        epoch: Option<u64>,
-    },
-    /// It has read it, and nothing more.
-    Refused {
-        /// Whether its station may be told so.
-        is_in_time: bool,
-    },
-    /// The engine has ended it.
-    Ended(Reply),
 }

@@ -5,6 +5,7 @@ mod padding;
 mod passage;
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_modbus::{FRAME_LEN_MAX, Frame, Layouts};
@@ -53,6 +54,14 @@ pub(crate) struct Input {
     padding: Padding,
     /// Set around a move between nodes.
     passage: Option<Box<Passage>>,
+}
+
+/// What a read has brought, as far as it hasn't been split into frames.
+pub(crate) struct Unsplit<'a> {
+    rest: &'a [u8],
+    /// Absent while only further bytes can show where a frame ends.
+    framing: Option<Framing>,
+    piece: Piece,
 }
 
 /// A whole frame, with the times of [`Arrived`](crate::Arrived).
@@ -149,7 +158,9 @@ impl Input {
 
     /// Notes that a reply leaves, which may set free the stray bytes behind an RTU request.
     pub(crate) fn handle_reply(&mut self, now: Instant) {
-        self.padding.handle_reply(now);
+        if self.framing == Some(Framing::Rtu) {
+            self.padding.handle_reply(now);
+        }
     }
 
     /// Ends the input if a frame has stayed unfinished for too long.
@@ -162,19 +173,21 @@ impl Input {
         Ok(())
     }
 
-    /// Reads once, and hands each whole frame to `take`. If any bytes came, says when the last did.
-    pub(crate) fn read<S: Socket>(
+    /// Reads once. If bytes have come, take [each frame](Self::next_frame) and [keep the rest](Self::keep_rest).
+    pub(crate) fn read<'a>(
         &mut self,
         now: Now,
-        (socket, scratch): (&mut S, &mut Scratch),
+        socket: &mut impl Socket,
+        scratch: &'a mut Scratch,
         settings: &Settings,
-        take: impl FnMut(&mut S, Dated<'_>),
-    ) -> Result<Option<Instant>, ReadError> {
+    ) -> Result<Option<Unsplit<'a>>, ReadError> {
         let padding = self.padding.bytes(now.instant);
         let before = padding.len() + self.partial.len();
         let (kept, room) = scratch.0.split_at_mut(before);
-        kept[..padding.len()].copy_from_slice(padding);
-        kept[padding.len()..].copy_from_slice(&self.partial);
+        if before > 0 {
+            kept[..padding.len()].copy_from_slice(padding);
+            kept[padding.len()..].copy_from_slice(&self.partial);
+        }
         let room = &mut room[..READ_BYTES_MAX];
         let piece = match self.passage.as_mut().and_then(|it| it.pop(room)) {
             None => self.receive(now, socket, room)?,
@@ -186,10 +199,19 @@ impl Input {
             let is_whole = self.partial.is_empty();
             return if is_whole { Ok(None) } else { Err(self.explain_partial_frame()) };
         }
-        let stream = self.padding.strip(settings.layouts(), &scratch.0[..before + received.len]);
-        let piece = Piece { len: stream.len(), ..piece };
-        self.split(now.instant, socket, settings, (stream, piece), take)?;
-        Ok(Some(received.last_byte))
+        let (mut stream, mut has_rival) = (&scratch.0[..before + received.len], false);
+        // Modbus TCP, once it has shown itself, has no padding and only one reading.
+        if self.framing != Some(Framing::Mbap) {
+            stream = self.padding.strip(settings.layouts(), stream);
+            if self.framing.is_none() {
+                self.framing = Framing::choose(settings.layouts(), stream, settings.takes_rtu)?;
+            }
+            // Only further bytes can tell two readings apart, however long they take.
+            has_rival = self.padding.has_rival(settings.layouts(), stream);
+        }
+        let (framing, piece) =
+            (self.framing.filter(|_| !has_rival), Piece { len: stream.len(), ..piece });
+        Ok(Some(Unsplit { rest: stream, framing, piece }))
     }
 
     /// Reads from the socket, unless that is empty.
@@ -267,25 +289,42 @@ impl Input {
         if is_rtu { BadFraming::UnexpectedRtu.into() } else { ReadError::Unfinished }
     }
 
-    /// Hands on the frames of a `stream` that ends with a new `piece`, and keeps the rest.
-    fn split<S: Socket>(
+    /// Takes the next whole frame off what a read has brought.
+    pub(crate) fn next_frame<'a>(
+        &mut self,
+        read: &mut Unsplit<'a>,
+        settings: &Settings,
+    ) -> Result<Option<Dated<'a>>, BadFraming> {
+        let Some(framing) = read.framing.filter(|_| !read.rest.is_empty()) else { return Ok(None) };
+        let Some((frame, length)) = framing.parse(settings.layouts(), read.rest)? else {
+            return Ok(None);
+        };
+        let start = read.piece.len - read.rest.len();
+        read.rest = &read.rest[length..];
+        let kept = self.kept.as_deref().filter(|_| start + length <= self.partial.len());
+        let (at, came_at, early_ms) = kept.unwrap_or(&read.piece).date(start..start + length);
+        if framing == Framing::Rtu {
+            self.padding.handle_request(came_at);
+            self.padding.unit = frame.unit;
+        }
+        self.partial_since = Instant::NEVER;
+        Ok(Some(Dated { frame, framing, at, came_at, early_ms }))
+    }
+
+    /// Keeps what makes no whole frame, and says when the read's last byte came.
+    pub(crate) fn keep_rest(
         &mut self,
         now: Instant,
-        socket: &mut S,
+        socket: &mut impl Socket,
+        Unsplit { mut rest, piece, .. }: Unsplit<'_>,
         settings: &Settings,
-        (stream, piece): (&[u8], Piece),
-        take: impl FnMut(&mut S, Dated<'_>),
-    ) -> Result<(), BadFraming> {
-        let (layouts, came_at) = (settings.layouts(), piece.received.time.instant);
-        if self.framing.is_none() {
-            self.framing = Framing::choose(layouts, stream, settings.takes_rtu)?;
-        }
-        // Only further bytes can tell two readings apart, however long they take.
-        let mut rest = match self.padding.has_rival(layouts, stream) {
-            true => stream,
-            false => self.take_frames(socket, layouts, (stream, piece), take)?,
-        };
-        if !rest.is_empty() {
+    ) -> Instant {
+        let Received { last_byte, time: Now { instant: came_at, .. }, .. } = piece.received;
+        if self.framing == Some(Framing::Mbap) && rest.is_empty() {
+            self.partial.clear();
+            self.kept = None;
+            return last_byte;
+        } else if !rest.is_empty() {
             // Nagle's algorithm may be holding the rest back until this part is acknowledged.
             socket.acknowledge();
         }
@@ -296,7 +335,8 @@ impl Input {
         if self.framing.is_some() || !matches!(Frame::parse(&self.partial), Ok(Some(_))) {
             // A request keeps its own time while the one behind it comes in pieces.
             let is_whole = |it: &Piece| {
-                rest.len() == stream.len() && count_rtu_frames(layouts, &rest[..it.len]) == 1
+                rest.len() == piece.len
+                    && count_rtu_frames(settings.layouts(), &rest[..it.len]) == 1
             };
             let first = self.kept.take().filter(|it| is_whole(it));
             self.kept = (!rest.is_empty() && self.framing != Some(Framing::Mbap))
@@ -306,44 +346,26 @@ impl Input {
         if !rest.is_empty() {
             self.partial_since = self.partial_since.min(now);
         }
-        Ok(())
+        last_byte
     }
+}
 
-    /// Hands on the whole frames in `all`, which ends with `latest`, and returns the rest.
-    fn take_frames<'a, S>(
-        &mut self,
-        socket: &mut S,
-        layouts: Layouts<'_>,
-        (all, latest): (&'a [u8], Piece),
-        mut take: impl FnMut(&mut S, Dated<'_>),
-    ) -> Result<&'a [u8], BadFraming> {
-        let Some(framing) = self.framing else { return Ok(all) };
-        let (mut stream, mut is_first) = (all, true);
-        while let Some((frame, length)) = framing.parse(layouts, stream)? {
-            stream = &stream[length..];
-            let end = all.len() - stream.len();
-            let kept = self.kept.as_deref().filter(|_| end <= self.partial.len());
-            let Piece { len, empty_at, received: Received { last_byte, time, .. }, has_moved } =
-                kept.copied().unwrap_or(latest);
-            let is_dated = end == len && last_byte > empty_at.instant;
-            // The frames before it lay unacknowledged, which may have held it up in the station.
-            let held = if std::mem::take(&mut is_first) { Duration::ZERO } else { ACK_DELAY_MAX };
-            let (instant, early) = match is_dated {
-                true => (
-                    empty_at.instant.max(last_byte - held),
-                    if has_moved { time.instant.since(last_byte) } else { Duration::ZERO },
-                ),
-                false => (empty_at.instant, time.wall.since(empty_at.wall)),
-            };
-            let (at, came_at) = (Now { instant, wall: time.wall }, time.instant.max(instant));
-            let early_ms =
-                if early < UNCERTAINTY_MIN && !has_moved { 0 } else { early.as_millis() + 1 };
-            let early_ms = early_ms.try_into().unwrap_or(u32::MAX);
-            self.padding.handle_request(came_at);
-            self.padding.unit = frame.unit;
-            take(socket, Dated { frame, framing, at, came_at, early_ms });
-            self.partial_since = Instant::NEVER;
-        }
-        Ok(stream)
+impl Piece {
+    /// The times of [`Dated`], for the frame that has these `bytes` of the stream.
+    fn date(&self, bytes: Range<usize>) -> (Now, Instant, u32) {
+        let Self { len, empty_at, received: Received { last_byte, time, .. }, has_moved } = *self;
+        // The frames before it lay unacknowledged, which may have held it up in the station.
+        let held = if bytes.start == 0 { Duration::ZERO } else { ACK_DELAY_MAX };
+        let (instant, early) = match bytes.end == len && last_byte > empty_at.instant {
+            true => (
+                empty_at.instant.max(last_byte - held),
+                if has_moved { time.instant.since(last_byte) } else { Duration::ZERO },
+            ),
+            false => (empty_at.instant, time.wall.since(empty_at.wall)),
+        };
+        let early_ms =
+            if early < UNCERTAINTY_MIN && !has_moved { 0 } else { early.as_millis() + 1 };
+        let at = Now { instant, wall: time.wall };
+        (at, time.instant.max(instant), early_ms.try_into().unwrap_or(u32::MAX))
     }
 }

@@ -10,13 +10,14 @@ use qgate_types::{Instant, TIMEOUT_MIN};
 
 use super::PARTIAL_FRAME_TIME_MAX;
 use super::framing::is_unfinished_request;
+use crate::snapshot::{Moment, Offset};
 
 pub(super) const PADDING_MAX: usize = 2;
 /// What adapters are known to add. It stands in for a habit that has yet to show.
 const USUAL: [&[u8]; 3] = [&[0], &[0, 0], b"\r\n"];
 
 /// The bytes that came right behind the last request, until they are known to be one or the other.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[derive(Default)]
 pub(super) struct Padding {
     bytes: Vec<u8>,
     /// After this they can be the start of nothing.
@@ -35,6 +36,44 @@ pub(super) struct Padding {
     habit: Option<Vec<u8>>,
     /// That of the last request.
     pub(super) unit: u8,
+}
+
+/// A [`Padding`] in a snapshot.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) struct SavedPadding {
+    bytes: Vec<u8>,
+    /// Until when they can start a request, and until when they may come.
+    ends: [Offset; 2],
+    replied_at: Option<Offset>,
+    /// How many came early, and how many are doubtful.
+    counts: [usize; 2],
+    follows_request: bool,
+    habit: Option<Vec<u8>>,
+    unit: u8,
+}
+
+impl SavedPadding {
+    pub(super) fn is_sound(&self) -> bool {
+        let [early, doubtful] = self.counts;
+        self.bytes.len().max(early) <= doubtful && doubtful <= PADDING_MAX
+    }
+
+    pub(super) fn restore(self, moment: Moment) -> Padding {
+        let Self { bytes, counts: [early, doubtful], follows_request, habit, unit, .. } = self;
+        let [until, expected_until] = self.ends.map(|it| moment.restore(it));
+        let replied_at = self.replied_at.map(|it| moment.restore(it));
+        Padding {
+            bytes,
+            until,
+            expected_until,
+            replied_at,
+            early,
+            doubtful,
+            follows_request,
+            habit,
+            unit,
+        }
+    }
 }
 
 impl Padding {
@@ -64,21 +103,16 @@ impl Padding {
         self.until = now + PARTIAL_FRAME_TIME_MAX;
     }
 
-    /// A copy on a clock that reads `to` where this one reads `from`.
-    pub(super) fn moved(&self, from: Instant, to: Instant) -> Self {
-        let moved = |at: Instant| to + at.since(from) - from.since(at);
-        Self {
+    pub(super) fn save(&self, moment: Moment) -> SavedPadding {
+        SavedPadding {
             bytes: self.bytes.clone(),
-            until: moved(self.until),
-            expected_until: moved(self.expected_until),
-            replied_at: self.replied_at.map(moved),
+            ends: [self.until, self.expected_until].map(|it| moment.save(it)),
+            replied_at: self.replied_at.map(|it| moment.save(it)),
+            counts: [self.early, self.doubtful],
+            follows_request: self.follows_request,
             habit: self.habit.clone(),
-            ..*self
+            unit: self.unit,
         }
-    }
-
-    pub(super) fn is_sound(&self) -> bool {
-        self.bytes.len().max(self.early) <= self.doubtful && self.doubtful <= PADDING_MAX
     }
 
     pub(super) fn clear(&mut self) {

@@ -9,7 +9,9 @@ use qgate_modbus::Layouts;
 use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, RETRY_GAP};
 use serde::{Deserialize, Serialize};
 
-use super::{Framing, Input, Padding, Piece, READ_BYTES_MAX, State};
+use super::padding::SavedPadding;
+use super::{Framing, Input, Piece, READ_BYTES_MAX, State};
+use crate::snapshot::Moment;
 use crate::{Position, Received, Socket};
 
 /// About what a piece's times take in a snapshot.
@@ -40,7 +42,7 @@ struct Stragglers {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SavedInput {
     framing: Option<Framing>,
-    padding: Padding,
+    padding: SavedPadding,
     /// Each with the ages of a [`Piece`]'s three times.
     pieces: Vec<([Duration; 3], Vec<u8>)>,
 }
@@ -95,22 +97,28 @@ impl Input {
         (empty_at.instant, held.into_iter().flat_map(|(_, bytes)| bytes).collect())
     }
 
-    /// Gives up all that it has not handed on. Times go to a clock that reads `to` at `now`.
-    pub(crate) fn save(&mut self, now: Instant, to: Instant) -> SavedInput {
-        let ages = |Piece { empty_at, received, .. }| {
+    /// All that it has not handed on.
+    pub(crate) fn save(&self, moment: Moment) -> SavedInput {
+        let now = moment.0;
+        let ages = |&Piece { empty_at, received, .. }: &Piece| {
             [empty_at.instant, received.last_byte, received.time.instant].map(|it| now.since(it))
         };
-        let begun = self.kept.take().map_or([now.since(self.partial_since); 3], |it| ages(*it));
-        let begun = Some((begun, std::mem::take(&mut self.partial))).filter(|it| !it.1.is_empty());
-        let held = self.passage.iter_mut().flat_map(|it| it.held.drain(..));
-        let pieces = begun.into_iter().chain(held.map(|(it, bytes)| (ages(it), bytes))).collect();
-        self.partial_since = Instant::NEVER;
-        SavedInput { framing: self.framing, padding: self.padding.moved(now, to), pieces }
+        let begun = self.kept.as_deref().map_or([now.since(self.partial_since); 3], ages);
+        let begun = Some((begun, self.partial.clone())).filter(|it| !it.1.is_empty());
+        let held = self.held().map(|(it, bytes)| (ages(it), bytes.clone()));
+        let pieces = begun.into_iter().chain(held).collect();
+        SavedInput { framing: self.framing, padding: self.padding.save(moment), pieces }
     }
 
-    /// Carries on from what was saved between `at` and `now`, on a clock that then read `from`. A
-    /// deadline goes by the earliest that a piece can have come, and a record's date by the latest.
-    pub(crate) fn restore(&mut self, now: Now, saved: SavedInput, from: Instant, at: Instant) {
+    /// Gives that up, since another node has it.
+    pub(crate) fn forget_unsplit(&mut self) {
+        (self.partial, self.partial_since, self.kept) = (Vec::new(), Instant::NEVER, None);
+        self.take_held();
+    }
+
+    /// Carries on from what was saved between that `moment` and `now`. A deadline goes by the earliest
+    /// that a piece can have come, and a record's date by the latest.
+    pub(crate) fn restore(&mut self, now: Now, saved: SavedInput, moment @ Moment(at): Moment) {
         let piece = |([empty, last_byte, age], bytes): ([Duration; 3], Vec<u8>)| {
             let (len, time) = (bytes.len(), now.back_at(now.instant - age));
             let received = Received { len, last_byte: at - last_byte, time };
@@ -121,7 +129,7 @@ impl Input {
             held: saved.pieces.into_iter().map(piece).collect(),
             stragglers: Some(Stragglers { expected_until, read: 0, end: 0, unread: None }),
         }));
-        (self.framing, self.padding) = (saved.framing, saved.padding.moved(from, at));
+        (self.framing, self.padding) = (saved.framing, saved.padding.restore(moment));
     }
 
     pub(crate) fn expect_stragglers(&mut self, bytes: Range<u64>, at: Now) -> io::Result<bool> {
@@ -163,9 +171,10 @@ impl Input {
 }
 
 impl SavedInput {
-    /// Whether each piece is one that a read could have brought.
-    pub(crate) fn is_sound(&self) -> bool {
-        self.pieces.iter().all(|(_, bytes)| (1..=READ_BYTES_MAX).contains(&bytes.len()))
+    /// Whether each piece is one that a read could have brought, on a connection that may have `had_request`.
+    pub(crate) fn is_sound(&self, had_request: bool) -> bool {
+        (self.framing.is_some() || !had_request)
+            && self.pieces.iter().all(|(_, bytes)| (1..=READ_BYTES_MAX).contains(&bytes.len()))
             && self.padding.is_sound()
     }
 }

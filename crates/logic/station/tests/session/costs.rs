@@ -1,9 +1,9 @@
 //! What a request may cost its session.
 
-use qgate_station::{Arrived, Scratch, Taken};
-use qgate_types::Reply;
+use qgate_station::{Arrived, Scratch, Taken, Way};
+use qgate_types::{Instant, Pdu, Reply};
 
-use crate::rig::{Rig, SETTINGS, both_clocks, command, poll};
+use crate::rig::{Rig, SETTINGS, WRITE, both_clocks, command, poll};
 
 const REQUESTS: u16 = 20_000;
 
@@ -19,14 +19,26 @@ fn costs(id_of: fn(u16) -> u16, depth: usize, has_slow_poll: bool) -> (u64, u32)
         for batch in frames.chunks(depth) {
             batch.iter().for_each(|it| rig.send(it));
             let (now, Rig { session, wire, .. }) = (both_clocks(rig.wire.now), &mut *rig);
-            let take = |it: Arrived<'_>| {
-                open.push((it.ticket, Reply::Answer(it.pdu.into())));
-                if it.ticket.function == 3 { Taken::Poll } else { Taken::Write }
+            let take = |it: &Arrived<'_>| {
+                open.push((it.header.number, Pdu::from_slice(it.pdu)));
+                if it.pdu[0] == 3 { Taken::Poll } else { WRITE }
             };
-            session.read(now, wire, &mut scratch, take).unwrap();
-            open.drain(..).for_each(|(ticket, it)| {
-                session.handle_reply(qgate_types::Instant::NEVER, ticket, it)
-            });
+            session.read(now, (wire, &mut scratch), &Way::default(), take).unwrap();
+            while session.next_verdict().is_some() {}
+            rig.release_all();
+            let Rig { session, wire, .. } = &mut *rig;
+            for (number, pdu) in open.drain(..) {
+                match pdu[0] {
+                    3 => _ = session.end_poll(now.instant, number, Ok(&pdu), 0),
+                    _ => {
+                        _ = session.end_write(
+                            number,
+                            (Reply::Answer(pdu), Instant::NEVER),
+                            Some(true),
+                        )
+                    }
+                }
+            }
             session.write(wire).unwrap();
             assert!(wire.sent.drain(..).eq(batch.iter().flatten().copied()));
         }

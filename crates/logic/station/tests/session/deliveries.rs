@@ -1,14 +1,16 @@
 //! What a session says of each write's answer.
 
-use qgate_station::{Dating, Settings, Taken};
+use qgate_station::{Dating, Settings};
 use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
 use qgate_types::{Instant, Reply};
 
 use crate::moves::handed_over;
-use crate::rig::{DROPPED, MS, Rig, SETTINGS, Seen, both_clocks, command, mbap, poll};
+use crate::rig::{
+    DROPPED, MS, RUN_ONCE, Rig, SETTINGS, Seen, WRITE, both_clocks, command, mbap, poll,
+};
 
 fn verdicts(rig: &mut Rig) -> Vec<Delivery> {
-    rig.session.deliveries().map(|it| it.1).collect()
+    rig.deliveries().into_iter().map(|it| it.1).collect()
 }
 
 fn sweep(rig: &mut Rig) -> Vec<Delivery> {
@@ -47,7 +49,7 @@ fn a_write_s_verdict_goes_ahead_of_its_repeat_under_any_id() {
     for id in [1, 2] {
         let mut rig = Rig::new(SETTINGS);
         let first = rig.exchange(&command(1, 1));
-        assert_eq!(rig.ask(&command(id, 1)).deliveries, [(first.arrived.ticket, Delivered)]);
+        assert_eq!(rig.ask(&command(id, 1)).deliveries, [(first.arrived.header.number, Delivered)]);
     }
 }
 
@@ -131,7 +133,7 @@ fn further_replies_do_not_hide_that_a_slow_answer_was_taken_in_time() {
     rig.wait(400);
     rig.answer(&write);
     assert!(rig.session.must_hurry());
-    assert_eq!(rig.ask(&poll(2, 1)).deliveries, [(write.arrived.ticket, Delivered)]);
+    assert_eq!(rig.ask(&poll(2, 1)).deliveries, [(write.arrived.header.number, Delivered)]);
 }
 
 #[test]
@@ -247,7 +249,7 @@ fn nor_does_a_reset_if_a_pause_held_the_answer_up_past_a_timeout() {
         let mut rig = Rig::new(SETTINGS);
         let write = rig.ask(&command(1, 1));
         let answer = Reply::Answer(write.pdu[..].into());
-        rig.session.handle_reply(Instant::NEVER, write.arrived.ticket, answer);
+        rig.end_by(&write, answer, Instant::NEVER);
         rig.pause(pause);
         rig.wire.is_cut = true;
         rig.flush();
@@ -299,10 +301,10 @@ fn a_reset_right_behind_a_burst_settles_all_of_it() {
 fn a_pause_before_the_session_gets_an_answer_counts_against_it() {
     for has_ids in [true, false] {
         let mut rig = Rig::new(SETTINGS);
-        let ticket = rig.ask(&command(1, 1)).arrived.ticket;
+        let write = rig.ask(&command(1, 1));
         let late_at = if has_ids { Instant::NEVER } else { rig.wire.now + 400 * MS };
         rig.pause(500);
-        rig.session.handle_reply(late_at, ticket, Reply::Answer([6][..].into()));
+        rig.end_by(&write, Reply::Answer([6][..].into()), late_at);
         assert_eq!((!rig.flush().is_empty(), sweep(&mut rig)), (has_ids, vec![Undelivered]));
     }
 }
@@ -342,7 +344,7 @@ fn a_verdict_outlives_the_requests_that_a_close_leaves_unread() {
     rig.exchange(&command(1, 1));
     rig.session.sweep(rig.wire.now, &mut rig.wire).unwrap();
     rig.send(&poll(2, 1));
-    rig.session.drain(both_clocks(rig.wire.now), &mut rig.wire, &mut Default::default(), |_| {});
+    rig.session.drain(both_clocks(rig.wire.now), (&mut rig.wire, &mut Default::default()), |_| {});
     assert_eq!(verdicts(&mut rig), [Delivered]);
 }
 
@@ -370,7 +372,7 @@ fn settled_after(rig: &mut Rig, write: &Seen, ms: u32) -> Delivery {
     let mut told = rig.exchange(&poll(2, 1)).deliveries;
     rig.wait(500);
     told.extend(rig.ask(&command(3, 1)).deliveries);
-    assert_eq!((told.len(), told[0].0), (1, write.arrived.ticket));
+    assert_eq!((told.len(), told[0].0), (1, write.arrived.header.number));
     told[0].1
 }
 
@@ -417,7 +419,7 @@ fn nor_does_a_next_request_that_may_be_its_retry() {
     let write = rig.ask_once(&command(1, 1));
     rig.answer(&write);
     rig.wait(50);
-    assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, Undelivered)]);
+    assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.header.number, Undelivered)]);
 }
 
 /// Bugs 1511 and 1803. Until then its resend is held back by the chain, on any port and any node.
@@ -431,15 +433,15 @@ fn a_datagram_that_ends_a_count_is_settled_only_by_a_next_request_that_differs()
             rig.wire.is_udp = true;
             (1..20).for_each(|id| _ = rig.exchange(&poll(id, 2)));
             rig.send(&frame(20, 1));
-            let write = rig.read_with(|_| Taken::Write).remove(0);
+            let write = rig.read_with(|_| WRITE).remove(0);
             rig.answer(&write);
             rig.wait(5_000);
             assert_eq!(sweep(&mut rig), []);
             let told = next.map(|id| rig.ask(&frame(id, 1)).deliveries).unwrap_or_else(|| {
                 rig.session.close(&mut rig.wire);
-                rig.session.deliveries().collect()
+                rig.deliveries()
             });
-            assert_eq!(told, [(write.arrived.ticket, delivery)]);
+            assert_eq!(told, [(write.arrived.header.number, delivery)]);
         }
     }
 }
@@ -501,7 +503,7 @@ fn a_prompt_reset_settles_a_write_that_runs_once_if_its_answer_was_just_in_time(
 fn a_brief_connection_settles_no_write_that_runs_once() {
     let mut rig = Rig::new(SETTINGS);
     rig.send(&command(1, 1));
-    rig.read_with(|_| Taken::RunOnce);
+    rig.read_with(|_| RUN_ONCE);
     reset(&mut rig);
     assert_eq!(verdicts(&mut rig), [Undelivered]);
 }
@@ -513,7 +515,7 @@ fn a_pause_after_a_prompt_answer_costs_a_write_that_runs_once_no_receipt() {
     let write = rig.ask_once(&command(1, 1));
     rig.answer(&write);
     rig.pause(900);
-    assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.ticket, Delivered)]);
+    assert_eq!(rig.ask(&command(2, 1)).deliveries, [(write.arrived.header.number, Delivered)]);
 }
 
 #[test]

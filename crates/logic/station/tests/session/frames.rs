@@ -62,7 +62,9 @@ fn an_rtu_station_s_vendor_command_ends_where_its_next_request_begins() {
 fn refusal(mut rig: Rig, bytes: &[u8]) -> BadFraming {
     rig.send(bytes);
     let (now, scratch) = (both_clocks(rig.wire.now), &mut Scratch::default());
-    match rig.session.read(now, &mut rig.wire, scratch, |it| -> Taken { panic!("{it:?}") }) {
+    match rig.session.read(now, (&mut rig.wire, scratch), &Default::default(), |it| -> Taken {
+        panic!("{it:?}")
+    }) {
         Err(ReadError::Framing(why)) => why,
         other => panic!("{other:?}"),
     }
@@ -110,7 +112,7 @@ fn a_rare_zero_makes_no_broadcast_that_could_run() {
             assert!(rig.feed(&[0]).is_empty() && rig.feed(&next[..7]).is_empty());
             rig.pause(if is_finished { 100 } else { 500 });
             rig.send(if is_finished { &next[7..] } else { &[] });
-            let units = rig.read().into_iter().map(|Seen { arrived, .. }| arrived.ticket.unit);
+            let units = rig.read().into_iter().map(|Seen { arrived, .. }| arrived.header.unit);
             assert!(units.eq(is_finished.then_some(6)));
         }
     }
@@ -246,7 +248,7 @@ fn no_write_in_a_socket_that_is_never_empty_seems_younger_than_it_is() {
             rig.pause(1);
             for write in rig.read() {
                 assert!(
-                    write.arrived.at.instant <= came[usize::from(write.arrived.ticket.transaction)]
+                    write.arrived.at.instant <= came[usize::from(write.arrived.header.transaction)]
                 );
                 rig.answer(&write);
             }

@@ -5,6 +5,8 @@ mod deliveries;
 mod frames;
 mod ids;
 mod moves;
+mod order;
 mod pairing;
 mod replies;
 mod rig;
+mod snapshots;

@@ -12,7 +12,7 @@ use crate::rig::{MS, Rig, SETTINGS, TRANSIT, both_clocks, command, poll, rtu};
 /// Reads all that there is, and gives each request's id and age.
 fn ages(rig: &mut Rig) -> Vec<(u16, Duration)> {
     let seen = Vec::from_iter((0..8).flat_map(|_| rig.read()).map(|it| it.arrived));
-    seen.iter().map(|it| (it.ticket.transaction, rig.wire.now.since(it.at.instant))).collect()
+    seen.iter().map(|it| (it.header.transaction, rig.wire.now.since(it.at.instant))).collect()
 }
 
 pub(crate) fn handed_over(mut old: Rig) -> Rig {
@@ -30,7 +30,7 @@ fn a_connection_that_is_handed_over_keeps_what_its_ids_have_shown_and_its_framin
     let mut new = handed_over(old);
     // Its first eight bytes are also an RTU read of unit 12.
     let it = new.ask(&[12, 3, 0, 0, 0, 6, 0xc4, 0xd5, 0, 0, 0, 1]).arrived;
-    assert_eq!((it.ticket.transaction, it.ticket.number, it.style), (0x0c03, 0x103, Counting));
+    assert_eq!((it.header.transaction, it.header.number, it.style), (0x0c03, 0x103, Counting));
     assert_eq!(
         [0x0c00, 0x0b00].map(|id| new.ask(&command(id, 2)).arrived.style),
         [Reused, Opening]
@@ -111,7 +111,7 @@ fn a_write_is_found_behind_polls_with_its_own_time() {
     rig.pause(30);
     rig.hold(&command(2, 1));
     assert_eq!(since(&rig), Some(rig.wire.now));
-    rig.session.release();
+    rig.session.unhold();
     assert!(rig.session.wants_read());
     assert_eq!(ages(&mut rig), [(1, 30 * MS), (2, Duration::ZERO)]);
 }

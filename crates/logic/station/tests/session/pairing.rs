@@ -122,15 +122,16 @@ impl World {
             }
             Step::Read => {
                 for seen in self.rig.read() {
-                    seen.deliveries.iter().for_each(|it| self.judge(it.0.number));
+                    seen.deliveries.iter().for_each(|it| self.judge(it.0));
                     self.has_reused_a_refused_id |= self.refused.contains(&seen.pdu[4]);
-                    self.unjudged.push(seen.arrived.ticket.number);
+                    self.unjudged.push(seen.arrived.header.number);
                     self.open.push(seen);
                 }
             }
             Step::End { .. } if self.open.is_empty() => {}
             Step::End { place, runs, is_known } => {
-                let Seen { arrived, pdu, .. } = self.open.remove(place % self.open.len());
+                let seen = self.open.remove(place % self.open.len());
+                let Seen { arrived, pdu, .. } = &seen;
                 let runs = runs && arrived.barred.is_none();
                 self.ran.extend(runs.then_some(pdu[4]));
                 self.owed.extend((runs && is_known).then_some(pdu[4]));
@@ -139,7 +140,7 @@ impl World {
                     (false, true) => DROPPED,
                     (_, false) => Reply::Silence,
                 };
-                self.rig.session.handle_reply(Instant::NEVER, arrived.ticket, reply);
+                self.rig.end_by(&seen, reply, Instant::NEVER);
             }
             Step::Write => self.hear(),
             Step::Wait(ms) => self.rig.wait(ms),
@@ -202,7 +203,7 @@ impl World {
         self.rig.session.sweep(self.rig.wire.now, &mut self.rig.wire).unwrap();
         assert_eq!(self.rig.session.is_finished(), self.rig.session.is_broken());
         self.rig.session.close(&mut self.rig.wire);
-        Vec::from_iter(self.rig.session.deliveries()).iter().for_each(|it| self.judge(it.0.number));
+        self.rig.deliveries().iter().for_each(|it| self.judge(it.0));
         assert_eq!(self.unjudged, []);
     }
 }

@@ -220,8 +220,8 @@ fn a_missing_reply_ends_its_pipeline_once_those_ahead_have_left() {
         let [ahead, dead, behind] =
             rig.ask_all([&poll(7, 1), &mbap(7, unit, &[3, 0, 2, 0, 1]), &command(7, 3)]);
         assert!(rig.answer(&behind).is_empty() && rig.end(&dead, Reply::Silence).is_empty());
-        let verdicts = Vec::from_iter(rig.session.deliveries());
-        assert_eq!(verdicts, [(behind.arrived.ticket, qgate_types::Delivery::Undelivered)]);
+        let verdicts = rig.deliveries();
+        assert_eq!(verdicts, [(behind.arrived.header.number, qgate_types::Delivery::Undelivered)]);
         let barred = rig.ask(&command(7, 4));
         assert_eq!(barred.arrived.barred, Some(DropReason::IdInUse));
         assert!(rig.end(&barred, DROPPED).is_empty());
@@ -349,7 +349,7 @@ fn a_second_answer_leaves_unless_a_later_request_has_its_id() {
         let first = rig.exchange(&command(7, 1));
         rig.send(&poll(next_id, 1));
         assert!(!is_read || rig.read().len() == 1);
-        rig.session.handle_sequel(first.arrived.ticket, &first.pdu);
+        rig.session.handle_late_reply(first.arrived.header, &first.pdu);
         assert_eq!(rig.flush() == command(7, 1), next_id != 7);
     }
 }

@@ -6,10 +6,21 @@ use std::time::Duration;
 use qgate_chain::{DropReason, WallTime};
 use qgate_modbus::{Dialect, Frame};
 use qgate_station::{
-    Arrived, Position, Received, Scratch, Session, Settings, Socket, Taken, TcpState,
+    Arrived, Outlook, Position, Received, Release, Scratch, Session, Settings, Socket, Taken,
+    TcpState, Way, WriteTerms,
 };
-use qgate_types::{Carrier, Delivery, Instant, Now, Reply, Snapshot, Ticket};
+use qgate_types::{Carrier, Delivery, Instant, Now, Reply, Snapshot, Timing};
 
+/// Longer than any test takes.
+const AGES: Duration = Duration::from_secs(10_000);
+pub(crate) const WRITE: Taken = Taken::Write(TERMS);
+pub(crate) const RUN_ONCE: Taken = Taken::Write(WriteTerms { runs_once: true, ..TERMS });
+const TERMS: WriteTerms = WriteTerms {
+    access: qgate_station::Access::Write,
+    is_reported: false,
+    is_stale: false,
+    runs_once: false,
+};
 pub(crate) const MS: Duration = Duration::from_millis(1);
 pub(crate) const TRANSIT: Duration = Duration::from_millis(3);
 pub(crate) const DROPPED: Reply = Reply::Dropped(DropReason::Late);
@@ -27,6 +38,8 @@ pub(crate) struct Rig {
     pub(crate) session: Session,
     pub(crate) wire: Wire,
     scratch: Scratch,
+    /// The verdicts that came with their writes' releases.
+    early: Vec<(u32, Delivery)>,
 }
 
 #[derive(Default)]
@@ -52,7 +65,9 @@ pub(crate) struct Wire {
 pub(crate) struct Seen {
     pub(crate) arrived: Arrived<'static>,
     pub(crate) pdu: Vec<u8>,
-    pub(crate) deliveries: Vec<(Ticket, Delivery)>,
+    taken: Taken,
+    /// The verdicts that went ahead of it, by their writes' numbers.
+    pub(crate) deliveries: Vec<(u32, Delivery)>,
 }
 
 impl Rig {
@@ -60,8 +75,9 @@ impl Rig {
         let (now, state) =
             (Instant(1 << 40), TcpState { is_established: true, ..Default::default() });
         let wire = Wire { now, quiet_at: now, state, ..Wire::default() };
-        let session = Session::new(now, 0, settings, &state, both_clocks(now));
-        Self { session, wire, scratch: Scratch::default() }
+        let mut session = Session::new(now, settings, &state, both_clocks(now));
+        session.station.timeout = Some(AGES);
+        Self { session, wire, scratch: Scratch::default(), early: Vec::new() }
     }
 
     /// One whose station has shown that it speaks RTU.
@@ -96,25 +112,54 @@ impl Rig {
     }
 
     pub(crate) fn read(&mut self) -> Vec<Seen> {
-        self.read_with(|it| if it.ticket.function == 3 { Taken::Poll } else { Taken::Write })
+        self.read_with(|it| if it.pdu[0] == 3 { Taken::Poll } else { WRITE })
     }
 
-    pub(crate) fn read_with(&mut self, mut judge: impl FnMut(&Arrived<'_>) -> Taken) -> Vec<Seen> {
+    /// Reads once, and releases all that is taken. So a test can end the requests in any order.
+    pub(crate) fn read_with(&mut self, judge: impl FnMut(&Arrived<'_>) -> Taken) -> Vec<Seen> {
+        let mut seen = self.read_only(judge);
+        // Those of a close follow the requests that came before it.
+        if let Some(first) = seen.first_mut().filter(|_| !self.session.has_hung_up()) {
+            first.deliveries = self.deliveries();
+        }
+        self.release_all();
+        seen
+    }
+
+    pub(crate) fn read_only(&mut self, mut judge: impl FnMut(&Arrived<'_>) -> Taken) -> Vec<Seen> {
         let (now, mut seen) = (both_clocks(self.wire.now), Vec::new());
         self.session.handle_readable(both_clocks(self.wire.quiet_at), false);
-        let take = |it: Arrived<'_>| {
-            let (pdu, deliveries) = (it.pdu.to_vec(), it.deliveries.to_vec());
-            seen.push(Seen {
-                pdu,
-                deliveries,
-                arrived: Arrived { pdu: &[], deliveries: &[], ..it },
-            });
-            judge(&it)
+        let take = |it: &Arrived<'_>| {
+            let (arrived, taken) = (Arrived { pdu: &[], ..*it }, judge(it));
+            seen.push(Seen { arrived, pdu: it.pdu.to_vec(), taken, deliveries: Vec::new() });
+            taken
         };
         if !self.session.has_ended() {
-            self.session.read(now, &mut self.wire, &mut self.scratch, take).unwrap();
+            let io = (&mut self.wire, &mut self.scratch);
+            self.session.read(now, io, &Way::default(), take).unwrap();
         }
         seen
+    }
+
+    /// Looks at the session when each write has timed out, and no poll has.
+    pub(crate) fn release_all(&mut self) {
+        let outlook = Outlook {
+            now: self.wire.now + AGES * 3 / 2,
+            timing: Timing::new(SETTINGS.deadline),
+            timeout: AGES,
+            transit_max: Duration::ZERO,
+            is_stranded: false,
+            spares_polls_until: Instant(0),
+        };
+        while let Some(release) = self.session.release(&outlook, &mut Instant::NEVER.clone()) {
+            match release {
+                Release::Write(it) => {
+                    self.early.extend(it.verdict.map(|verdict| (it.header.number, verdict)))
+                }
+                Release::Poll(_) => {}
+                Release::GivenUp(number) => panic!("poll {number} was given up"),
+            }
+        }
     }
 
     /// Sends bytes, and returns the PDUs that are handed on.
@@ -137,7 +182,7 @@ impl Rig {
     /// Sends a write for a `run_once` address.
     pub(crate) fn ask_once(&mut self, frame: &[u8]) -> Seen {
         self.send(frame);
-        self.read_with(|_| Taken::RunOnce).remove(0)
+        self.read_with(|_| RUN_ONCE).remove(0)
     }
 
     /// Has a request answered at once.
@@ -149,8 +194,26 @@ impl Rig {
 
     /// Ends a request, and returns what the station gets.
     pub(crate) fn end(&mut self, request: &Seen, reply: Reply) -> Vec<u8> {
-        self.session.handle_reply(Instant::NEVER, request.arrived.ticket, reply);
+        self.end_by(request, reply, Instant::NEVER);
         self.flush()
+    }
+
+    /// Ends it with a reply that is kept back from `late_at` on, and sends nothing.
+    pub(crate) fn end_by(&mut self, request: &Seen, reply: Reply, late_at: Instant) {
+        let number = request.arrived.header.number;
+        if request.taken == Taken::Poll {
+            let answer = if let Reply::Answer(pdu) = &reply { Ok(&pdu[..]) } else { Err(&reply) };
+            assert!(self.session.end_poll(self.wire.now, number, answer, 0).is_some());
+        } else {
+            let has_run = (reply != Reply::Silence).then_some(matches!(reply, Reply::Answer(_)));
+            self.session.end_write(number, (reply, late_at), has_run);
+        }
+    }
+
+    /// Takes the verdicts so far, by their writes' numbers.
+    pub(crate) fn deliveries(&mut self) -> Vec<(u32, Delivery)> {
+        let verdicts = std::iter::from_fn(|| self.session.next_verdict());
+        self.early.drain(..).chain(verdicts.map(|it| (it.number, it.delivery))).collect()
     }
 
     /// The same, with an answer that echoes the request.
@@ -166,12 +229,12 @@ impl Rig {
     }
 
     pub(crate) fn snapshot(&mut self) -> Snapshot {
-        self.session.snapshot(self.wire.now, &mut self.wire)
+        self.session.hand_over(self.wire.now, &mut self.wire)
     }
 
     /// Carries on from a snapshot that has been under way for [`TRANSIT`].
     pub(crate) fn resume(&mut self, snapshot: &Snapshot) -> io::Result<()> {
-        self.session.resume(both_clocks(self.wire.now), (self.wire.now - TRANSIT, snapshot), 0)
+        self.session.restore(both_clocks(self.wire.now), (self.wire.now - TRANSIT, snapshot), 0)
     }
 
     pub(crate) fn flush(&mut self) -> Vec<u8> {

@@ -123,9 +123,8 @@ impl System {
                 }));
             }
         }
-        shard.stations.set_ports(ports)?;
-        // A cell that is removed below could no longer count them.
-        shard.stations.report_unread(&mut shard.engine);
+        // A cell that is removed below could no longer count the writes that lie unread.
+        shard.stations.set_ports(&mut shard.engine, ports)?;
         self.addresses.set_cells(&mut shard.engine, now, cells.iter().map(|plan| &plan.cell));
         // Lines go before their cells, so that they can hand back what they have in flight.
         shard.set_lines(self, &controllers);

@@ -227,10 +227,10 @@ mod tests {
                 (before, clock::now().wall)
             })
             .into_iter();
-        let check = |Arrived { at, early_ms, .. }: Arrived<'_>| {
+        let check = |&Arrived { at, early_ms, .. }: &Arrived<'_>| {
             let (before, after) = sent.next().unwrap();
             assert!(before <= at.wall && at.wall.since(after).as_millis() <= early_ms.into());
-            Taken::Write
+            Taken::Write(Default::default())
         };
         let settings = Settings {
             takes_rtu: false,
@@ -242,8 +242,9 @@ mod tests {
             broadcasts: false,
         };
         let mut socket = TcpSocket::new(node);
-        let mut session = Session::new(clock::instant(), 0, settings, &socket.state(), empty_at);
-        session.read(clock::now(), &mut socket, &mut Scratch::default(), check).unwrap();
+        let mut session = Session::new(clock::instant(), settings, &socket.state(), empty_at);
+        let io = (&mut socket, &mut Scratch::default());
+        session.read(clock::now(), io, &Default::default(), check).unwrap();
         assert_eq!(session.outstanding(), 3);
     }
 

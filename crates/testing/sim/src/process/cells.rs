@@ -56,7 +56,7 @@ impl System<'_> {
         let settings = env.settings.line_settings();
         let lines = Vec::from_iter(self.host.controllers.iter().map(|&id| (id, &settings)));
         shard.set_lines(self, &lines);
-        shard.stations.set_ports(self.ports()).expect("no call fails");
+        shard.stations.set_ports(&mut shard.engine, self.ports()).expect("no call fails");
         inputs.into_iter().rev().for_each(|input| self.host.unread.push_front(input));
     }
 

@@ -130,6 +130,7 @@ impl Process {
         let kernel = Rc::new(RefCell::new(kernel));
         let pace = Pace::new(settings.timing.deadline).with_many(MANY_CONNECTIONS);
         let mut shard = Shard::new(engine, Ports(kernel.clone()), Room::new(1, 1 << 20), pace);
+        shard.engine.sessions().trace = Some(Vec::new());
         let mut host = Host {
             started_at: now,
             unadded: Some(Unadded { restored, roster: roster.clone(), inputs: Vec::new() }),

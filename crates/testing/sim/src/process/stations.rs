@@ -1,8 +1,8 @@
 //! Gives effect to what a step has done on the stations' sockets, and records each request's fate.
 
-use qgate_cell::Reply;
+use qgate_cell::{Milestone, Reply, Sessions};
 use qgate_chain::DropReason;
-use qgate_shard::{Fate, Ready, StationNews};
+use qgate_shard::{Ready, StationNews};
 
 use super::cpu::Work;
 use super::sockets::Call;
@@ -18,7 +18,7 @@ impl System<'_> {
         Some(Ready::Station(slot, StationNews { is_readable: true, hung_up, is_broken }))
     }
 
-    pub(super) fn follow_calls(&mut self) {
+    pub(super) fn follow_calls(&mut self, sessions: &mut Sessions) {
         let calls = std::mem::take(&mut self.host.kernel.borrow_mut().calls);
         for call in calls {
             self.host.idle_turns = 0;
@@ -44,9 +44,13 @@ impl System<'_> {
                     self.env.history.connections[connection].dropped_at = Some(self.env.now);
                     self.env.send_to_station(connection);
                 }
-                Call::Observe(connection, place, fate) => self
-                    .record_fate(self.env.connections[connection].requests[place as usize].0, fate),
             }
+        }
+        for (entry, milestone) in sessions.trace.iter_mut().flat_map(|it| it.drain(..)) {
+            let connection = self.host.kernel.borrow().ends[&entry.connection].borrow().connection;
+            let (number, _) = self.env.connections[connection].requests[entry.number as usize];
+            self.host.idle_turns = 0;
+            self.record_milestone(number, milestone);
         }
     }
 
@@ -71,15 +75,15 @@ impl System<'_> {
         }
     }
 
-    fn record_fate(&mut self, number: usize, fate: Fate) {
+    fn record_milestone(&mut self, number: usize, milestone: Milestone) {
         let request = &mut self.env.history.requests[number];
         request.process = self.caller.process;
-        match fate {
-            Fate::Taken { time, epoch } => {
+        match milestone {
+            Milestone::Taken { time, epoch } => {
                 (request.taken, request.dated, request.epoch) = (true, Some(time), epoch);
                 self.work(Work::Admit);
             }
-            Fate::Refused { is_in_time } => {
+            Milestone::Refused { is_in_time } => {
                 request.taken = true;
                 let reply = match request.is_write && is_in_time {
                     true => Reply::Dropped(DropReason::Overload),
@@ -88,8 +92,8 @@ impl System<'_> {
                 self.work(Work::Refuse);
                 self.record_reply(number, reply);
             }
-            Fate::Ended(Reply::Ignored) => self.host.endings.push((number, Reply::Silence)),
-            Fate::Ended(reply) => self.host.endings.push((number, reply)),
+            Milestone::Ended(Reply::Ignored) => self.host.endings.push((number, Reply::Silence)),
+            Milestone::Ended(reply) => self.host.endings.push((number, reply)),
         }
     }
 

@@ -70,7 +70,7 @@ impl System<'_> {
         if self.line.take().is_some() && stage != Stage::Answers {
             self.work(Work::Drive);
         }
-        self.follow_calls();
+        self.follow_calls(shard.engine.sessions());
         match stage {
             Stage::Receipts => self.record_endings(None),
             Stage::Sleep => self.sleep(shard),

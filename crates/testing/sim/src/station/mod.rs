@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use qgate_cell::Ticket;
 use qgate_modbus::{Frame, rtu};
 
 use crate::clock::Time;
 use crate::connection::Segment;
 use crate::env::{Action, Env, trace};
 use crate::history::Request;
+use crate::history::Ticket;
 use crate::settings::{Settings, pick};
 use crate::world::World;
 use crate::{NODES, NodeIndex};

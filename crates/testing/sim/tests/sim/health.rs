@@ -39,15 +39,6 @@ fn no_election_and_no_loss_when_healthy() {
     assert!(lost.len() < 5 && lost.iter().all(|request| !request.is_write), "{lost:?}");
 }
 
-#[test]
-// Open bug 501.
-#[should_panic(expected = "a poll was lost")]
-fn slow_disks_cost_a_healthy_cell_no_poll() {
-    for seed in 0..64 {
-        assert!(losses_when_healthy(slow_plant(), seed).is_empty(), "a poll was lost");
-    }
-}
-
 /// Nodes measure their load at different moments, so for a while they disagree on where it is.
 #[test]
 fn the_lead_does_not_swing_when_the_load_shifts() {

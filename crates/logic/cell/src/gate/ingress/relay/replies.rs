@@ -5,26 +5,27 @@ use std::time::Duration;
 use qgate_chain::{DropReason, Receipt};
 use qgate_consensus::Instant;
 use qgate_modbus::Exception;
-use qgate_types::{Pdu, Reply, Ticket, wait_of_drop};
+use qgate_types::{EntryId, Pdu, Reply, wait_of_drop};
 
 use super::receipts::Answered;
 use super::write::StationWrite;
 
 /// The one reply to a write, and what follows from it.
-pub(super) struct WriteEnd {
-    pub(super) ticket: Ticket,
-    pub(super) reply: Reply,
-    /// As in [`Event::Reply`](crate::Event::Reply).
-    pub(super) waited: Option<Duration>,
-    pub(super) late_at: Instant,
+pub(in crate::gate::ingress) struct WriteEnd {
+    pub(in crate::gate::ingress) entry: EntryId,
+    pub(in crate::gate::ingress) reply: Reply,
+    /// As in a [`TimedWrite`](crate::TimedWrite), if it says anything of the load.
+    pub(in crate::gate::ingress) waited: Option<Duration>,
+    pub(in crate::gate::ingress) late_at: Instant,
     /// Whether it has run, once it can have no further effect. Later requests may wait for that.
-    pub(super) has_run: Option<bool>,
+    pub(in crate::gate::ingress) has_run: Option<bool>,
     /// Its answer came too late for a station without ids.
     pub(super) is_withheld: bool,
     pub(super) earns: Earns,
 }
 
 /// The receipt that a write's end earns it.
+#[derive(Clone, Copy)]
 pub(super) enum Earns {
     Nothing,
     /// The write at this index has it at once.
@@ -37,7 +38,7 @@ impl StationWrite {
     /// The end of a write that may have run, or may yet.
     pub(super) fn unanswered(&self) -> WriteEnd {
         WriteEnd {
-            ticket: self.ticket,
+            entry: self.entry,
             reply: Reply::Silence,
             waited: None,
             late_at: self.late_at.at,

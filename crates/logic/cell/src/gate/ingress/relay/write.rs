@@ -3,23 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_chain::{DropReason, IdStyle, Record, Session, WallTime, Write, WriteVersion};
+use qgate_chain::{DropReason, IdStyle, Origin, Record, Session, WallTime, Write, WriteVersion};
 use qgate_consensus::{Instant, micros};
-use qgate_types::{Credentials, Ticket};
+use qgate_station::{LateAt, ReleasedWrite};
+use qgate_types::{Credentials, EntryId};
 use smallvec::SmallVec;
 
 use crate::config::{ControllerConfig, DeviceId, Meaning};
-use crate::host::Host;
-use crate::request::{LateAt, Request, TIMEOUT_MIN};
 use crate::wire::{Condition, Proposal};
 
 /// An encoded record, which needs no allocation unless it has more than about twenty registers.
 pub(in crate::gate) type Body = SmallVec<[u8; 112]>;
 
-/// A station's write, from its arrival until it can no longer be forwarded.
+/// A station's write, from its release until it can no longer be forwarded.
 pub(crate) struct StationWrite {
     pub(super) record: Outgoing,
-    pub(in crate::gate) ticket: Ticket,
+    pub(in crate::gate) entry: EntryId,
     /// When its station is given silence, if nothing else has come.
     pub(super) reply_by: Instant,
     pub(super) late_at: LateAt,
@@ -77,54 +76,57 @@ pub(crate) struct SpareWrites(Vec<Box<StationWrite>>);
 impl StationWrite {
     /// Encodes a station's write. It gets its id only when the relay takes it.
     pub(in crate::gate) fn new(
-        host: &mut Host,
-        request: &Request<'_>,
-        controller: &ControllerConfig,
+        (spare_writes, buffer): (&mut SpareWrites, &mut Vec<u8>),
+        origin: Origin,
+        connection: u64,
+        write: &ReleasedWrite<'_>,
+        (slot, controller): (usize, &ControllerConfig),
     ) -> Box<Self> {
-        let Request {
-            ticket, station, station_name, denied, arrival, early_ms, style, pdu, ..
-        } = *request;
+        let ReleasedWrite { header, pdu, station, style, terms, way, arrival, early_ms, .. } =
+            *write;
+        let entry = EntryId { connection, number: header.number };
         let resendable = !matches!(style, IdStyle::Rtu | IdStyle::Opening);
-        let session = request.carrier.session(ticket, style);
-        let write = Write {
-            origin: host.origin(0),
+        let record = Record::Write(Write {
+            origin,
             time: arrival.wall,
-            version: WriteVersion::V2 { resendable, early_ms, denied },
-            session: Some(Session { undated: request.is_undated, ..session }),
-            station,
-            station_name,
+            version: WriteVersion::V2 { resendable, early_ms, denied: terms.is_reported },
+            session: Some(Session {
+                undated: write.is_undated,
+                ..station.carrier.session(entry, style)
+            }),
+            station: station.address,
+            station_name: &station.name,
             controller: &controller.name,
-            unit: ticket.unit,
-            transaction: ticket.transaction,
+            unit: header.unit,
+            transaction: header.transaction,
             pdu,
-        };
-        let timing = controller.timing();
-        let cutoff = arrival.instant + timing.cutoff();
+        });
+        let cutoff = arrival.instant + controller.timing().cutoff();
         let record = Outgoing {
-            body: encode(host, &Record::Write(write)),
-            deadline: Deadline { cutoff, arrival: request.came_at, reason: DropReason::NoQuorum },
-            condition: request.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
+            body: encode(buffer, &record),
+            deadline: Deadline { cutoff, arrival: write.came_at, reason: DropReason::NoQuorum },
+            condition: way.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
             not_before: Instant(0),
             taken_in_time_at: None,
-            slot: request.controller.slot,
-            open_us: micros(request.open_for),
-            device: controller.id,
-            meaning: request.meaning(controller),
-            credentials: request.carrier.credentials().cloned(),
+            slot,
+            open_us: micros(write.came_at.since(station.connecting_from)),
+            device: way.device,
+            meaning: way.meaning,
+            credentials: station.carrier.credentials().cloned(),
         };
-        host.spare_writes.fill(Self {
+        spare_writes.fill(Self {
             record,
-            ticket,
-            reply_by: request.reply_by(controller),
-            late_at: LateAt::of(request, &timing),
-            prompt_until: request.came_at + TIMEOUT_MIN,
+            entry,
+            reply_by: arrival.instant + controller.deadline + controller.timeout,
+            late_at: write.late_at,
+            prompt_until: write.prompt_until,
             time: arrival.wall,
             index: None,
             leaders: 0,
             pdu_len: pdu.len() as u16,
-            runs_once: controller.repeats.policy(pdu).runs_once,
-            is_broadcast: ticket.unit == 0 && controller.broadcast_unit_0,
-            is_datagram: request.carrier.is_udp(),
+            runs_once: terms.runs_once,
+            is_broadcast: header.unit == 0 && controller.broadcast_unit_0,
+            is_datagram: station.carrier.is_udp(),
             is_given_up: false,
             may_have_run: false,
         })
@@ -209,8 +211,7 @@ impl SpareWrites {
     }
 }
 
-pub(super) fn encode(host: &mut Host, record: &Record<'_>) -> Body {
-    let [buffer, _] = &mut host.buffers;
+pub(super) fn encode(buffer: &mut Vec<u8>, record: &Record<'_>) -> Body {
     buffer.clear();
     record.encode(buffer);
     Body::from_slice(buffer)

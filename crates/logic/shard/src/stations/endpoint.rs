@@ -1,4 +1,4 @@
-//! A station's [`Session`], with its socket and its places in the shard's queues.
+//! A station's socket, and its places in the shard's queues. Its cell has its [`Session`].
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,8 +15,8 @@ use super::port::StationIdentity;
 /// No station waits longer for a reply, so none has a retry to come after this.
 const UDP_IDLE_MAX: Duration = Duration::from_secs(10);
 
-pub(super) struct Connection<N: Network> {
-    /// Never used for another connection.
+pub(super) struct Endpoint<N: Network> {
+    /// That of its session.
     pub(super) id: u64,
     /// The slot of the port that it came in on.
     pub(super) port: usize,
@@ -33,13 +33,10 @@ pub(super) struct Connection<N: Network> {
     pub(super) look_at: Instant,
     /// It has a place in the queue of sockets to read.
     pub(super) queued_to_read: bool,
-    /// It has a place in the queue of sockets to write.
-    pub(super) queued_to_write: bool,
+    /// How many bytes its socket refused at the last send.
+    pub(super) unsent_bytes: usize,
     pub(super) is_reset: bool,
-    /// A read or a send has failed.
-    pub(super) is_lost: bool,
     pub(super) admission: Admission,
-    pub(super) session: Session,
     pub(super) flow: Flow,
     /// Its new polls are refused, since its queue keeps the address on a node that is stopping.
     pub(super) sheds_polls: bool,
@@ -61,14 +58,14 @@ pub(super) enum Flow {
     Shut,
 }
 
-impl<N: Network> Connection<N> {
-    /// Wraps a socket that can have received nothing before `empty_at`.
-    pub(super) fn new(
+impl<N: Network> Endpoint<N> {
+    /// Wraps a socket that can have received nothing before `empty_at`, and begins its session.
+    pub(super) fn open(
         id: u64,
         (port, settings): (usize, Settings),
         (mut socket, station): (N::Socket, SocketAddr),
         empty_at: Now,
-    ) -> io::Result<Self> {
+    ) -> io::Result<(Self, Session)> {
         let (state, now) = (socket.state(), socket.instant());
         // A station may take the connection for open while its last ACK is being lost, and have a
         // backlog for it. A repeated SYN-ACK leaves only a bound on how long that has gone on.
@@ -78,10 +75,10 @@ impl<N: Network> Connection<N> {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let greeted_at = N::greeted_at(&socket);
-        let mut session = Session::new(now, id, settings, &state, greeted_at.unwrap_or(empty_at));
+        let mut session = Session::new(now, settings, &state, greeted_at.unwrap_or(empty_at));
         let clear_at = session.freshness.proof().clear_at();
         session.freshness.begin_at(clear_at.max(N::seen_until(&socket)));
-        Ok(Self {
+        let endpoint = Self {
             id,
             port,
             // A listener on `::` sees IPv4 stations under mapped addresses.
@@ -92,32 +89,31 @@ impl<N: Network> Connection<N> {
             is_probed: false,
             look_at: Instant::NEVER,
             queued_to_read: false,
-            queued_to_write: false,
+            unsent_bytes: 0,
             is_reset: false,
-            is_lost: false,
             admission: Admission::default(),
-            session,
             flow: Flow::Open,
             sheds_polls: false,
             socket,
-        })
+        };
+        Ok((endpoint, session))
     }
 
-    pub(super) fn wants_read(&self) -> bool {
-        self.flow == Flow::Open && self.session.wants_read()
+    pub(super) fn wants_read(&self, session: &Session) -> bool {
+        self.flow == Flow::Open && session.wants_read()
     }
 
     /// Whether nothing is left to read, to wait for or to send.
-    pub(super) fn is_finished(&self) -> bool {
-        self.session.is_finished() && !self.is_parked()
+    pub(super) fn is_finished(&self, session: &Session) -> bool {
+        session.is_finished() && !self.is_parked()
     }
 
-    /// Whether it's the session of a UDP station that has gone quiet, which no close will ever end.
-    pub(super) fn is_idle(&self, now: Instant) -> bool {
+    /// Whether it's that of a UDP station that has gone quiet, which no close will ever end.
+    pub(super) fn is_idle(&self, session: &Session, now: Instant) -> bool {
         self.socket.carrier().is_udp()
-            && now.since(self.session.active_at()) > UDP_IDLE_MAX
-            && self.session.is_quiet()
-            && self.session.held_since().is_none()
+            && now.since(session.active_at()) > UDP_IDLE_MAX
+            && session.is_quiet()
+            && session.held_since().is_none()
             && !self.is_parked()
     }
 

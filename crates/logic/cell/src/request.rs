@@ -1,0 +1,92 @@
+//! What an engine has its node do.
+
+use std::net::{IpAddr, SocketAddr};
+
+use qgate_consensus::{CellId, Instant, PeerId};
+pub use qgate_types::TIMEOUT_MIN;
+use qgate_types::{Claim, Parcel};
+
+use crate::config::ControllerId;
+
+/// Something that the node must act on.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// This node may have begun or ceased to want a connection to this controller, or
+    /// its queue may have something new for [its line](crate::Engine::attend).
+    Attend(ControllerId),
+    /// This node is further behind than `from` keeps in memory. Copy and check that peer's sealed
+    /// history, make it durable, then call
+    /// [`Engine::handle_installed`](crate::Engine::handle_installed). The event repeats about once
+    /// a second for as long as it holds.
+    FetchHistory {
+        /// The cell that is behind.
+        cell: CellId,
+        /// The peer that has the history.
+        from: PeerId,
+    },
+    /// The cell's phase, leader or members changed; see [`Engine::cell_status`](crate::Engine::cell_status).
+    Changed(CellId),
+    /// The chain has another source address, or none. A reload must keep it as the former one.
+    Source {
+        /// Whose it is.
+        cell: CellId,
+        /// The address.
+        address: Option<IpAddr>,
+    },
+    /// This node's claim to an address has changed.
+    Claim {
+        /// The address.
+        address: IpAddr,
+        /// What the node should now do about it.
+        claim: Claim,
+        /// Connections to its former holders, to be reset once this node holds it. Port 0 stands for
+        /// a host that has no connection, and need only be told.
+        stations: Vec<SocketAddr>,
+    },
+    /// Read no more from the connections to a controller's floating address, and close each once it
+    /// has its replies. From now on serve new ones in `epoch`, or refuse them, as at first.
+    Serve {
+        /// Whose address it is.
+        controller: ControllerId,
+        /// What to put in their requests, or none to refuse them.
+        epoch: Option<u64>,
+    },
+    /// Park the connections to a controller's floating address, [hand them over](crate::Engine::hand_over),
+    /// and then call [`Engine::handle_drained`](crate::Engine::handle_drained).
+    Drain {
+        /// Whose address it is.
+        controller: ControllerId,
+        /// How hard to try. It replaces an earlier order.
+        departure: Departure,
+    },
+    /// Carry on what a floating address's former holder has handed over.
+    Adopt {
+        /// Whose address it is.
+        controller: ControllerId,
+        /// The earliest that its time can be on this node's clock.
+        at: Instant,
+        /// Boxed, since all other events are far more common.
+        parcel: Box<Parcel>,
+    },
+    /// A peer's chain contradicts a record that this node knows is committed. The node keeps its
+    /// copy as evidence and from now on only relays for this cell.
+    Halted {
+        /// The cell that stopped.
+        cell: CellId,
+        /// The peer with the other chain.
+        peer: PeerId,
+        /// The chains differ at or before this index.
+        index: u64,
+    },
+}
+
+/// Whether a node wants to be rid of a floating address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Departure {
+    /// It keeps it.
+    Staying,
+    /// It gives it up if no station would notice.
+    Yielding,
+    /// It gives it up in any case.
+    Leaving,
+}
