@@ -1,9 +1,9 @@
-//! Whether the writes on one connection are proved young, by the rule of [`qgate_backlog`].
+//! Whether the writes on one connection are proved young, by the rule of [`crate::backlog`].
 
 use std::io;
 use std::time::Duration;
 
-use qgate_backlog::{Age, STATION_TIMEOUT, Stream};
+use crate::backlog::{Age, STATION_TIMEOUT, Stream};
 use qgate_types::Instant;
 
 use crate::{Position, Socket, TcpState};

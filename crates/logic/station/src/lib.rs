@@ -29,6 +29,7 @@
 #![forbid(unsafe_code)]
 
 mod arrivals;
+pub mod backlog;
 mod deliveries;
 mod entry;
 mod freshness;

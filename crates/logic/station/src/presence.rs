@@ -1,4 +1,4 @@
-//! The evidence that a station's machine is in reach, which [`qgate_backlog`] acts on.
+//! The evidence that a station's machine is in reach, which [`crate::backlog`] acts on.
 //!
 //! An idle connection gets keepalive probes. uIP ignores those, so a station with a small TCP stack
 //! that has missed one gets a probe with data. So does one that sends again after a missed probe,
@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use qgate_backlog::{Echoes, KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
+use crate::backlog::{Echoes, KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_types::Instant;
 
 use crate::Socket;

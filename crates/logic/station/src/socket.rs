@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use qgate_backlog::Echoes;
+use crate::backlog::Echoes;
 use qgate_types::{Carrier, Instant, Now};
 
 /// The node's end of a station's connection. No call blocks.

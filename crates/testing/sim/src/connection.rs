@@ -7,8 +7,8 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_station::TcpState;
+use qgate_station::backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 
 use crate::NodeIndex;
 use crate::clock::{Time, ms};

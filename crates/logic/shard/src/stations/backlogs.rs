@@ -1,4 +1,4 @@
-//! Resets the connections that may hold abandoned commands. The rules are in [`qgate_backlog`].
+//! Resets the connections that may hold abandoned commands. The rules are in [`qgate_station::backlog`].
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;

@@ -4,9 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use qgate_backlog::STATION_SILENCE_MAX;
 use qgate_cell::{Instant, Now};
 use qgate_load::Admission;
+use qgate_station::backlog::STATION_SILENCE_MAX;
 use qgate_station::{HANDSHAKE_TIME_MAX, Session, Settings, Socket};
 
 use super::Network;

@@ -16,11 +16,11 @@ use std::sync::Arc;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
-use qgate_backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use qgate_cell::{Instant, Now, SocketState, Stragglers};
 use qgate_config::Plant;
 use qgate_shard::Network;
 pub(crate) use qgate_shard::Room;
+use qgate_station::backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 pub(crate) use self::port::StationPort;

@@ -12,10 +12,6 @@
 //!   silence. A connection that stays silent for [`STATION_SILENCE_MAX`] is reset.
 //! - **A cut of the node's own cable.** [`NetworkContact`] sees that much sooner, because nobody at all is
 //!   heard and nobody answers a ping.
-//!
-//! The crate has no I/O, so the node and the simulator run the same code.
-
-#![forbid(unsafe_code)]
 
 mod age;
 mod budget;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use qgate_types::Instant;
 
-use crate::KEEPALIVE_INTERVAL;
-use crate::probes::{Mark, Probes};
+use super::KEEPALIVE_INTERVAL;
+use super::probes::{Mark, Probes};
 
 /// Linux's timer repeats no segment sooner.
 pub const REPEAT_MIN: Duration = Duration::from_millis(190);

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 
 use super::*;
-use crate::STATION_TIMEOUT;
+use crate::backlog::STATION_TIMEOUT;
 
 const START_MS: u64 = 1000;
 /// A station gives this time to a segment that the kernel counts, and then discards.
