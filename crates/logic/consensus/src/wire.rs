@@ -168,6 +168,23 @@ pub fn take_header(mut packet: &[u8]) -> Result<(Header, &[u8]), PacketError> {
     Ok((take(&mut packet)?, packet))
 }
 
+/// Takes the messages off `bytes` that begin it and all have one `subject`, of which the first has
+/// been taken. A sender posts a cell's messages of one turn together, so those are one batch.
+pub fn take_batch<'a, T: Deserialize<'a>>(
+    subject: Subject,
+    bytes: &mut &'a [u8],
+) -> impl Iterator<Item = Result<T, PacketError>> {
+    let mut is_first = true;
+    std::iter::from_fn(move || {
+        let mut rest = *bytes;
+        if !std::mem::take(&mut is_first) && take(&mut rest) != Ok(subject) {
+            return None;
+        }
+        *bytes = rest;
+        Some(take(bytes))
+    })
+}
+
 /// Appends a message of the log's user.
 pub fn put_message(out: &mut Vec<u8>, cell: CellKey, message: &impl Serialize) {
     put(out, &(Subject::User(cell.number), message));

@@ -6,7 +6,6 @@
 mod address;
 mod fifo;
 mod names;
-mod packed;
 mod parcel;
 mod request;
 mod time;
@@ -15,7 +14,6 @@ mod timing;
 pub use address::*;
 pub use fifo::*;
 pub use names::*;
-pub use packed::*;
 pub use parcel::*;
 pub use request::*;
 pub use time::*;

@@ -40,6 +40,11 @@ impl Flushes {
         std::mem::replace(&mut self.current, std::mem::take(&mut self.next))
     }
 
+    /// All that it has been given and hasn't flushed.
+    pub(crate) fn unflushed(&self) -> Vec<u8> {
+        [&self.current.payload[..], &self.next.payload].concat()
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.current.payload.len() + self.next.payload.len()
     }

@@ -130,10 +130,16 @@ impl Machine {
             process.record_counters(env);
             self.notes = std::mem::take(&mut process.shard.engine.journal().notes);
             self.noted_eras = std::mem::take(&mut process.shard.engine.journal().noted_eras);
-            self.disk.tear(&process.host.flushes.current.payload, &mut env.rng);
             if was_leaving {
                 process.shard.engine.remove_cell(env.cell_ids[0]);
                 self.parting = process.shard.engine.take_parting(env.cell_ids[0], u64::MAX);
+            }
+            if self.has_left {
+                // A real node runs on without the cell, and flushes what it has kept for the next nodes.
+                let open_batch = process.shard.engine.journal().batch.clone();
+                self.disk.flush(&[process.host.flushes.unflushed(), open_batch].concat());
+            } else {
+                self.disk.tear(&process.host.flushes.current.payload, &mut env.rng);
             }
             for socket in process.sockets() {
                 env.disconnect(socket, if how == Stop::PowerCut { KEEPALIVE } else { Time::ZERO });

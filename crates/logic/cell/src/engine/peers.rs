@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use qgate_consensus::wire::{self, LinkMessage, PACKET_BYTES_MAX, PacketError, Subject};
 use qgate_consensus::{
-    Awaited, CellId, CellNumber, Instant, Journal, Now, PeerId, PeerIndex, Priority,
+    Awaited, CellId, CellNumber, Instant, Journal, Link, Now, PeerId, PeerIndex, Priority,
 };
 use qgate_device::FIRST_REPEAT;
-use qgate_tally::Step;
 
 use super::Engine;
-use crate::host::Host;
+use crate::host::{Host, Sequel};
 use crate::placement::FULL_FOR;
-use crate::wire::Message;
+use crate::replica::Replica;
 
 impl<J: Journal> Engine<J> {
     /// Takes one whole packet from an authenticated peer. Packets may be lost, repeated or
@@ -144,10 +143,14 @@ impl<J: Journal> Engine<J> {
         while !bytes.is_empty() {
             match wire::take(&mut bytes)? {
                 Subject::Link => self.handle_link_message(peer, wire::take(&mut bytes)?)?,
-                Subject::Log(cell) => {
-                    self.handle_log_message(peer, cell, wire::take(&mut bytes)?)?
+                subject @ Subject::Log(cell) => {
+                    let batch = wire::take_batch(subject, &mut bytes);
+                    self.handle_batch(peer, cell, batch, Replica::handle_log_message, refuse)?;
                 }
-                Subject::User(cell) => self.handle_message(peer, cell, wire::take(&mut bytes)?)?,
+                subject @ Subject::User(cell) => {
+                    let batch = wire::take_batch(subject, &mut bytes);
+                    self.handle_batch(peer, cell, batch, Replica::handle_message, |_, _| {})?;
+                }
             }
         }
         Ok(())
@@ -169,50 +172,37 @@ impl<J: Journal> Engine<J> {
         Ok(())
     }
 
-    fn handle_message(
+    /// Has the cell that `peer` means by its own number `handle` each message, and follows it up once.
+    /// While a plant file is being changed that cell may not be here, and the link must `discard` them.
+    fn handle_batch<M>(
         &mut self,
         peer: PeerId,
         theirs: CellNumber,
-        message: Message<'_>,
+        mut batch: impl Iterator<Item = Result<M, PacketError>>,
+        handle: impl Fn(&mut Replica, &mut Host, PeerIndex, M) -> Result<Sequel, PacketError>,
+        discard: impl Fn(&mut Link, M),
     ) -> Result<(), PacketError> {
-        message.check()?;
-        if !matches!(message, Message::Outcome { .. }) {
-            Step::Message.count();
-        }
-        if let Some((cell, index)) = self.addressee(peer, theirs) {
-            let replica = self.cells.get_mut(cell).expect("the cell is here");
-            let sequel = replica.handle_message(&mut self.host, index, message)?;
-            self.cells.follow(&mut self.host, cell, sequel);
-        }
-        Ok(())
-    }
-
-    fn handle_log_message(
-        &mut self,
-        peer: PeerId,
-        theirs: CellNumber,
-        message: wire::LogMessage<'_>,
-    ) -> Result<(), PacketError> {
-        if !matches!(message, wire::LogMessage::Streamed(_)) {
-            Step::Message.count();
-        }
-        let Some((cell, index)) = self.addressee(peer, theirs) else {
-            if let wire::LogMessage::Streamed(streamed) = message {
-                self.host.link_mut(peer).refuse(streamed.number);
-            }
-            return Ok(());
+        let host: &mut Host = &mut self.host;
+        let cell = host.link(peer).names.ours(theirs);
+        let Some((cell, replica)) = cell.and_then(|it| Some((it, self.cells.get_mut(it)?))) else {
+            return batch.try_for_each(|it| it.map(|it| discard(host.link_mut(peer), it)));
         };
-        let replica = self.cells.get_mut(cell).expect("the cell is here");
-        let sequel = replica.handle_log_message(&mut self.host, index, message)?;
-        self.cells.follow(&mut self.host, cell, sequel);
-        Ok(())
-    }
-
-    /// The cell that a peer means by its own number, and the peer's index in it. While a plant file
-    /// is being changed, that cell may not be here.
-    fn addressee(&self, peer: PeerId, theirs: CellNumber) -> Option<(CellNumber, PeerIndex)> {
-        let cell = self.host.link(peer).names.ours(theirs)?;
-        Some((cell, self.cells.get(cell)?.index_of(peer)?))
+        let mut sequel = Sequel::Sweep;
+        let result = batch.try_for_each(|message| {
+            // Any message may show that the peer has been replaced.
+            match replica.index_of(peer) {
+                Some(index) => {
+                    if handle(replica, host, index, message?)? == Sequel::Traffic {
+                        sequel = Sequel::Traffic;
+                    }
+                }
+                None => discard(host.link_mut(peer), message?),
+            }
+            replica.gate.take_own_replies(host);
+            Ok(())
+        });
+        self.cells.follow(host, cell, sequel);
+        result
     }
 
     fn handle_stream_flushed(&mut self, peer: PeerId, flushed: Range<u64>) {
@@ -245,5 +235,12 @@ impl<J: Journal> Engine<J> {
                 it.gate.handle_peer_lost(index);
             }
         });
+    }
+}
+
+/// Lets the peer forget a streamed record that no cell here takes.
+fn refuse(link: &mut Link, message: wire::LogMessage<'_>) {
+    if let wire::LogMessage::Streamed(streamed) = message {
+        link.refuse(streamed.number);
     }
 }

@@ -17,6 +17,7 @@ use qgate_consensus::{
     CONNECT_TIME, CellKey, Change, Connectivity, Consensus, Fitness, Health, Instant, PEERS,
     PeerId, PeerIndex, Phase, Priority, RETRY_GAP, Restored, Status, TRAIL_KEY, third,
 };
+use qgate_tally::Step;
 
 use self::release::Release;
 use crate::config::CellConfig;
@@ -131,23 +132,18 @@ impl Replica {
     pub(crate) fn follow_traffic(&mut self, host: &mut Host) {
         self.gate.serve_stations(host, &mut self.consensus);
         self.gate.controllers_mut().announce_work(host);
-        self.tell_news(host);
-    }
-
-    /// Has the peers told what they lack: at once if that is only traffic, and else in their turn.
-    fn tell_news(&mut self, host: &mut Host) {
-        for peer in PEERS {
-            // Whatever a listed cell has to say must go first.
-            if self.is_steady && !self.is_listed[peer] {
-                self.gate.post_news(host, self.consensus.peer_id(peer), peer);
-            }
+        // Whatever a listed cell has to say must go first.
+        if let Route::Leader { peer: Some(leader), .. } = self.gate.route()
+            && !self.is_listed[leader]
+        {
+            self.gate.post_news(host, self.consensus.peer_id(leader), leader);
         }
         self.schedule_output(host);
     }
 
     /// Works out all that follows from the current state.
     pub(crate) fn advance(&mut self, host: &mut Host) {
-        qgate_tally::Step::Advance.count();
+        Step::Advance.count();
         if self.consensus.accepts_loss() {
             self.gate.handle_possible_loss(host, self.consensus.log());
         }
@@ -294,6 +290,9 @@ impl Replica {
         peer: PeerIndex,
         message: wire::LogMessage<'_>,
     ) -> Result<Sequel, PacketError> {
+        if !matches!(message, wire::LogMessage::Streamed(_)) {
+            Step::Message.count();
+        }
         if !matches!(message, wire::LogMessage::Streamed(_) | wire::LogMessage::Commit { .. }) {
             self.disturb(host);
         }
@@ -329,6 +328,10 @@ impl Replica {
         peer: PeerIndex,
         message: Message<'_>,
     ) -> Result<Sequel, PacketError> {
+        message.check()?;
+        if !matches!(message, Message::Outcome { .. }) {
+            Step::Message.count();
+        }
         match message {
             Message::Status(status) => {
                 self.disturb(host);
