@@ -301,6 +301,24 @@ groups:
           summary: "Writes in {{ $labels.cell }} wait for half of their deadline"
           action: Run qgate status, which names any node, disk, link or controller that is slow.
 
+      - alert: QgateControllerSlow
+        expr: >
+          sum by (cell, controller) (rate(qgate_controller_writes_slow_total[5m]))
+          > 0.1 * sum by (cell, controller) (rate(qgate_controller_writes_forwarded_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Writes to {{ $labels.cell }}/{{ $labels.controller }} use over half of their deadline"
+          action: Run qgate doctor PLANT --write and apply the result, or have its stations send less.
+
+      - alert: QgateNoHeadroom
+        expr: avg_over_time(qgate_headroom_peer_lost_ratio[10m]) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} may not carry its load if a peer is lost"
+          action: Give the nodes more cores and event loops, or move cells to other nodes.
+
       - alert: QgateNodePaused
         expr: rate(qgate_lost_seconds_total{cause="paused"}[5m]) > 0.05
         labels: { severity: warning }

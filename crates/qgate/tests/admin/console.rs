@@ -103,6 +103,23 @@ fn the_console_shows_a_state_and_a_lots_report() {
     run_script(&cluster, None, "lots.mjs", 0);
 }
 
+#[test]
+#[ignore = "needs Chromium, certutil and `npm ci`"]
+fn the_console_shows_headroom_a_slow_controller_local_times_and_a_missing_revision() {
+    let spec = Spec::from_options("--cells 2 --halls 2 --controllers 2 --deadline-ms 1000");
+    let mut cluster = Cluster::temporary(QGATE, spec.unwrap()).unwrap();
+    let file = cluster.scenario.plant_file();
+    let mut plant =
+        Plant { time_zone: Some("Europe/Berlin".into()), ..Plant::load(&file).unwrap() };
+    let oven = &mut plant.cells[0].controllers[0];
+    (oven.gap, oven.deadline) = (Duration::from_secs(2), Some(Duration::from_secs(3)));
+    oven.station_timeout = Some(Duration::from_secs(5));
+    fs::write(&file, plant.to_toml()).unwrap();
+    cluster.start().unwrap();
+    cluster.wait_until_ready().unwrap();
+    run_script(&cluster, None, "load.mjs", 0);
+}
+
 /// Points a script at the first node's console, and at one cell.
 fn run_script(cluster: &Cluster, load: Option<&RunningLoad>, script: &str, cell: usize) {
     let (layout, home) = (&cluster.scenario.layout, &cluster.scenario.dir);

@@ -55,7 +55,11 @@ async function aViewerSeesNoRecord(page, token) {
   await signIn(page, token);
   await page.getByText("vic, viewer").waitFor();
   await page.locator(`a.tile[href$="${cell}"]`).click();
-  await page.getByText("Search its audit log").click();
+  await page.getByText("Their requests").waitFor();
+  assert.equal(await page.locator('a[href*="audit"]:visible, a[href*="state"]:visible').count(), 0);
+  const answer = await page.evaluate(async (token) => (await fetch("/api/log", { headers: { authorization: `Bearer ${token}` } })).text(), token);
+  assert.match(answer, /a token with the role auditor/);
+  await search(page, { cell });
   await page.getByRole("alert").getByText("a token with the role auditor").waitFor();
   assert.equal(await page.locator("tbody tr").count(), 0);
   await page.getByRole("button", { name: "Sign out" }).click();

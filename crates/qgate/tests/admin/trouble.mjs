@@ -129,7 +129,7 @@ async function aHungControllerIsNotGreen(page) {
   await row.locator(".diagnosis").waitFor();
   await page.locator(".title .badge.critical", { hasText: "a controller is down" }).waitFor();
   const hidden = (/** @type {Element} */ list) => list.scrollWidth - list.clientWidth;
-  assert.equal(await page.locator(".scroll").evaluate(hidden), 0);
+  for (const table of await page.locator(".scroll").all()) assert.equal(await table.evaluate(hidden), 0);
   // `qgate status` counts that cell as writable too.
   await page.getByRole("link", { name: "Plant" }).click();
   await page.locator(".figures > *", { hasText: /Cells writable\s*2\s*of 2, 1 controller down/ }).waitFor();

@@ -28,7 +28,7 @@ use crate::event_loop::Surroundings;
 use crate::fitness;
 use crate::loops::Loops;
 use crate::order::Order;
-use crate::{Engine, revisions, roster};
+use crate::{Engine, revisions, roster, thread_times};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 /// An order to leave a cell waits for its handover, and the end of a release for a commit.
@@ -42,6 +42,7 @@ pub(crate) struct AdminBackend {
     loops: Loops,
     supervisor: Sender<Order>,
     started_ms: u64,
+    started: std::time::Instant,
     cores: usize,
     /// Until the loop has its cells, the node would look as if none of them were recovering.
     is_open: AtomicBool,
@@ -60,6 +61,7 @@ impl AdminBackend {
             loops,
             supervisor,
             started_ms,
+            started: std::time::Instant::now(),
             cores: std::thread::available_parallelism().map_or(1, usize::from),
             is_open,
             has_heard_other,
@@ -180,6 +182,7 @@ impl Backend for AdminBackend {
             flushes,
             lost_time: LostTime { paused_ms, starved_ms, full_ms },
             loops,
+            threads: thread_times::of_all_but_searches(self.started),
             cores: self.cores,
             peers,
             cells,

@@ -1,6 +1,6 @@
 //! The kernel's account of a thread's time, which says how busy its loop is, and what a stall was.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
@@ -53,5 +53,33 @@ impl BusyTime {
         let [busy_us, available_us] =
             [ran + self.waited_for_own, available].map(|it| it.as_micros() as u64);
         LoopTime { busy_us, available_us }
+    }
+}
+
+/// The time on a core of the process's living threads, apart from those of the lowest priority.
+pub(crate) fn of_all_but_searches(began: Instant) -> LoopTime {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let stats = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
+    let ticks: u64 = stats.filter_map(|stat| ticks_unless_lowest(&stat)).sum();
+    let busy_us = ticks * 1_000_000 / rustix::param::clock_ticks_per_second();
+    LoopTime { busy_us, available_us: began.elapsed().as_micros() as u64 }
+}
+
+/// Adds the fields `utime` and `stime` of proc_pid_stat(5), unless `nice` is 19.
+fn ticks_unless_lowest(stat: &str) -> Option<u64> {
+    let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
+    let [utime, stime, _, _, _, nice]: [&str; 6] = fields.get(11..17)?.try_into().ok()?;
+    Some(utime.parse::<u64>().ok()? + stime.parse::<u64>().ok()?).filter(|_| nice != "19")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_counts_for_nothing() {
+        let stat =
+            |nice| format!("9 (a) b) S 1 9 9 0 -1 4194368 80 0 0 0 700 42 5 6 20 {nice} 24 0");
+        assert_eq!([0, 19].map(|nice| ticks_unless_lowest(&stat(nice))), [Some(742), None]);
     }
 }

@@ -9,13 +9,14 @@
  *   released_on: string[] }} Cell
  * @typedef {{ name: string, state: "up" | "recovering" | "unreachable", error: ?string,
  *   cells: number, leads: number, version: ?string, fence: ?string, flush_p99_us: ?number,
+ *   revision: ?number, headroom: ?number, headroom_without: Record<string, number>,
  *   disk: ?{ free_bytes: number, days_left: ?number } }} GateNode
  * @typedef {{ severity: Health, title: string, advice: string, nodes: string[], cells: string[],
  *   controllers: string[] }} Problem
  * @typedef {{ forwarded: number, dropped: number, in_doubt: number, p50_us: ?number,
  *   p99_us: ?number, max_us: ?number }} Tally What the log says of the writes of some time.
- * @typedef {{ until_ms: number,
- *   cells: Record<string, Tally & { forwarded_per_second: number }> }} Logged The last minute.
+ * @typedef {Tally & { forwarded_per_second: number }} Minute The last minute.
+ * @typedef {{ until_ms: number, cells: Record<string, Minute> }} Logged
  * @typedef {{ served_by: string, cells: Cell[], nodes: GateNode[], problems: Problem[],
  *   logged: ?Logged, refused_per_second: number, was_paused: boolean }} Plant
  * @typedef {{ name: string, line: string, hung: boolean, diagnosis: ?string, connects: number,
@@ -23,13 +24,16 @@
  * @typedef {{ status: { phase: string, term: number, committed: number, silent: string[] },
  *   signed: number, controllers: Line[] }} View
  * @typedef {{ node: GateNode, view: ?View }} Replica
+ * @typedef {{ name: string, address: string, port: number, deadline_ms: number, logged: ?Minute,
+ *   polls_per_second: number }} Controller
  * @typedef {{ cell: Cell, replicas: Replica[], problems: Problem[], was_paused: boolean,
- *   controllers: { name: string, address: string, port: number, deadline_ms: number }[],
+ *   served_by: string, revision: ?number, newest_revision: ?number, may_search: boolean,
+ *   controllers: Controller[],
  *   sample_seconds: number, logged: ?Logged, refused_per_second: number, trend: Tally[],
  *   polls: { count: number, is_whole: boolean }[] }} CellPage
  * @typedef {{ node: string, url: string }} OtherConsole
  * @typedef {{ cells: string[], controllers: string[], stations: string[], has_tags: boolean, time_zone: ?string,
- *   consoles: OtherConsole[], caller: { name: string, role: string, hall: ?string } }} Names
+ *   may_search: boolean, consoles: OtherConsole[], caller: { name: string, role: string, hall: ?string } }} Names
  */
 
 const KEY_ITEM = "qgate key";

@@ -3,7 +3,8 @@
 import { action, notice, orFailure, saveCsv } from "./actions.js";
 import { Explained, get, nodeTime } from "./api.js";
 import { h, panel } from "./dom.js";
-import { clock, whole } from "./format.js";
+import { Zone } from "./form.js";
+import { whole } from "./format.js";
 import { Matches } from "./matches.js";
 import { Notes } from "./notes.js";
 import { searchForm, toQuery } from "./search-form.js";
@@ -18,14 +19,16 @@ const DOWNLOAD_BYTES_MAX = 200e6;
  * @param {URLSearchParams} search
  * @param {Promise<?import("./api.js").Names>} names
  * @param {AbortSignal} signal
+ * @param {?import("./api.js").Names} known
  */
-export async function auditPage(main, search, names, signal) {
+export async function auditPage(main, search, names, signal, known) {
+  const zone = new Zone(search, known);
   const status = notice("Searching…");
   main.replaceChildren(
-    panel("Who set what, when, and did it get there?", searchForm(search, names)),
+    panel("Who set what, when, and did it get there?", searchForm(search, names, zone)),
     status,
   );
-  return () => orFailure(results(search, names, status, signal), status, "The search failed");
+  return () => orFailure(results(search, names, zone, status, signal), status, "The search failed");
 }
 
 /**
@@ -33,19 +36,20 @@ export async function auditPage(main, search, names, signal) {
  * many writes the log gains meanwhile.
  * @param {URLSearchParams} search
  * @param {Promise<?import("./api.js").Names>} names
+ * @param {Zone} zone
  * @param {HTMLElement} status
  * @param {AbortSignal} signal
  */
-async function results(search, names, status, signal) {
+async function results(search, names, zone, status, signal) {
   const matches = new Matches(search, await names, signal);
-  const began = clock(nodeTime());
+  const began = zone.show(nodeTime()).slice(11);
   // The node's time is known only to the second, so the newest row may be later.
   let until = nodeTime();
   const notes = new Notes(() => matches.allNotes());
   const hall = (await names)?.caller.hall;
   if (hall && !search.get("cell")) notes.add([{ note: `Your token covers only hall ${hall}, so no other was searched` }], false);
   /** @param {any[]} found */
-  const tableOf = (found) => (toQuery(search).get("events") === "true" ? eventTable(found) : writeTable(found, search));
+  const tableOf = (found) => (toQuery(search).get("events") === "true" ? eventTable(found, zone) : writeTable(found, search, zone));
   const table = tableOf([]);
   table.classList.add("writes");
   const name = search.get("cell") || (hall ? `hall-${hall}` : "plant");
@@ -54,7 +58,7 @@ async function results(search, names, status, signal) {
   const addPage = async (size = PAGE_ROWS) => {
     for (const wanted = rows + size; rows < wanted && matches.hasMore(); ) {
       const reached = matches.reached();
-      status.textContent = reached ? `Searching before ${reached.slice(0, 19).replace("T", " ")} UTC…` : "Searching…";
+      status.textContent = reached ? `Searching before ${zone.show(reached)}…` : "Searching…";
       status.hidden = false;
       const page = await matches.next(wanted - rows).finally(() => (status.hidden = true));
       notes.add(page.notes, page.isPart);

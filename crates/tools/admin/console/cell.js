@@ -5,12 +5,13 @@ import { NONE, millis, room, sum, whole } from "./format.js";
 import { nodeState, problemList, source, traffic } from "./plant.js";
 import { plot } from "./plot.js";
 import { lacksQuorum, stateOf } from "./cell-state.js";
+import { headroom, headroomWithoutPeer } from "./headroom.js";
 
-/** @import { CellPage, Line, Replica, Tally } from "./api.js" */
+/** @import { CellPage, Controller, Line, Replica, Tally } from "./api.js" */
 
 /** @param {CellPage} page */
 export function cellPage(page) {
-  const { cell, replicas, problems, logged } = page;
+  const { cell, replicas, problems, logged, served_by, revision, newest_revision } = page;
   const absent = replicas.filter((replica) => !replica.view).map((replica) => replica.node.name);
   const state = stateOf(cell);
   document.title = `${cell.name} · qgate`;
@@ -23,8 +24,10 @@ export function cellPage(page) {
       h("h1", {}, cell.name),
       badge(state === "writable" ? "ok" : state === "unknown" ? "plain" : "critical", state),
       cell.answered_by.length > 0 && h("span", {}, `record ${whole(cell.commit_index)} committed`),
-      h("a", { class: "button", href: `#/audit?cell=${cell.name}` }, "Search its audit log"),
+      page.may_search && h("a", { class: "button", href: `#/audit?cell=${cell.name}` }, "Search its audit log"),
     ),
+    (revision ?? 0) < (newest_revision ?? 0) &&
+      h("p", { class: "panel note", role: "status" }, `This console's node, ${served_by}, lacks revision ${newest_revision}, so it may show other controllers and deadlines than the cell has.`),
     problems.length > 0 && problemList(problems),
     h("div", { class: "figures" }, traffic([cell], page)),
     source([cell], logged, absent.length > 0 && `Polls through ${absent.join(" and ")} are left out.`),
@@ -32,9 +35,10 @@ export function cellPage(page) {
     h(
       "div",
       { class: "thirds" },
-      replicas.map((replica) => replicaCard(replica, cell.leader)),
+      replicas.map((replica) => replicaCard(replica, cell.leader, newest_revision)),
     ),
     panel("Controllers", controllerTable(page)),
+    panel("Their requests, in the last minute", trafficTable(page)),
   );
 }
 
@@ -85,8 +89,9 @@ function plots({ cell, controllers, trend, polls, sample_seconds }) {
 /**
  * @param {Replica} replica
  * @param {?string} leader
+ * @param {?number} newest The highest revision that any node runs.
  */
-function replicaCard({ node, view }, leader) {
+function replicaCard({ node, view }, leader, newest) {
   const phase = view?.status.phase;
   const role =
     phase === "active"
@@ -98,6 +103,9 @@ function replicaCard({ node, view }, leader) {
         "Records committed": whole(view.status.committed),
         "Signed by two nodes": whole(view.signed),
         "Can't hear": view.status.silent.join(", ") || NONE,
+        Headroom: headroom(node),
+        "With a peer lost": headroomWithoutPeer(node),
+        Revision: (node.revision ?? 0) < (newest ?? 0) ? badge("warning", `lacks ${newest}`) : String(node.revision ?? NONE),
         "Flush p99": millis(node.flush_p99_us),
         "Disk left": room(node.disk),
         Fence: node.fence ?? NONE,
@@ -112,7 +120,7 @@ function replicaCard({ node, view }, leader) {
 }
 
 /** @param {CellPage} page */
-function controllerTable({ cell, controllers, replicas }) {
+function controllerTable({ cell, controllers, replicas, may_search }) {
   const rows = controllers.map(({ name, address, port }) => {
     const lines = replicas
       .flatMap((replica) => replica.view?.controllers ?? [])
@@ -122,7 +130,7 @@ function controllerTable({ cell, controllers, replicas }) {
     /** @type {("stations" | "connects" | "timeouts" | "bad_answers" | "malformed")[]} */
     const counts = ["stations", "connects", "timeouts", "bad_answers", "malformed"];
     return [
-      h("a", { href: `#/audit?cell=${cell.name}&controller=${name}` }, name),
+      may_search ? h("a", { href: `#/audit?cell=${cell.name}&controller=${name}` }, name) : name,
       connection(line, name, cell),
       address,
       String(port),
@@ -131,6 +139,36 @@ function controllerTable({ cell, controllers, replicas }) {
   });
   const counts = [">Stations", ">Connects", ">Timeouts", ">Bad answers", ">Malformed frames"];
   return table(["Controller", "Connection", "Device", ">Port", ...counts], rows);
+}
+
+/** @param {CellPage} page */
+function trafficTable({ controllers, was_paused, cell }) {
+  /** @type {(count?: number) => import("./dom.js").Child} */
+  const losses = (count) => (count ? badge("warning", whole(count)) : count === 0 ? "0" : NONE);
+  const rows = controllers.map((controller) => {
+    const { name, logged, polls_per_second, deadline_ms } = controller;
+    const arePollsKnown = !was_paused && cell.answered_by.includes(cell.leader ?? "");
+    return [
+      name,
+      logged ? whole(logged.forwarded_per_second) : NONE,
+      arePollsKnown ? whole(polls_per_second) : NONE,
+      ...[logged?.p50_us, logged?.p99_us, logged?.max_us].map(millis),
+      `${whole(deadline_ms)} ms`,
+      deadlineUsed(controller),
+      losses(logged?.dropped),
+      losses(logged?.in_doubt),
+    ];
+  });
+  const waits = [">Median wait", ">p99", ">Slowest", ">Deadline", ">Used by p99"];
+  return table(["Controller", ">Writes/s", ">Polls/s", ...waits, ">Dropped", ">In doubt"], rows);
+}
+
+/** @param {Controller} controller */
+function deadlineUsed({ logged, deadline_ms }) {
+  if (typeof logged?.p99_us !== "number") return NONE;
+  const share = logged.p99_us / 1000 / deadline_ms;
+  const text = `${whole(100 * share)}%`;
+  return share > 0.5 ? badge("warning", text) : text;
 }
 
 /**

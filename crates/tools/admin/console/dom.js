@@ -74,7 +74,7 @@ export function badge(tone, text) {
  * One large number.
  * @param {string} label
  * @param {string} value
- * @param {string} note
+ * @param {Child} note
  * @param {string | false} tone
  */
 export function figure(label, value, note = "", tone = false) {

@@ -45,7 +45,9 @@ export function form(page, names, ...fields) {
   });
   element.addEventListener("submit", (event) => {
     event.preventDefault();
-    const filled = [...new FormData(element)].map(([name, value]) => [name, String(value).trim()]);
+    // A time and its offset are two fields of one name.
+    const fields = new FormData(element);
+    const filled = [...new Set(fields.keys())].map((name) => [name, fields.getAll(name).join("").trim()]);
     const hash = `#/${page}?${new URLSearchParams(filled.filter(([, value]) => value))}`;
     if (location.hash !== hash) return void (location.hash = hash);
     // The same question is asked again from its beginning.
@@ -85,6 +87,14 @@ export class Zone {
   }
 
   /**
+   * The offset of a time that its clocks have shown twice, and otherwise "".
+   * @param {string} time
+   */
+  offsetIfRepeated(time) {
+    return this.offsets(this.show(time).replace(" ", "T")).length > 1 ? this.#offsetAt(Date.parse(time)) : "";
+  }
+
+  /**
    * A time from a field or a link, as a node takes it. The node refuses one that a change of the
    * clocks repeats or skips.
    * @param {string} text
@@ -94,13 +104,43 @@ export class Zone {
   }
 
   /**
+   * The offsets that a time on its clocks may have: two in an hour that is repeated, and none in one
+   * that is skipped.
+   * @param {string} text
+   */
+  offsets(text) {
+    const [asUtc, day] = [Date.parse(`${text}Z`), 86_400_000];
+    const around = asUtc ? new Set([this.#offsetAt(asUtc - day), this.#offsetAt(asUtc + day)]) : [];
+    return [...around].filter((offset) => this.#offsetAt(Date.parse(text + offset)) === offset);
+  }
+
+  /** @param {number} time */
+  #offsetAt(time) {
+    const minutes = Math.round((Date.parse(`${this.show(time).replace(" ", "T")}Z`) - time) / 60_000);
+    return (minutes < 0 ? "-" : "+") + new Date(60_000 * Math.abs(minutes)).toJSON().slice(11, 16);
+  }
+
+  /**
+   * A field for a time. In a repeated hour, it also asks which of the two is meant.
    * @param {URLSearchParams} search
    * @param {string} label
    * @param {string} name
    */
   input(search, label, name) {
     const text = search.get(name) ?? "";
-    const value = this.exact(text) === text && Date.parse(text) ? this.show(text) : text;
-    return input(search, `${label} (${this.name})`, name, { type: "datetime-local", step: 1, value });
+    const time = this.exact(text) === text && Date.parse(text);
+    const element = input(search, `${label} (${this.name})`, name, { type: "datetime-local", step: 1, value: time ? this.show(time) : text });
+    const field = /** @type {HTMLInputElement} */ (element.lastChild);
+    /** @param {string | false} chosen */
+    const offerOffsets = (chosen) => {
+      element.querySelector("select")?.remove();
+      const offsets = this.offsets(field.value);
+      if (offsets.length < 2) return;
+      const options = offsets.map((value, i) => h("option", { value, selected: value === chosen }, `${i ? "after" : "before"} the clocks went back (${value})`));
+      element.append(h("select", { name, required: true, "aria-label": "Which of the two?" }, h("option", { value: "" }, "This time came twice…"), options));
+    };
+    offerOffsets(!!time && this.#offsetAt(time));
+    field.addEventListener("input", () => offerOffsets(false));
+    return element;
   }
 }

@@ -9,7 +9,7 @@ import { plantPage } from "./plant.js";
 import { reportPage } from "./report.js";
 import { statePage } from "./state.js";
 
-/** @import { Names, OtherConsole } from "./api.js" */
+/** @import { Names } from "./api.js" */
 
 const REFRESH_MS = 1000;
 /** A node gives its own silent peers 1.5 s, so an answer that takes longer than this is overdue. */
@@ -23,8 +23,8 @@ const QUESTIONS = new Map(Object.entries({ audit: auditPage, state: statePage, r
 const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 const keyField = /** @type {HTMLInputElement} */ (find("#key"));
 let visit = new AbortController();
-/** @type {OtherConsole[]} */
-let otherConsoles = [];
+/** @type {?Names} The last answer, so that a form needn't wait for a node that has stopped. */
+let knownNames = null;
 
 async function show() {
   visit.abort();
@@ -53,14 +53,21 @@ async function show() {
     .catch(() => null);
   names.then((found) => {
     if (!found || signal.aborted) return;
-    otherConsoles = found.consoles;
+    knownNames = found;
     find("#caller").textContent = `${found.caller.name}, ${found.caller.role}`;
+    for (const page of QUESTIONS.keys()) find(`#to-${page}`).hidden = !found.may_search;
   });
   try {
     if (question) {
       nameTab();
       const ask = async () => {
-        const answer = await question(find("main"), new URLSearchParams(query), names, signal);
+        const known = knownNames ?? (await names);
+        signal.throwIfAborted();
+        if (known?.may_search === false) {
+          const text = "A viewer's token reads no log. This page needs read.token, or a token with the role auditor.";
+          return find("main").replaceChildren(h("p", { class: "panel note", role: "alert" }, text));
+        }
+        const answer = await question(find("main"), new URLSearchParams(query), names, signal, known);
         if (focused) document.getElementById(focused)?.focus();
         await answer?.();
       };
@@ -128,7 +135,7 @@ function nameTab() {
  * @param {string} effect
  */
 function warn(cause, effect) {
-  const links = otherConsoles.map(({ node, url }) => h("a", { href: url + location.hash }, node));
+  const links = (knownNames?.consoles ?? []).map(({ node, url }) => h("a", { href: url + location.hash }, node));
   const text = `${effect} (${cause}).`;
   const elsewhere = links.length > 0 && " Try the console on:";
   patch(find("#stale"), h("p", { id: "stale", role: "alert" }, text, elsewhere, links));
@@ -139,6 +146,7 @@ function warn(cause, effect) {
 /** @param {string} why */
 function signOut(why) {
   key.forget();
+  knownNames = null;
   find("#refusal").textContent = why;
   show();
 }

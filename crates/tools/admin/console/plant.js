@@ -3,6 +3,7 @@
 import { badge, figure, h, panel, table } from "./dom.js";
 import { NONE, clock, millis, room, sum, whole } from "./format.js";
 import { lacksQuorum, stateOf } from "./cell-state.js";
+import { headroom, headroomFigure, headroomWithoutPeer } from "./headroom.js";
 
 /** @import { Cell, GateNode, Logged, Plant, Problem } from "./api.js" */
 
@@ -41,6 +42,7 @@ export function plantPage(plant) {
         sound < cells.length && "critical",
       ),
       figure("Nodes up", whole(up), `of ${nodes.length}`, up < nodes.length && "warning"),
+      headroomFigure(nodes),
       traffic(cells, plant),
     ),
     source(cells, logged),
@@ -71,15 +73,17 @@ export function traffic(cells, { logged, refused_per_second: refused, was_paused
     return figure(label, tallies.length || most ? whole(most) : NONE, note, most > 0 && "warning");
   };
   const forwarded = sum(tallies, (tally) => tally.forwarded_per_second);
-  const waits = cells.flatMap((cell) => logged?.cells[cell.name]?.p99_us ?? cell.wait_p99_us ?? []);
-  const wait = millis(waits.length ? Math.max(...waits) : null);
+  /** @param {Cell} cell */
+  const wait = (cell) => logged?.cells[cell.name]?.p99_us ?? cell.wait_p99_us;
+  const [worst] = cells.filter((cell) => wait(cell) !== null).toSorted((a, b) => (wait(b) ?? 0) - (wait(a) ?? 0));
+  const where = worst && cells.length > 1 ? ["worst in ", h("a", { href: `#/cell/${worst.name}` }, worst.name)] : "last minute";
   return [
     figure("Writes forwarded", tallies.length ? whole(forwarded) : NONE, "a second"),
     refused > 0 && figure("Writes refused", whole(refused), "a second", "critical"),
     arePollsKnown
       ? figure("Polls", whole(sum(cells, (cell) => cell.polls_per_second)), arePollsWhole ? "a second" : "a second or more")
       : figure("Polls", NONE, "unknown"),
-    figure("Wait, 99th percentile", wait, cells.length > 1 ? "worst cell" : "last minute"),
+    figure("Wait, 99th percentile", millis(worst && wait(worst)), where),
     losses("Dropped", "dropped"),
     losses("In doubt", "in_doubt"),
   ];
@@ -188,11 +192,13 @@ function legend() {
 function nodeTable(nodes) {
   const troubleFirst = nodes.toSorted((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state));
   return table(
-    ["Node", "State", ">Leads", ">Flush p99", ">Disk left", "Fence", "Version"],
+    ["Node", "State", ">Leads", ">Headroom", ">With a peer lost", ">Flush p99", ">Disk left", "Fence", "Version"],
     troubleFirst.map((node) => [
       node.name,
       [nodeState(node), node.error],
       `${node.state === "unreachable" && !node.leads ? NONE : node.leads} of ${node.cells}`,
+      headroom(node),
+      headroomWithoutPeer(node),
       millis(node.flush_p99_us),
       room(node.disk),
       node.fence === "off" ? badge("warning", "off") : (node.fence ?? NONE),

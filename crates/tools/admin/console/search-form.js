@@ -2,7 +2,7 @@
 
 import { Explained } from "./api.js";
 import { h } from "./dom.js";
-import { form, input, select } from "./form.js";
+import { Zone, form, input, select } from "./form.js";
 
 /** @import { Names } from "./api.js" */
 
@@ -20,12 +20,14 @@ const KINDS = {
 /**
  * @param {URLSearchParams} search
  * @param {Promise<?Names>} names
+ * @param {Zone} zone
  */
-export function searchForm(search, names) {
+export function searchForm(search, names, zone) {
   /** @type {(label: string, name: string) => HTMLElement} */
   const time = (label, name) => {
-    const value = utc(search.get(name) ?? "")?.slice(0, 19) ?? "";
-    return input(search, label, name, { type: "datetime-local", step: 1, value });
+    const text = search.get(name) ?? "";
+    const [only, other] = instants(text, search);
+    return zone.input(new URLSearchParams({ [name]: only && !other ? only : text }), label, name);
   };
   const tag = input(search, "Tag", "tag", { placeholder: "any" });
   tag.hidden = !search.has("tag");
@@ -41,8 +43,9 @@ export function searchForm(search, names) {
     input(search, "Station", "station", { placeholder: "name or address", list: "stations" }),
     select(search, "Outcome", "outcome", OUTCOMES),
     select(search, "Show", "show", Object.fromEntries(Object.entries(KINDS).map(([kind, [label]]) => [kind, label]))),
-    time("From (UTC)", "from"),
-    time("To (UTC)", "to"),
+    time("From", "from"),
+    time("To", "to"),
+    zone.field(),
     h("button", { id: "search" }, "Search"),
   );
   // A link can ask for more than the form can show, and the rows obey it.
@@ -67,28 +70,34 @@ export function searchForm(search, names) {
 export function toQuery(search) {
   const query = new URLSearchParams(search);
   query.delete("show");
+  query.delete("time_zone");
   const [, field, value] = Object.entries(KINDS).find(([kind]) => kind === search.get("show"))?.[1] ?? [];
   if (field) query.set(field, value);
   for (const name of ["from", "to"]) {
     const text = search.get(name);
     if (!text) continue;
-    const time = utc(text);
-    if (!time) throw new Explained(`"${text}" is not a time such as 2027-01-05T02:00:00Z.`);
+    const [time, other] = instants(text, search);
+    if (other) throw new Explained(`${text} came twice, as the clocks went back. Choose which of the two you mean.`);
+    if (!time) throw new Explained(`"${text}" is not a time such as 2027-01-05T02:00:00Z, or the clocks skipped it.`);
     query.set(name, time);
   }
   return query;
 }
 
 /**
- * A time from the form or a link in RFC 3339, or null if it isn't one. Without a zone it is UTC.
+ * What a time from the form or a link may mean, in RFC 3339. It is in UTC unless it has an offset, or
+ * the link names a zone.
  * @param {string} text
+ * @param {URLSearchParams} search
  */
-function utc(text) {
+function instants(text, search) {
   // In a link, the plus sign of an offset reads as a space.
   const parts = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d(?::[\d.]+)?)(Z|[-+ ]\d\d:\d\d)?)?$/i.exec(text);
-  if (!parts) return null;
-  const [, date, time = "00:00", zone = "Z"] = parts;
+  if (!parts) return [];
+  const [, date, time = "00:00", offset] = parts;
   // A browser takes 30 February for 2 March.
-  if (!new Date(date).toJSON()?.startsWith(date)) return null;
-  return new Date(`${date}T${time}${zone.replace(" ", "+")}`).toJSON();
+  if (!new Date(date).toJSON()?.startsWith(date)) return [];
+  const local = `${date}T${time}`;
+  const offsets = offset || !search.has("time_zone") ? [offset?.replace(" ", "+") ?? "Z"] : new Zone(search, null).offsets(local);
+  return offsets.flatMap((offset) => new Date(local + offset).toJSON() ?? []);
 }

@@ -17,40 +17,46 @@ import { millis, whole } from "./format.js";
  * @typedef {Entry & { event: string, node: ?string, details: string }} CellEvent
  */
 
+/** @import { Zone } from "./form.js" */
+
 const VALUES_SHOWN = 8;
 
 /**
  * @param {Write[]} writes
  * @param {URLSearchParams} search
+ * @param {Zone} zone
  */
-export function writeTable(writes, search) {
+export function writeTable(writes, search, zone) {
   const rows = writes.map((write) => [
-    ...place(write),
+    ...place(write, zone),
     write.station_name ? [write.station_name, h("small", {}, write.station)] : write.station,
     [write.controller, h("small", {}, `unit ${write.unit}`)],
     h("div", { class: "values" }, command(write, search), !!write.reads && h("mark", {}, `then reads ${write.reads}`)),
     outcome(write),
     proof(write),
   ]);
-  return table(["Time (UTC)", "Cell", "Station", "Controller", "Command", "Outcome", "Chain"], rows);
+  return table([`Time (${zone.name})`, "Cell", "Station", "Controller", "Command", "Outcome", "Chain"], rows);
 }
 
-/** @param {CellEvent[]} events */
-export function eventTable(events) {
+/** @type {(events: CellEvent[], zone: Zone) => HTMLElement} */
+export function eventTable(events, zone) {
   const rows = events.map((event) => [
-    ...place(event),
+    ...place(event, zone),
     event.event.replace("_", " "),
     event.node,
     h("div", { class: "values" }, event.details),
     proof(event),
   ]);
-  return table(["Time (UTC)", "Cell", "Event", "Node", "Details", "Chain"], rows);
+  return table([`Time (${zone.name})`, "Cell", "Event", "Node", "Details", "Chain"], rows);
 }
 
-/** @param {Entry} entry */
-function place({ time, cell, index }) {
+/**
+ * @param {Entry} entry
+ * @param {Zone} zone
+ */
+function place({ time, cell, index }, zone) {
   return [
-    time?.replace("T", " ").slice(0, 23) ?? "",
+    time && Date.parse(time) ? zone.show(time) + time.slice(19, 23) + zone.offsetIfRepeated(time) : (time ?? ""),
     [h("a", { href: `#/cell/${cell}` }, cell), h("small", {}, `record ${whole(index)}`)],
   ];
 }

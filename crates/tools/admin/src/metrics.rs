@@ -4,16 +4,28 @@ use std::collections::BTreeMap;
 
 use prometheus::TextEncoder;
 use prometheus::proto::{self, LabelPair, Metric, MetricFamily, MetricType};
-use qgate_cell::{AddressStatus, Phase};
+use qgate_cell::{AddressStatus, Phase, Traffic};
 use qgate_chain::DropReason;
 use qgate_config::Plant;
 
-use crate::{CellSnapshot, ControllerSnapshot, Histogram, LineState, Path, Snapshot, Strain};
+use crate::{
+    CellSnapshot, ControllerSnapshot, Histogram, LineState, Load, Path, Snapshot, Strain, headroom,
+};
 
-pub(crate) fn render(snapshot: &Snapshot, plant: &Plant, refused_sign_ins: u64) -> String {
+/// `loads` has the node's own, and those of the peers that have answered.
+pub(crate) fn render(
+    snapshot: &Snapshot,
+    plant: &Plant,
+    loads: &BTreeMap<String, Load>,
+    refused_sign_ins: u64,
+) -> String {
     let mut families = BTreeMap::new();
     let mut node = Scope { families: &mut families, labels: vec![("node", &snapshot.name)] };
     of_node(&mut node, snapshot);
+    if let Some(load) = loads.get(&snapshot.name) {
+        let without = load.headroom_without_peers(plant, &snapshot.name, |it| loads.get(it));
+        of_headroom(&mut node, load.headroom(), headroom::least(&without));
+    }
     let help = "Requests to the admin port with an unknown, revoked or expired token.";
     node.counter("sign_ins_refused_total", help, refused_sign_ins);
     for cell in &snapshot.cells {
@@ -84,6 +96,21 @@ fn of_node<'a>(m: &mut Scope<'_, 'a>, node: &'a Snapshot) {
         );
         m.counter("peer_packets_total", "Packets with data sent to a peer.", peer.packets.sent);
         m.counter("peer_packets_lost_total", "Packets sent to a peer again.", peer.packets.lost);
+    }
+}
+
+fn of_headroom(m: &mut Scope<'_, '_>, now: Option<f64>, peer_lost: Option<f64>) {
+    if let Some(now) = now {
+        m.gauge(
+            "headroom_ratio",
+            "The share of the node's capacity that is free, at the least.",
+            now,
+        );
+    }
+    if let Some(peer_lost) = peer_lost {
+        let help =
+            "The node's headroom if it lost its busiest peer. Below 0, it may not carry that load.";
+        m.gauge("headroom_peer_lost_ratio", help, peer_lost);
     }
 }
 
@@ -173,6 +200,19 @@ fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
         let help = "Whether the controller's machine answers this node's path checks.";
         m.flag("controller_path_open", help, controller.path == Path::Open);
     }
+    let Traffic { forwarded, waited_us, slow, dropped, polls } = controller.traffic;
+    m.counter(
+        "controller_writes_forwarded_total",
+        "Writes that reached the controller.",
+        forwarded,
+    );
+    let help = "The sum of its forwarded writes' waits, from arrival to sending.";
+    m.total("controller_write_wait_seconds_total", help, waited_us as f64 / 1e6);
+    let help = "Its forwarded writes that waited for over half of their deadline.";
+    m.counter("controller_writes_slow_total", help, slow);
+    let help = "Writes to the controller that this node logged and dropped.";
+    m.counter("controller_writes_dropped_total", help, dropped);
+    m.counter("controller_polls_total", "Polls sent to the controller.", polls);
     m.counter(
         "controller_connects_total",
         "Connections made to the controller.",

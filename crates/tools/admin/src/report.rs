@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::AddAssign;
 use std::time::{Duration, UNIX_EPOCH};
 
+use qgate_cell::Traffic;
 use qgate_chain::DropReason;
 use qgate_config::Plant;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use crate::{CellSnapshot, Histogram, Load, LoopTime, LostTime, Moments, Packets,
 /// How long one sample of activity covers.
 pub(crate) const SAMPLE_SPAN: Duration = Duration::from_secs(2);
 const SAMPLES_PER_MINUTE: usize = 60 / SAMPLE_SPAN.as_secs() as usize;
+const BEHIND_MS_MAX: u64 = 1_000;
 pub(crate) const SAMPLES_KEPT: usize = 10 * SAMPLES_PER_MINUTE;
 
 /// What a node answers to `GET /api/node`.
@@ -46,6 +48,13 @@ pub struct Report {
     pub time_ms: Option<u64>,
 }
 
+impl Report {
+    /// Whether it was so short of CPU in the last minute that it has read many answers late.
+    pub fn was_behind(&self) -> bool {
+        self.recent_lost_time.full_ms + self.recent_lost_time.starved_ms > BEHIND_MS_MAX
+    }
+}
+
 /// What a node has lately done for one cell.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -58,6 +67,10 @@ pub struct Recent {
     pub lost_at: [Moments; 3],
     /// When packets were lost between the node and the cell's controllers.
     pub lost_packets_at: Moments,
+    /// When over a tenth of a controller's writes used over half of their deadline, if ever.
+    pub slow_at: BTreeMap<String, Moments>,
+    /// The polls that each controller was sent in the newest sample, if any.
+    pub polls_sent: BTreeMap<String, u64>,
 }
 
 /// The part of its way on which a request ran out of time.
@@ -215,6 +228,7 @@ struct Totals {
     flushes: Histogram,
     lost_time: LostTime,
     loops: Vec<LoopTime>,
+    threads: LoopTime,
     /// By peer, with whether the link was down.
     links: BTreeMap<String, (Packets, bool)>,
 }
@@ -226,6 +240,7 @@ impl Totals {
             flushes: snapshot.flushes,
             lost_time: snapshot.lost_time,
             loops: snapshot.loops.clone(),
+            threads: snapshot.threads,
             links: links.collect(),
         }
     }
@@ -241,6 +256,26 @@ struct Trend {
     /// Newest first. Most counts are small, so variable-length integers make these a seventh of
     /// their size.
     samples: VecDeque<Box<[u8]>>,
+    controllers: BTreeMap<String, ControllerTrend>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ControllerTrend {
+    total: Traffic,
+    polls_sent: u64,
+    slow_at: Moments,
+}
+
+impl ControllerTrend {
+    fn sampled(self, total: Traffic, missed: usize) -> Self {
+        let [forwarded, slow, polls_sent] = [
+            total.forwarded.saturating_sub(self.total.forwarded),
+            total.slow.saturating_sub(self.total.slow),
+            total.polls.saturating_sub(self.total.polls),
+        ];
+        let slow_at = self.slow_at | Moments(u32::from(10 * slow > forwarded));
+        Self { total, polls_sent, slow_at: Moments(slow_at.0.unbounded_shl(1 + missed as u32)) }
+    }
 }
 
 impl Trends {
@@ -262,6 +297,11 @@ impl Trends {
             }
             trend.samples.truncate(SAMPLES_KEPT);
             trend.total = Activity::since_start(cell);
+            let controllers = cell.controllers.iter().map(|it| {
+                let before = trend.controllers.get(&it.name).copied().unwrap_or_default();
+                (it.name.clone(), before.sampled(it.traffic, missed))
+            });
+            trend.controllers = controllers.collect();
             self.cells.insert(cell.name.clone(), trend);
         }
         // Each of the missed samples gets its part of the pause.
@@ -282,8 +322,8 @@ impl Trends {
 
     /// How busy the loops have been since the last whole sample began.
     pub(crate) fn load(&self, snapshot: &Snapshot) -> Load {
-        let earlier = self.totals.get(1).map_or(&[][..], |it| &it.loops);
-        Load::between(earlier, &snapshot.loops, snapshot.cores)
+        let earlier = self.totals.get(1).map(|it| (&*it.loops, it.threads));
+        Load::since(earlier.unwrap_or_default(), snapshot)
     }
 
     pub(crate) fn report(&self, snapshot: &Snapshot, plant: &Plant) -> Report {
@@ -340,7 +380,18 @@ impl Trend {
             lost_at: [Leg::Nodes, Leg::Line, Leg::Poll]
                 .map(|leg| Moments::of(samples.iter().map(|it| it.lost_on(leg) > 0))),
             lost_packets_at: Moments::of(samples.iter().map(|it| it.lost_packets > 0)),
+            slow_at: self.of_controllers(|it| it.slow_at),
+            polls_sent: self.of_controllers(|it| it.polls_sent),
         }
+    }
+
+    /// Leaves out the zeros, which are all that a follower has.
+    fn of_controllers<T: Default + PartialEq>(
+        &self,
+        figure: fn(&ControllerTrend) -> T,
+    ) -> BTreeMap<String, T> {
+        let all = self.controllers.iter().filter(|(_, it)| figure(it) != T::default());
+        all.map(|(name, it)| (name.clone(), figure(it))).collect()
     }
 
     fn unsampled(&self, cell: &CellSnapshot) -> Activity {

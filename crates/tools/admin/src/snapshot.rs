@@ -50,6 +50,8 @@ pub struct Snapshot {
     pub lost_time: LostTime,
     /// How each of its event loops has spent its time.
     pub loops: Vec<LoopTime>,
+    /// The time of all its threads but those of searches, which give way to the rest.
+    pub threads: LoopTime,
     /// How many cores it may use.
     pub cores: usize,
     /// The nodes that share a cell with it.

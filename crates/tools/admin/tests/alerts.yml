@@ -148,6 +148,22 @@ tests:
           - { labels: '{node="b",alertname="QgateNodeStarved"}', value: 1 }
           - { labels: '{node="c",alertname="QgateNodeFull"}', value: 1 }
 
+  - name: a slow controller and a node without room for a lost peer are named, and their neighbours are not
+    interval: 1m
+    input_series:
+      - { series: 'qgate_controller_writes_forwarded_total{node="a",cell="c",controller="oven"}', values: 0+60x20 }
+      - { series: 'qgate_controller_writes_slow_total{node="a",cell="c",controller="oven"}', values: 0+12x20 }
+      - { series: 'qgate_controller_writes_forwarded_total{node="a",cell="c",controller="fan"}', values: 0+60x20 }
+      - { series: 'qgate_controller_writes_slow_total{node="a",cell="c",controller="fan"}', values: 0+1x20 }
+      - { series: 'qgate_headroom_peer_lost_ratio{node="a"}', values: -0.1x20 }
+      - { series: 'qgate_headroom_peer_lost_ratio{node="b"}', values: 0.4x18 -0.5x2 }
+    promql_expr_test:
+      - expr: count by (node, controller, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{controller="oven",alertname="QgateControllerSlow"}', value: 1 }
+          - { labels: '{node="a",alertname="QgateNoHeadroom"}', value: 1 }
+
   - name: a bypass, and single events from before a first scrape, are reported
     interval: 1m
     input_series:

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use anstyle::{AnsiColor, Style};
 
 use super::{AddressOverview, CellOverview, Health, NodeState, Overview, Problem};
-use crate::FenceMode;
+use crate::{FenceMode, headroom};
 
 const PROBLEMS_SHOWN: usize = 12;
 const NAMES_SHOWN: usize = 6;
@@ -184,16 +184,18 @@ impl Overview {
 
     fn write_nodes(&self, out: &mut dyn Write) -> io::Result<()> {
         let width = column(self.nodes.iter().map(|node| &*node.name));
-        let heads = "state          leads  flush p99  disk free  days left  fence     version";
+        let heads = "state          leads  headroom  peer lost  flush p99  disk free  days left  fence     version";
         writeln!(out, "\n{BOLD}{:width$}  {heads}{BOLD:#}", "node")?;
         for node in &self.nodes {
             let disk = node.disk.as_ref();
             writeln!(
                 out,
-                "{:width$}  {:11}  {:>7}  {:>9}  {:>9}  {:>9}  {:8}  {}",
+                "{:width$}  {:11}  {:>7}  {:>8}  {:>9}  {:>9}  {:>9}  {:>9}  {:8}  {}",
                 node.name,
                 format!("{:?}", node.state).to_lowercase(),
                 format!("{}/{}", node.leads, node.cells),
+                percent(node.headroom),
+                percent(headroom::least(&node.headroom_without)),
                 millis(node.flush_p99_us),
                 disk.map_or("-".into(), |disk| format!("{} GiB", disk.free_bytes >> 30)),
                 disk.and_then(|disk| disk.days_left).map_or("-".into(), |d| grouped(d as u64)),
@@ -250,6 +252,10 @@ fn mark(health: Health) -> String {
         Health::Ok => '.',
     };
     format!("{style}{mark}{style:#}")
+}
+
+fn percent(share: Option<f64>) -> String {
+    share.map_or("-".into(), |share| format!("{}%", (100.0 * share).floor()))
 }
 
 fn millis(micros: Option<u64>) -> String {

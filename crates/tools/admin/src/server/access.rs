@@ -99,6 +99,11 @@ impl Presented {
 }
 
 impl Caller {
+    /// Whether its token reads the chains.
+    pub(super) fn may_search(&self) -> bool {
+        self.role >= Some(TokenRole::Auditor)
+    }
+
     /// Fails if the caller is limited to a hall or a node that lacks `cell`.
     pub(super) fn check_cell(&self, plant: &Plant, cell: &str) -> Result<(), Refusal> {
         let limit = match &self.hall {

@@ -46,7 +46,7 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/javascript; charset=utf-8":
         "main.js", "api.js", "dom.js", "format.js", "form.js", "actions.js", "plant.js", "cell.js",
         "cell-state.js", "plot.js", "audit.js", "matches.js", "notes.js", "search-form.js",
-        "writes.js", "state.js", "report.js";
+        "writes.js", "headroom.js", "state.js", "report.js";
 };
 
 pub(super) fn assets() -> Router<Arc<Shared>> {
@@ -82,6 +82,7 @@ pub(super) async fn names(
         "cells": Vec::from_iter(plant.cells.iter().map(|cell| &cell.name)),
         "controllers": BTreeSet::from_iter(controllers.map(|controller| &controller.name)),
         "stations": Vec::from_iter(plant.stations.iter().map(|station| &station.name)),
+        "may_search": caller.may_search(),
         "caller": caller,
         "has_tags": plant.tags.is_some(),
         "time_zone": plant.time_zone,
@@ -109,6 +110,7 @@ pub(super) async fn plant(State(shared): Node) -> Response {
 
 pub(super) async fn cell(
     State(shared): Node,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
     let (survey, identity) = (shared.survey().await, shared.identity());
@@ -123,19 +125,33 @@ pub(super) async fn cell(
             "view": report.and_then(|report| report.snapshot.cell(&name)),
         })
     });
+    let counts = counts(&shared, Some(&name), SAMPLES_KEPT as i64);
+    let minute = counts.as_deref().and_then(|counts| {
+        let end = counts.samples.end;
+        let of_last = |samples| Some(counts.cells.get(&name)?.total(end - samples..end));
+        of_last(1).zip(of_last(SAMPLES_PER_MINUTE))
+    });
+    let recent = || survey.reports.values().flatten().filter_map(|it| it.recent.get(&name));
     let controllers = cell.controllers.iter().map(|controller| {
+        let own = |tally: &Tally| tally.controllers.get(&controller.name).cloned().unwrap_or_default();
+        let polls = recent().filter_map(|it| it.polls_sent.get(&controller.name)).sum::<u64>();
         let address = controller.address.to_string();
         json!({
             "name": controller.name,
             "address": address,
             "port": controller.port,
             "deadline_ms": identity.plant.deadline_of(controller).as_millis(),
+            "logged": minute.as_ref().map(|(latest, minute)| last_minute(&own(latest), &own(minute))),
+            "polls_per_second": polls as f64 / SAMPLE_SPAN.as_secs_f64(),
         })
     });
-    let counts = counts(&shared, Some(&name), SAMPLES_KEPT as i64);
     Ok(Json(json!({
         "cell": cells.iter().find(|overview| overview.name == name),
         "replicas": replicas,
+        "may_search": caller.may_search(),
+        "served_by": identity.node.name,
+        "newest_revision": nodes.iter().filter_map(|node| node.revision).max(),
+        "revision": nodes.iter().find(|it| it.name == identity.node.name).and_then(|it| it.revision),
         "controllers": controllers.collect::<Value>(),
         "problems": survey.overview.problems_of(&identity.plant, cell, &survey.reports),
         "was_paused": was_paused(&survey, Some(&name)),
@@ -177,10 +193,8 @@ impl Logged {
     fn of(counts: &Counts) -> Self {
         let end = counts.samples.end;
         let cells = counts.cells.iter().map(|(name, tallies)| {
-            let mut minute = point(&tallies.total(end - SAMPLES_PER_MINUTE..end));
-            let rate = tallies.total(end - 1..end).forwarded as f64 / SAMPLE_SPAN.as_secs_f64();
-            minute["forwarded_per_second"] = rate.into();
-            (name.clone(), minute)
+            let minute = tallies.total(end - SAMPLES_PER_MINUTE..end);
+            (name.clone(), last_minute(&tallies.total(end - 1..end), &minute))
         });
         Self { until_ms: end * Tallies::SAMPLE_US / 1000, cells: cells.collect() }
     }
@@ -206,6 +220,12 @@ fn counts(shared: &Arc<Shared>, cell: Option<&str>, samples: i64) -> Option<Arc<
 fn trend(counts: &Counts, cell: &str) -> Option<Vec<Value>> {
     let tallies = counts.cells.get(cell)?;
     Some(counts.samples.clone().rev().map(|n| point(&tallies.total(n..n + 1))).collect())
+}
+
+fn last_minute(latest: &Tally, minute: &Tally) -> Value {
+    let mut minute = point(minute);
+    minute["forwarded_per_second"] = (latest.forwarded as f64 / SAMPLE_SPAN.as_secs_f64()).into();
+    minute
 }
 
 fn point(tally: &Tally) -> Value {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::connections::CONNECTIONS_MAX;
 use crate::report::{SAMPLE_SPAN, Trends};
-use crate::{Activity, Backend, BackendError, Report, Snapshot};
+use crate::{Activity, Backend, BackendError, Load, Report, Snapshot};
 
 const SNAPSHOT_GAP_MIN: Duration = Duration::from_millis(100);
 
@@ -49,6 +49,10 @@ impl Monitor {
     pub(super) async fn report(&self, plant: &Plant) -> Result<Report, BackendError> {
         let snapshot = self.snapshot().await?;
         Ok(self.trends.lock().await.report(&snapshot, plant))
+    }
+
+    pub(super) async fn load(&self, snapshot: &Snapshot) -> Load {
+        self.trends.lock().await.load(snapshot)
     }
 
     /// A cell's samples, newest first.

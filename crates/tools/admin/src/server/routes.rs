@@ -1,6 +1,7 @@
 //! The routes, who may call them, and the handlers that concern this node alone.
 
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderValue, StatusCode, header};
@@ -11,13 +12,16 @@ use axum::{Extension, Json, Router};
 use qgate_config::keys::{Roster, TokenRole};
 use qgate_config::{Honoured, revision};
 use serde::Deserialize;
+use tokio::time::timeout;
 
 use super::access::{Caller, authorise};
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
 use super::{audit, console, monitor, orders, remarks, revisions, search};
-use crate::{Activity, CellSnapshot, Report, metrics};
+use crate::{Activity, CellSnapshot, Load, Report, metrics};
 
+/// A scrape goes without the peers' loads rather than time out.
+const PEERS_TIME_MAX: Duration = Duration::from_millis(400);
 const BODY_BYTES_MAX: usize = 4 << 10;
 
 /// Scripts and styles come only from the node, and no string can become markup or code.
@@ -38,6 +42,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
     let state = Router::new()
         .route("/metrics", get(scrape))
         .route("/api/node", get(report))
+        .route("/api/node/load", get(load))
         .route("/api/node/trend/{cell}", get(trend))
         .route("/api/node/authority", get(authority))
         .route("/api/node/roster", get(roster))
@@ -121,16 +126,22 @@ async fn ready(State(shared): Node, query: Query<ReadyQuery>) -> Result<&'static
 }
 
 async fn scrape(State(shared): Node) -> Result<impl IntoResponse, Refusal> {
-    let text = metrics::render(
-        &*shared.monitor.snapshot().await?,
-        &shared.identity().plant,
-        shared.sign_ins.count(),
-    );
+    let (snapshot, identity) = (shared.monitor.snapshot().await?, shared.identity());
+    let peers = snapshot.peers.iter().filter(|peer| peer.connected).map(|peer| &*peer.name);
+    let asked = identity.dialer.get_all(peers, "/api/node/load");
+    let answers = timeout(PEERS_TIME_MAX, asked).await.into_iter().flatten();
+    let own = (snapshot.name.clone(), shared.monitor.load(&snapshot).await);
+    let loads = answers.filter_map(|(peer, load)| Some((peer, load.ok()?))).chain([own]).collect();
+    let text = metrics::render(&snapshot, &identity.plant, &loads, shared.sign_ins.count());
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 
 async fn report(State(shared): Node) -> Result<Json<Report>, Refusal> {
     Ok(Json(shared.monitor.report(&shared.identity().plant).await?))
+}
+
+async fn load(State(shared): Node) -> Result<Json<Load>, Refusal> {
+    Ok(Json(shared.monitor.load(&*shared.monitor.snapshot().await?).await))
 }
 
 async fn trend(State(shared): Node, Path(cell): Path<String>) -> Json<Vec<Activity>> {

@@ -3,6 +3,7 @@
 mod access;
 mod causes;
 mod commands;
+mod load;
 mod losses;
 mod metrics;
 mod prometheus;

@@ -5,6 +5,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use crate::load::busy;
 use crate::prometheus::{TASK_METRIC, address};
 use crate::rig::Rig;
 
@@ -68,7 +69,10 @@ pub(crate) fn every_metric() -> String {
     let rig = Rig::start();
     rig.edit(0, |node| node.cells[0].controllers[0].path = qgate_admin::Path::Open);
     rig.edit(0, |node| node.cells[0].addresses.push(address(1, true)));
-    rig.page("/metrics").1
+    (0..3).for_each(|node| rig.edit(node, |node| busy(node, &[25])));
+    // On a busy machine, a scrape may go without the peers' answers.
+    let mut scrapes = (0..200).map(|_| rig.page("/metrics").1);
+    scrapes.find(|text| text.contains("headroom_peer_lost")).expect("the peers answer")
 }
 
 #[test]

@@ -29,6 +29,9 @@ pub struct Tally {
     wait_max_us: u32,
     /// How many waited for each time, which is rounded up to [`WAIT_BITS`] significant bits.
     waits: BTreeMap<u64, u64>,
+    /// The same for each controller, if the waits were asked for. Writes that were only counted have none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub controllers: BTreeMap<String, Tally>,
 }
 
 const WAIT_BITS: u32 = 4;
@@ -85,7 +88,12 @@ impl Tallies {
                     if parts.is_empty() && !outcome.is_some_and(Outcome::is_final) {
                         parts.push((linked.index, std::mem::take(&mut tallies)));
                     }
-                    tallies.0.entry(Self::sample_of(write.time)).or_default().add(outcome, waits);
+                    let tally = tallies.0.entry(Self::sample_of(write.time)).or_default();
+                    tally.add(outcome, waits);
+                    if waits {
+                        let name = write.controller.to_owned();
+                        tally.controllers.entry(name).or_default().add(outcome, true);
+                    }
                 }
                 Record::Refused { time, until, count, .. } => {
                     tallies.spread(count, time, until, times)
@@ -150,6 +158,9 @@ impl AddAssign<&Self> for Tally {
         self.wait_max_us = self.wait_max_us.max(other.wait_max_us);
         for (&wait, count) in &other.waits {
             *self.waits.entry(wait).or_default() += count;
+        }
+        for (name, tally) in &other.controllers {
+            *self.controllers.entry(name.clone()).or_default() += tally;
         }
     }
 }

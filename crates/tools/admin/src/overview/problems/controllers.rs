@@ -1,15 +1,18 @@
 //! Trouble with the controllers, and with each node's path to them.
 
+use qgate_config::Controller;
+
 use super::{Found, Problem};
 use crate::overview::Health::{Critical, Warning};
 use crate::overview::Reports;
 use crate::overview::views::{Delivery, Outage, Views};
-use crate::{ControllerSnapshot, LineState, Recent};
+use crate::{ControllerSnapshot, LineState, Moments, Recent, Report};
 
 /// A single cut loses a packet or two for each of a cell's controllers.
 const LOST_PER_MINUTE_MAX: u64 = 2;
-/// A node that was short of CPU for longer in a minute has read many answers late.
-const BEHIND_MS_MAX: u64 = 1_000;
+/// A burst or a change of leader makes writes slow in fewer of a minute's samples.
+const SLOW_SAMPLES_MIN: u32 = 3;
+const LOSSY: &str = "Trouble on a link that loses packets";
 
 impl Found {
     pub(super) fn controllers(&mut self, views: &Views<'_>, reports: &Reports) {
@@ -55,6 +58,12 @@ impl Found {
                               Writes get through now, but these nodes can't take over.";
                 let problem = self.add(Warning, "Node has no path to its controllers", advice);
                 problem.controller(views, name).nodes.extend(cut_off.into_iter().map(Into::into));
+            }
+            if has_slow_writes(views, controller, reports) {
+                let title = "Writes to the controller use over half of their deadline";
+                let advice = "A little more load would drop them. Run `qgate doctor PLANT --write`. If \
+                              that changes nothing, raise its deadline_ms, or have its stations send less.";
+                self.add(Warning, title, advice).controller(views, name);
             }
             for (node, view) in views.of_controller(name) {
                 let recent =
@@ -115,10 +124,7 @@ impl Found {
             diagnosis(node, view, reports).filter(|_| view.line != LineState::Down)
         {
             let (subject, advice) = match is_lossy {
-                true => (
-                    "Trouble on a link that loses packets",
-                    "Mend the link first, and change a setting only if this goes on.",
-                ),
+                true => (LOSSY, "Mend the link first, and change a setting only if this goes on."),
                 false => (
                     "Controller misbehaving",
                     "See docs/will-it-work.md for the controller's settings.",
@@ -170,9 +176,21 @@ impl Found {
 
 /// What a node says of a controller, unless it may have taken its own slowness for the device's.
 fn diagnosis<'a>(node: &str, view: &'a ControllerSnapshot, reports: &Reports) -> Option<&'a str> {
-    let lost = reports[node].as_ref().map(|it| it.recent_lost_time).unwrap_or_default();
-    let is_doubtful = view.is_only_slow && lost.full_ms + lost.starved_ms > BEHIND_MS_MAX;
+    let is_doubtful = view.is_only_slow && reports[node].as_ref().is_ok_and(Report::was_behind);
     view.diagnosis.as_deref().filter(|_| !is_doubtful)
+}
+
+/// Whether its writes were slow again and again, while no node, disk or link of the cell was.
+fn has_slow_writes(views: &Views<'_>, controller: &Controller, reports: &Reports) -> bool {
+    let reports = views.cell.nodes.iter().filter_map(|node| reports.get(node)?.as_ref().ok());
+    let slow_at =
+        |it: &Report| it.recent.get(&views.cell.name)?.slow_at.get(&controller.name).copied();
+    // Those troubles are measured against the plant's deadline, and a longer one outlasts them.
+    let troubled_at = reports.clone().filter(|_| controller.deadline.is_none()).flat_map(|it| {
+        it.link_troubled_at.values().copied().chain([it.strained_at, it.flushed_slowly_at])
+    });
+    let slow_at: Moments = reports.filter_map(slow_at).collect();
+    slow_at.apart_from(troubled_at.collect()).0.count_ones() >= SLOW_SAMPLES_MIN
 }
 
 pub(super) fn has_diagnosis(views: &Views<'_>, reports: &Reports) -> bool {
@@ -185,6 +203,13 @@ pub(super) fn loses_packets(views: &Views<'_>, recent: &Recent) -> bool {
 }
 
 impl Problem {
+    /// The settings that it advises for its controllers with no "if" or "or", as `key = value`.
+    pub fn settings(&self) -> impl Iterator<Item = &str> {
+        let clauses = self.title.split("; ").filter(|_| !self.title.starts_with(LOSSY));
+        let advised = clauses.filter_map(|it| it.strip_prefix("set ")?.split(", and if ").next());
+        advised.filter(|it| matches!(Vec::from_iter(it.split(' '))[..], [_, "=", _]))
+    }
+
     fn controller(&mut self, views: &Views<'_>, name: &str) -> &mut Self {
         self.controllers.insert(format!("{}/{name}", views.cell.name));
         self.cell(&views.cell.name)
