@@ -254,6 +254,10 @@ pub struct ControllerSnapshot {
     pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
+    /// How long it has lately taken over a request of this node's.
+    pub answer_us: u64,
+    /// How long it last took to give exception 11 for a dead unit.
+    pub dead_unit_us: Option<u64>,
     /// What is wrong with it at present and what to do, such as the setting to change.
     pub diagnosis: Option<String>,
     /// Whether that rests only on the time of its answers, as this node has measured it.

@@ -42,6 +42,10 @@ pub struct Report {
     pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
+    /// How long it has lately taken over a request.
+    pub answer_time: Duration,
+    /// How long a gateway last took to give exception 11, even if that was too late.
+    pub dead_unit_time: Option<Duration>,
     /// Whether the diagnosis rests on that time alone.
     pub is_only_slow: bool,
     /// Connections made.
@@ -238,6 +242,7 @@ pub(crate) struct Diagnostics {
     failing_since: Instant,
     /// When its connection was last ended for one station's loss, perhaps at another's cost.
     pub(crate) hung_up_at: Option<Instant>,
+    dead_unit_time: Option<Duration>,
     /// When this node took the device over from another.
     pub(crate) taken_over_at: Option<Instant>,
     quiet_until: Instant,
@@ -265,6 +270,13 @@ impl Diagnostics {
     pub(crate) fn note_timeout(&mut self, is_owed: bool) {
         (self.timeouts, self.has_timed_out) = (self.timeouts + 1, true);
         self.silences_in_row = self.silences_in_row.saturating_add(is_owed.into());
+    }
+
+    /// Notes how long a reply `took`, if it is a gateway's word that a unit is dead.
+    pub(crate) fn note_dead_unit(&mut self, pdu: &[u8], took: Duration) {
+        if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
+            self.dead_unit_time = Some(took);
+        }
     }
 
     /// Notes that the device has closed a connection under a request.
@@ -398,6 +410,8 @@ impl Diagnostics {
             failing_for: None,
             has_hung_up: self.hung_up_at.is_some_and(|at| now < at + SHOWN_FOR),
             is_slow: false,
+            answer_time: Duration::ZERO,
+            dead_unit_time: self.dead_unit_time,
             is_only_slow: too_slow.is_some() && trouble.is_none(),
             gateway_fails: recent(&self.gateway_failures, now)
                 .is_some_and(|&(_, count)| count >= FAILURES_MIN),

@@ -205,6 +205,8 @@ impl System {
             answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),
             hung: report.diagnosis.is_some() && report.silent_for > Some(settings.timeout),
             is_slow: report.is_slow,
+            answer_us: report.answer_time.as_micros() as u64,
+            dead_unit_us: report.dead_unit_time.map(|time| time.as_micros() as u64),
             is_only_slow: report.is_only_slow && stations.advice.is_none(),
             gateway_fails: report.gateway_fails,
             has_hung_up: report.has_hung_up,

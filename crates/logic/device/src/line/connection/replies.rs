@@ -217,6 +217,7 @@ impl DeviceConnection {
                 (self.silences, self.has_answered_late) = (self.silences.min(newer as u32), true);
                 if !step.profile.is_broadcast(reply.unit) {
                     step.note(Trouble::Late { took: step.now.since(sent_at) });
+                    step.profile.health.note_dead_unit(reply.pdu, step.now.since(sent_at));
                 }
             }
             None => self.stray_transaction = Some(reply.transaction),
@@ -279,6 +280,7 @@ impl DeviceConnection {
         profile.round_trips.note_answer(took, flight.stalled_at.is_some());
         self.round_trip = profile.ping_time();
         if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
+            profile.health.note_dead_unit(pdu, took);
             if took > COSTLY && Self::note_unit_failure(step, flight) {
                 step.note(Trouble::UnitDown(job.unit()));
             }
