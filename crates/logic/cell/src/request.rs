@@ -33,6 +33,13 @@ pub enum Event {
         /// The address.
         address: Option<IpAddr>,
     },
+    /// Probe a host, and report an answer as the insistent demand for an address.
+    Seek {
+        /// The floating address.
+        address: IpAddr,
+        /// The host of a station.
+        host: IpAddr,
+    },
     /// This node's claim to an address has changed.
     Claim {
         /// The address.

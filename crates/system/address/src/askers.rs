@@ -10,7 +10,7 @@ use crate::arp::Frame;
 
 /// A host that gets no answer asks about once a second (RFC 1122, section 2.3.2.1). Anything much
 /// sooner is a copy.
-const QUESTION_GAP_MIN: Duration = Duration::from_millis(400);
+pub(crate) const QUESTION_GAP_MIN: Duration = Duration::from_millis(400);
 const QUESTIONS_IN_VAIN: u32 = 3;
 /// The last of these may be on its way.
 const PROBES_IN_VAIN: u32 = 3;

@@ -159,6 +159,11 @@ impl Keeper {
         self.blocks.count() > 0 && self.laid.as_ref().is_some_and(is_gone)
     }
 
+    /// Whether either kind of block couldn't be laid.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.laid.is_none() || !self.has_policies
+    }
+
     fn lay_policies(&mut self) {
         let Blocks { metric, to, .. } = &self.blocks;
         let laid = opened(&self.policies).and_then(|it| it.block(*metric, to));

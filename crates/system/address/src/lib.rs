@@ -28,6 +28,7 @@ mod packet_socket;
 mod plan;
 mod repair;
 mod responder;
+mod searches;
 mod service;
 mod speaker;
 mod speakers;

@@ -35,6 +35,7 @@ const OPENERS_MAX: usize = 1024;
 pub(crate) enum Order {
     Survey(Outlook, Sites),
     Claim { address: IpAddr, claimant: u64, claim: Claim, stations: Vec<SocketAddr> },
+    Seek { address: IpAddr, host: IpAddr },
     Release(BTreeSet<IpAddr>),
     Missed(BTreeSet<IpAddr>),
     Stop,
@@ -80,12 +81,17 @@ impl Responder {
                 match order {
                     Order::Survey(outlook, sites) => {
                         self.set_sites(now, sites);
-                        self.set_outlook(now, outlook);
+                        self.set_outlook(outlook);
                     }
                     Order::Claim { address, claimant, claim, stations } => {
                         let claim = self.claims.set(address, claimant, claim);
                         let stations = self.with_next_hops(&stations);
                         self.speakers.set_claim(address, claim, stations);
+                    }
+                    Order::Seek { address, host } => {
+                        for (hop, _) in self.with_next_hops(&[(host, 0).into()]) {
+                            self.speakers.seek(now, address, hop);
+                        }
                     }
                     Order::Release(addresses) => self.speakers.set_released(now, addresses),
                     Order::Missed(addresses) => self.speakers.set_missed(&addresses),
@@ -111,8 +117,7 @@ impl Responder {
         self.speakers.set_sites(now, sites);
     }
 
-    fn set_outlook(&mut self, now: Instant, outlook: Outlook) {
-        self.board.blocked.forget_old(now);
+    fn set_outlook(&mut self, outlook: Outlook) {
         self.stand_ins.set(&outlook.stand_ins);
         if let Some(Ok(socket)) = &mut self.socket {
             socket.ignore(

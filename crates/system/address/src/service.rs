@@ -22,7 +22,7 @@ use crate::{BlockedCounts, State, Trouble, Ways};
 
 /// How often interfaces and routing rules are looked at. The kernel's own reports of a lost carrier can take a second.
 const LOOK_GAP: Duration = Duration::from_millis(40);
-/// How often routes are looked at, and settings that other software has removed are put back.
+/// The least time between two surveys for other changes that the kernel reports, such as of routes.
 const SURVEY_GAP: Duration = Duration::from_secs(2);
 
 /// How long a stopping node's kernel goes on refusing stations that have yet to hear of its
@@ -150,6 +150,11 @@ impl Addresses {
     /// connections of these `stations` to the former holder are reset.
     pub fn claim(&self, address: IpAddr, claim: Claim, stations: Vec<SocketAddr>) {
         self.shared.order(Order::Claim { address, claimant: self.claimant, claim, stations });
+    }
+
+    /// Probes a station's `host`, or its router, without blocking. An answer shows in the state of `address`.
+    pub fn seek(&self, address: IpAddr, host: IpAddr) {
+        self.shared.order(Order::Seek { address, host });
     }
 
     /// Holds no address of these cells, whatever is claimed, and takes up those of all others again.
@@ -323,11 +328,12 @@ fn keep_up(shared: &Weak<Shared>) {
         let is_in_use = surveyor.has_addresses() || surveyor.has_controllers();
         let has_news =
             is_in_use && (surveyor.set_joined(shared.board.joined()) || surveyor.is_outdated());
-        if has_new_plan || has_news || is_in_use && is_due {
+        if has_new_plan || has_news || is_in_use && is_due && surveyor.is_stale {
             shared.survey(&mut surveyor);
         }
         if has_new_plan || has_news || is_due {
             surveyed_at = Instant::now();
+            shared.board.blocked.forget_old(surveyed_at);
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::askers::Askers;
 use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
 use crate::isolation::Isolation;
+use crate::searches::Finding;
 use crate::speakers::CHECK_GAP;
 use crate::survey::{Port, Site};
 
@@ -71,6 +72,7 @@ pub(crate) struct Speaker {
     stations: Vec<(Ipv4Addr, SocketAddrV4)>,
     holding: Option<Holding>,
     pub(crate) askers: Askers,
+    pub(crate) finding: Option<Finding>,
     isolation: Option<Isolation>,
     /// The last other node to claim the address, by its epoch.
     rival: Option<User<u64>>,
@@ -125,6 +127,7 @@ impl Speaker {
             stations: Vec::new(),
             holding: None,
             askers: Askers::default(),
+            finding: None,
             rival: None,
             stranger: None,
             sighting: None,
@@ -316,6 +319,7 @@ impl Speaker {
     /// Acts on what has been heard, and gives the packets to send.
     pub(crate) fn advance(&mut self, now: Instant) -> Vec<Frame> {
         self.askers.advance(now);
+        self.finding.take_if(|it| now >= it.until);
         if self.is_probing() && now >= self.probe_at {
             self.is_probed = self.first_probes_left == 0;
             self.first_probes_left = self.first_probes_left.saturating_sub(1);
@@ -452,7 +456,8 @@ impl Speaker {
     pub(crate) fn wake_at(&self) -> Option<Instant> {
         let speech = self.holding.iter().filter_map(Holding::wake_at);
         let speech = speech.chain(self.hand_back.iter().filter_map(HandBack::wake_at));
-        speech.chain(self.askers.wake_at()).chain(self.is_probing().then_some(self.probe_at)).min()
+        let memories = self.askers.wake_at().into_iter().chain(self.finding.map(|it| it.until));
+        speech.chain(memories).chain(self.is_probing().then_some(self.probe_at)).min()
     }
 
     /// Whether it must advance at every turn, since any host's packet or mere time is news to it.
@@ -487,7 +492,7 @@ impl Speaker {
             None if isolated_by.is_some() && readiness >= Readiness::Ready => Side::Isolated,
             None => Side::Unknown,
         };
-        let demand = self.askers.demand();
+        let demand = self.askers.demand().max(self.finding.map(|it| it.demand).unwrap_or_default());
         let standing = Standing { readiness, tenure, repairs_sockets, demand, side };
         let sighting = self.sighting.filter(|it| it.1 || self.stranger.is_some());
         State { standing, trouble, isolated_by, stranger_heard_at: sighting.map(|it| it.0) }

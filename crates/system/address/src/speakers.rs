@@ -10,12 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use qgate_types::Claim;
+use qgate_types::{Claim, Demand};
 
 use crate::agenda::Agenda;
-use crate::arp::{Arp, Frame, Link, Operation, Packet};
+use crate::arp::{Arp, Frame, Link, Mac, Operation, Packet};
 use crate::askers::{Askers, Turns};
 use crate::hearing::Hearing;
+use crate::searches::Searches;
 use crate::speaker::{PROBE_GAP, Speaker, State};
 use crate::survey::{Port, Sites};
 
@@ -38,6 +39,7 @@ pub(crate) struct Speakers {
     links: Vec<Link>,
     greetings: Vec<Frame>,
     askers: Turns,
+    searches: Searches,
     check_from: Instant,
     released: BTreeSet<IpAddr>,
     /// Every other check goes first to a controller whose cable may be on the move.
@@ -57,6 +59,7 @@ impl Speakers {
             links,
             greetings,
             askers: Turns::default(),
+            searches: Searches::default(),
             check_from: now,
             released,
             favours_moving: false,
@@ -114,6 +117,17 @@ impl Speakers {
         }
     }
 
+    /// Finds out whether `host` answers this node on the network of `address`.
+    pub(crate) fn seek(&mut self, now: Instant, address: IpAddr, host: Ipv4Addr) {
+        let Some(&Port { link, own, .. }) = self.speakers.get(&address).and_then(Speaker::port)
+        else {
+            return;
+        };
+        let (finding, probes) = self.searches.begin(now, address, host);
+        self.stir(address).expect("it was just found").finding = Some(finding);
+        self.greetings.extend(probes.then(|| probe(link, own, (host, Mac::BROADCAST))));
+    }
+
     /// Notes that this process has not run for a while, and so may have missed packets.
     pub(crate) fn handle_pause(&mut self, now: Instant) {
         self.speakers.values_mut().for_each(|speaker| speaker.handle_pause(now));
@@ -127,6 +141,10 @@ impl Speakers {
             && self.links.contains(&Link { interface, mac: target_mac })
         {
             hearing.answered_at = Some(now);
+            for address in self.searches.handle_answer(arp.sender) {
+                let finding = self.stir(address).and_then(|it| it.finding.as_mut());
+                finding.into_iter().for_each(|it| it.demand = Demand::Insistent);
+            }
             if self.askers.has(arp.sender) {
                 self.tell_askers(|it| it.handle_answer(arp.sender));
             }
@@ -157,10 +175,7 @@ impl Speakers {
             && !speaker.was_claimed_by(arp.sender_mac)
             && speaker.askers.note(now, arp.sender)
         {
-            // Some hosts ignore a probe from 0.0.0.0.
-            let probe = Arp::probe(link.mac, arp.sender, None);
-            let packet = Packet::Arp(Arp { sender: own.unwrap_or(probe.sender), ..probe });
-            self.askers.enlist(now, arp.sender, Frame { interface, to: arp.sender_mac, packet });
+            self.askers.enlist(now, arp.sender, probe(link, own, (arp.sender, arp.sender_mac)));
         }
     }
 
@@ -283,6 +298,13 @@ impl Speakers {
         let visited = std::mem::take(&mut self.visited).into_iter();
         visited.map(|it| (it, self.speakers.get(&it).map(Speaker::state))).collect()
     }
+}
+
+/// It comes from the node's `own` address, since some hosts ignore a probe from 0.0.0.0.
+fn probe(link: Link, own: Option<Ipv4Addr>, (host, to): (Ipv4Addr, Mac)) -> Frame {
+    let probe = Arp::probe(link.mac, host, None);
+    let packet = Packet::Arp(Arp { sender: own.unwrap_or(probe.sender), ..probe });
+    Frame { interface: link.interface, to, packet }
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::path::Path;
 use qgate_config::Plant;
 use qgate_netlink::address::{AddressAttribute, AddressMessage};
 use qgate_netlink::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
-use qgate_netlink::{LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
+use qgate_netlink::{Changes, LOOPBACK_INDEX, Message, NLM_F_DUMP, Netlink, NextHop};
 use qgate_types::CellId;
 
 use crate::Trouble;
@@ -76,6 +76,9 @@ pub(crate) struct Surveyor {
     /// The floating addresses whose controllers don't answer, and which therefore answer no ping.
     pub(crate) silent: BTreeSet<IpAddr>,
     keeper: Option<Keeper>,
+    changes: Changes,
+    /// Another survey may come out differently. A hall's takes a tenth of a second, so none is made without cause.
+    pub(crate) is_stale: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,6 +107,8 @@ impl Surveyor {
             joined,
             silent,
             keeper: None,
+            changes: Changes::watch(),
+            is_stale: true,
         })
     }
 
@@ -150,18 +155,25 @@ impl Surveyor {
     }
 
     /// Whether an interface, a rule or a block has changed since the last survey. This is much cheaper than a survey.
-    pub(crate) fn is_outdated(&self) -> bool {
-        let has_new_interfaces =
-            || interfaces(&self.kernel.netlink).is_ok_and(|it| it != self.interfaces);
+    pub(crate) fn is_outdated(&mut self) -> bool {
+        let has_changes = self.changes.take();
+        self.is_stale |= has_changes;
+        let has_new_interfaces = || match has_changes {
+            true => interfaces(&self.kernel.netlink).is_ok_and(|it| it != self.interfaces),
+            // The list of addresses has all the floating ones, and is long.
+            false => links(&self.kernel.netlink).is_ok_and(|links| {
+                let bare = |it: &Interface| Interface { addresses: Vec::new(), ..it.clone() };
+                !self.interfaces.iter().map(bare).eq(links)
+            }),
+        };
         self.keeper.as_ref().is_some_and(Keeper::is_outdated)
             || self.has_addresses() && (self.kernel.rules() != self.rules || has_new_interfaces())
     }
 
     /// Finds each address's site, puts back any setting that is missing, and removes the unwanted.
     pub(crate) fn survey(&mut self) -> Sites {
-        if let Ok(interfaces) = interfaces(&self.kernel.netlink) {
-            self.interfaces = interfaces;
-        }
+        self.changes.take();
+        self.is_stale = interfaces(&self.kernel.netlink).map(|it| self.interfaces = it).is_err();
         let (mut sites, mut wanted) = (Sites::new(), BTreeSet::new());
         self.kernel.go_first();
         let peers = Vec::from_iter(self.plan.peers.iter().filter_map(|&it| self.neighbour(it)));
@@ -221,6 +233,9 @@ impl Surveyor {
             self.kernel.remove_misplaced_rules();
         }
         self.rules = self.kernel.rules();
+        self.is_stale |=
+            sites.iter().any(|(address, site)| address.is_ipv4() && site.port.is_err())
+                || self.keeper.as_ref().is_some_and(Keeper::has_failed);
         sites
     }
 
@@ -458,8 +473,8 @@ impl Interface {
     }
 }
 
-/// Every interface but loopback.
-pub(crate) fn interfaces(netlink: &Netlink) -> io::Result<Vec<Interface>> {
+/// Every interface but loopback, without its addresses.
+fn links(netlink: &Netlink) -> io::Result<Vec<Interface>> {
     let mut interfaces = Vec::new();
     for answer in netlink.request(Message::GetLink(LinkMessage::default()), NLM_F_DUMP)? {
         match answer {
@@ -469,6 +484,12 @@ pub(crate) fn interfaces(netlink: &Netlink) -> io::Result<Vec<Interface>> {
             _ => {}
         }
     }
+    Ok(interfaces)
+}
+
+/// Every interface but loopback.
+pub(crate) fn interfaces(netlink: &Netlink) -> io::Result<Vec<Interface>> {
+    let mut interfaces = links(netlink)?;
     for answer in netlink.request(Message::GetAddress(AddressMessage::default()), NLM_F_DUMP)? {
         let Message::NewAddress(AddressMessage { header, attributes, .. }) = answer else {
             continue;

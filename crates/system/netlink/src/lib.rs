@@ -1,5 +1,6 @@
 //! Questions and orders for the kernel's routing, traffic control and firewall.
 
+mod changes;
 mod firewall;
 mod netfilter;
 mod policies;
@@ -19,6 +20,7 @@ pub use netlink_packet_route::{
 };
 use netlink_sys::Socket;
 
+pub use self::changes::Changes;
 pub use self::firewall::Firewall;
 pub use self::policies::Policies;
 pub use self::tracking::forget_connection;

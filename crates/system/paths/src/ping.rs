@@ -10,7 +10,7 @@ use mio::{Events, Interest, Poll, Token};
 /// The discard service: closed on nearly every device, and harmless where it is open.
 pub const PING_PORT: u16 = 9;
 /// Bounds the open files, and the burst of packets.
-const PINGS_AT_ONCE: usize = 128;
+pub(crate) const PINGS_AT_ONCE: usize = 128;
 
 /// What came of a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,6 +9,7 @@ use std::{io, thread};
 use qgate_config::{Controller, Plant};
 use qgate_priority::channel::{RecvTimeoutError, Sender, channel};
 
+use crate::ping::PINGS_AT_ONCE;
 use crate::{Path, PingResult, ping};
 
 /// So many pings in a row must go unanswered, since any packet can be lost.
@@ -104,10 +105,19 @@ impl Pinger {
 
     fn round(&mut self) -> Paths {
         let hosts: Vec<_> = self.evidence.keys().copied().collect();
-        let replies = ping(&hosts, PING_TIMEOUT).unwrap_or_else(|error| {
-            tracing::debug!(%error, "can't check the paths to the controllers");
-            Vec::new()
-        });
+        let (began, batches, mut replies) = (Instant::now(), hosts.chunks(PINGS_AT_ONCE), vec![]);
+        // In one go, a hall's pings would keep a core from the event loops for most of a deadline.
+        let gap = self.plant.path_check.min(PING_TIMEOUT) / batches.len().max(1) as u32;
+        for (number, batch) in (0..).zip(batches) {
+            thread::sleep((gap * number).saturating_sub(began.elapsed()));
+            match ping(batch, PING_TIMEOUT) {
+                Ok(more) => replies.extend(more),
+                Err(error) => {
+                    tracing::debug!(%error, "can't check the paths to the controllers");
+                    break;
+                }
+            }
+        }
         for ((host, evidence), reply) in self.evidence.iter_mut().zip(replies) {
             let before = evidence.path;
             evidence.add(reply);

@@ -3,7 +3,7 @@
 //! This stands in for `qgate-address`. A process that is awake speaks for its claims, and a
 //! neighbour that it reaches believes it. Nothing speaks for a paused or dead process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(crate) struct Addresses {
     announced_at: BTreeMap<Shared, Time>,
     /// When each node last heard them ask for one, while it remembers that.
     sought_at: BTreeMap<(Shared, NodeIndex), Time>,
+    /// The nodes that are about to probe the stations for one.
+    seeking: BTreeSet<(Shared, NodeIndex)>,
 }
 
 struct Claimant {
@@ -133,6 +135,12 @@ impl Claimant {
 }
 
 impl Env {
+    pub(crate) fn seek(&mut self, process: usize, ip: IpAddr) {
+        let address = self.settings.addresses().find(|it| it.ip() == ip).expect("it is configured");
+        self.addresses.seeking.insert((address, self.history.processes[process].node));
+        self.after(self.settings.wire_time, Action::Speak { process, repeats: false });
+    }
+
     pub(crate) fn claim(
         &mut self,
         process: usize,
@@ -263,12 +271,13 @@ impl World {
         let announced_at = self.env.addresses.announced_at.get(&address);
         let is_sought = announced_at.is_some_and(|&at| now > at + ASKING_AFTER);
         let is_heard = self.is_heard(process, address);
-        let Addresses { sought_at, claims, .. } = &mut self.env.addresses;
+        let Addresses { sought_at, seeking, claims, .. } = &mut self.env.addresses;
         let key = (address, node);
         let tenure = claims.get(&(address, process)).map_or(Tenure::None, |it| it.tenure);
+        let probes = seeking.remove(&key);
         let is_news = match sought_at.get(&key) {
-            _ if is_heard && is_sought => sought_at.insert(key, now).is_none(),
-            Some(&at) if now >= at + Demand::MEMORY => sought_at.remove(&key).is_some(),
+            _ if is_heard && (is_sought || probes) => sought_at.insert(key, now).is_none(),
+            Some(&at) if probes || now >= at + Demand::MEMORY => sought_at.remove(&key).is_some(),
             _ => false,
         };
         if is_news {

@@ -1,5 +1,6 @@
 //! The addresses that move between a cell's nodes.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_consensus::{CellId, Instant, Journal, Now, Phase};
@@ -69,10 +70,19 @@ impl<J: Journal> Engine<J> {
         self.cells.get(cell.number).is_some_and(|it| it.gate.addresses.is_announced(slot))
     }
 
-    /// Reports that no station at any floating address has answered a probe since that time.
-    pub fn handle_floating_silence(&mut self, since: Instant) {
-        self.cells
-            .disturb_all(&mut self.host, |it, host| it.gate.addresses.handle_silence(host, since));
+    /// Reports when each host was last seen that has stopped answering probes at the floating
+    /// addresses, and whether those `are_all` their hosts. Call it at each sweep.
+    pub fn handle_silent_hosts(&mut self, seen_at: &BTreeMap<IpAddr, Instant>, are_all: bool) {
+        let Some(&since) = seen_at.values().max() else { return };
+        // The host may be down, so they take turns. All of a node's loops make the same choice.
+        let turn = self.host.instant().since(Instant::default()).as_secs() as usize;
+        let witness = *seen_at.keys().nth(turn % seen_at.len()).expect("it is in range");
+        self.cells.disturb_all(&mut self.host, |Replica { consensus, gate, .. }, host| {
+            gate.addresses.handle_silent_hosts(host, consensus, seen_at, witness);
+            if are_all {
+                gate.addresses.handle_silence(host, since);
+            }
+        });
     }
 
     /// How a cell's source address and floating addresses stand on this node.

@@ -70,8 +70,15 @@ impl Replica {
                 && situation.node(node).is_some_and(|it| it.health.cable != Cable::Bad)
         });
         let choose = |seat: Seat| situation.better_holder(seat).filter(|_| !is_pinned[seat.holder]);
-        let next = self.gate.addresses.recall_one(host, &self.consensus, choose)?;
-        Some(if situation.all_addresses_held[next] == 0 { TRIAL_GAP } else { MOVE_GAP })
+        // A cell's addresses go together, but a node's first goes alone.
+        let mut gap = None;
+        for next in self.gate.addresses.recall(host, &self.consensus, choose) {
+            if situation.all_addresses_held[next] == 0 {
+                return Some(TRIAL_GAP);
+            }
+            gap = Some(MOVE_GAP);
+        }
+        gap
     }
 
     fn hand_over(&mut self, host: &mut Host, successor: PeerIndex) {

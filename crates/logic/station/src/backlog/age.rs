@@ -208,7 +208,16 @@ impl Age {
 
     /// For how long a station that has answered before has failed to, once that has cost it its proof.
     pub fn silence(&self, now: Instant) -> Option<Duration> {
-        let is_silent = self.probes.unanswered > 1 && now >= self.doubt_at();
+        self.silence_past(now, self.doubt_at())
+    }
+
+    /// The same, but in time to act on it before a patient station's connection is reset.
+    pub fn absence(&self, now: Instant) -> Option<Duration> {
+        self.silence_past(now, self.doubt_at().min(self.clear_at + KEEPALIVE_INTERVAL * 3 / 2))
+    }
+
+    fn silence_past(&self, now: Instant, limit: Instant) -> Option<Duration> {
+        let is_silent = self.probes.unanswered > 1 && now >= limit;
         self.answered_at.map(|at| if is_silent { now.since(at) } else { Duration::ZERO })
     }
 

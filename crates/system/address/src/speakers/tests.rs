@@ -176,6 +176,26 @@ impl Network {
 }
 
 #[test]
+fn a_search_shows_for_a_second_whether_a_host_answers_and_takes_few_packets() {
+    let mut network = Network::new();
+    network.run(2000);
+    let seek = |network: &mut Network, host| {
+        network.nodes.iter_mut().for_each(|it| it.seek(network.now, ADDRESS.into(), host));
+        network.run(2);
+        [0, 1, 2].map(|node| network.state(node).standing.demand)
+    };
+    (network.deaf[0], network.mute[1]) = (true, true);
+    assert_eq!(seek(&mut network, STATION), [Demand::None, Demand::None, Demand::Insistent]);
+    network.run(1000);
+    assert_eq!(network.state(2).standing.demand, Demand::None);
+
+    network.sent.clear();
+    let last = (0..400).map(|it| seek(&mut network, Ipv4Addr::new(10, 0, 1, it as u8))).last();
+    assert_eq!(last, Some([Demand::Asked; 3]), "a probe that never left was taken for unanswered");
+    assert_eq!(network.sent.iter().filter(|it| it.0 == 2).count(), 4);
+}
+
+#[test]
 fn a_former_holder_yields_to_its_successor_without_being_told() {
     let mut network = Network::new();
     network.claim(0, Claim::Holder { epoch: 7 });

@@ -101,6 +101,7 @@ impl Io<MeteredLog> for System {
             Event::Claim { address, claim, stations } => {
                 self.addresses.claim(address, claim, stations);
             }
+            Event::Seek { address, host } => self.addresses.holder.seek(address, host),
             Event::Source { cell, address } => {
                 self.addresses.follow_chain(engine, clock::now(), cell, address);
             }

@@ -15,6 +15,7 @@ impl System<'_> {
             Event::Claim { address, claim, stations } => {
                 self.env.claim(self.caller.process, address, claim, stations);
             }
+            Event::Seek { address, .. } => self.env.seek(self.caller.process, address),
             Event::Source { .. } => {}
             Event::FetchHistory { cell, from } => {
                 if let Some(from) = self.host.peers.name_of(from) {

@@ -633,6 +633,58 @@ fn an_address_leaves_a_holder_that_its_stations_cannot_reach() {
     assert_ne!(world.floating_holder(0), Some(holder), "the address stayed");
 }
 
+/// A cell whose floating address has a station, with that address's holder.
+fn with_a_station(seed: u64) -> (World, usize) {
+    let mut world = plant(Settings { floating_addresses: true, ..Settings::default() }, seed);
+    world.run_for(ms(7_000));
+    assert!(is_served(&mut world));
+    world.run_for(ms(1_000 + 31 * seed));
+    let holder = world.floating_holder(0).unwrap();
+    (world, holder)
+}
+
+/// Bug 2542.
+#[test]
+fn it_leaves_within_a_second_if_they_are_connected() {
+    for seed in 0..8 {
+        let (mut world, holder) = with_a_station(seed);
+        world.inject(Fault::CutStations(holder), ms(5_000));
+        world.run_for(ms(1_000));
+        assert_ne!(world.floating_holder(0), Some(holder), "seed {seed}: the address stayed");
+        assert!(is_served(&mut world));
+        passes(world);
+    }
+}
+
+#[test]
+fn it_stays_if_no_node_reaches_them_whenever_that_ends() {
+    for (seed, length) in (0..8).cycle().zip((400..1_600).step_by(37)) {
+        let (mut world, holder) = with_a_station(seed);
+        let before = moves(world.history());
+        for node in [A, B, C] {
+            // Switches don't heal all their ports in one instant.
+            let lag = if node == holder { 1 } else { 0 };
+            world.inject(Fault::CutStations(node), ms(length + lag));
+        }
+        world.run_for(ms(3_000));
+        assert_eq!(moves(world.history()), before, "it moved after a cut of {length} ms");
+    }
+}
+
+/// Bug 2543.
+#[test]
+fn nor_does_it_leave_a_holder_that_is_the_last_to_come_back_from_a_cut_of_all_three() {
+    for seed in 0..8 {
+        let (mut world, holder) = with_a_station(seed);
+        let before = moves(world.history());
+        for node in [A, B, C] {
+            world.inject(Fault::Unplug(node), ms(if node == holder { 125 } else { 100 }));
+        }
+        world.run_for(ms(2_000));
+        assert_eq!(moves(world.history()), before, "seed {seed}");
+    }
+}
+
 /// Bug 1867.
 #[test]
 fn a_bypass_ends_only_if_two_nodes_hear_the_controller_isolated_and_none_hears_it_elsewhere() {

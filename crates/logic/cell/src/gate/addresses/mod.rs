@@ -10,6 +10,7 @@ mod floating;
 mod handover;
 mod source;
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{DropReason, Record};
@@ -20,7 +21,7 @@ use qgate_types::{
 };
 
 use self::destinations::Destinations;
-use self::floating::Floating;
+use self::floating::{Floating, SilentHosts};
 pub(super) use self::source::Source;
 use super::egress::{Controllers, Egress};
 use super::ingress::Ingress;
@@ -336,15 +337,28 @@ impl Addresses {
         self.floating.iter().filter_map(move |it| it.seat(host, consensus))
     }
 
-    /// On the leader, starts to move one address to the node that `choose` names for it, if it names
-    /// any. Returns that node if it did.
-    pub(crate) fn recall_one(
+    /// On the leader, starts to move each address to the node that `choose` names for it, as far as
+    /// the result is read. It gives those nodes.
+    pub(crate) fn recall(
         &mut self,
         host: &mut Host,
         consensus: &Consensus,
         choose: impl Fn(Seat) -> Option<NodeIndex>,
-    ) -> Option<NodeIndex> {
-        self.floating.iter_mut().find_map(|it| it.recall(host, (self.cell, consensus), &choose))
+    ) -> impl Iterator<Item = NodeIndex> {
+        let cell = (self.cell, consensus);
+        self.floating.iter_mut().filter_map(move |it| it.recall(host, cell, &choose))
+    }
+
+    pub(crate) fn handle_silent_hosts(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        seen_at: &BTreeMap<IpAddr, Instant>,
+        witness: IpAddr,
+    ) {
+        let silent = &SilentHosts { seen_at, witness };
+        let peers = &mut CellPeers { host, consensus, cell: self.cell };
+        self.floating.iter_mut().for_each(|it| it.handle_silent_hosts(peers, silent));
     }
 
     pub(crate) fn handle_silence(&mut self, host: &mut Host, since: Instant) {
@@ -414,6 +428,9 @@ impl Addresses {
             Message::Recall { address, epoch } if let Some(it) = self.floating_mut(address) => {
                 it.handle_recall(host.instant(), epoch);
                 host.advance_soon();
+            }
+            Message::Seek { address, host: sought } if self.floating_mut(address).is_some() => {
+                host.events.push_back(Event::Seek { address, host: sought });
             }
             Message::Station { address, station, is_open }
                 if let Some(it) = self.floating_mut(address) =>

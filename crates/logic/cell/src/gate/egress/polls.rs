@@ -72,6 +72,7 @@ impl Egress {
     ) {
         if revisions.awaits_peers(host, consensus)
             || !revisions.passes_poll(consensus, meaning, pdu.as_ref())
+            || !self.controllers.admits_poll(host.clock().now, slot, asker.station)
         {
             return self.reply_to_poll(host, asker, PollEnd::Lost, &[]);
         }

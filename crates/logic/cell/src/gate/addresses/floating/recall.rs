@@ -13,6 +13,7 @@ use qgate_consensus::{CellKey, Consensus, Instant, PATIENCE, RETRY_GAP};
 use qgate_types::{Demand, Readiness};
 
 use super::Floating;
+use super::silence::Silence;
 use crate::host::Host;
 use crate::placement::{NODES, NodeIndex, OWN, Seat, name_of};
 use crate::wire::{Candidacy, Message};
@@ -38,6 +39,8 @@ pub(super) struct Recalls {
     got_at: Option<Instant>,
     /// Since when its peers have heard a host ask for it that the holder isn't in touch with.
     deaf_since: Option<Instant>,
+    /// All its stations are silent.
+    pub(super) silence: Option<Silence>,
     /// The holder gives the address up at once. Its stations are cut off, so a reset serves them best.
     pub(super) is_abandoned: bool,
 }
@@ -97,28 +100,34 @@ impl Floating {
 
     /// Gives the address up if the stations can reach only a peer.
     pub(super) fn heed_demand(&mut self, host: &mut Host, consensus: &Consensus) {
-        let is_sought = |it: Candidacy| it.is_sought && it.is_fit();
         let is_deaf = self.is_claimed()
             && !self.recalls.is_abandoned
             && self.standing.demand == Demand::None
             && self.standing.readiness == Readiness::Ready
             && self.own.stations.is_empty()
-            && consensus
-                .present(host)
-                .any(|(it, _)| self.peers[it].candidacy.is_some_and(is_sought));
+            && self.is_sought_at_a_peer(host, consensus);
         let since = self.recalls.deaf_since.take().unwrap_or(host.instant());
         self.recalls.deaf_since = is_deaf.then_some(since);
         // The nodes don't forget a question in the same instant, and one may have lost the last.
         if is_deaf && host.has_come(since + DEAF_FOR) {
-            (host.unreached_at, self.recalls.is_abandoned) = (Some(host.instant()), true);
+            self.abandon(host);
         }
+    }
+
+    pub(super) fn is_sought_at_a_peer(&self, host: &Host, consensus: &Consensus) -> bool {
+        let is_sought = |it: Candidacy| it.is_sought && it.is_fit();
+        consensus.present(host).any(|(it, _)| self.peers[it].candidacy.is_some_and(is_sought))
+    }
+
+    pub(super) fn abandon(&mut self, host: &mut Host) {
+        (host.unreached_at, self.recalls.is_abandoned) = (Some(host.instant()), true);
     }
 
     pub(super) fn trouble(&self, host: &Host) -> Option<String> {
         is_unreached(host).then(|| {
-            "got no packet from its stations on this node, which gave it back. Let port 502 through \
-             the node's firewall, and its ARP through the switch. It tries again after ten minutes, \
-             or a restart"
+            "got no packet from its stations on this node, which gave it back. Mend its link to \
+             them, and let port 502 through its firewall and its ARP through the switch. It tries \
+             again after ten minutes, or a restart"
                 .to_owned()
         })
     }
