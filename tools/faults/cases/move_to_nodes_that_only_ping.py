@@ -1,4 +1,4 @@
-"""`move` exits with 0 and stops the cell, if the new nodes can ping its controller but not connect.
+"""`move` to nodes that can ping the cell's controller but not connect to it.
 
 The controller lets only a, b and c reach its Modbus port (control: d, e and f too).
 
@@ -11,7 +11,7 @@ from ..network import plug
 from ..plant import CELL, FILE, NETWORK_DEVICE, Plant
 
 BUG = 1359
-EXPECT = Expect.FAULT
+EXPECT = Expect.SOUND
 LIST = """nft 'table ip f { chain i { type filter hook input priority 0;
 ip saddr != 10.9.0.1-10.9.0.%d tcp dport 502 drop; }; }'"""
 

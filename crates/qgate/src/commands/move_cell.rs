@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use qgate_admin::{Client, ClientError, MoveAnswer, Path};
+use qgate_admin::{Client, ClientError, LineState, MoveAnswer, Path};
 use qgate_cell::{AddressStatus, Parting, Phase};
 use qgate_config::keys::{MoveOrder, MoveStep, Placement, Roster};
 use qgate_config::{Cell, Plant};
@@ -138,8 +138,10 @@ impl Move<'_> {
             self.check_fitness(node, &[new.to_owned(), other.clone()])?;
         }
 
+        let connected = self.connected(old).unwrap_or_default();
         // If it doesn't answer, the leader checks that it's really gone.
         self.order(old, MoveStep::Leave).ok();
+        self.await_connections(old, &stayers, connected)?;
 
         let step = MoveStep::Replace { old: old.to_owned(), new: new.to_owned() };
         let (started, since) = (Instant::now(), self.placement.since);
@@ -345,6 +347,49 @@ impl Move<'_> {
             (address.to_string(), lack.map_or(Ok(()), Err))
         });
         Some(controllers.chain(addresses).collect())
+    }
+
+    /// Waits until one of the `stayers` has connected to each controller that `old` had. A controller
+    /// may answer a node's pings and refuse its connections, and only a leader connects. So this shows
+    /// only once `old` has handed over, and it can still take its place again.
+    fn await_connections(
+        &self,
+        old: &str,
+        stayers: &[String],
+        mut unproved: BTreeSet<String>,
+    ) -> anyhow::Result<()> {
+        let started = Instant::now();
+        while let Some(controller) = unproved.first().cloned() {
+            ensure!(
+                started.elapsed() < PATIENCE,
+                "neither {} can connect to {controller}, so {old} alone can serve the cell. Have the \
+                 controller and any firewall admit them, or move the cell back",
+                stayers.join(" nor ")
+            );
+            for node in stayers {
+                let theirs = self.connected(node);
+                unproved = &unproved - &theirs.with_context(|| format!("{node} doesn't answer"))?;
+            }
+            if !unproved.is_empty() {
+                // It would otherwise come back by itself.
+                self.order(old, MoveStep::Leave).ok();
+                thread::sleep(RETRY_AFTER);
+            }
+        }
+        Ok(())
+    }
+
+    /// The controllers to which a member has connected, unless it has lost them since.
+    fn connected(&self, node: &str) -> Option<BTreeSet<String>> {
+        let snapshot = (!self.is_silent(node)).then(|| self.client.report(node).ok())??.snapshot;
+        let cell = snapshot.cell(&self.cell.name)?;
+        let connected = cell.controllers.iter().filter(|it| {
+            it.line == LineState::Up
+                || (it.line, it.path) == (LineState::Idle, Path::Open)
+                    && it.connects > 0
+                    && !cell.status.unreached.contains(&it.name)
+        });
+        Some(connected.map(|it| it.name.clone()).collect())
     }
 
     /// Has `node` show that it can flush, and connect to `peers`.

@@ -172,6 +172,20 @@ fn a_rebooted_node_is_ready_only_once_it_has_caught_up_and_no_other_can_stop_bef
 }
 
 #[test]
+fn the_first_init_asks_whether_two_nodes_should_go_on_after_a_power_cut() {
+    let mut office = Office::plan("--cells 1 --controllers 1", |_| {});
+    let asks =
+        |it: &Office| it.qgate("init plant.toml").succeeds().out.contains("restart_with_two");
+    assert!(!asks(&office));
+    office.shell("rm -r keys");
+    assert!(asks(&office));
+    office.shell("rm -r keys");
+    office.rig.plant.restart_with_two_after_s = Some(300);
+    office.save();
+    assert!(!asks(&office));
+}
+
+#[test]
 fn the_first_node_of_a_new_plant_is_ready_without_its_peers() {
     Office::plan("--cells 1 --controllers 1", |_| {}).restart_and_wait(0, RELEASED);
 }

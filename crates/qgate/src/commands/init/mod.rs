@@ -12,7 +12,7 @@ use anyhow::{bail, ensure};
 use qgate_admin::{Client, Snapshot};
 use qgate_audit::log::Labels;
 use qgate_config::keys::{self, Admitted, Consents, Roster, RosterError, with_keyed_nodes};
-use qgate_config::{AccessKeys, Cell, Plant, PublicKeys};
+use qgate_config::{AccessKeys, Cell, Plant, PlantId, PublicKeys};
 
 use self::survey::{Connect, Survey};
 
@@ -46,6 +46,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let is_settled = args.check && agrees_with_roster(&plant)?;
     let change =
         (!is_settled).then(|| Change::checked(&plant, Client::new, &args.forget)).transpose()?;
+    let is_first = !args.check && PlantId::load(&plant).is_err();
     let written = match (args.check, args.no_node_keys) {
         (true, _) => Vec::new(),
         (false, true) => keys::init_shared(&plant)?,
@@ -77,6 +78,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         files => println!(
             "Wrote {files} key files in {folder}. `qgate bundle` gathers the files for each node."
         ),
+    }
+    if is_first && plant.restart_with_two_after_s.is_none() {
+        println!(
+            "Should two nodes go on by themselves if the third doesn't come back from a power cut? \
+             As it is, they wait for an operator. If so, and no disk is ever snapshotted, put \
+             restart_with_two_after_s = 300 at the top of the plant file."
+        );
     }
     if keyless > 0 {
         println!(
