@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 from collections.abc import Iterable
-from signal import SIGHUP, SIGKILL, SIGTERM, Signals
+from signal import SIGHUP, SIGKILL, SIGSTOP, SIGTERM, Signals
 from typing import Any
 
 from .case import folder, on, require, within
@@ -102,7 +102,11 @@ class Plant:
         return self
 
     def signal(self, node: str, number: Signals) -> None:
-        self.processes[node].send_signal(number)
+        """A pause has begun when this returns. Each thread takes it only when it next runs."""
+        process = self.processes[node]
+        process.send_signal(number)
+        if number == SIGSTOP and process.returncode is None:
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def stop(self, node: str, number: Signals = SIGTERM) -> None:
         self.signal(node, number)

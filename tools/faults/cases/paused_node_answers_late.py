@@ -3,7 +3,6 @@
 The right result is that this poll gets no answer, which the station would take for its next one's.
 """
 
-import os
 import time
 from signal import SIGCONT, SIGSTOP
 
@@ -22,8 +21,6 @@ def run(trigger: bool) -> None:
     station = plant.station(node)
     require(all(station.ask(read()) for _ in range(2)), "a poll failed")
     plant.signal(node, SIGSTOP)
-    # On a busy machine, its threads can run on for long enough to answer.
-    os.waitid(os.P_PID, plant.processes[node].pid, os.WSTOPPED)
     station.send(read(1), station.transaction if trigger else None)
     time.sleep(1)
     plant.signal(node, SIGCONT)

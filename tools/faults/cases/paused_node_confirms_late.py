@@ -3,7 +3,6 @@
 The right result is that it gets no confirmation, which it would take for its next request's answer.
 """
 
-import os
 from signal import SIGCONT, SIGSTOP
 from threading import Timer
 
@@ -24,8 +23,6 @@ def run(trigger: bool) -> None:
     def answer(request: Frame) -> bytes | None:
         if request.pdu == write(7):
             plant.signal(node, SIGSTOP)
-            # On a busy machine, its threads can run on for long enough to confirm it promptly.
-            os.waitid(os.P_PID, plant.processes[node].pid, os.WSTOPPED)
             Timer(2, plant.signal, (node, SIGCONT)).start()
         return usual_answer(request)
 

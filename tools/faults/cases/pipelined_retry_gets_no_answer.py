@@ -5,7 +5,6 @@ The right result is that every write which the controller carries out is confirm
 """
 
 import contextlib
-import os
 import time
 from signal import SIGCONT, SIGSTOP
 
@@ -24,7 +23,6 @@ def run(trigger: bool) -> None:
     station = plant.station(node)
     require(station.ask(read()), "a poll got no answer")
     plant.signal(node, SIGSTOP)
-    os.waitid(os.P_PID, plant.processes[node].pid, os.WSTOPPED)
     if trigger:
         for number in IDS:
             station.send(write(number), number)

@@ -38,7 +38,9 @@ def run(trigger: bool) -> None:
     boot()
     require(plant.takes(write(1)), "the cell did not start")
     for node in NODES:
-        shell(f"cp -a {node}/data backup-{node}", cwd=plant.folder)
+        # The copy fails if the node renames a file meanwhile.
+        copy = f"rm -rf backup-{node}; cp -a {node}/data backup-{node}"
+        shell(f"for try in 1 2 3 4 5; do {copy} && exit; done; false", cwd=plant.folder)
     values = range(100, 120)
     require(all(plant.takes(write(value)) for value in values), "a write was not confirmed")
 

@@ -5,9 +5,10 @@ The right result is that `qgate verify` passes each folder alone, and finds in a
 second node's word for each record. The same holds while the nodes run.
 """
 
-import contextlib
 import time
+from itertools import takewhile
 from signal import SIGKILL, SIGTERM
+from threading import Event
 
 from ..case import Expect, background, require, verdict, within
 from ..modbus import Device, write
@@ -19,10 +20,11 @@ BUG, EXPECT = 1363, Expect.SOUND
 def run(trigger: bool) -> None:
     plant, device, faults = Plant(), Device(DEVICE), []
 
-    def flood() -> None:
-        with contextlib.suppress(OSError):
-            station = plant.station()
-            all(station.ask(write(value), 2) for value in range(65536))
+    def flood(has_ended: Event) -> None:
+        station = plant.station()
+        # A restart of all three nodes holds the first writes back (bug 476).
+        for value in takewhile(lambda _: not has_ended.is_set(), range(65536)):
+            station.ask(write(value), 2)
 
     def check(when: str) -> None:
         for folders in (*NODES, NODES):
@@ -33,7 +35,7 @@ def run(trigger: bool) -> None:
     for _ in range(5):
         plant.start_all()
         due = len(device.values()) + 100
-        background(flood)
+        background(flood, has_ended := Event())
         require(within(PATIENCE, lambda: len(device.values()) > due), "no writes")  # noqa: B023
         check("while they run")
         time.sleep(0.3)
@@ -41,5 +43,6 @@ def run(trigger: bool) -> None:
             plant.signal(node, SIGKILL if trigger else SIGTERM)
         for node in NODES:
             plant.processes.pop(node).wait()
+        has_ended.set()
         check("afterwards")
     verdict(faults, f"these checks failed: {faults}")
