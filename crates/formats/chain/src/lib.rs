@@ -60,5 +60,5 @@ pub use steps::{
 pub use summary::{IDLE_NOTE_GAP, Summary};
 pub use topic::Topic;
 pub use unread::Unread;
-pub use unsettled::{Attempt, Fate, Unsettled};
+pub use unsettled::{Attempt, AttemptState, Unsettled};
 pub use write::{Write, WriteVersion};

@@ -36,12 +36,6 @@ impl Standing {
                 self.passages.iter_mut().for_each(|open| open.renew(it, index))
             }
             Record::Closed(Closed { of, .. }) => self.passages.retain(|open| open.index != of),
-            Record::Outcomes(list) => {
-                list.statements().for_each(|it| self.unsettled.learn(it));
-                if self.unsettled.is_cluttered() {
-                    self.unsettled.compact(|_, ()| false);
-                }
-            }
             _ => {}
         }
     }

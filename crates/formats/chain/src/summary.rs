@@ -18,10 +18,10 @@ use crate::link::{Hash, WriteRef};
 use crate::owed::{Owed, PutOff};
 use crate::passage::Passage;
 use crate::people::RevisionMark;
-use crate::record::Record;
+use crate::record::{Category, Record};
 use crate::releases::Releases;
 use crate::standing::Standing;
-use crate::statement::Outcomes;
+use crate::statement::{Outcomes, Statement};
 use crate::unread::{Unread, UnreadWrites};
 use crate::unsettled::{Attempt, Unsettled};
 use crate::write::Write;
@@ -91,6 +91,9 @@ pub struct Summary {
     /// The level that a note has raised the chain to, or 0. The stored format's number stands for it.
     #[serde(skip)]
     raised_to: u16,
+    /// See [`Self::without_unsettled`].
+    #[serde(skip)]
+    skips_unsettled: bool,
     /// What the level that only tests have adds.
     #[cfg(feature = "next-level")]
     #[serde(skip)]
@@ -100,26 +103,55 @@ pub struct Summary {
 impl Summary {
     /// Folds in the next record, whose link is `hash`.
     pub fn apply(&mut self, record: &Record<'_>, hash: Hash) {
-        if self.standing.is_none() && record.version() > 4 {
+        if self.facts.is_none() {
+            self.enter_format_of(record);
+        }
+        match *record {
+            Record::Write(ref write) => self.open_write(write, hash),
+            Record::Outcomes(list) => self.end_writes(list),
+            _ => self.apply_event(record),
+        }
+        self.advance(record.origin(), hash);
+    }
+
+    /// The same for a body that is known to be valid.
+    pub fn apply_valid(&mut self, body: &[u8], hash: Hash) {
+        let record = match Category::of(body) {
+            Category::Write => Write::decode(body[0], &body[1..]).map(Record::Write),
+            Category::Outcomes => Ok(Record::Outcomes(Outcomes(&body[1..]))),
+            _ => Record::decode(body),
+        };
+        self.apply(&record.expect("the body is valid"), hash);
+    }
+
+    /// The same summary, but it no longer follows the [unsettled](Self::unsettled) writes, and can't
+    /// be stored. A leader has a fuller index of those, and need not pay for them twice.
+    pub fn without_unsettled(mut self) -> Self {
+        self.standing.iter_mut().for_each(|it| it.unsettled = Unsettled::default());
+        Self { skips_unsettled: true, ..self }
+    }
+
+    /// Adds the parts that came with the format of `record`.
+    #[cold]
+    fn enter_format_of(&mut self, record: &Record<'_>) {
+        let version = record.version();
+        if version > 1 {
             self.assignments.get_or_insert_default();
+        }
+        if version > 4 && self.standing.is_none() {
             self.enter_format_4(matches!(record, Record::Genesis { .. }));
             self.standing = Some(Box::default());
         }
+        if version > 5 {
+            self.facts = Some(Box::default());
+        }
+    }
+
+    /// Folds in a record that is neither a write nor outcomes.
+    #[cold]
+    fn apply_event(&mut self, record: &Record<'_>) {
         match *record {
             Record::Term { term, .. } => self.term = term,
-            Record::Write(ref write) => self.open_write(write, hash),
-            Record::Outcomes(outcomes) => {
-                let (mut in_unread, mut in_open) = Default::default();
-                outcomes.for_each(|(index, outcome)| {
-                    let ended = self.unread.settle(&mut in_unread, index, &outcome);
-                    if let Some(ended) = ended.filter(|_| self.records_breaks_from.is_some()) {
-                        self.owed.settle(ended, &outcome);
-                    }
-                    self.settle(&mut in_open, index, outcome.is_final());
-                });
-                self.unread.close(in_unread);
-                self.close(in_open);
-            }
             Record::Resend { of, .. } if self.version() > 1 => self.note_resent(of),
             Record::Exemption { device, is_exempt, .. } => {
                 self.exemptions.retain(|earlier| earlier.device != device);
@@ -148,15 +180,9 @@ impl Summary {
             }
             _ => {}
         }
-        if self.assignments.is_some() || record.version() > 1 {
-            self.assignments.get_or_insert_default().apply(record, self.len);
-        }
-        if let Some(standing) = &mut self.standing {
-            standing.apply(record, self.len);
-        }
-        if self.facts.is_some() || record.version() > 5 {
-            self.facts.get_or_insert_default().apply(record, self.len);
-        }
+        self.assignments.iter_mut().for_each(|it| it.apply(record, self.len));
+        self.standing.iter_mut().for_each(|it| it.apply(record, self.len));
+        self.facts.iter_mut().for_each(|it| it.apply(record, self.len));
         if self.records_breaks_from.is_none()
             && matches!(
                 record,
@@ -164,22 +190,6 @@ impl Summary {
             )
         {
             self.records_breaks_from = Some(self.len);
-        }
-        self.advance(record.origin(), hash);
-    }
-
-    /// The same for a body that is known to be valid.
-    pub fn apply_valid(&mut self, body: &[u8], hash: Hash) {
-        match Origin::of_write(body) {
-            Some(origin) if self.standing.is_some() => {
-                let write = Write::decode(body[0], &body[1..]);
-                self.open_write(&write.expect("the body is valid"), hash);
-                self.advance(Some(origin), hash);
-            }
-            None if let Some(list) = Outcomes::of_valid(body) => {
-                self.apply(&Record::Outcomes(list), hash)
-            }
-            _ => self.apply(&Record::decode(body).expect("the body is valid"), hash),
         }
     }
 
@@ -274,7 +284,7 @@ impl Summary {
 
     /// The writes that were neither dropped nor given a receipt. Formats before 5 had no receipts.
     pub fn unsettled(&self) -> Option<&Unsettled> {
-        Some(&self.standing.as_ref()?.unsettled)
+        Some(&self.standing.as_ref().filter(|_| !self.skips_unsettled)?.unsettled)
     }
 
     /// The pool for the leaves of the last record. Formats before 5 had none.
@@ -301,6 +311,7 @@ impl Summary {
 
     /// Appends the summary to `out`, in the format that [`version`](Self::version) gives.
     pub fn encode(&self, out: &mut Vec<u8>) {
+        assert!(!self.skips_unsettled, "a stored summary has the unsettled writes");
         let version = self.version();
         put(self, out);
         if let Some(assignments) = &self.assignments {
@@ -442,6 +453,7 @@ impl Summary {
         let since = |index| self.layout_at(index).map(|it| it.since);
         let open = BTreeSet::from_iter(self.open().filter_map(|it| since(it.index)));
         let oldest = self.unsettled().and_then(Unsettled::oldest);
+        let oldest = if self.skips_unsettled { Some(0) } else { oldest };
         let from = oldest.map_or(u64::MAX, |it| since(it).unwrap_or(0));
         self.layouts.iter().copied().filter(move |it| it.since >= from || open.contains(&it.since))
     }
@@ -460,9 +472,31 @@ impl Summary {
         if !self.layouts.is_empty() {
             self.unread.push(write, record);
         }
-        if let Some((standing, attempt)) = self.standing.as_mut().zip(Attempt::of(self.len, record))
+        if let Some(standing) = self.standing.as_mut().filter(|_| !self.skips_unsettled)
+            && let Some(attempt) = Attempt::of(self.len, record)
         {
             standing.unsettled.push(attempt, ());
+        }
+    }
+
+    fn end_writes(&mut self, list: Outcomes<'_>) {
+        let (mut in_unread, mut in_open) = Default::default();
+        for statement in list.statements() {
+            if let Statement::Outcome(index, outcome) = statement {
+                let ended = self.unread.settle(&mut in_unread, index, &outcome);
+                if let Some(ended) = ended.filter(|_| self.records_breaks_from.is_some()) {
+                    self.owed.settle(ended, &outcome);
+                }
+                self.settle(&mut in_open, index, outcome.is_final());
+            }
+            if let Some(standing) = &mut self.standing {
+                standing.unsettled.learn(statement);
+            }
+        }
+        self.unread.close(in_unread);
+        self.close(in_open);
+        if let Some(standing) = self.standing.as_mut().filter(|it| it.unsettled.is_cluttered()) {
+            standing.unsettled.compact(|_, ()| false);
         }
     }
 

@@ -16,19 +16,18 @@ use crate::statement::Statement;
 use crate::unread::digest;
 use crate::write::Write;
 
-/// The room for answers that are no echo.
-const ANSWER_BYTES_MAX: usize = 256 << 10;
 /// Room for so many more attempts is kept, by how busy the chain is.
 const ROOM_KEPT: RangeInclusive<usize> = 64..=1024;
 
 /// The unsettled writes in chain order, each with a `T`.
 ///
-/// One that is [over](Fate::Over) stays until the next [`compact`](Self::compact), so that no write
+/// One that is [over](AttemptState::Over) stays until the next [`compact`](Self::compact), so that no write
 /// costs an allocation or moves the others.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Unsettled<T = ()> {
     attempts: Vec<(Attempt, T)>,
-    answers: Vec<u8>,
+    /// Releases up to 0.6.0 stored the answers that were no echo here. Nothing reads them.
+    old_answers: Vec<u8>,
     /// How many attempts have come or ended since the last compaction.
     changes: usize,
 }
@@ -53,17 +52,17 @@ pub struct Attempt {
     /// The earliest that it may have arrived, by that process's wall clock.
     pub earliest: WallTime,
     /// What has become of it.
-    pub fate: Fate,
+    pub state: AttemptState,
 }
 
 /// How far an [`Attempt`] has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Fate {
+pub enum AttemptState {
     /// It has no outcome yet.
     Pending,
     /// Nothing can tell whether it ran.
     InDoubt,
-    /// It ran.
+    /// It ran. Any answer is noted as an echo, since only whether one came matters.
     Forwarded(Answer<(u32, u32)>),
     /// It ran, and has the receipt [`Receipt::TimedOut`].
     TimedOut,
@@ -95,7 +94,7 @@ impl Attempt {
             transaction: write.transaction,
             ids: session.ids,
             earliest: write.earliest(),
-            fate: Fate::Pending,
+            state: AttemptState::Pending,
         })
     }
 
@@ -106,7 +105,12 @@ impl Attempt {
 
     /// Whether it's settled.
     pub fn is_over(&self) -> bool {
-        matches!(self.fate, Fate::Over { .. })
+        matches!(self.state, AttemptState::Over { .. })
+    }
+
+    /// Whether it isn't known to have been dropped.
+    pub fn may_have_run(&self) -> bool {
+        !matches!(self.state, AttemptState::Replayed | AttemptState::Over { may_have_run: false })
     }
 }
 
@@ -116,9 +120,9 @@ impl<T> Unsettled<T> {
         &self.attempts
     }
 
-    /// The `T` of the attempt at `place`.
-    pub fn detail_mut(&mut self, place: usize) -> &mut T {
-        &mut self.attempts[place].1
+    /// The attempt at `place`, whose index must stay as it is.
+    pub fn at_mut(&mut self, place: usize) -> &mut (Attempt, T) {
+        &mut self.attempts[place]
     }
 
     /// The place of the write at `index`.
@@ -136,26 +140,16 @@ impl<T> Unsettled<T> {
         Some(start + rest.binary_search_by_key(&index, |it| it.0.index).ok()?)
     }
 
-    /// The answer of one of its attempts, if it had one and there was room for that.
-    pub fn answer(&self, attempt: &Attempt) -> Option<Answer<&[u8]>> {
-        match attempt.fate {
-            Fate::Forwarded(Answer::Echo) => Some(Answer::Echo),
-            Fate::Forwarded(Answer::Pdu((from, until))) => {
-                self.answers.get(from as usize..until as usize).map(Answer::Pdu)
-            }
-            _ => None,
-        }
-    }
-
     /// The index of the oldest write that isn't settled.
     pub fn oldest(&self) -> Option<u64> {
         self.attempts.iter().find(|it| !it.0.is_over()).map(|it| it.0.index)
     }
 
-    /// A copy in which each attempt has another detail.
-    pub fn with<U>(&self, mut detail: impl FnMut(&Attempt) -> U) -> Unsettled<U> {
-        let attempts = self.attempts.iter().map(|(it, _)| (*it, detail(it))).collect();
-        Unsettled { attempts, answers: self.answers.clone(), changes: self.changes }
+    /// Adds or removes any attempts, and puts them in chain order again.
+    pub fn rearrange(&mut self, change: impl FnOnce(&mut Vec<(Attempt, T)>)) {
+        change(&mut self.attempts);
+        self.attempts.sort_by_key(|it| it.0.index);
+        self.changes = self.attempts.len();
     }
 
     /// Adds the newest write.
@@ -187,67 +181,45 @@ impl<T> Unsettled<T> {
         {
             self.attempts.shrink_to(2 * self.attempts.len());
         }
-        self.changes = 0;
-        if self.answers.is_empty() {
-            return;
-        }
-        let old = std::mem::take(&mut self.answers);
-        for place in 0..self.attempts.len() {
-            if let Fate::Forwarded(Answer::Pdu((from, until))) = self.attempts[place].0.fate {
-                let answer = old.get(from as usize..until as usize);
-                self.forward(place, answer.map_or(Answer::Unknown, Answer::Pdu));
-            }
-        }
+        (self.changes, self.old_answers) = Default::default();
     }
 
     fn end(&mut self, index: u64, outcome: Outcome<&[u8]>) {
         let Some(place) = self.place_of(index) else { return };
-        let Attempt { fate: fate @ (Fate::Pending | Fate::InDoubt), .. } =
-            &mut self.attempts[place].0
-        else {
-            return;
-        };
-        *fate = match outcome {
-            Outcome::InDoubt => Fate::InDoubt,
-            Outcome::Dropped(DropReason::Replayed) => Fate::Replayed,
+        let state = &mut self.attempts[place].0.state;
+        *state = match outcome {
+            _ if !matches!(state, AttemptState::Pending | AttemptState::InDoubt) => return,
+            Outcome::Forwarded { answer: Answer::Unknown, .. } => {
+                AttemptState::Forwarded(Answer::Unknown)
+            }
+            Outcome::Forwarded { .. } => AttemptState::Forwarded(Answer::Echo),
+            Outcome::InDoubt => AttemptState::InDoubt,
+            Outcome::Dropped(DropReason::Replayed) => AttemptState::Replayed,
             Outcome::Dropped(_) => {
                 self.changes += 1;
-                Fate::Over { may_have_run: false }
+                AttemptState::Over { may_have_run: false }
             }
-            Outcome::Forwarded { answer, .. } => return self.forward(place, answer),
         };
-    }
-
-    fn forward(&mut self, place: usize, answer: Answer<&[u8]>) {
-        let from = self.answers.len();
-        self.attempts[place].0.fate = Fate::Forwarded(match answer {
-            Answer::Echo => Answer::Echo,
-            Answer::Pdu(pdu) if from + pdu.len() <= ANSWER_BYTES_MAX => {
-                self.answers.extend_from_slice(pdu);
-                Answer::Pdu((from as u32, self.answers.len() as u32))
-            }
-            _ => Answer::Unknown,
-        });
     }
 
     fn settle(&mut self, index: u64, receipt: Receipt) {
         let Some(place) = self.place_of(index) else { return };
         let (earlier, [(attempt, _), ..]) = self.attempts.split_at_mut(place) else { return };
-        attempt.fate = match (attempt.fate, receipt) {
-            (Fate::Over { .. }, _) => return,
-            (Fate::Replayed, _) => {
+        attempt.state = match (attempt.state, receipt) {
+            (AttemptState::Over { .. }, _) => return,
+            (AttemptState::Replayed, _) => {
                 // A close may only mean that a cut has delivered the repeat along with its FIN.
                 let frame = |it: &Attempt| (it.command, it.controller, it.transaction);
                 let mut originals = earlier.iter_mut().map(|it| &mut it.0).filter(|it| {
-                    matches!(it.fate, Fate::Forwarded(_)) && frame(it) == frame(attempt)
+                    matches!(it.state, AttemptState::Forwarded(_)) && frame(it) == frame(attempt)
                 });
                 if let Some(it) = originals.next_back().filter(|_| receipt == Receipt::Delivered) {
-                    it.fate = Fate::Over { may_have_run: true };
+                    it.state = AttemptState::Over { may_have_run: true };
                 }
-                Fate::Over { may_have_run: false }
+                AttemptState::Over { may_have_run: false }
             }
-            (_, Receipt::TimedOut) => Fate::TimedOut,
-            _ => Fate::Over { may_have_run: true },
+            (_, Receipt::TimedOut) => AttemptState::TimedOut,
+            _ => AttemptState::Over { may_have_run: true },
         };
         self.changes += 1;
     }
@@ -255,7 +227,7 @@ impl<T> Unsettled<T> {
 
 impl<T> Default for Unsettled<T> {
     fn default() -> Self {
-        Self { attempts: Vec::new(), answers: Vec::new(), changes: 0 }
+        Self { attempts: Vec::new(), old_answers: Vec::new(), changes: 0 }
     }
 }
 
@@ -274,7 +246,7 @@ mod tests {
             transaction: 0,
             ids: IdStyle::Counting,
             earliest: WallTime(0),
-            fate: Fate::Pending,
+            state: AttemptState::Pending,
         };
         for set in 0..1 << 12 {
             let indexes = Vec::from_iter((0..12).filter(|bit| set >> bit & 1 == 1));

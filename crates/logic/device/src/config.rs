@@ -93,7 +93,8 @@ impl RepeatRules {
         };
         let runs_once =
             !self.run_once.is_empty() && touched().any(|it| touches(&self.run_once, it));
-        Policy { window_max: self.window_max, runs_once, is_broadcast: false }
+        let Self { window_max, tells_of_drops, .. } = *self;
+        Policy { window_max, runs_once, is_broadcast: false, tells_of_drops }
     }
 }
 

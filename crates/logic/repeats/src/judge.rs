@@ -1,36 +1,18 @@
-//! Whether a write may run, given the unsettled writes before it in the log.
+//! Whether a write may run, given the earlier attempts at its command.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use qgate_chain::{Answer, Attempt, Fate, IdStyle, Statement, Unsettled};
-use qgate_types::{Instant, TIMEOUT_MIN};
+use qgate_chain::{Answer, Attempt, AttemptState, DropReason, IdStyle, Transport, Write};
+use qgate_types::{DATAGRAM_AGE_MAX, Instant, TIMEOUT_MIN};
 
+use crate::index::{Commands, Link, LoggedRecord, ReceiptQuery, Seen};
 use crate::series::RETRY_WINDOW;
 
 /// The window of a station whose new command may be the very bytes of a retry.
 const SHORT_WINDOW: Duration = Duration::from_secs(10);
 /// A connection is young for this many requests.
 const COUNTED: u32 = 256;
-/// Twice what a node can have under way in a cell. Beyond so many unsettled writes, a host gets only its
-/// share of that room. None is ever forgotten, since its resend would then run.
-const UNSETTLED_MAX: usize = 1 << 15;
-const BUCKETS_MIN: usize = 16;
-/// Ends a bucket's list.
-const NO_PLACE: u32 = u32::MAX;
-
-/// What a leader knows of the unsettled writes in its log, which is more than it has chained.
-#[derive(Debug)]
-pub struct Commands {
-    unsettled: Unsettled<Seen>,
-    /// For each bucket of frames, the place of its newest attempt.
-    buckets: Vec<u32>,
-    /// The connections and indexes of recent writes under a fixed id that were last judged not to be new.
-    stalled: BTreeSet<((u64, u32, u16), u64)>,
-    /// The hosts that had more than their share at the last count.
-    greedy: BTreeSet<Option<IpAddr>>,
-}
 
 /// What the plant file says about a write's repeats.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,10 +23,27 @@ pub struct Policy {
     pub runs_once: bool,
     /// Whether it's a broadcast, which has no reply that could be missing.
     pub is_broadcast: bool,
+    /// Whether it gets exception 10 if it's dropped.
+    pub tells_of_drops: bool,
+}
+
+/// A write that the leader is about to log.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub(crate) attempt: Attempt,
+    host: IpAddr,
+    /// The slot of its controller, if the leader has that.
+    pub(crate) slot: Option<usize>,
+    pub(crate) policy: Policy,
+    pub(crate) came: Instant,
+    /// Its connection was opened no earlier than this.
+    pub(crate) opened_at: Instant,
+    /// How long the network may have kept it unseen, if it's a datagram that may be a first try.
+    kept_for: Option<Duration>,
 }
 
 /// What a verdict needs of the cell.
-pub trait Witnesses {
+pub trait Cell {
     /// Whether two attempts went to one device, if that is known. Names can change between them.
     fn share_device(&self, original: &Attempt, write: &Attempt) -> Option<bool>;
     /// Whether the process that took an attempt can still be asked for its receipt.
@@ -53,6 +52,10 @@ pub trait Witnesses {
     fn ask(&mut self, original: &Attempt);
     /// Tells it that the attempt's station has stopped waiting, so that its answer earns no receipt.
     fn give_up(&mut self, original: &Attempt);
+    /// The records that are in memory.
+    fn log(&self) -> impl Iterator<Item = LoggedRecord<'_>>;
+    /// When the writes before those expire at the latest, if there are any.
+    fn unread_history_expires(&self) -> Option<Instant>;
 }
 
 /// What to do with a write. Each index is that of the write which it repeats.
@@ -70,225 +73,292 @@ pub enum Verdict {
     Unanswerable,
 }
 
-#[derive(Debug)]
-struct Seen {
-    /// It arrived no later than this.
-    came: Instant,
-    /// Absent if an earlier leader logged it. It may then have come well before.
-    host: Option<IpAddr>,
-    /// The place of the attempt before it in its bucket.
-    previous: u32,
-    /// The arrival of the newest repeat that its node's word will do for.
-    asked_until: Option<Instant>,
-    gets_no_receipt: bool,
-    /// An equal frame that came by then can't have followed its answer, so its receipt says nothing of that.
-    overlaps_until: Option<Instant>,
+/// What it takes to judge a logged write.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Suspect {
+    slot: usize,
+    policy: Policy,
+    /// If it's a datagram that may have been kept, a retry that expires later may have overtaken it.
+    overtaken_from: Option<Instant>,
+}
+
+impl Candidate {
+    /// A `write` for the controller in a slot, which `came` on a connection that had been `open_for`
+    /// so long. One from before format 5 can't be judged.
+    pub fn new(
+        write: &Write<'_>,
+        controller: Option<(usize, Policy)>,
+        came: Instant,
+        open_for: Duration,
+    ) -> Option<Self> {
+        let (attempt, (slot, policy)) = (Attempt::of(0, write)?, controller.unzip());
+        let (host, policy) = (write.station.ip(), policy.unwrap_or_default());
+        let opened_at = came - open_for;
+        let mut it = Self { attempt, host, slot, policy, came, opened_at, kept_for: None };
+        if write.session?.transport == Transport::Udp {
+            // A datagram needs no connection, so any may be as old as ARP can make it.
+            it.opened_at = came - DATAGRAM_AGE_MAX;
+            // Without an id, one that equals a recent one is most likely a heartbeat.
+            let may_be_try = policy.runs_once || attempt.ids.has_ids();
+            it.kept_for = Some(policy.shorten(DATAGRAM_AGE_MAX))
+                .filter(|age| may_be_try && !age.is_zero() && !policy.is_broadcast);
+        }
+        Some(it)
+    }
+}
+
+impl Policy {
+    fn shorten(self, window: Duration) -> Duration {
+        self.window_max.filter(|_| !self.runs_once).map_or(window, |most| most.min(window))
+    }
 }
 
 impl Commands {
-    /// Begins with what a new leader's log holds. `came` dates a write by its index.
-    pub fn inherit(unsettled: &Unsettled, came: impl Fn(u64) -> Instant) -> Self {
-        let unsettled = unsettled.with(|it| Seen::new(came(it.index), None));
-        let (buckets, stalled, greedy) = Default::default();
-        let mut commands = Self { unsettled, buckets, stalled, greedy };
-        commands.relink();
-        commands
-    }
-
-    /// Takes the write that has just been appended.
-    pub fn push(&mut self, now: Instant, attempt: Attempt, (host, came): (IpAddr, Instant)) {
-        assert!(self.unsettled.attempts().last().is_none_or(|it| it.0.index < attempt.index));
-        self.unsettled.push(attempt, Seen::new(came, Some((host, now))));
-        match self.unsettled.attempts().len() {
-            len if len > 2 * self.buckets.len() => self.relink(),
-            len => self.link(len - 1),
+    /// Says why a write that would expire at `cutoff` must not be queued at all.
+    pub fn admit(
+        &mut self,
+        write: &Candidate,
+        cutoff: Instant,
+        cell: &impl Cell,
+    ) -> Result<(), DropReason> {
+        let Candidate { policy, came, .. } = *write;
+        if policy.tells_of_drops && self.may_be_withdrawn(write) {
+            return Err(DropReason::Duplicate);
+        } else if self.greedy.contains(&Some(write.host)) {
+            return Err(DropReason::Overload);
+        }
+        // Its retry may lie in history that this process has never read.
+        if let Some(age) = write.kept_for.filter(|_| policy.runs_once)
+            && cell.unread_history_expires() > Some(came - age)
+        {
+            return Err(DropReason::Held);
+        }
+        // No station retries sooner, but at a `run_once` address any later equal frame counts as a retry.
+        let retry_gap = if policy.runs_once { Duration::ZERO } else { TIMEOUT_MIN };
+        match self.term.filter(|it| came + retry_gap <= it.elected_at) {
+            Some(term) => self.check_not_overtaken(write, term.first, (cutoff, retry_gap), cell),
+            None => Ok(()),
         }
     }
 
-    /// Whether a host's new writes must be dropped, since so many of its writes are unsettled.
-    pub fn is_over_its_share(&self, host: IpAddr) -> bool {
-        self.greedy.contains(&Some(host))
+    /// Takes a write that is logged only for the record, and holds back its repeats like any other.
+    pub fn push_unjudged(&mut self, now: Instant, logged: (u64, Instant), write: &Candidate) {
+        self.append_own(now, logged, write);
     }
 
-    /// Works that out anew. Call it a few times a second.
-    pub fn count_shares(&mut self) {
-        let (all, mut counts) = (self.unsettled.attempts(), BTreeMap::<_, usize>::new());
-        if all.len() >= UNSETTLED_MAX {
-            let unsettled = all.iter().filter(|it| !it.0.is_over());
-            unsettled.for_each(|(_, it)| *counts.entry(it.host).or_default() += 1);
-        }
-        let (is_full, hosts) = (counts.values().sum::<usize>() >= UNSETTLED_MAX, counts.len());
-        counts.retain(|_, count| is_full && *count * hosts >= UNSETTLED_MAX);
-        self.greedy = counts.into_keys().collect();
-    }
-
-    /// Takes a statement, which a leader knows some time before it logs it. Twice does no harm.
-    pub fn learn(&mut self, statement: Statement<'_>) {
-        self.unsettled.learn(statement);
-    }
-
-    /// Takes the word of a write's node that it has no receipt to give.
-    pub fn handle_no_receipt(&mut self, index: u64) {
-        if let Some(place) = self.unsettled.place_of(index) {
-            self.unsettled.detail_mut(place).gets_no_receipt = true;
-        }
-    }
-
-    /// Judges the write at `index` by those before it, given the verdict of the [`Runs`](crate::Runs).
-    pub fn judge(
+    /// Takes and judges the write that has just been appended at `index`, and `expires` then. Unless it
+    /// is new, it stays a suspect until it's [judged](Self::judge) to be, or is [dropped](Self::handle_drop).
+    pub fn push(
         &mut self,
         now: Instant,
-        (index, policy): (u64, Policy),
-        by_runs: Verdict,
-        witnesses: &mut impl Witnesses,
+        (index, expires): (u64, Instant),
+        write: &Candidate,
+        cell: &mut impl Cell,
     ) -> Verdict {
-        let Some(place) = self.unsettled.place_of(index) else { return Verdict::New };
-        let verdict = match (self.compare(now, (place, policy), witnesses), by_runs) {
-            (Verdict::New, _) | (_, Verdict::Ambiguous(_)) => by_runs,
+        let overtaken_from = write.kept_for.map(|age| expires.max(write.came) - age);
+        if let Some(time) = overtaken_from {
+            self.read_back_to(time, || cell.log());
+        }
+        let has_others = self.append_own(now, (index, expires), write);
+        let Candidate { slot: Some(slot), policy, .. } = *write else { return Verdict::New };
+        if policy.tells_of_drops {
+            self.open_own_try(write);
+        }
+        if !has_others && self.stalled.is_empty() {
+            return Verdict::New;
+        }
+        self.suspects.insert(index, Suspect { slot, policy, overtaken_from });
+        self.has_news = true;
+        self.judge(now, index, cell)
+    }
+
+    /// The indexes and slots of the suspects, in the order of the log.
+    pub fn suspects(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.suspects.iter().map(|(&index, it)| (index, it.slot))
+    }
+
+    /// Whether the verdict on a suspect may have changed since the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news) && !self.suspects.is_empty()
+    }
+
+    /// Judges the write at `index` again. It's no longer a suspect once it is new.
+    pub fn judge(&mut self, now: Instant, index: u64, cell: &mut impl Cell) -> Verdict {
+        let (Some(&Suspect { policy, overtaken_from, .. }), Some(place)) =
+            (self.suspects.get(&index), self.attempts.place_of(index))
+        else {
+            self.suspects.remove(&index);
+            return Verdict::New;
+        };
+        let by_retries = overtaken_from.map(|from| self.compare_kept(place, policy, from, cell));
+        let mut verdict = match (self.compare(now, place, policy, cell), by_retries) {
+            (Verdict::New, Some(verdict)) | (_, Some(verdict @ Verdict::Ambiguous(_))) => verdict,
             (verdict, _) => verdict,
         };
-        let (write, Seen { came, .. }) = self.unsettled.attempts()[place];
-        if policy.is_broadcast || !matches!(write.ids, IdStyle::Opening | IdStyle::Reused) {
-            return verdict;
-        } else if verdict != Verdict::New {
-            self.stalled.insert((write.connection, index));
-            return verdict;
+        let ids = self.attempts.attempts()[place].0.ids;
+        if matches!(ids, IdStyle::Opening | IdStyle::Reused) && !policy.is_broadcast {
+            verdict = self.keep_order(place, verdict);
         }
-        self.stalled.remove(&(write.connection, index));
-        let ahead =
-            self.stalled.range((write.connection, 0)..(write.connection, index)).next_back();
-        let ahead =
-            ahead.and_then(|it| Some(&self.unsettled.attempts()[self.unsettled.place_of(it.1)?]));
-        match ahead.filter(|(it, seen)| {
-            it.transaction == write.transaction && came < seen.came + TIMEOUT_MIN
-        }) {
-            None => Verdict::New,
-            Some((it, _)) if it.fate == Fate::Pending => Verdict::WaitBehind,
-            Some(_) => Verdict::Unanswerable,
-        }
-    }
-
-    /// Judges the write at `place` by the equal ones before it.
-    fn compare(
-        &mut self,
-        now: Instant,
-        (mut place, policy): (usize, Policy),
-        witnesses: &mut impl Witnesses,
-    ) -> Verdict {
-        let (write, Seen { came, .. }) = self.unsettled.attempts()[place];
-        let mut verdict = Verdict::New;
-        while let Some(earlier) = self.before(place, policy) {
-            place = earlier;
-            let (original, ref seen) = self.unsettled.attempts()[place];
-            if !is_equal(&original, &write, policy)
-                || !holds_back((&original, seen), (&write, came), policy)
-                || witnesses.share_device(&original, &write) == Some(false)
-            {
-                continue;
-            }
-            let (of, is_asked) = (original.index, Some(came) <= seen.asked_until);
-            let is_answered = self.unsettled.answer(&original).is_some();
-            match original.fate {
-                Fate::Pending => {
-                    let is_given_up = !seen.gets_no_receipt && seen.came + TIMEOUT_MIN <= came;
-                    if policy.runs_once && (is_given_up || original.connection == write.connection)
-                    {
-                        self.unsettled.detail_mut(place).overlaps_until = Some(now.max(came));
-                    }
-                    if policy.runs_once && is_given_up {
-                        self.handle_no_receipt(of);
-                        witnesses.give_up(&original);
-                    }
-                    return Verdict::WaitFor(of);
-                }
-                Fate::Forwarded(_)
-                    if !(seen.gets_no_receipt
-                        || is_answered && is_overtaken_try(&original, &write))
-                        && witnesses.can_ask(&original) =>
-                {
-                    if !is_asked {
-                        self.unsettled.detail_mut(place).asked_until = Some(now.max(came));
-                        witnesses.ask(&original);
-                    }
-                    verdict = Verdict::WaitFor(of);
-                }
-                // This leader's line may be about to prove that its controller let it time out.
-                Fate::Forwarded(Answer::Unknown) if !policy.runs_once && seen.host.is_some() => {
-                    verdict = Verdict::WaitFor(of)
-                }
-                _ => return Verdict::Ambiguous(of),
-            }
+        if verdict == Verdict::New {
+            self.suspects.remove(&index);
         }
         verdict
     }
 
-    /// The indexes of the unsettled writes that are too old to hold anything back.
-    pub fn lapsed(&self, now: Instant, deadline_max: Duration) -> impl Iterator<Item = u64> {
-        let old = self.unsettled.attempts().iter();
-        let old = old.take_while(move |(_, it)| it.came + RETRY_WINDOW + deadline_max <= now);
-        old.filter(|(it, _)| !it.is_over()).map(|(it, _)| it.index)
-    }
-
-    /// Forgets the settled writes that can have outrun no write which is still within its deadline.
-    pub fn tidy(&mut self, now: Instant, deadline_max: Duration) {
-        if self.unsettled.is_cluttered() {
-            self.unsettled.compact(|it, seen| {
-                (it.fate == Fate::Over { may_have_run: true }
-                    || self.stalled.contains(&(it.connection, it.index)))
-                    && now < seen.came + deadline_max
-            });
-            self.stalled.retain(|it| self.unsettled.place_of(it.1).is_some());
-            self.relink();
+    /// Ends the suspicion of a write that is being dropped for `reason`, and gives the reason to log.
+    /// That of a repeat comes with the write that it repeats.
+    pub fn handle_drop(
+        &mut self,
+        now: Instant,
+        (index, reason): (u64, DropReason),
+        cell: &mut impl Cell,
+    ) -> (DropReason, Option<u64>) {
+        let verdict = self.judge(now, index, cell);
+        self.suspects.remove(&index);
+        match verdict {
+            Verdict::New => (reason, None),
+            Verdict::WaitBehind | Verdict::Unanswerable => (DropReason::IdInUse, None),
+            Verdict::Ambiguous(of) | Verdict::WaitFor(of) => (DropReason::Duplicate, Some(of)),
         }
     }
 
-    /// How many writes it remembers.
-    pub fn remembered(&self) -> usize {
-        self.unsettled.attempts().len()
+    /// Says whether its command has other attempts.
+    fn append_own(
+        &mut self,
+        now: Instant,
+        (index, expires): (u64, Instant),
+        write: &Candidate,
+    ) -> bool {
+        assert!(self.is_judging(), "only a leader appends");
+        let (host, overlaps_until) = (Some(write.host), Some(now));
+        let seen = Seen { host, overlaps_until, ..Seen::inherited(write.came, expires) };
+        self.append(Attempt { index, ..write.attempt }, seen)
     }
 
-    /// The next older attempt that may be equal. The buckets go by id, which `run_once` ignores.
-    fn before(&self, place: usize, policy: Policy) -> Option<usize> {
-        match self.unsettled.attempts()[place].1.previous {
-            _ if policy.runs_once => place.checked_sub(1),
-            NO_PLACE => None,
-            previous => Some(previous as usize),
+    /// Refuses a write that a fault has held up for so long that a leader before the one of index
+    /// `first` may have run and settled its retry. Any id counts, since its address may run once.
+    fn check_not_overtaken(
+        &mut self,
+        write: &Candidate,
+        first: u64,
+        (cutoff, retry_gap): (Instant, Duration),
+        cell: &impl Cell,
+    ) -> Result<(), DropReason> {
+        self.read_back_to(cutoff, || cell.log());
+        let inherited =
+            self.attempts_at(&write.attempt.command).take_while(|it| it.0.index < first);
+        let equal = inherited.filter(|it| it.0.controller == write.attempt.controller);
+        let last = equal.map(|it| it.1.expires).max();
+        if last >= Some(cutoff + TIMEOUT_MIN) {
+            Err(DropReason::Duplicate)
+        } else if last.max(cell.unread_history_expires()) >= Some(cutoff + retry_gap) {
+            Err(DropReason::Held)
+        } else {
+            Ok(())
         }
     }
 
-    fn relink(&mut self) {
-        let len = self.unsettled.attempts().len();
-        let buckets = len.next_power_of_two().max(BUCKETS_MIN);
-        self.buckets.clear();
-        self.buckets.shrink_to(8 * buckets);
-        self.buckets.resize(buckets, NO_PLACE);
-        (0..len).for_each(|place| self.link(place));
+    /// Judges the write at `place` by the equal ones before it, newest first.
+    fn compare(
+        &mut self,
+        now: Instant,
+        place: usize,
+        policy: Policy,
+        cell: &mut impl Cell,
+    ) -> Verdict {
+        let (write, Seen { came, .. }) = self.attempts.attempts()[place];
+        let is_equal = |it: &&Link| {
+            (it.place as usize) < place && (it.transaction == write.transaction || policy.runs_once)
+        };
+        let equal = Vec::from_iter(self.links(&write.command).iter().filter(is_equal).copied());
+        let mut verdict = Verdict::New;
+        for earlier in equal.into_iter().rev() {
+            let (original, seen) = self.attempts.at_mut(earlier.place as usize);
+            if !holds_back((original, seen), (&write, came), policy)
+                || cell.share_device(original, &write) == Some(false)
+            {
+                continue;
+            }
+            let may_get_receipt = seen.receipt != ReceiptQuery::NoneToGive;
+            match original.state {
+                AttemptState::Pending if policy.runs_once => {
+                    let is_given_up = may_get_receipt && seen.came + TIMEOUT_MIN <= came;
+                    if is_given_up || original.connection == write.connection {
+                        seen.overlaps_until = Some(now.max(came));
+                    }
+                    if is_given_up {
+                        seen.receipt = ReceiptQuery::NoneToGive;
+                        cell.give_up(original);
+                    }
+                    return Verdict::WaitFor(original.index);
+                }
+                AttemptState::Pending => return Verdict::WaitFor(original.index),
+                AttemptState::Forwarded(answer)
+                    if may_get_receipt
+                        && (answer == Answer::Unknown || !is_overtaken_try(original, &write))
+                        && cell.can_ask(original) =>
+                {
+                    if !matches!(seen.receipt, ReceiptQuery::Asked(until) if came <= until) {
+                        seen.receipt = ReceiptQuery::Asked(now.max(came));
+                        cell.ask(original);
+                    }
+                }
+                // This leader's line may be about to prove that its controller let it time out.
+                AttemptState::Forwarded(Answer::Unknown)
+                    if !policy.runs_once && seen.host.is_some() => {}
+                _ => return Verdict::Ambiguous(original.index),
+            }
+            verdict = Verdict::WaitFor(original.index);
+        }
+        verdict
     }
 
-    fn link(&mut self, place: usize) {
-        let Attempt { command: [a, b, ..], transaction, .. } = self.unsettled.attempts()[place].0;
-        let bucket = usize::from(u16::from_le_bytes([a, b]) ^ transaction) % self.buckets.len();
-        self.unsettled.detail_mut(place).previous =
-            std::mem::replace(&mut self.buckets[bucket], place as u32);
-    }
-}
-
-impl Seen {
-    fn new(came: Instant, logged: Option<(IpAddr, Instant)>) -> Self {
-        Self {
-            came,
-            host: logged.map(|it| it.0),
-            previous: NO_PLACE,
-            asked_until: None,
-            gets_no_receipt: false,
-            overlaps_until: logged.map(|it| it.1),
+    /// Judges a datagram by its possible retries: the equal writes that came on other connections
+    /// while the network may have kept it, and so expire after `from`. They may well be settled.
+    fn compare_kept(
+        &self,
+        place: usize,
+        policy: Policy,
+        from: Instant,
+        cell: &impl Cell,
+    ) -> Verdict {
+        let write = &self.attempts.attempts()[place].0;
+        let id = |it: &Attempt| (it.transaction, it.connection.2);
+        let earlier = self.attempts_at(&write.command).take_while(|it| it.0.index < write.index);
+        let retries = earlier.filter(|(it, seen)| {
+            from < seen.expires
+                && it.may_have_run()
+                && it.connection != write.connection
+                && (policy.runs_once || id(it) == id(write))
+                && cell.share_device(it, write) != Some(false)
+        });
+        match retries.map(|(it, _)| (it.state == AttemptState::Pending, it.index)).min() {
+            None => Verdict::New,
+            Some((true, of)) => Verdict::WaitFor(of),
+            Some((false, of)) => Verdict::Ambiguous(of),
         }
     }
-}
 
-fn is_equal(original: &Attempt, write: &Attempt, policy: Policy) -> bool {
-    original.command == write.command
-        && (original.transaction == write.transaction || policy.runs_once)
+    /// Under a fixed id a station pairs replies by their order, so a write that is pipelined behind a
+    /// repeat must share its end.
+    fn keep_order(&mut self, place: usize, verdict: Verdict) -> Verdict {
+        let (write, Seen { came, .. }) = self.attempts.attempts()[place];
+        let key = (write.connection, write.index);
+        if verdict != Verdict::New {
+            self.stalled.insert(key);
+            return verdict;
+        }
+        self.stalled.remove(&key);
+        let ahead = self.stalled.range((write.connection, 0)..key).next_back();
+        let ahead = ahead.and_then(|it| self.attempts.place_of(it.1));
+        match ahead.map(|it| &self.attempts.attempts()[it]).filter(|(it, seen)| {
+            it.transaction == write.transaction && came < seen.came + TIMEOUT_MIN
+        }) {
+            None => Verdict::New,
+            Some((it, _)) if it.state == AttemptState::Pending => Verdict::WaitBehind,
+            Some(_) => Verdict::Unanswerable,
+        }
+    }
 }
 
 /// Whether an equal write may be the same command as one that is ahead of it in the log.
@@ -299,7 +369,6 @@ fn holds_back(
 ) -> bool {
     let window =
         if original.ids.has_ids() || policy.runs_once { RETRY_WINDOW } else { SHORT_WINDOW };
-    let window_max = policy.window_max.filter(|_| !policy.runs_once);
     let age = came.since(seen.came);
     // No timeout is that short. But a station with ids of its own sends one again only in a retry,
     // which a healing cut can deliver along with its original.
@@ -307,11 +376,11 @@ fn holds_back(
         && !(original.ids.has_ids() || policy.runs_once)
         && age < TIMEOUT_MIN
         && write.earliest.0.abs_diff(original.earliest.0) < TIMEOUT_MIN.as_micros() as u64;
-    let is_unsettled = match original.fate {
-        Fate::Replayed => false,
-        Fate::TimedOut => policy.runs_once,
+    let is_unsettled = match original.state {
+        AttemptState::Replayed => false,
+        AttemptState::TimedOut => policy.runs_once,
         // A retry can outrun a write that a fault has held up, and be settled before that is logged.
-        Fate::Over { may_have_run } => {
+        AttemptState::Over { may_have_run } => {
             // A pipeline resends its younger writes sooner than any timeout.
             let is_resend = write.ids.has_ids()
                 && original.transaction == write.transaction
@@ -323,9 +392,9 @@ fn holds_back(
                     false => seen.host.is_some() && came + TIMEOUT_MIN <= seen.came,
                 }
         }
-        Fate::Pending | Fate::InDoubt | Fate::Forwarded(_) => true,
+        AttemptState::Pending | AttemptState::InDoubt | AttemptState::Forwarded(_) => true,
     };
-    is_unsettled && !is_pipelined && age < window.min(window_max.unwrap_or(window))
+    is_unsettled && !is_pipelined && age < policy.shorten(window)
 }
 
 /// Whether its connection hasn't counted up to its id, not even if an earlier count had wrapped.

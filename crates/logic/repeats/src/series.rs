@@ -1,6 +1,6 @@
 //! The attempts at one command whose station may have gone without the answer.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
@@ -23,20 +23,9 @@ pub struct Series {
 impl Command {
     /// What `write` is an attempt at.
     pub fn of(write: &Write<'_>) -> Self {
-        Self::at(write.controller, write)
-    }
-
-    /// The same, with something else in place of its controller's name.
-    pub(crate) fn at(device: impl Hash, write: &Write<'_>) -> Self {
         let host = write.station.ip().to_canonical();
-        Self(FixedState::default().hash_one((host, device, write.unit, write.pdu)))
+        Self(FixedState::default().hash_one((host, write.controller, write.unit, write.pdu)))
     }
-}
-
-/// A digest of a write's process, session and port.
-pub(crate) fn connection_of(write: &Write<'_>) -> u64 {
-    let session = write.session.map_or(0, |it| it.number);
-    FixedState::default().hash_one((write.origin.incarnation, session, write.station.port()))
 }
 
 impl Series {

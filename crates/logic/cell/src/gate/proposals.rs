@@ -82,12 +82,10 @@ impl Batch<'_> {
         }
         match *record {
             _ if tip.has_reached(origin) => {}
-            Record::Write(Write { station, .. }) if let Condition::InDoubt = proposal.condition => {
-                let write = consensus.propose(host, record, proposal.body, Instant::default());
-                // Nothing but a wall clock could show that it's older.
-                let now = host.instant();
-                egress.repeats.push(now, consensus, (write.index, station.ip()), now);
-                egress.learn(consensus.log(), write, Outcome::InDoubt, true);
+            Record::Write(write) if let Condition::InDoubt = proposal.condition => {
+                let logged = consensus.propose(host, record, proposal.body, Instant::default());
+                egress.push_in_doubt(host.instant(), logged.index, &write);
+                egress.learn(consensus.log(), logged, Outcome::InDoubt, true);
             }
             Record::Write(write) => self.append_write(write, proposal),
             _ => consensus.propose_record(host, record),

@@ -244,7 +244,7 @@ impl Consensus {
     }
 
     fn take_lead(&mut self, host: &mut Host) {
-        let (tip, now) = (self.log().tip(), host.now);
+        let (tip, now) = (self.log().tip().without_unsettled(), host.now);
         let (first, after_break) = (tip.len().max(1), self.follows_break(host));
         let lead = Lead { tip, first, quorum_at: now.instant, successor: None, loss_note: None };
         self.state = State::Leader(lead);

@@ -44,7 +44,6 @@ impl Egress {
         }
         self.controllers.handle_truncated(len);
         self.repeats.handle_truncated(len);
-        self.refusals.handle_truncated(len);
         self.deferred.retain(|deferred| deferred.write.index < len);
     }
 
@@ -67,7 +66,7 @@ impl Egress {
     ) {
         let strangers = self.controllers.configure(configs, consensus.log().len());
         self.watches.configure(&self.controllers);
-        self.refusals.configure(&self.controllers);
+        self.repeats.reader.configure(&self.controllers, &mut self.repeats.commands);
         for &slot in &strangers {
             self.drop_queued_writes(host, consensus, slot, DropReason::ControllerDown);
             while let Some(asker) = self.controllers[slot].queue.pop_expired_poll(Instant::NEVER) {
@@ -147,7 +146,7 @@ impl Egress {
         if let Outcome::Dropped(AddressMoved | ControllerBusy | Held | LeaderLost | Overload) =
             outcome
         {
-            self.refusals.tries.end(host.instant(), write.index, &outcome);
+            self.repeats.commands.end_try(host.instant(), write.index, &outcome);
         }
         self.settle_after(host, consensus, (write, slot), requester, outcome, Duration::ZERO);
     }

@@ -5,7 +5,6 @@
 //! no difference whether that is this node.
 
 mod controllers;
-mod crossings;
 mod drops;
 mod marks;
 mod outcomes;
@@ -24,7 +23,6 @@ use qgate_device::Requester;
 
 pub(crate) use self::controllers::Controllers;
 use self::outcomes::KnownOutcomes;
-use self::refusals::Refusals;
 use self::repeats::Repeats;
 use self::watch::Watches;
 use crate::config::ControllerConfig;
@@ -46,7 +44,6 @@ pub(crate) struct Egress {
     /// For each peer, the index from which on it has yet to hear of the unanswered writes.
     untold_from: [Option<u64>; 2],
     pub(in crate::gate) repeats: Repeats,
-    refusals: Refusals,
     pub(crate) watches: Watches,
     pub(in crate::gate) counts: Counts,
 }
@@ -73,8 +70,8 @@ impl Egress {
     pub(in crate::gate) fn new(cell: CellKey, controllers: Vec<ControllerConfig>) -> Self {
         let (outcomes, deferred, terms_led, counts) = Default::default();
         let controllers = Controllers::new(cell, controllers);
-        let (mut watches, mut refusals) = (Watches::default(), Refusals::default());
-        refusals.configure(&controllers);
+        let (mut watches, mut repeats) = (Watches::default(), Repeats::default());
+        repeats.reader.configure(&controllers, &mut repeats.commands);
         watches.configure(&controllers);
         Self {
             cell,
@@ -85,8 +82,7 @@ impl Egress {
             terms_led,
 
             untold_from: [None; 2],
-            repeats: Repeats::default(),
-            refusals,
+            repeats,
             watches,
             counts,
         }

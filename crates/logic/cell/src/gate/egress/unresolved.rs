@@ -140,10 +140,9 @@ impl Egress {
     /// Notes that committed records may be lost. A write that this node's chain lacks may then have
     /// been forwarded under such a record, whatever became of it here.
     pub(in crate::gate) fn handle_possible_loss(&mut self, now: Instant, log: &Log) {
-        self.refusals.tries.handle_gap(now);
         self.outcomes.doubt_drops_from(log.commit_len());
         self.deferred.clear();
-        self.repeats.handle_possible_loss();
+        self.repeats.handle_possible_loss(now);
     }
 
     /// Holds back each controller that an earlier leader may have sent to.

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
-use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Transport, Write, WriteRef};
+use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, Write, WriteRef};
 use qgate_consensus::{Consensus, Instant, Log, PEERS, Priority, Progress, micros, wire};
 use qgate_device::{EndedWrite, Presence, QueuedWrite, Requester};
-use qgate_repeats::{Kept, Policy, Try};
-use qgate_types::{DATAGRAM_AGE_MAX, Pdu};
+use qgate_types::Pdu;
 
 use super::{DeferredReply, Egress};
 use crate::gate::ingress::ReceiptBook;
@@ -72,7 +71,6 @@ impl Egress {
                 body.clear();
                 record.encode(body);
                 consensus.propose(host, &record, body, Instant::default());
-                self.repeats.handle_logged();
             }
         }
     }
@@ -105,7 +103,7 @@ impl Egress {
         index: u64,
         outcome: Outcome<&[u8]>,
     ) {
-        self.refusals.tries.end(now, index, &outcome);
+        self.repeats.commands.end_try(now, index, &outcome);
         self.controllers.resolve(log, index, &outcome);
         if outcome.is_final() {
             self.outcomes.handle_committed(index);
@@ -140,35 +138,7 @@ impl Egress {
     ) {
         let Proposal { condition, arrival, wait_us, delay_max, body, .. } = *proposal;
         let now = host.instant();
-        self.follow_tries(host.now, consensus.log(), consensus.log().len());
-        let telling = slot.filter(|&slot| self.controllers[slot].config.repeats.tells_of_drops);
-        let its_try = telling.map(|slot| Try::new(&record, slot, arrival.min(now)));
-        // A datagram needs no connection, so any may be as old as ARP can make it.
-        let is_datagram = record.session.is_some_and(|it| it.transport == Transport::Udp);
-        let open_for = Duration::from_micros(proposal.open_us.into());
-        let opened_at = arrival - if is_datagram { DATAGRAM_AGE_MAX } else { open_for };
-        let policy = slot.map(|slot| {
-            let config = &self.controllers[slot].config;
-            let is_broadcast = record.unit == 0 && config.broadcast_unit_0;
-            Policy { is_broadcast, ..config.repeats.policy(record.pdu) }
-        });
-        self.repeats.crossings.has_datagrams |= is_datagram;
-        let kept = slot.zip(policy).and_then(|it| Kept::new(&record, it, arrival.min(now)));
-        let deadline = proposal.deadline.and_then(|cutoff| {
-            if its_try.is_some_and(|it| self.refusals.tries.may_be_withdrawn(it, opened_at)) {
-                return Err(DropReason::Duplicate);
-            }
-            if self.repeats.is_over_its_share(record.station.ip()) {
-                return Err(DropReason::Overload);
-            }
-            // Its retry may lie in history that this process has never read.
-            let log = consensus.log();
-            if kept.is_some_and(|it| log.base() > 0 && it.may_precede(log.expires_at(0))) {
-                return Err(DropReason::Held);
-            }
-            let write = (&record, policy.unwrap_or_default());
-            self.repeats.check_not_outrun(consensus, write, (arrival, cutoff))
-        });
+        let (candidate, deadline) = self.admit(host, consensus, (&record, slot), proposal);
         let is_judged = !matches!(condition, Condition::Refused)
             && !matches!(deadline, Err(DropReason::Denied | DropReason::OutOfRange));
         let not_before = now + Duration::from_micros(wait_us.into());
@@ -192,11 +162,8 @@ impl Egress {
             && links.iter().all(|&link| host.link(link).has_fresh_lease(now, &host.timing));
         let write = consensus.propose_write(host, &Record::Write(record), body, expires, is_leased);
         host.journal.note(self.cell, write, Progress::Queued);
-        self.repeats.push(now, consensus, (write.index, record.station.ip()), arrival.min(now));
-        self.refusals.push(now, write.index, its_try.filter(|_| is_judged));
-        if let (true, Ok(slot), Some(policy)) = (is_judged, slot, policy) {
-            self.screen(host, consensus, (write.index, slot), (policy, kept));
-        }
+        let is_suspect =
+            self.screen(host, consensus, (write.index, expires), (candidate, is_judged));
 
         let queued = admitted.and_then(|(slot, deadline)| {
             let (unit, pdu) = (record.unit, Pdu::from_slice(record.pdu));
@@ -219,7 +186,7 @@ impl Egress {
                     station: record.station.into(),
                     has_own_id: record.session.is_some_and(|it| it.ids.has_ids()),
                     may_command: self.controllers[slot].config.is_commanded_by(&record),
-                    is_suspect: self.repeats.is_suspect(write.index),
+                    is_suspect,
                     leases: is_leased.then_some(links),
                 },
             )
@@ -253,10 +220,9 @@ impl Egress {
         assert!(outcome.is_final(), "the appender knows what became of its write");
         let (mut outcome, mut has_earlier_try) = (outcome, false);
         if let Outcome::Dropped(reason) = &mut outcome {
-            *reason = self.last_verdict(host, consensus, write.index, *reason);
-            has_earlier_try = !self.refusals.tries.refuse(write.index, *reason);
+            (*reason, has_earlier_try) = self.last_verdict(host, consensus, write.index, *reason);
         }
-        self.refusals.tries.end(host.instant(), write.index, &outcome);
+        self.repeats.commands.end_try(host.instant(), write.index, &outcome);
         let lateness = self.outcomes.marks.get(write);
         host.journal.note(self.cell, write, Progress::ended(outcome, lateness));
         self.counts.forwarded += u64::from(matches!(outcome, Outcome::Forwarded { .. }));

@@ -1,105 +1,25 @@
-//! Each rule for repeats, on a short log.
+//! A frame that equals an earlier one on a connection.
 
 use std::time::Duration;
 
 use qgate_chain::IdStyle::{Changing, Counting, Opening};
 use qgate_chain::{
-    Answer, Attempt, DropReason, IdStyle, Origin, Outcome, Receipt, Receipts, Session, Statement,
-    Unsettled, WallTime, Write, WriteVersion,
+    Answer, Attempt, DropReason, IdStyle, Outcome, Receipt, Session, Unsettled, Write,
 };
 use qgate_repeats::Verdict::{Ambiguous, New, WaitFor};
-use qgate_repeats::{Ages, Commands, Policy, Verdict, Witnesses};
-use qgate_types::Instant;
+use qgate_repeats::{Ages, Policy, Verdict};
 
-const ANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1, answer: Answer::Echo };
+use crate::{ANSWERED, DEADLINE, Leader, ONCE, USUAL, at, write};
+
 const UNANSWERED: Outcome<&[u8]> = Outcome::Forwarded { waited_us: 1, answer: Answer::Unknown };
-const USUAL: Policy = Policy { window_max: None, runs_once: false, is_broadcast: false };
-const ONCE: Policy = Policy { runs_once: true, ..USUAL };
-const DEADLINE: Duration = Duration::from_millis(50);
-
-/// A leader, whose monotonic clock agrees with the writes' own times.
-struct Leader {
-    commands: Commands,
-    len: u64,
-    node: Node,
-}
-
-/// The node that took the earlier writes.
-#[derive(Default)]
-struct Node {
-    is_alive: bool,
-    forgot_names: bool,
-    asked: Vec<u64>,
-    given_up: Vec<u64>,
-}
-
-impl Witnesses for Node {
-    fn share_device(&self, original: &Attempt, write: &Attempt) -> Option<bool> {
-        (!self.forgot_names).then_some(original.controller == write.controller)
-    }
-
-    fn can_ask(&self, _: &Attempt) -> bool {
-        self.is_alive
-    }
-
-    fn give_up(&mut self, original: &Attempt) {
-        self.given_up.push(original.index);
-    }
-
-    fn ask(&mut self, original: &Attempt) {
-        self.asked.push(original.index);
-    }
-}
 
 impl Leader {
     /// Its log has one write, at index 1 and under id 700.
     fn after(ids: IdStyle, outcome: Option<Outcome<&[u8]>>) -> Self {
-        let commands = Commands::inherit(&Unsettled::default(), |_| Instant(0));
-        let mut leader = Self { commands, len: 1, node: Node::default() };
+        let mut leader = Self::new();
         assert_eq!(leader.log(write(0, 700, Session::new(1, 699, ids)), USUAL), New);
-        outcome.into_iter().for_each(|it| leader.commands.learn(Statement::Outcome(1, it)));
+        outcome.into_iter().for_each(|it| leader.end(1, it));
         leader
-    }
-
-    fn log(&mut self, write: Write<'_>, policy: Policy) -> Verdict {
-        self.log_at(at(write.time.0 / 1000), write, policy)
-    }
-
-    fn log_at(&mut self, came: Instant, write: Write<'_>, policy: Policy) -> Verdict {
-        self.commands.push(
-            came,
-            Attempt::of(self.len, &write).unwrap(),
-            (write.station.ip(), came),
-        );
-        self.len += 1;
-        self.judge_again(policy)
-    }
-
-    fn judge_again(&mut self, policy: Policy) -> Verdict {
-        self.commands.judge(Instant(0), (self.len - 1, policy), New, &mut self.node)
-    }
-
-    fn settle(&mut self, index: u64, receipt: Receipt) {
-        self.commands.learn(Statement::Receipts(Receipts::of(index, receipt)));
-    }
-}
-
-fn at(ms: i64) -> Instant {
-    Instant(ms as u64 * 1_000_000)
-}
-
-fn write(ms: i64, transaction: u16, session: Session<'static>) -> Write<'static> {
-    Write {
-        origin: Origin { incarnation: 1, sequence: 0 },
-        time: WallTime(ms * 1000),
-        version: WriteVersion::V2 { resendable: false, early_ms: 0, denied: false },
-        session: Some(session),
-        station: ([10, 0, 0, 1], session.number as u16).into(),
-        station_name: "",
-        controller: "doser",
-        unit: 1,
-        transaction,
-        pdu: &[6, 0, 1, 0, 1],
     }
 }
 
@@ -128,7 +48,7 @@ fn a_frame_that_looks_like_a_resend_waits_for_the_receipt_like_any_other() {
     leader.node.is_alive = true;
     assert_eq!(leader.log(write(5, 700, Session::new(2, 2, Changing)), USUAL), WaitFor(1));
     leader.settle(1, Receipt::Delivered);
-    assert_eq!(leader.judge_again(USUAL), New);
+    assert_eq!(leader.judge_again(), New);
 }
 
 #[test]
@@ -148,11 +68,12 @@ fn only_the_same_command_is_held_back() {
 #[test]
 fn a_receipt_settles_a_write_and_a_timeout_only_lets_its_retry_run() {
     for kind in Receipt::ALL {
-        let (mut leader, has_timed_out) =
-            (Leader::after(Counting, Some(UNANSWERED)), kind == Receipt::TimedOut);
-        leader.settle(1, kind);
-        assert_eq!(leader.log(again(3000, 700), USUAL), New);
-        assert_eq!(leader.judge_again(ONCE), if has_timed_out { Ambiguous(1) } else { New });
+        let at_run_once = if kind == Receipt::TimedOut { Ambiguous(1) } else { New };
+        for (policy, verdict) in [(USUAL, New), (ONCE, at_run_once)] {
+            let mut leader = Leader::after(Counting, Some(UNANSWERED));
+            leader.settle(1, kind);
+            assert_eq!(leader.log(again(3000, 700), policy), verdict);
+        }
     }
 }
 
@@ -161,13 +82,13 @@ fn a_repeat_has_a_live_node_asked_once_and_waits_for_its_word() {
     for (receipt, verdict) in [(Some(Receipt::Delivered), New), (None, Ambiguous(1))] {
         let mut leader = Leader::after(Opening, Some(ANSWERED));
         leader.node.is_alive = true;
-        assert_eq!([leader.log(again(5, 700), USUAL), leader.judge_again(USUAL)], [WaitFor(1); 2]);
+        assert_eq!([leader.log(again(5, 700), USUAL), leader.judge_again()], [WaitFor(1); 2]);
         assert_eq!(leader.node.asked, [1]);
         match receipt {
             Some(receipt) => leader.settle(1, receipt),
             None => leader.commands.handle_no_receipt(1),
         }
-        assert_eq!(leader.judge_again(USUAL), verdict);
+        assert_eq!(leader.judge_again(), verdict);
     }
 }
 
@@ -182,12 +103,7 @@ fn equal_frames_on_two_connections_take_turns_however_soon_they_come() {
 fn at_a_run_once_address_a_receipt_frees_no_frame_that_came_before_its_write_was_logged() {
     for (ms, verdict) in [(1990, Ambiguous(2)), (2002, Ambiguous(2)), (2003, New)] {
         let mut leader = Leader::after(Opening, Some(Outcome::Dropped(DropReason::Late)));
-        leader.commands.push(
-            at(2002),
-            Attempt::of(2, &again(2000, 1)).unwrap(),
-            ([10, 0, 0, 1].into(), at(2000)),
-        );
-        leader.len += 1;
+        leader.log_at([at(2000), at(2002)], again(2000, 1), USUAL);
         leader.settle(2, Receipt::Delivered);
         assert_eq!(leader.log(write(ms, 701, Session::new(1, 700, Counting)), ONCE), verdict);
     }
@@ -198,17 +114,14 @@ fn nor_one_that_its_connection_sent_while_that_write_was_open() {
     let mut leader = Leader::after(Counting, None);
     assert_eq!(leader.log(write(20, 701, Session::new(1, 700, Counting)), ONCE), WaitFor(1));
     leader.settle(1, Receipt::Delivered);
-    assert_eq!(leader.judge_again(ONCE), Ambiguous(1));
+    assert_eq!(leader.judge_again(), Ambiguous(1));
 }
 
 #[test]
 fn a_retry_at_a_run_once_address_costs_its_open_original_the_receipt() {
     for (policy, ms, given_up) in [(ONCE, 100, &[1][..]), (ONCE, 99, &[]), (USUAL, 300, &[])] {
         let mut leader = Leader::after(Changing, None);
-        assert_eq!(
-            [leader.log(again(ms, 700), policy), leader.judge_again(policy)],
-            [WaitFor(1); 2]
-        );
+        assert_eq!([leader.log(again(ms, 700), policy), leader.judge_again()], [WaitFor(1); 2]);
         assert_eq!(leader.node.given_up, given_up);
     }
 }
@@ -235,7 +148,7 @@ fn a_step_of_a_wall_clock_ends_no_window() {
     for wall_ms in [86_400_000, 0, -11_000] {
         let retry = write(wall_ms, 700, Session::new(1, 700, Opening));
         let mut leader = Leader::after(Opening, Some(Outcome::InDoubt));
-        assert_eq!(leader.log_at(at(500), retry, USUAL), Ambiguous(1));
+        assert_eq!(leader.log_at([at(500); 2], retry, USUAL), Ambiguous(1));
     }
 }
 
@@ -281,7 +194,7 @@ fn only_a_repeat_that_got_the_answer_settles_its_original() {
     ] {
         let mut leader = Leader::after(Counting, Some(ANSWERED));
         leader.log(again(3000, 700), USUAL);
-        leader.commands.learn(Statement::Outcome(2, Outcome::Dropped(reason)));
+        leader.end(2, Outcome::Dropped(reason));
         leader.settle(2, receipt);
         assert_eq!(leader.log(again(6000, 700), USUAL), verdict);
     }
@@ -317,7 +230,7 @@ fn no_flood_of_settled_writes_makes_it_forget_one_that_is_needed() {
     for is_settled in [false, true] {
         let mut leader = Leader::after(Counting, Some(UNANSWERED));
         leader.log(Write { unit: 2, ..again(3000, 700) }, ONCE);
-        leader.commands.learn(Statement::Outcome(2, ANSWERED));
+        leader.end(2, ANSWERED);
         if is_settled {
             leader.settle(2, Receipt::Delivered);
         }
@@ -361,18 +274,14 @@ fn a_write_is_dated_by_the_earliest_word_that_covers_it() {
 }
 
 #[test]
-fn an_answer_that_is_no_echo_outlasts_compaction() {
-    let mut unsettled = Unsettled::default();
-    for (index, pdu) in [(1, &[0x86, 6][..]), (2, &[0x86, 4])] {
-        unsettled.push(Attempt::of(index, &again(0, 1)).unwrap(), ());
-        unsettled.learn(Statement::Outcome(
-            index,
-            Outcome::Forwarded { waited_us: 1, answer: Answer::Pdu(pdu) },
-        ));
+fn an_answer_that_is_no_echo_counts_as_an_answer() {
+    let rejected = Outcome::Forwarded { waited_us: 1, answer: Answer::Pdu(&[0x86, 4][..]) };
+    for (outcome, verdict) in [(rejected, Ambiguous(1)), (UNANSWERED, WaitFor(1))] {
+        let mut leader = Leader::after(Counting, Some(outcome));
+        leader.node.is_alive = true;
+        leader.commands.tidy(at(100), DEADLINE);
+        assert_eq!(leader.log(write(500, 700, Session::new(1, 700, Counting)), USUAL), verdict);
     }
-    unsettled.learn(Statement::Receipts(Receipts::of(1, Receipt::Delivered)));
-    unsettled.compact(|_, ()| false);
-    assert_eq!(unsettled.answer(&unsettled.attempts()[0].0), Some(Answer::Pdu(&[0x86, 4][..])));
 }
 
 #[test]
@@ -392,7 +301,9 @@ fn a_host_that_floods_the_unsettled_writes_gets_no_more_room_until_some_are_sett
     let hosts = [[10, 0, 0, 1], [10, 0, 0, 2]].map(std::net::IpAddr::from);
     let over_their_shares = |leader: &mut Leader| {
         leader.commands.count_shares();
-        hosts.map(|it| leader.commands.is_over_its_share(it))
+        hosts.map(|it| {
+            leader.admit(Write { station: (it, 1).into(), ..again(1, 1) }, USUAL).is_err()
+        })
     };
     for index in 2..=32_768_u32 {
         if index == 32_768 {
