@@ -21,5 +21,7 @@ And every cell that is removed keeps the rest, whether or not it was being left.
 ## Cost
 Two more system calls when the node closes a live connection.
 
-## What is left
-A connection that must end with a reset or with TLS's `close_notify` is not shut down first, so its count can still miss what comes during such a stall.
+## The rest, fixed later
+A connection that had to end with a reset, or with TLS's `close_notify`, was at first not shut down, so its count could still miss what came during such a stall.
+A TLS connection now sends its `close_notify` and is then shut down like a plain one. One that is to be reset gets a socket filter that keeps nothing, so the kernel acknowledges no more and sends no FIN.
+`a_socket_that_is_shut_down_for_a_reset_takes_no_more_bytes_and_sends_no_fin` tests the filter. No test stalls a node as it closes a TLS connection.

@@ -79,7 +79,6 @@ impl<N: Network> Stations<N> {
             tracing::warn!(%station, count, "reset a connection whose station was out of reach");
         }
         N::reset_on_close(&mut self.endpoints[slot].socket);
-        self.endpoints[slot].is_reset = true;
         self.close(engine, slot);
     }
 }

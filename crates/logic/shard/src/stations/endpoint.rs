@@ -35,7 +35,6 @@ pub(super) struct Endpoint<N: Network> {
     pub(super) queued_to_read: bool,
     /// How many bytes its socket refused at the last send.
     pub(super) unsent_bytes: usize,
-    pub(super) is_reset: bool,
     pub(super) admission: Admission,
     pub(super) flow: Flow,
     /// Its new polls are refused, since its queue keeps the address on a node that is stopping.
@@ -90,7 +89,6 @@ impl<N: Network> Endpoint<N> {
             look_at: Instant::NEVER,
             queued_to_read: false,
             unsent_bytes: 0,
-            is_reset: false,
             admission: Admission::default(),
             flow: Flow::Open,
             sheds_polls: false,

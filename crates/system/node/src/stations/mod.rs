@@ -9,7 +9,7 @@ mod tls;
 mod udp;
 
 use std::io;
-use std::net::{Shutdown, SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
@@ -148,8 +148,11 @@ impl Network for StationSockets {
     }
 
     fn shut_down(socket: &mut StationSocket) -> bool {
-        // TLS has yet to send its `close_notify`. Linux refuses bytes only once both sides are shut.
-        matches!(socket, StationSocket::Tcp(it) if it.stream.shutdown(Shutdown::Both).is_ok())
+        match socket {
+            StationSocket::Tcp(it) => it.shut_down(),
+            StationSocket::Tls(it) => it.shut_down(),
+            StationSocket::Udp(_) => false,
+        }
     }
 
     fn park(socket: &mut StationSocket) -> io::Result<SocketState> {

@@ -39,7 +39,6 @@ pub(crate) struct TlsStation {
     unsent: usize,
     /// Where each unacknowledged send ends, in the socket's bytes and in the plain text.
     sends: VecDeque<(u64, u64)>,
-    is_reset: bool,
 }
 
 impl TlsStation {
@@ -50,7 +49,7 @@ impl TlsStation {
         greeted_at: Now,
         seen_until: Instant,
     ) -> Self {
-        let (encrypted, acknowledged, unsent, sends, is_reset) = Default::default();
+        let (encrypted, acknowledged, unsent, sends) = Default::default();
         Self {
             records,
             peer,
@@ -62,7 +61,6 @@ impl TlsStation {
             acknowledged,
             unsent,
             sends,
-            is_reset,
         }
     }
 
@@ -71,8 +69,21 @@ impl TlsStation {
     }
 
     pub(crate) fn reset_on_close(&mut self) {
-        self.is_reset = true;
         self.records.tcp.reset_on_close();
+    }
+
+    /// As [`TcpSocket::shut_down`], after which nothing can be sent.
+    pub(crate) fn shut_down(&mut self) -> bool {
+        self.notify_of_close();
+        self.records.tcp.shut_down()
+    }
+
+    /// rustls sends that alert only once.
+    fn notify_of_close(&mut self) {
+        if !self.records.tcp.is_reset && self.unsent == 0 {
+            self.records.tls.send_close_notify();
+            _ = self.records.flush();
+        }
     }
 
     /// Reads until it has `len` bytes of plain text, or the socket has no more.
@@ -182,9 +193,6 @@ impl Socket for TlsStation {
 
 impl Drop for TlsStation {
     fn drop(&mut self) {
-        if !self.is_reset && self.unsent == 0 {
-            self.records.tls.send_close_notify();
-            _ = self.records.flush();
-        }
+        self.notify_of_close();
     }
 }
