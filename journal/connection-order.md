@@ -1,5 +1,7 @@
 # A connection's order is kept where it arrives
 
+The rules hold, but the lists that kept them are now [one ring](one-ring-for-a-connection.md).
+
 ## The problem
 
 A station may write a command and then read a status, so a connection's requests must take effect in order.

@@ -1,5 +1,7 @@
 # What the stations' side costs
 
+This declined to move a connection's order into its session. [One ring](one-ring-for-a-connection.md) has since replaced that design.
+
 ## The problem
 Reading the stations and replying took [17% of a full node](capacity.md). The aim was to halve that, and to remove 2,000 lines. **Both were missed.**
 
