@@ -27,11 +27,11 @@ pub use host::{Host, Identity};
 pub use journal::{Ballot, Journal, KeptKey, Lateness, NoDisk, Progress, Restored};
 pub use link::{Awaited, ClockBound, Link};
 pub use priority::Priority;
+pub use qgate_types::Fifo;
 pub use qgate_types::{
     CONNECT_TIME, FAILED_LEAD_PAUSE, MEMORY, PATIENCE, RETRY_GAP, RIVAL_PATIENCE, Timing,
 };
 pub use qgate_types::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
-pub use qgate_types::{Fifo, InlineFifo};
 pub use qgate_types::{Instant, Now, drift, micros};
 pub use report::{DeclareError, Doubt, MoveError, Parting, Past, Phase, RestartWait};
 pub use status::{Cable, Connectivity, ControllerSet, Fitness, Health, Status};

@@ -84,7 +84,7 @@ pub trait Io<J: Journal> {
     ) -> Result<Progress, Self::Error>;
 
     /// Tells the engine of each address whose standing has changed.
-    fn take_standings(&mut self, engine: &mut Engine<J>, now: Now);
+    fn take_standings(&mut self, engine: &mut Engine<J>);
 
     /// Starts to flush the batch that the engine has closed. It may wait that long for more writes.
     fn flush(&mut self, journal: &mut J, urgency: Urgency, wait_max: Duration);

@@ -27,42 +27,25 @@ pub enum Timer {
     Handover,
 }
 
-impl Timer {
-    const ALL: [Self; 9] = [
-        Self::Sweep,
-        Self::Engine,
-        Self::Peers,
-        Self::Lines,
-        Self::Answers,
-        Self::Pings,
-        Self::Probes,
-        Self::Receipts,
-        Self::Handover,
-    ];
-}
-
 impl<J: Journal, N: Network> Shard<J, N> {
     /// The timer that is due first, and when. That may be in the past.
     pub fn next_timer(&self, io: &impl Io<J, Network = N>) -> (Instant, Timer) {
+        let Self { engine, stations, lines, .. } = self;
         let sweep = (self.sweep_at, Timer::Sweep);
         // An engine asks to be woken for every beat, which one without cells can do without.
-        if !self.engine.has_cells() {
+        if !engine.has_cells() {
             return sweep;
         }
-        Timer::ALL.into_iter().map(|timer| (self.due_at(io, timer), timer)).fold(sweep, Ord::min)
-    }
-
-    fn due_at(&self, io: &impl Io<J, Network = N>, timer: Timer) -> Instant {
-        match timer {
-            Timer::Sweep => self.sweep_at,
-            Timer::Engine => self.engine.wake_at(),
-            Timer::Peers => io.peers_due_at(&self.engine),
-            Timer::Lines => self.lines.wake_at(),
-            Timer::Answers => self.stations.answers_due_at(self.engine.peek_sessions()),
-            Timer::Pings => self.stations.pings_due_at(),
-            Timer::Probes => self.stations.probes_due_at(),
-            Timer::Receipts => self.stations.chase_due_at(),
-            Timer::Handover => self.stations.handover_due_at(),
-        }
+        let others = [
+            (engine.wake_at(), Timer::Engine),
+            (io.peers_due_at(engine), Timer::Peers),
+            (lines.wake_at(), Timer::Lines),
+            (stations.answers_due_at(engine.peek_sessions()), Timer::Answers),
+            (stations.pings_due_at(), Timer::Pings),
+            (stations.probes_due_at(), Timer::Probes),
+            (stations.chase_due_at(), Timer::Receipts),
+            (stations.handover_due_at(), Timer::Handover),
+        ];
+        others.into_iter().fold(sweep, Ord::min)
     }
 }

@@ -104,14 +104,14 @@ impl CellAddresses {
     }
 
     /// Tells the engine of each standing that has changed.
-    pub(crate) fn report(&mut self, engine: &mut Engine, now: Now) {
+    pub(crate) fn report(&mut self, engine: &mut Engine) {
         if !self.watch.has_news() {
             return;
         }
         for (&address, (cell, told)) in &mut self.told {
             let standing = self.watch.state(address).standing;
             if std::mem::replace(told, standing) != standing {
-                engine.handle_standing(now, *cell, address, standing);
+                engine.handle_standing(crate::clock::now(), *cell, address, standing);
             }
         }
     }

@@ -75,8 +75,8 @@ impl Io<MeteredLog> for System {
         Ok(Progress::More)
     }
 
-    fn take_standings(&mut self, engine: &mut Engine, now: Now) {
-        self.addresses.report(engine, now);
+    fn take_standings(&mut self, engine: &mut Engine) {
+        self.addresses.report(engine);
     }
 
     fn flush(&mut self, journal: &mut MeteredLog, urgency: Urgency, wait_max: Duration) {

@@ -114,6 +114,8 @@ impl Carrier {
     /// Sends all that is due, as far as the sockets take it.
     pub(super) fn send(&mut self, now: Instant) -> io::Result<()> {
         match &mut self.datagrams {
+            // On a sound link that is one probe a second.
+            _ if now < self.conduit.wake_at(false) => {}
             Ok(datagrams) => datagrams.send_all(|out| self.conduit.poll_datagram(now, out)),
             Err(_) => while self.conduit.poll_datagram(now, &mut Vec::new()) {},
         }

@@ -85,7 +85,7 @@ impl Io<Journal> for System<'_> {
         Ok(Progress::More)
     }
 
-    fn take_standings(&mut self, engine: &mut Engine, _: Now) {
+    fn take_standings(&mut self, engine: &mut Engine) {
         while self.take(engine, Source::Addresses) == Progress::More {}
     }
 

@@ -10,7 +10,7 @@ use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use qgate_chain::{DropReason, Outcome};
-use qgate_consensus::{CellKey, InlineFifo, Instant, Log};
+use qgate_consensus::{CellKey, Fifo, Instant, Log};
 use qgate_device::{Device, Presence, QueuedWrite, StationKey, Transit, is_unanswered};
 
 use self::identity::{FormerName, List};
@@ -34,7 +34,7 @@ pub(crate) struct Controllers {
     /// Those of the earlier lists in which every name meant the device that it means now.
     digests_alike: Vec<u64>,
     /// The index and slot of each queued write whose record isn't committed.
-    uncommitted: InlineFifo<(u64, usize), 3>,
+    uncommitted: Fifo<(u64, usize)>,
     /// The slots that have been given out for a change, by bit, since their work was announced.
     /// All from 63 on share the last bit.
     touched: u64,
@@ -58,7 +58,7 @@ impl Controllers {
             listings: Box::default(),
             digest: 0,
             digests_alike: Vec::new(),
-            uncommitted: InlineFifo::default(),
+            uncommitted: Fifo::default(),
             touched: 0,
             troubled: 0,
             occupied: 0,
@@ -162,7 +162,7 @@ impl Controllers {
     }
 
     pub(in crate::gate) fn handle_truncated(&mut self, len: u64) {
-        self.uncommitted.retain(|&mut (index, _)| index < len);
+        self.uncommitted.retain(|&(index, _)| index < len);
     }
 
     /// Whether such an outcome could change any controller's holds.
