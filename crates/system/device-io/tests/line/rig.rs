@@ -77,6 +77,7 @@ pub(crate) struct Script {
     pub(crate) waiting: VecDeque<Dispatch>,
     /// All that it has queued, by the number that stands for a record or a turn.
     orders: Vec<Order>,
+    ended: usize,
     arrivals: HashMap<u64, Instant>,
     pub(crate) reached: Option<bool>,
     pub(crate) is_working: bool,
@@ -320,6 +321,7 @@ impl Script {
     }
 
     fn settle(&mut self, order: Order, fate: Fate) {
+        self.ended += 1;
         let is_right = fate == Fate::AnsweredWith(answer_to(&order.pdu));
         let earlier = self.fates.insert(order, if is_right { Fate::Answered } else { fate });
         assert_eq!(earlier, None, "a request ends once");
@@ -340,12 +342,11 @@ impl Script {
     /// Puts what is new in the device's queue, and says whether there was anything.
     fn fill(&mut self, device: &mut Device, now: Instant) -> bool {
         let (clock, before) = (Clock::at(now), self.waiting.len());
-        let may_enter = |next: &Dispatch, device: &Device, keeps_order: bool| {
-            !(keeps_order && matches!(next, Dispatch::Poll(_)) && device.queue.has_writes())
-        };
-        while let Some(next) =
-            self.waiting.pop_front_if(|it| may_enter(it, device, self.keeps_order))
-        {
+        // A flood's backlog waits here, since the queue would refuse polls.
+        while let Some(next) = self.waiting.pop_front_if(|next| {
+            let is_behind_write = matches!(next, Dispatch::Poll(_)) && device.queue.has_writes();
+            self.orders.len() < self.ended + 1000 && !(self.keeps_order && is_behind_write)
+        }) {
             match next {
                 Dispatch::Demand(demand) => device.queue.demand(demand),
                 Dispatch::Poll(order) => {
@@ -356,11 +357,7 @@ impl Script {
                     let asker =
                         Asker { requester, station, connection, route: 0, outlasts_route: false };
                     let read = (order.unit, &order.pdu[..]);
-                    if device.push_poll(clock, &Timing::new(DEADLINE), read, asker).is_some() {
-                        // It waits here until the queue has room.
-                        self.waiting.push_front(Dispatch::Poll(order));
-                        break;
-                    }
+                    assert!(device.push_poll(clock, &Timing::new(DEADLINE), read, asker).is_none());
                 }
                 Dispatch::Write(Permit(order, deadline)) => {
                     let requester = self.enter(&order);

@@ -280,6 +280,7 @@ fn a_broadcast_is_sent_once_and_its_silence_is_no_fault() {
         }
     });
     let mut rig = Rig::new(device.address, |_| {});
+    rig.queue.forgets_holds = true;
     assert_eq!(rig.write(0), Fate::Delivered);
     rig.assert_advice("broadcast_unit_0");
 
