@@ -11,10 +11,10 @@ use qgate_types::Instant;
 /// How requests and replies look on one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Codec {
-    /// Modbus TCP with our own ids, which the device echoes.
-    Ids,
-    /// Modbus TCP with a device whose ids mean nothing. It may insist on one.
-    Order(Option<u16>),
+    /// Modbus TCP. A device whose ids mean nothing may insist on one.
+    Tcp {
+        fixed_transaction: Option<u16>,
+    },
     Rtu,
 }
 
@@ -51,8 +51,9 @@ pub(crate) enum Garbled {
 impl Codec {
     pub(crate) fn of(controller: &Controller) -> Self {
         match controller.protocol {
-            _ if controller.has_ids() => Self::Ids,
-            Protocol::Tcp | Protocol::Udp => Self::Order(controller.fixed_transaction),
+            Protocol::Tcp | Protocol::Udp => {
+                Self::Tcp { fixed_transaction: controller.fixed_transaction }
+            }
             Protocol::RtuOverTcp => Self::Rtu,
         }
     }
@@ -63,7 +64,7 @@ impl Codec {
     /// few, or echoes only one byte, doesn't hit on the id of another request.
     pub(crate) fn next_transaction(self, previous: u16) -> u16 {
         match self {
-            Self::Order(Some(fixed)) => fixed,
+            Self::Tcp { fixed_transaction: Some(fixed) } => fixed,
             _ => previous.wrapping_add(0x9e37),
         }
     }
@@ -82,7 +83,7 @@ impl Codec {
     pub(crate) fn encode(self, request: Frame<'_>, out: &mut Vec<u8>) {
         match self {
             Self::Rtu => rtu::Frame { unit: request.unit, pdu: request.pdu }.encode(out),
-            Self::Ids | Self::Order(_) => request.encode(out),
+            Self::Tcp { .. } => request.encode(out),
         }
     }
 }

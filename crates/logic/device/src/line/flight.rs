@@ -7,7 +7,7 @@ use qgate_modbus::Frame;
 use qgate_types::{Instant, drift};
 
 use crate::border::RequestEvent;
-use crate::line::connection::Trail;
+use crate::line::connection::{Arrival, Doubt, Trail};
 use crate::line::health::Circumstance;
 use crate::line::step::Step;
 use crate::request::{Permit, WriteResult};
@@ -35,27 +35,11 @@ pub(crate) struct Flight {
     pub(crate) timeout_at: Instant,
     /// The probe's turn when it was sent.
     pub(crate) turn: u64,
-    /// Whether the kernel got it so late that the fence may have stopped it.
-    pub(crate) has_missed_fence: bool,
-    /// Whether it was seen unacknowledged for longer than devices usually take.
-    pub(crate) was_ack_delayed: bool,
-    /// The last time that it was seen unacknowledged on a path that passed nothing.
-    pub(crate) stalled_at: Option<Instant>,
-    /// Whether it's a quick device's write that is unacknowledged near its deadline.
-    pub(crate) is_watched: bool,
-    /// The last time that it was seen unacknowledged while a ping went unanswered too.
-    pub(crate) missing_at: Instant,
-    /// The first time by which a write is known to have arrived, if that was before its end.
-    pub(crate) arrived_by: Instant,
     /// Whether no answer is expected.
     pub(crate) is_broadcast: bool,
-    /// Whether a serial adapter has sent its bytes back.
-    pub(crate) is_echoed: bool,
-    /// A reply with the wrong size or address, which is its own unless a better one comes in time.
-    pub(crate) odd_reply: Option<Vec<u8>>,
-    /// That reply may be a copy of the one before, so time alone doesn't make it its own.
-    pub(crate) needs_proof: bool,
     pub(crate) circumstance: Circumstance,
+    pub(crate) arrival: Arrival,
+    pub(crate) doubt: Doubt,
     pub(crate) trail: Trail,
 }
 
@@ -128,11 +112,11 @@ impl Flight {
             let due_at = permit.deadline + timing.wire_margin();
             // This node's clock may be slow.
             let sure_by = due_at - drift(timing.deadline);
-            let missing_at = self.missing_at.max(self.sent_at);
+            let missing_at = self.arrival.missing_at.max(self.sent_at);
             if missing_at > due_at {
                 let late_us = micros(missing_at.since(due_at));
                 step.tell(RequestEvent::Late(permit.write, Lateness::Late { late_us }));
-            } else if let arrived_by = self.arrived_by.min(step.sockets.now())
+            } else if let arrived_by = self.arrival.arrived_by.min(step.sockets.now())
                 && arrived_by > sure_by
             {
                 let within_us = micros(arrived_by.since(sure_by));

@@ -42,9 +42,9 @@ pub struct Report {
     pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
-    /// How long it has lately taken over a request.
+    /// What an answer takes at present.
     pub answer_time: Duration,
-    /// How long a gateway last took to give exception 11, even if that was too late.
+    /// How long a gateway last took to say with exception 11 that a unit gave no answer, even past the timeout.
     pub dead_unit_time: Option<Duration>,
     /// Whether the diagnosis rests on that time alone.
     pub is_only_slow: bool,
@@ -194,7 +194,7 @@ impl Refusal {
         let put_off = |(unit, function)| Self::PutOff { unit, function };
         (profile.settings.lacks_echoes().then_some(Self::Echoes))
             .or_else(|| profile.slow_commands.refused().next().map(put_off))
-            .or_else(|| profile.debts.unserved().map(Self::Unproven))
+            .or_else(|| profile.debts()?.unserved().map(Self::Unproven))
     }
 }
 
@@ -237,12 +237,12 @@ pub(crate) struct Diagnostics {
     excused_from: [Option<Instant>; Circumstance::Ordinary as usize + 1],
     /// The unit of the latest write and how many in a row a gateway has failed, and when.
     gateway_failures: Option<((u8, u32), Instant)>,
+    dead_unit_time: Option<Duration>,
     /// How many writes in a row have had exception 4, and since when.
     failed_writes: u32,
     failing_since: Instant,
     /// When its connection was last ended for one station's loss, perhaps at another's cost.
     pub(crate) hung_up_at: Option<Instant>,
-    dead_unit_time: Option<Duration>,
     /// When this node took the device over from another.
     pub(crate) taken_over_at: Option<Instant>,
     quiet_until: Instant,
@@ -272,13 +272,6 @@ impl Diagnostics {
         self.silences_in_row = self.silences_in_row.saturating_add(is_owed.into());
     }
 
-    /// Notes how long a reply `took`, if it is a gateway's word that a unit is dead.
-    pub(crate) fn note_dead_unit(&mut self, pdu: &[u8], took: Duration) {
-        if Exception::of_reply(pdu) == Some(Exception::GATEWAY_NO_ANSWER) {
-            self.dead_unit_time = Some(took);
-        }
-    }
-
     /// Notes that the device has closed a connection under a request.
     pub(crate) fn note_cut_off(&mut self) {
         self.cut_offs = self.cut_offs.saturating_add(1);
@@ -289,12 +282,19 @@ impl Diagnostics {
         self.has_timed_out || self.cut_offs >= FAILURES_MIN
     }
 
-    /// Notes an answer. Any write that gets through ends a gateway's failure, and so does a read of
+    /// Whether an answer that is no exception would change nothing but its [count](Self::count_answer).
+    pub(crate) fn is_well(&self) -> bool {
+        let failures = [self.cut_offs, self.silences_in_row, self.failed_writes];
+        failures == [0; 3] && !self.has_timed_out && self.gateway_failures.is_none()
+    }
+
+    /// Notes an answer, before it is counted. Any write that gets through ends a gateway's failure, and so does a read of
     /// the same unit.
     pub(crate) fn note_answer(&mut self, now: Instant, unit: u8, is_write: bool, pdu: &[u8]) {
         self.cut_offs = 0;
-        let is_first = std::mem::take(&mut self.silences_in_row) > 0;
-        self.answers_in_row = if is_first { 1 } else { self.answers_in_row.saturating_add(1) };
+        if std::mem::take(&mut self.silences_in_row) > 0 {
+            self.answers_in_row = 0;
+        }
         if let Some((trouble, _)) = &mut self.latest
             && let Trouble::NeverAnswered(hint) = trouble
         {
@@ -319,6 +319,13 @@ impl Diagnostics {
         }
     }
 
+    /// Notes how long a gateway took over a reply, if that is its word that a unit gave none.
+    pub(crate) fn note_gateway_time(&mut self, reply: &[u8], took: Duration) {
+        if Exception::of_reply(reply) == Some(Exception::GATEWAY_NO_ANSWER) {
+            self.dead_unit_time = Some(took);
+        }
+    }
+
     /// Whether it has just failed another write, in a series that began soon after a takeover.
     pub(crate) fn fails_successor(&mut self) -> bool {
         let has_news = self.failed_writes >= FAILURES_MIN;
@@ -326,7 +333,8 @@ impl Diagnostics {
         has_news && self.taken_over_at.is_some_and(|at| self.failing_since < at + SHOWN_FOR)
     }
 
-    pub(crate) fn note_answered_in(&mut self, circumstance: Circumstance) {
+    pub(crate) fn count_answer(&mut self, circumstance: Circumstance) {
+        self.answers_in_row = self.answers_in_row.saturating_add(1);
         self.excused_from[circumstance as usize].get_or_insert_default();
     }
 
@@ -407,18 +415,15 @@ impl Diagnostics {
             diagnosis,
             silent_for,
             answered_ago,
-            failing_for: None,
-            has_hung_up: self.hung_up_at.is_some_and(|at| now < at + SHOWN_FOR),
-            is_slow: false,
-            answer_time: Duration::ZERO,
             dead_unit_time: self.dead_unit_time,
+            has_hung_up: self.hung_up_at.is_some_and(|at| now < at + SHOWN_FOR),
             is_only_slow: too_slow.is_some() && trouble.is_none(),
             gateway_fails: recent(&self.gateway_failures, now)
                 .is_some_and(|&(_, count)| count >= FAILURES_MIN),
             connects,
             timeouts,
             bad_answers,
-            losses: Losses::default(),
+            ..Report::default()
         }
     }
 }

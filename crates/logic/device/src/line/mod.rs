@@ -44,7 +44,7 @@ use self::channel::{Channel, ChannelMode};
 use self::connection::DeviceConnection;
 use self::destination::Aim;
 use self::dialer::Dialer;
-use self::health::{LineState, Refusal, Report, Trouble};
+use self::health::{LineState, Refusal, Report};
 use self::onlookers::Onlookers;
 use self::pollers::Pollers;
 use self::profile::Profile;
@@ -57,8 +57,8 @@ use crate::{Device, Drive};
 
 /// The connections to one controller, for as long as the queue wants any.
 ///
-/// A line is *steady* while it has one sound connection and nothing is under way but traffic. A drive
-/// then looks only at that connection.
+/// A line is [*steady*](Profile::is_steady) while it has one sound connection and nothing is under way
+/// but ordinary traffic. A drive then only reads and fills that connection. Any other runs a review.
 pub(crate) struct Line {
     profile: Profile,
     connections: Connections,
@@ -85,8 +85,8 @@ struct Connections {
     /// What the queue was last told, and how many connections had been made by then.
     reached: Option<(bool, u64)>,
     workload: Workload,
-    /// What the connection for writes is to do, while the line is steady.
-    steady: Option<ChannelMode>,
+    /// What the last review gave the connection for writes to do.
+    mode: ChannelMode,
 }
 
 impl Line {
@@ -107,9 +107,9 @@ impl Line {
             is_released: false,
             reached: None,
             workload: Workload::default(),
-            steady: None,
+            mode: ChannelMode::Rest,
         };
-        let profile = Profile { settings, ..Profile::default() };
+        let profile = Profile::new(settings);
         Self { profile, connections, wake_at: Instant::default() }
     }
 
@@ -125,12 +125,10 @@ impl Line {
     /// Only reads the connection for writes. Says whether that has left nothing to do.
     pub(crate) fn receive(&mut self, device: &mut Device, drive: Drive<'_>) -> bool {
         let step = &mut Step::new(drive, device, &mut self.profile);
-        let connections = &mut self.connections;
-        connections.writes.receive(step);
-        let is_done = connections.writes.idle_since() == step.now && step.device.is_idle();
-        let Some(mode) = connections.steady_mode(step).filter(|_| is_done) else { return false };
-        self.wake_at = connections.follow_traffic(step, mode);
-        true
+        self.connections.writes.receive(step);
+        let is_done = step.device.is_idle() && self.connections.writes.idle_since() == step.now;
+        let wake_at = is_done.then(|| self.connections.stay_steady(step)).flatten();
+        wake_at.inspect(|&at| self.wake_at = at).is_some()
     }
 
     pub(crate) fn drive(&mut self, device: &mut Device, drive: Drive<'_>) -> bool {
@@ -146,7 +144,7 @@ impl Line {
 
     /// Whether it lacks ids, or may after new settings.
     pub(crate) fn may_lack_ids(&self) -> bool {
-        !self.profile.settings.has_ids() || self.connections.new_settings.is_some()
+        !self.profile.has_ids() || self.connections.new_settings.is_some()
     }
 
     /// Whether it may have a host name.
@@ -171,7 +169,7 @@ impl Line {
         }
         self.connections.new_settings =
             (settings != self.profile.settings).then(|| Box::new(settings));
-        (self.wake_at, self.connections.steady) = Default::default();
+        (self.wake_at, self.profile.is_steady) = (Instant::default(), false);
     }
 
     /// The line's state, diagnosis and counts.
@@ -206,57 +204,41 @@ impl Line {
 impl Connections {
     /// Returns when to do this again.
     fn drive(&mut self, step: &mut Step<'_>) -> Instant {
-        // The present connection finishes its requests first.
-        if std::mem::replace(&mut self.source, step.cell.source) != step.cell.source {
-            self.writes.handle_source(self.source);
-            self.steady = None;
+        let has_moved = self.aim.look_up_at != Instant::NEVER && self.aim.follow(step);
+        step.profile.is_steady &= !has_moved && self.is_cell_unchanged(step);
+        if step.profile.is_steady
+            && let ChannelMode::Serve(accepts, _) = self.mode
+        {
+            self.writes.drive_steadily(step, accepts);
         }
-        if self.aim.follow(step) {
-            self.steady = None;
+        self.stay_steady(step).unwrap_or_else(|| self.review(step))
+    }
+
+    fn is_cell_unchanged(&self, step: &Step<'_>) -> bool {
+        step.cell.is_wanted && step.cell.leads && step.cell.source == self.source
+    }
+
+    /// Says when the line is next due, unless it needs a review.
+    fn stay_steady(&mut self, step: &mut Step<'_>) -> Option<Instant> {
+        let connection = self.writes.connection.as_ref().filter(|_| step.profile.is_steady)?;
+        let steady_until = connection.steady_until(&step.timing());
+        if step.now >= steady_until || !self.is_cell_unchanged(step) {
+            return None;
         }
-        if let Some(mode) = self.steady_mode(step) {
-            self.writes.drive(step, mode);
-            if self.steady_mode(step).is_some() {
-                return self.follow_traffic(step, mode);
+        if step.profile.speed.is_slow() {
+            self.judge_speed(step);
+            if !self.readers.is_at_rest(step) {
+                return None;
             }
         }
-        self.review(step)
+        step.device.queue.silent_from = None;
+        Some(steady_until.min(self.next_chore(step)))
     }
 
-    /// The mode that the last review gave the line, if another would find nothing new.
-    fn steady_mode(&mut self, step: &Step<'_>) -> Option<ChannelMode> {
-        let profile = &*step.profile;
-        let is_steady = step.cell.is_wanted
-            && step.cell.source == self.source
-            && step.cell.leads
-            && self.reached == Some((true, profile.health.connects))
-            && self.writes.connection.as_ref().is_some_and(|it| it.is_sound())
-            && self.writes.is_clear(profile)
-            && self.readers.is_at_rest(step)
-            && !(profile.must_reconnect || profile.hangs_up.is_some() || profile.is_single_use());
-        self.steady.take_if(|_| !is_steady);
-        debug_assert!(
-            self.steady.is_none_or(|mode| mode == self.mode(step) && self.is_in_order(step))
-        );
-        self.steady
-    }
-
-    /// Does what follows from any request or answer, and says when the connection for writes is due.
-    fn follow_traffic(&mut self, step: &mut Step<'_>, mode: ChannelMode) -> Instant {
-        // A request that was lost or cut short says nothing about the device.
-        let health = &mut step.profile.health;
-        let is_failing = health.is_failing();
-        health.silent_since.take_if(|_| !is_failing && self.open().all(DeviceConnection::is_idle));
-        if health.fails_successor() && self.source == WriteSource::Own {
-            step.note(Trouble::FailsSuccessor);
-        }
-        self.report_silence(step);
-        self.judge_speed(step, mode);
-        let due_at = Some(step.queue().due_at).filter(|&at| at > step.now);
-        self.writes
-            .wake_at(step.now, step.profile, mode)
-            .min(due_at.unwrap_or(Instant::NEVER))
-            .min(self.aim.look_up_at)
+    /// When the queue has something ready that waits for no event, or the name is to be looked up.
+    fn next_chore(&self, step: &Step<'_>) -> Instant {
+        let due_at = step.queue().due_at;
+        if due_at > step.now { due_at.min(self.aim.look_up_at) } else { self.aim.look_up_at }
     }
 
     /// Tells the queue from when nothing shows that a request in its way is with the device.
@@ -274,7 +256,7 @@ impl Connections {
     }
 
     /// Checks whether the writes to a slow device can meet their deadline.
-    fn judge_speed(&mut self, step: &mut Step<'_>, mode: ChannelMode) {
+    fn judge_speed(&mut self, step: &mut Step<'_>) {
         let (answers, settings) = (step.profile.speed.answers(), step.settings());
         let speed = &step.profile.speed;
         if settings.gap.is_zero() && (!speed.is_slow() || speed.answer_time() < OWN_TIME_MIN) {
@@ -286,7 +268,7 @@ impl Connections {
             each: step.profile.speed.answer_time() + settings.gap,
             at_once: settings.max_in_flight as u32,
             waits_out_polls: !matches!(
-                mode,
+                self.mode,
                 ChannelMode::Serve(Accepts::Writes | Accepts::Writers, _)
             ),
             may_connect: settings.max_connections.is_none()

@@ -10,7 +10,6 @@ use qgate_config::Controller;
 use qgate_types::Instant;
 
 use crate::line::channel::{Channel, ChannelMode};
-use crate::line::codec::Codec;
 use crate::line::health::Trouble;
 use crate::line::profile::Profile;
 use crate::line::sockets::SocketId;
@@ -175,5 +174,5 @@ pub(crate) fn limit(step: &Step<'_>) -> usize {
 /// On a serial line, or with a pause between requests, more would only queue ahead of a write.
 /// Without ids, a late reply might come on any of them.
 pub fn allows_further_connections(settings: &Controller) -> bool {
-    Codec::of(settings) == Codec::Ids && settings.gap.is_zero()
+    settings.has_ids() && settings.gap.is_zero()
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::{PutOff, Summary};
+use qgate_config::Controller;
 use qgate_types::{Instant, WriteSource};
 
 use super::Connections;
@@ -14,6 +15,7 @@ use super::dialer::Goal;
 use super::health::Trouble;
 use super::profile::Profile;
 use super::readers::Readers;
+use super::sockets::SocketId;
 use super::step::Step;
 use super::timing::{REACTION_MAX, UNREACHABLE_AFTER};
 use crate::barriers::Barrier;
@@ -24,6 +26,11 @@ impl Connections {
     /// Looks at every connection that exists or should exist.
     #[inline(never)]
     pub(super) fn review(&mut self, step: &mut Step<'_>) -> Instant {
+        step.profile.is_steady = false;
+        // The present connection finishes its requests first.
+        if std::mem::replace(&mut self.source, step.cell.source) != step.cell.source {
+            self.writes.handle_source(self.source);
+        }
         self.set_wanted(step, step.cell.is_wanted);
         let mode = loop {
             self.watch_for_takeover(step);
@@ -54,14 +61,14 @@ impl Connections {
         self.report_reach(step);
         let is_working = self.is_in_order(step);
         step.device.work.set_running(step.cell.clock, is_working);
-        let settings = step.settings();
-        let has_one_connection =
-            settings.max_connections <= Some(1) && settings.idle_close.is_zero();
-        let is_serving = self.is_alone && mode != ChannelMode::Rest && is_working;
-        self.steady = (has_one_connection && is_serving).then_some(mode);
-        self.steady_mode(step);
-
-        let own_at = self.follow_traffic(step, mode).min(ping_at);
+        self.mode = mode;
+        self.review_health(step);
+        let own_at = self
+            .writes
+            .wake_at(step.now, step.profile, mode)
+            .min(self.next_chore(step))
+            .min(ping_at);
+        step.profile.is_steady = is_working && self.is_steady(step);
         let (now, profile) = (step.now, &*step.profile);
         let release_at =
             Some(self.release_at(profile)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
@@ -70,6 +77,31 @@ impl Connections {
             .min(self.polls.wake_at(now, profile))
             .min(self.readers.wake_at(now, profile))
             .min(self.onlookers.wake_at(now, profile))
+    }
+
+    /// Whether another review would find nothing new until something out of the ordinary happens.
+    fn is_steady(&self, step: &Step<'_>) -> bool {
+        let (now, profile) = (step.now, &*step.profile);
+        self.is_alone
+            && self.mode != ChannelMode::Rest
+            && self.reached == Some((true, profile.health.connects))
+            && profile.is_plain(now)
+            && self.writes.is_plain(self.mode)
+            && step.sockets.is_current(SocketId::WRITES)
+            && self.writes.connection.as_ref().is_some_and(|it| it.is_plain(now, profile))
+            && self.readers.is_at_rest(step)
+    }
+
+    fn review_health(&mut self, step: &mut Step<'_>) {
+        // A request that was lost or cut short says nothing about the device.
+        let health = &mut step.profile.health;
+        let is_failing = health.is_failing();
+        health.silent_since.take_if(|_| !is_failing && self.open().all(DeviceConnection::is_idle));
+        if health.fails_successor() && self.source == WriteSource::Own {
+            step.note(Trouble::FailsSuccessor);
+        }
+        self.report_silence(step);
+        self.judge_speed(step);
     }
 
     fn set_wanted(&mut self, step: &mut Step<'_>, is_wanted: bool) {
@@ -103,9 +135,9 @@ impl Connections {
             let (overlap, transit_max) =
                 (step.cell.details.overlap, step.device.config.transit_max);
             let (mut alone_at, profile) = (step.now, &mut *step.profile);
-            if profile.codec() != Codec::Ids {
+            if let Some(order) = &mut profile.by_order {
                 alone_at = alone_at + overlap;
-                profile.debts.take_over(alone_at, transit_max);
+                order.debts.take_over(alone_at, transit_max);
             }
             profile.quiet_until = profile.quiet_until.max(alone_at + profile.settings.gap);
             profile.health.taken_over_at = Some(alone_at);
@@ -183,12 +215,13 @@ impl Connections {
         if settings.address != profile.settings.address {
             self.aim = Aim::default();
         }
-        if (&settings.address, Codec::of(&settings)) != (&profile.settings.address, profile.codec())
-        {
-            profile.slow_commands = Default::default();
-            (profile.debts, profile.shapes, profile.adapter, self.is_alone) = Default::default();
+        let way = |it: &Controller| (it.address.clone(), Codec::of(it), it.has_ids());
+        let former_backlog_max = profile.backlog_max();
+        if way(&settings) != way(&profile.settings) {
+            (profile.slow_commands, self.is_alone) = Default::default();
+            profile.by_order = (!settings.has_ids()).then(Box::default);
         }
-        profile.former_backlog_max = profile.backlog_max();
+        profile.former_backlog_max = former_backlog_max;
         profile.settings = settings;
         step.sockets.configure(&step.profile.settings);
         self.aim.follow(step);

@@ -37,6 +37,9 @@ pub(crate) const SILENCES_MAX: u32 = 3;
 /// How long the rest of a vendor's RTU reply may take, once its start has passed for the whole.
 pub(crate) const FRAME_GAP: Duration = ACK_POLL.saturating_mul(10);
 
+/// Well within the time that the fence can look ahead.
+pub(crate) const READ_LIFE_MAX: Duration = Duration::from_secs(10);
+
 /// `span` less one of that many `parts`. Each answer needs this, and a [`Duration`] divides slowly.
 #[inline]
 pub(crate) fn faded(span: Duration, parts: u32) -> Duration {

@@ -30,6 +30,7 @@ impl Channel {
         ending: Ending,
     ) {
         let now = step.now;
+        step.profile.is_steady = false;
         let peer_reset = matches!(&ending, Ending::Failed(Trouble::Broke(error))
             if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe));
         let peer_closed = peer_reset || matches!(ending, Ending::Failed(Trouble::Closed));
@@ -91,7 +92,7 @@ impl Channel {
         }
         match trouble {
             // Without ids, a probe has more to show.
-            Trouble::ClosesOnProbe if step.settings().has_ids() => {
+            Trouble::ClosesOnProbe if step.profile.has_ids() => {
                 step.profile.probe.note_caused_close()
             }
             Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,

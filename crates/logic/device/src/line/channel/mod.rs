@@ -70,6 +70,24 @@ impl Channel {
         }
     }
 
+    /// Takes replies and sends requests for as long as the line stays steady.
+    pub(crate) fn drive_steadily(&mut self, step: &mut Step<'_>, accepts: Accepts) {
+        self.receive(step);
+        while step.profile.is_steady && !step.device.is_idle() {
+            let mut connection = self.connection.take().expect("a steady line has one");
+            step.profile.is_steady = step.now < connection.steady_until(&step.timing())
+                && step.sockets.is_current(SocketId::WRITES);
+            if step.profile.is_steady {
+                self.fill_batch(step, &mut connection, accepts);
+            }
+            let is_done = self.batch.is_empty();
+            self.send_batch(step, connection);
+            if is_done {
+                return;
+            }
+        }
+    }
+
     /// Takes replies, replaces the connection if need be, and sends requests.
     pub(crate) fn drive(&mut self, step: &mut Step<'_>, mode: ChannelMode) {
         self.serve(step, mode);
@@ -94,12 +112,9 @@ impl Channel {
 
     /// Sends a probe now, if the connection has room.
     pub(crate) fn send_probe(&mut self, step: &mut Step<'_>) {
-        let Some(mut connection) = self.connection.take() else { return };
+        let Some(connection) = self.connection.take() else { return };
         self.add_probe(step, &connection);
-        match connection.send(step, &mut self.batch) {
-            Ok(()) => self.connection = Some(connection),
-            Err(trouble) => self.end(step, *connection, Ending::Failed(trouble)),
-        }
+        self.send_batch(step, connection);
     }
 
     /// Resets the connection at once, and gives back every request in flight.
@@ -121,6 +136,13 @@ impl Channel {
         self.was_turned_away
     }
 
+    /// Whether its connection is the one that `mode` asks for, and has been served.
+    pub(crate) fn is_plain(&self, mode: ChannelMode) -> bool {
+        matches!(mode, ChannelMode::Serve(_, shared) if shared == self.shared_source)
+            && !self.was_turned_away
+            && self.has_been_accepted()
+    }
+
     /// Whether nothing has gone wrong since the device last served a connection.
     pub(crate) fn has_been_accepted(&self) -> bool {
         self.dialer.failing_since.is_none()
@@ -128,15 +150,17 @@ impl Channel {
 
     /// Whether it keeps requests waiting because of a lost reply, an unanswered write or another leader.
     pub(crate) fn is_recovering(&self, step: &Step<'_>) -> bool {
-        let Profile { debts, probe, .. } = &*step.profile;
+        let probe = &step.profile.probe;
         let mut flights = self.connection.iter().flat_map(|it| it.flights());
         // Such a write may be a broadcast, and a poll can follow it on its own connection.
         let is_here = self.connection.as_ref().is_some_and(|it| it.has_unanswered_write());
         let settles = |it: &DeviceConnection| step.now < it.opened_at + step.settings().settle;
         let is_settling = self.connection.as_deref().is_some_and(settles);
         probe.is_draining() && step.profile.holds_writes() && !is_here && !is_settling
-            || step.now < debts.silent_until()
-            || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
+            || step.profile.debts().is_some_and(|debts| {
+                step.now < debts.silent_until()
+                    || flights.any(|it| it.job.is_probe() && debts.is_owing(it.job.unit()))
+            })
             || may_have_successor(step)
     }
 
@@ -183,6 +207,14 @@ impl Channel {
 
     fn carries_writes(&self) -> bool {
         self.dialer.socket == SocketId::WRITES
+    }
+
+    /// Sends the batch, and puts the connection back unless that fails.
+    fn send_batch(&mut self, step: &mut Step<'_>, mut connection: Box<DeviceConnection>) {
+        match connection.send(step, &mut self.batch) {
+            Ok(()) => self.connection = Some(connection),
+            Err(trouble) => self.end(step, *connection, Ending::Failed(trouble)),
+        }
     }
 
     fn serve(&mut self, step: &mut Step<'_>, mode: ChannelMode) {
@@ -302,7 +334,7 @@ fn await_close(
 
 /// Whether a request without an id might cross with those of a later leader.
 fn may_have_successor(step: &Step<'_>) -> bool {
-    if step.settings().has_ids() {
+    if step.profile.has_ids() {
         return false;
     }
     step.cell.details.lease_ends_at.is_some_and(|at| step.sockets.now() >= at)
@@ -321,7 +353,7 @@ fn is_on_trial(connection: &DeviceConnection, now: Instant, profile: &Profile) -
         && settings.answers_reads
         && profile.reuse.is_trial_due(now)
         // A trial that failed would add to the debt, and pass for an ignored probe.
-        && profile.probe_unit(None).is_none_or(|unit| !profile.debts.is_owing(unit))
+        && profile.debts().zip(profile.probe_unit(None)).is_none_or(|(it, unit)| !it.is_owing(unit))
 }
 
 /// When to replace a connection that is good for only one request.
@@ -332,6 +364,6 @@ fn spent_at(connection: &DeviceConnection, profile: &Profile) -> Instant {
         // Until the device closes it, it may turn the next one away.
         connection.active_at + CLOSE_WAIT
     } else {
-        profile.adapter.listens_until()
+        profile.by_order.as_ref().map(|it| it.adapter.listens_until()).unwrap_or_default()
     }
 }

@@ -10,10 +10,9 @@ use super::requests::accept;
 use super::{Channel, has_worked};
 use crate::Demand;
 use crate::barriers::Barrier;
-use crate::line::codec::Codec;
 use crate::line::connection::DeviceConnection;
 use crate::line::flight::Job;
-use crate::line::profile::Profile;
+use crate::line::profile::{Debts, Profile};
 use crate::line::step::Step;
 use crate::line::timing::REACTION_MAX;
 use crate::request::{Accepts, WriteResult};
@@ -119,6 +118,7 @@ impl Channel {
 
 #[cold]
 pub(super) fn obey(step: &mut Step<'_>, connection: &mut DeviceConnection, demand: Demand) {
+    step.profile.is_steady = false;
     match demand {
         // Requests that are in hand were ordered before this, so they can't meet it.
         Demand::Probe { unit } | Demand::ProbeListener { unit } => {
@@ -130,7 +130,7 @@ pub(super) fn obey(step: &mut Step<'_>, connection: &mut DeviceConnection, deman
             let reads = if is_here { 1 } else { step.profile.backlog_max() };
             step.profile.probe.demand_drain(Some(unit), reads);
             // Without ids, the unit's debt has it probed.
-            if step.settings().has_ids() && step.profile.can_vet_connections() {
+            if step.profile.has_ids() && step.profile.can_vet_connections() {
                 connection.unanswered.plan_probe(unit);
             }
         }
@@ -175,28 +175,26 @@ pub(super) fn must_spare(step: &Step<'_>, unit: u8) -> bool {
         && ![queue.last_unit, queue.polled_unit()].contains(&Some(unit))
 }
 
-fn can_probe_debts(step: &Step<'_>) -> bool {
-    step.profile.codec() != Codec::Ids && step.settings().answers_reads && may_probe(step)
+/// The debts of a device without ids, if this node may probe it for them.
+fn debts_to_probe<'a>(step: &'a mut Step<'_>) -> Option<&'a mut Debts> {
+    let can_probe = step.settings().answers_reads && may_probe(step);
+    step.profile.by_order.as_mut().filter(|_| can_probe).map(|it| &mut it.debts)
 }
 
 /// The probe that would bring a unit without ids back into step, if one is due.
 pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
-    if !can_probe_debts(step) {
-        return None;
-    }
-    let queue = step.queue();
+    let (queue, owing_units) = (step.queue(), &step.cell.details.owing_units);
     let [written, polled, last] = [queue.written_unit(), queue.polled_unit(), queue.last_unit]
         .map(|it| it.filter(|&unit| !step.profile.is_broadcast(unit)));
+    let debts = debts_to_probe(step)?;
     // A confirmation names its address, so only an earlier write's can pass for it.
-    let rewritten = written
-        .filter(|&it| step.profile.debts.is_new(it) && step.cell.details.owing_units.contains(&it));
-    let debts = &mut step.profile.debts;
+    let rewritten = written.filter(|it| debts.is_new(*it) && owing_units.contains(it));
     let put_off = debts.take_put_off([written, polled]);
     let unit =
         put_off.or_else(|| debts.take_probe([written, polled, last], [rewritten, polled]))?;
     // One that was only read has no watchdog to feed, and without its probe other units lose answers.
     if must_spare(step, unit) && step.profile.units.was_written(unit) {
-        step.profile.debts.put_probe_off(unit);
+        debts_to_probe(step)?.put_probe_off(unit);
         return None;
     }
     Some(Job::Probe(unit, step.profile.probe_pdu(unit)))
@@ -205,21 +203,18 @@ pub(super) fn probe_for_debts(step: &mut Step<'_>) -> Option<Job> {
 /// Whether `job` is a write that has got ahead of the probes by which its unit must first be tested.
 /// If so, they are now due.
 pub(super) fn is_premature(step: &mut Step<'_>, job: &Job) -> bool {
-    let (unit, debts) = (job.unit(), &step.profile.debts);
-    let is_premature = job.is_write()
-        && debts.is_new(unit)
-        && !step.profile.is_broadcast(unit)
-        && can_probe_debts(step)
-        && (debts.must_probe(unit)
-            || step.cell.details.owing_units.contains(&unit)
-            || step.settings().dialect().classify(job.pdu()) == Ok(Access::Read));
-    if is_premature {
-        step.profile.debts.test(unit);
+    let unit = job.unit();
+    if !job.is_write() || step.profile.is_broadcast(unit) {
+        return false;
     }
-    is_premature
+    let is_at_risk = step.cell.details.owing_units.contains(&unit)
+        || step.settings().dialect().classify(job.pdu()) == Ok(Access::Read);
+    let debts =
+        debts_to_probe(step).filter(|it| it.is_new(unit) && (it.must_probe(unit) || is_at_risk));
+    debts.map(|it| it.test(unit)).is_some()
 }
 
 /// Without ids, the leader could take the reply to another node's probe for its own.
 pub(super) fn may_probe(step: &Step<'_>) -> bool {
-    step.profile.codec() == Codec::Ids || step.cell.leads
+    step.profile.has_ids() || step.cell.leads
 }

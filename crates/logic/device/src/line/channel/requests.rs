@@ -6,7 +6,6 @@ use qgate_types::Instant;
 use super::Channel;
 use super::probes::{Way, is_premature, may_probe, obey, probe, probe_for_debts};
 use crate::Demand;
-use crate::line::codec::Codec;
 use crate::line::connection::DeviceConnection;
 use crate::line::flight::Job;
 use crate::line::profile::Profile;
@@ -21,42 +20,53 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) {
-        let room = connection.room(step.now, step.profile);
-        let room = room.saturating_sub(step.profile.in_flight_elsewhere);
-        while self.batch.len() < room {
-            let Some(job) = self.next_job(step, connection, offered) else { break };
-            let is_broadcast = step.profile.is_broadcast(job.unit());
-            let (units, now) = (&step.profile.units, step.now);
-            let backs_off = units.backs_off(job.unit(), job.is_write(), now)
-                || units.ignores(job.unit(), job.pdu(), now);
-            if step.profile.refuses(&job) {
-                if job.is_probe() {
-                    break;
-                }
-                job.finish(step, WriteResult::NotSent(DropReason::Undeclared));
-                continue;
-            }
-            if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
-                job.finish(step, WriteResult::NotSent(DropReason::ControllerDown));
-                continue;
-            }
-            if is_premature(step, &job) {
-                job.finish(step, WriteResult::NotSent(DropReason::ControllerBusy));
-                continue;
-            }
-            let is_last =
-                is_broadcast || connection.shift.is_tested() || step.profile.may_misread(&job);
-            self.batch.push(job);
-            if is_last {
+        let room = connection
+            .room(step.now, step.profile)
+            .saturating_sub(step.profile.in_flight_elsewhere);
+        while self.batch.len() < room
+            && let Some(job) = self.next_job(step, connection, offered)
+        {
+            step.profile.is_steady &= step.profile.is_ordinary(&job);
+            if step.profile.is_steady {
+                self.batch.push(job);
+            } else if !self.admit(step, connection, job) {
                 break;
             }
         }
-        let is_stale = step.now >= keep_alive_at(connection, step.profile);
-        if room > 0 && self.batch.is_empty() && is_stale && may_probe(step) {
+        if self.batch.is_empty()
+            && room > 0
+            && step.now >= keep_alive_at(connection, step.profile)
+            && may_probe(step)
+        {
             let unit = step.profile.probe_unit(None).unwrap_or(1);
             let read = Job::Probe(unit, step.profile.probe_pdu(unit));
             self.batch.extend(Some(read).filter(|it| !step.profile.refuses(it)));
         }
+    }
+
+    /// Adds `job` to the batch, or ends it unsent. Says whether another may follow it.
+    fn admit(&mut self, step: &mut Step<'_>, connection: &DeviceConnection, job: Job) -> bool {
+        let is_broadcast = step.profile.is_broadcast(job.unit());
+        let (units, now) = (&step.profile.units, step.now);
+        let backs_off = units.backs_off(job.unit(), job.is_write(), now)
+            || units.ignores(job.unit(), job.pdu(), now);
+        let reason = if step.profile.refuses(&job) {
+            if job.is_probe() {
+                return false;
+            }
+            DropReason::Undeclared
+        } else if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
+            DropReason::ControllerDown
+        } else if is_premature(step, &job) {
+            DropReason::ControllerBusy
+        } else {
+            let is_last =
+                is_broadcast || connection.shift.is_tested() || step.profile.may_misread(&job);
+            self.batch.push(job);
+            return !is_last;
+        };
+        job.finish(step, WriteResult::NotSent(reason));
+        true
     }
 
     fn next_job(
@@ -65,28 +75,14 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) -> Option<Job> {
-        if let Some(probe) = connection.shift.take_probe() {
-            return Some(probe);
-        }
-        if connection.has_repeat() {
-            return probe_for_debts(step).or_else(|| connection.take_repeat());
-        }
-        if step.profile.units.witness.is_some() && !step.queue().has_writes() && may_probe(step) {
-            return step
-                .profile
-                .units
-                .witness
-                .take()
-                .map(|it| Job::Probe(it, step.profile.probe_pdu(it)));
-        }
-        if !step.profile.holds_writes()
-            && connection.unanswered.wants_probe()
-            && let Some(unit) = connection.unanswered.take_probe(step.queue().written_unit())
+        if !step.profile.is_steady
+            && let Some(read) = own_read(step, connection)
         {
-            return Some(Job::Probe(unit, step.profile.probe_pdu(unit)));
+            return Some(read);
         }
         loop {
-            let (accepts, wants_read) = match self.is_clear(step.profile) {
+            let (accepts, wants_read) = match step.profile.is_steady || self.is_clear(step.profile)
+            {
                 true => (offered, false),
                 false => match self.find_way(step, connection, offered)? {
                     Way::Read(read) => return Some(read),
@@ -113,8 +109,23 @@ impl Channel {
         self.carries_writes()
             && !self.was_turned_away
             && !profile.probe.is_demanded()
-            && profile.codec() == Codec::Ids
+            && profile.has_ids()
     }
+}
+
+/// The read that must go before any request of the queue's, if there is one.
+fn own_read(step: &mut Step<'_>, connection: &mut DeviceConnection) -> Option<Job> {
+    if let Some(probe) = connection.shift.take_probe() {
+        return Some(probe);
+    } else if connection.has_repeat() {
+        return probe_for_debts(step).or_else(|| connection.take_repeat());
+    }
+    let may_witness = !step.queue().has_writes() && may_probe(step);
+    let unit = step.profile.units.witness.take_if(|_| may_witness).or_else(|| {
+        let written_unit = step.queue().written_unit();
+        (!step.profile.holds_writes()).then(|| connection.unanswered.take_probe(written_unit))?
+    })?;
+    Some(Job::Probe(unit, step.profile.probe_pdu(unit)))
 }
 
 /// Turns what the queue has given out into a job, or notes what it asks for.

@@ -3,7 +3,6 @@
 use qgate_chain::DropReason;
 
 use super::DeviceConnection;
-use crate::line::codec::Codec;
 use crate::line::step::Step;
 use crate::line::stream::SocketStream;
 use crate::request::WriteResult;
@@ -23,7 +22,7 @@ impl DeviceConnection {
     /// its TCP stack had acknowledged.
     pub(crate) fn close(mut self, step: &mut Step<'_>, peer_reset: bool) -> Closed {
         self.date_requests(step.sockets);
-        self.give_up_doubt(step);
+        self.close_by_order(step);
         self.drop_repeats(step);
         // Bytes that are unsent now may leave before the reset, unless something stops them.
         let is_shut = !self.is_idle() && (peer_reset || self.stream.shut(step.sockets, step.now));
@@ -33,7 +32,6 @@ impl DeviceConnection {
         self.date_arrivals(step.sockets);
         let SocketStream { socket, acknowledged, written, .. } = self.stream;
         step.sockets.close(socket);
-        step.profile.adapter.note_close(step.now);
 
         let mut has_unknown_write = false;
         let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);
@@ -41,11 +39,11 @@ impl DeviceConnection {
         for flight in self.flights.drain(..) {
             let job = &flight.job;
             if flight.bytes.start >= departed {
-                reason = if flight.has_missed_fence { DropReason::Late } else { reason };
+                reason = if flight.arrival.has_missed_fence { DropReason::Late } else { reason };
                 flight.job.finish(step, WriteResult::NotSent(reason));
                 continue;
             }
-            if self.codec != Codec::Ids && !flight.is_broadcast {
+            if !flight.is_broadcast {
                 step.profile.note_lost(job);
             }
             unanswered_unit = job.is_write().then(|| job.unit()).or(unanswered_unit);

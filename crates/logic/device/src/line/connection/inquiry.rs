@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use qgate_types::Instant;
 
-use super::DeviceConnection;
 use super::lost_answers::Gap;
+use super::{Arrival, DeviceConnection};
 use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::profile::Profile;
@@ -54,6 +54,16 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
+    const NEW: Self = Self {
+        ask_at: Instant::NEVER,
+        was_asked_about: false,
+        is_delayed: false,
+        last_question_at: Instant::NEVER,
+        is_vouched_for: false,
+        answered_by: None,
+        goes_again: false,
+    };
+
     /// Whether the device may still have the request in hand, or be about to get it.
     pub(crate) fn is_open(&self) -> bool {
         self.answered_by.is_none()
@@ -62,22 +72,23 @@ impl Trail {
 
 impl DeviceConnection {
     pub(super) fn new_trail(&self, job: &Job, sent_at: Instant, profile: &Profile) -> Trail {
-        // Nothing comes back for a broadcast even if all is well.
-        let is_worth_asking = profile.link.is_lossy() || !profile.is_broadcast(job.unit());
-        let ask_at = match self.can_interject && is_worth_asking {
-            true => sent_at + profile.link.patience(job.is_write(), self.round_trip),
-            false if profile.speaks_udp() => super::datagrams::repeat_at(job, sent_at, profile),
-            false => Instant::NEVER,
-        };
+        let patience = || profile.link.patience(job.is_write(), self.round_trip);
         Trail {
-            ask_at,
-            was_asked_about: false,
-            is_delayed: self.gap().is_some(),
-            last_question_at: Instant::NEVER,
-            is_vouched_for: false,
-            answered_by: None,
-            goes_again: false,
+            ask_at: if self.can_interject { sent_at + patience() } else { Instant::NEVER },
+            ..Trail::NEW
         }
+    }
+
+    /// Corrects the trail of a request that isn't an ordinary one by TCP, or that follows a lost answer.
+    pub(super) fn amend_trail(&self, flight: &mut Flight, profile: &Profile) {
+        // Nothing comes back for a broadcast even if all is well.
+        if !self.can_interject || flight.is_broadcast && !profile.link.is_lossy() {
+            flight.trail.ask_at = match profile.speaks_udp() {
+                true => super::datagrams::repeat_at(&flight.job, flight.sent_at, profile),
+                false => Instant::NEVER,
+            };
+        }
+        flight.trail.is_delayed = self.gap().is_some();
     }
 
     pub(super) fn ask_at(&self) -> Instant {
@@ -147,7 +158,9 @@ impl DeviceConnection {
     /// answer within `timeout` of a write's arrival or never, so its TCP can then tell which it was.
     fn plan_last_question(&mut self, now: Instant, timeout: Duration) {
         let wait = LAST_QUESTION_WAIT.max(2 * self.question_gap());
-        for Flight { trail, timeout_at, arrived_by, .. } in self.flights.iter_mut() {
+        for Flight { trail, timeout_at, arrival: Arrival { arrived_by, .. }, .. } in
+            self.flights.iter_mut()
+        {
             let has_arrived = *arrived_by != Instant::NEVER && trail.is_open();
             if has_arrived && *timeout_at <= now && trail.last_question_at == Instant::NEVER {
                 let at = now.max(*arrived_by + timeout);

@@ -133,9 +133,10 @@ impl DeviceConnection {
         let is_plain =
             self.flights.iter().all(|it| profile.link.answers_plainly(it.job.is_write()));
         // The missing bytes may be an earlier request's answer.
-        let may_owe =
-            self.silences > 0 || self.follow_ups.awaits_any() || profile.slow_commands.awaits_any();
-        if may_owe || self.codec != Codec::Ids && !is_plain {
+        let may_owe = self.silences > 0
+            || self.by_id.awaits_follow_up()
+            || profile.slow_commands.awaits_any();
+        if may_owe || !profile.has_ids() && !is_plain {
             return;
         }
         let counted = self.flights.iter().filter_map(|it| it.trail.answered_by).max();
@@ -168,7 +169,8 @@ impl DeviceConnection {
 
     /// How many bytes are still to come for `flight`, if its answer's PDU has this length.
     fn wire_len(&self, flight: &Flight, pdu_len: usize, profile: &Profile) -> u64 {
-        let awaits_echo = self.codec == Codec::Rtu && profile.echoes() && !flight.is_echoed;
+        let echoes = profile.by_order.as_ref().is_some_and(|it| it.echoes(&profile.settings));
+        let awaits_echo = self.codec == Codec::Rtu && echoes && !flight.doubt.is_echoed;
         let echo = if awaits_echo { flight.bytes.end - flight.bytes.start } else { 0 };
         echo + (self.codec.overhead() + pdu_len) as u64
     }
@@ -214,11 +216,11 @@ impl DeviceConnection {
         while let Some(flight) = self.flights.pop_front_if(|it| it.trail.answered_by == Some(end)) {
             self.shift.note_silence(step.profile, &flight.job);
             // The missing bytes may have been noise of just that length.
-            if self.codec != Codec::Ids {
-                let (job, can_repeat) = (&flight.job, self.can_repeat(step.profile));
-                step.profile.debts.enter(job.unit(), job.pdu());
+            let (job, can_repeat) = (&flight.job, self.can_repeat(step.profile));
+            if let Some(order) = &mut step.profile.by_order {
+                order.debts.enter(job.unit(), job.pdu());
                 if can_repeat {
-                    step.profile.debts.probe_next(job.unit());
+                    order.debts.probe_next(job.unit());
                 } else {
                     self.drop_repeats(step);
                 }
@@ -241,7 +243,7 @@ impl DeviceConnection {
         self.input.clear();
         self.unanswered = Default::default();
         (self.padding, self.short_reply_at, self.active_at) = (0, Instant::NEVER, step.now);
-        step.profile.shapes.forget_replies();
+        step.profile.by_order.iter_mut().for_each(|it| it.shapes.forget_replies());
         let (acknowledged, void) = (self.stream.acknowledged, self.stream.make_void(end));
         self.interject(step, Segment::Filler { acknowledged, void });
         // By Nagle's rule, the device keeps its next answer until this one is acknowledged.

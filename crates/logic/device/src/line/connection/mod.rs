@@ -3,7 +3,8 @@
 //! | module | its one job |
 //! | --- | --- |
 //! | this one | Sending |
-//! | `replies`, `order`, `follow_ups` | What comes back, whose it is if it has no id, and what follows exception 5 |
+//! | `replies` | What comes back, and what an answer shows |
+//! | `by_id`, `by_order` | Whose reply it is |
 //! | `shifts` | Whether the device may have left part of a request unread |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
@@ -13,12 +14,12 @@
 //! | `closing` | Ending all the requests at once |
 
 mod arrival;
+mod by_id;
+mod by_order;
 mod closing;
 mod datagrams;
-mod follow_ups;
 mod inquiry;
 mod lost_answers;
-mod order;
 mod overdue;
 mod replies;
 mod shifts;
@@ -26,7 +27,6 @@ mod timeouts;
 mod timers;
 mod unanswered;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use qgate_chain::DropReason;
@@ -34,7 +34,9 @@ use qgate_modbus::function::LISTEN_ONLY;
 use qgate_modbus::{FRAME_LEN_MAX, Frame, rtu};
 use qgate_types::{Fifo, Instant};
 
-use self::follow_ups::FollowUps;
+pub(crate) use self::arrival::Arrival;
+use self::by_id::ById;
+pub(crate) use self::by_order::Doubt;
 use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
 use self::lost_answers::{HELD_BACK_MAX, Repeats};
@@ -45,19 +47,15 @@ use crate::barriers::Barrier;
 use crate::line::codec::Codec;
 use crate::line::flight::{Flight, Job};
 use crate::line::health::{Circumstance, Trouble};
-use crate::line::profile::{BROADCASTS_MAX, Profile};
+use crate::line::profile::{BROADCASTS_MAX, Debts, Profile};
 use crate::line::sockets::{SocketId, SocketPath, Sockets};
 use crate::line::step::Step;
 use crate::line::stream::SocketStream;
-use crate::line::timing::{
-    ACK_DELAY_USUAL, ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part,
-};
+use crate::line::timing::{ACK_POLL, REACTION_MAX, TURNAROUND, UNREACHABLE_AFTER, part};
 use crate::request::WriteResult;
 
 /// The pause after a broadcast to a TCP device, which keeps it and the next request out of one read.
 const TCP_TURNAROUND: Duration = part(TURNAROUND, 20);
-/// Well within the time that the fence can look ahead.
-const READ_LIFE_MAX: Duration = Duration::from_secs(10);
 const BAUD_USUAL: u32 = 9_600;
 
 /// An established connection. After any error it must be given to [`Self::close`].
@@ -98,26 +96,18 @@ pub(crate) struct DeviceConnection {
     overdue: Option<Overdue>,
     /// Requests that have timed out, and are newer than the last that was answered.
     silences: u32,
-    has_answered_late: bool,
+    by_id: ById,
     /// Bytes since the last answer that belonged to no request.
     stray_bytes: usize,
-    /// The id of the last such frame that we don't recall having sent.
-    stray_transaction: Option<u16>,
-    /// The ids and times of the latest requests that were given up, whose answers may yet come.
-    abandoned: VecDeque<(u16, Instant)>,
     /// The unit and the end in the stream of the last write that was given up, until a later
     /// request is answered.
     unanswered_write: Option<(u8, u64)>,
     pub(crate) unanswered: Unanswered,
-    /// A write whose only reply may be a copy of the one before. A probe is to show whether
-    /// another is coming.
-    doubted: Option<Box<Flight>>,
     pub(crate) shift: Shift,
     can_interject: bool,
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
     repeats: Repeats,
-    follow_ups: FollowUps,
 }
 
 impl DeviceConnection {
@@ -152,29 +142,26 @@ impl DeviceConnection {
             acknowledgements_checked_at: now,
             overdue: None,
             silences: 0,
-            has_answered_late: false,
+            by_id: ById::default(),
             stray_bytes: 0,
-            stray_transaction: None,
-            abandoned: VecDeque::new(),
             unanswered_write: None,
             unanswered: Unanswered::default(),
-            doubted: None,
             shift: Shift::No,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
             repeats: Repeats::new(),
-            follow_ups: FollowUps::default(),
         }
     }
 
     /// How many more requests may be sent now.
     pub(crate) fn room(&self, now: Instant, profile: &Profile) -> usize {
-        if self.barrier(now, profile).is_some() {
+        if profile.is_steady {
+            return profile.speed.window(&profile.settings).saturating_sub(self.flights.len());
+        } else if self.barrier(now, profile).is_some() {
             return 0;
         }
         let settings = &profile.settings;
-        let is_alone =
-            self.codec != Codec::Ids || !settings.gap.is_zero() || profile.is_single_use();
+        let is_alone = !profile.has_ids() || !settings.gap.is_zero() || profile.is_single_use();
         let limit = if is_alone { 1 } else { profile.speed.window(settings) };
         if self.is_idle() {
             return limit;
@@ -182,7 +169,7 @@ impl DeviceConnection {
         let takes_room = |flight: &&Flight| !flight.is_broadcast || self.codec == Codec::Rtu;
         // The device is done with a request whose answer is on its way.
         let answered = self.flights.iter().filter(|it| !it.trail.is_open()).count();
-        let spare = if self.codec == Codec::Ids { answered.min(HELD_BACK_MAX) } else { 0 };
+        let spare = if profile.has_ids() { answered.min(HELD_BACK_MAX) } else { 0 };
         (limit + spare).saturating_sub(self.flights.iter().filter(takes_room).count())
     }
 
@@ -197,6 +184,30 @@ impl DeviceConnection {
             && self.inquiry.is_none()
             && self.repeats.is_empty()
             && !self.unanswered.wants_probe()
+    }
+
+    /// Whether, beyond that, nothing on it needs a look at each request and answer.
+    pub(crate) fn is_plain(&self, now: Instant, profile: &Profile) -> bool {
+        let is_plain = |it: &Flight| {
+            !it.job.is_probe()
+                && profile.is_ordinary(&it.job)
+                && it.trail.is_open()
+                && !it.trail.goes_again
+                && it.arrival.stalled_at.is_none()
+        };
+        self.is_sound()
+            && self.answers >= 2
+            && (self.silences, self.stray_bytes, self.repeats.rounds) == (0, 0, 0)
+            && self.round_trip == profile.ping_time()
+            && self.shift == Shift::No
+            && self.input.is_empty()
+            && self.closes_by.is_none()
+            && self.by_id.stray.is_none()
+            && !self.by_id.awaits_follow_up()
+            && self.unanswered.is_empty()
+            && !self.has_unanswered_write()
+            && now >= self.ready_at(profile)
+            && self.flights.iter().all(is_plain)
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -225,6 +236,9 @@ impl DeviceConnection {
 
     /// Sends all of `jobs` in one system call, except for writes with too little time left.
     pub(crate) fn send(&mut self, step: &mut Step<'_>, jobs: &mut Vec<Job>) -> Result<(), Trouble> {
+        if jobs.is_empty() {
+            return Ok(());
+        }
         self.date_requests(step.sockets);
         if jobs.iter().any(Job::is_write) {
             step.sockets.time_next_send(self.stream.socket);
@@ -236,7 +250,7 @@ impl DeviceConnection {
         self.output.clear();
         for job in jobs.drain(..) {
             match leaves_at < job.send_by() {
-                true => self.stage(job, (step.now, sent_at), step.profile),
+                true => self.stage(step, job, sent_at),
                 false => job.finish(step, WriteResult::NotSent(DropReason::Late)),
             }
         }
@@ -257,85 +271,81 @@ impl DeviceConnection {
         {
             for flight in self.flights.iter_mut().rev().take_while(|it| it.bytes.end > self.dated) {
                 flight.timeout_at = flight.timeout_at + sent_at.since(flight.sent_at);
-                (flight.sent_at, flight.has_missed_fence) =
+                (flight.sent_at, flight.arrival.has_missed_fence) =
                     (sent_at, self.stream.may_stop(sent_at));
             }
             self.dated = self.stream.written;
         }
     }
 
-    fn stage(&mut self, job: Job, (chosen_at, sent_at): (Instant, Instant), profile: &mut Profile) {
+    fn stage(&mut self, step: &mut Step<'_>, job: Job, sent_at: Instant) {
+        let profile = &mut *step.profile;
         let mut transaction = self.codec.next_transaction(profile.last_transaction);
-        while self.follow_ups.may_begin(&transaction.to_be_bytes())
-            || self.shift.shuns(profile, transaction)
+        while !profile.is_steady
+            && (self.by_id.may_follow_up(&transaction.to_be_bytes())
+                || self.shift.shuns(profile, transaction))
         {
             transaction = self.codec.next_transaction(transaction);
         }
         profile.last_transaction = transaction;
         let start = self.stream.written + self.output.len() as u64;
-        let frame = Frame { transaction, unit: job.unit(), pdu: job.pdu() };
-        self.codec.encode(frame, &mut self.output);
-        let bytes = start..self.stream.written + self.output.len() as u64;
-
-        let circumstance = if self.flights.iter().any(|it| it.trail.is_open()) {
-            Circumstance::Pipelined
-        } else if self.answers == 0 {
-            Circumstance::FreshConnection
-        } else if self.silences == 0 && sent_at < self.active_at + profile.settings.gap + TURNAROUND
-        {
-            Circumstance::BackToBack
-        } else {
-            Circumstance::Ordinary
-        };
-        // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
-        let is_trial = self.requests > 0 && profile.is_single_use();
-        let patience = if is_trial { profile.speed.answer_patience() } else { Duration::MAX };
-        // If this process is paused, a read without an id must not come out among a successor's.
-        let leaves_by = match self.codec == Codec::Ids || job.is_write() {
-            true => job.send_by(),
-            false => chosen_at + profile.settings.timeout.clamp(ACK_DELAY_USUAL, READ_LIFE_MAX),
-        };
-        let flight = Flight {
-            leaves_by,
+        self.codec
+            .encode(Frame { transaction, unit: job.unit(), pdu: job.pdu() }, &mut self.output);
+        let mut flight = Flight {
+            leaves_by: job.send_by(),
             transaction,
-            bytes,
+            bytes: start..self.stream.written + self.output.len() as u64,
             sent_at,
-            timeout_at: sent_at + patience.min(profile.settings.timeout),
+            timeout_at: sent_at + profile.settings.timeout,
             turn: profile.probe.turn(),
-            has_missed_fence: false,
-            was_ack_delayed: false,
-            stalled_at: None,
-            is_watched: false,
-            missing_at: Instant::default(),
-            arrived_by: Instant::NEVER,
             is_broadcast: profile.is_broadcast(job.unit()),
-            is_echoed: false,
-            odd_reply: None,
-            needs_proof: false,
-            circumstance,
+            circumstance: self.circumstance(sent_at, profile),
+            arrival: Arrival::UNSEEN,
+            doubt: Doubt::default(),
             trail: self.new_trail(&job, sent_at, profile),
             job,
         };
-        if flight.is_broadcast {
-            self.pause_after_broadcast(&flight, sent_at, profile);
-        } else {
+        if !flight.is_broadcast {
             profile.health.silent_since.get_or_insert(sent_at);
-        }
-        if self.codec != Codec::Ids {
-            profile.adapter.note_request(sent_at);
-            if !flight.is_broadcast {
-                profile.debts.meet(flight.job.unit());
-            }
         }
         if !flight.job.is_probe() {
             profile.units.note_request(flight.job.unit(), flight.job.is_write(), sent_at);
         }
+        if !profile.is_steady {
+            self.stage_with_care(step, &mut flight);
+        }
+        (self.requests, self.has_written) =
+            (self.requests + 1, self.has_written || flight.job.is_write());
+        self.flights.push_back(flight);
+    }
+
+    /// Does what only an unusual request or device needs.
+    fn stage_with_care(&self, step: &mut Step<'_>, flight: &mut Flight) {
+        let (profile, sent_at) = (&mut *step.profile, flight.sent_at);
+        // A trial of a used connection keeps stations waiting, so it gets no more time than usual.
+        if self.requests > 0 && profile.is_single_use() {
+            flight.timeout_at = flight.timeout_at.min(sent_at + profile.speed.answer_patience());
+        }
+        if flight.is_broadcast {
+            self.pause_after_broadcast(flight, sent_at, profile);
+        }
         if flight.job.pdu().starts_with(&LISTEN_ONLY) {
             profile.listener = Some((flight.job.unit(), sent_at));
         }
-        self.has_written |= flight.job.is_write();
-        self.flights.push_back(flight);
-        self.requests += 1;
+        self.amend_trail(flight, profile);
+        Self::stage_by_order(step, flight);
+    }
+
+    fn circumstance(&self, now: Instant, profile: &Profile) -> Circumstance {
+        if self.flights.iter().any(|it| it.trail.is_open()) {
+            Circumstance::Pipelined
+        } else if self.answers == 0 {
+            Circumstance::FreshConnection
+        } else if self.silences == 0 && now < self.active_at + profile.settings.gap + TURNAROUND {
+            Circumstance::BackToBack
+        } else {
+            Circumstance::Ordinary
+        }
     }
 
     /// Keeps the line quiet until the units have had a broadcast that reached the device `at`.
@@ -347,7 +357,7 @@ impl DeviceConnection {
                     rtu::line_time(bytes, profile.settings.baud.unwrap_or(BAUD_USUAL));
                 on_the_line + TURNAROUND.max(profile.settings.gap)
             }
-            Codec::Ids | Codec::Order(_) => TCP_TURNAROUND.max(profile.settings.gap),
+            Codec::Tcp { .. } => TCP_TURNAROUND.max(profile.settings.gap),
         };
         profile.quiet_until = profile.quiet_until.max(at + pause);
     }
@@ -371,12 +381,8 @@ impl DeviceConnection {
     /// Nothing is sent before this.
     fn ready_at(&self, profile: &Profile) -> Instant {
         let ready_at = profile.quiet_until.max(self.opened_at + profile.settings.settle);
-        match self.codec {
-            Codec::Ids => ready_at,
-            _ => ready_at
-                .max(profile.debts.silent_until())
-                .max(profile.slow_commands.awaited_until()),
-        }
+        let silent_until = profile.debts().map(Debts::silent_until).unwrap_or_default();
+        ready_at.max(silent_until).max(profile.slow_commands.awaited_until())
     }
 
     fn unacknowledged(&self) -> impl Iterator<Item = &Flight> {

@@ -56,7 +56,7 @@ impl DeviceConnection {
 
     pub(crate) fn handle_ping_answered(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         let was_stalled =
-            self.unacknowledged().any(|it| it.job.is_write() && it.stalled_at.is_some());
+            self.unacknowledged().any(|it| it.job.is_write() && it.arrival.stalled_at.is_some());
         if let Some(overdue) = &mut self.overdue {
             // It may be the acknowledgement that was lost, and the fence stops TCP from finding out.
             if was_stalled
@@ -78,7 +78,9 @@ impl DeviceConnection {
         // Only a flight that this turn has looked at is known to be missing.
         if now >= since + QUICK_PING_GRACE && self.acknowledgements_checked_at == now {
             let missing = self.flights.iter_mut().filter(|it| it.bytes.end > acknowledged);
-            missing.filter(|it| it.is_watched).for_each(|flight| flight.missing_at = now);
+            missing
+                .filter(|it| it.arrival.is_watched)
+                .for_each(|flight| flight.arrival.missing_at = now);
         }
     }
 
@@ -106,7 +108,9 @@ impl DeviceConnection {
             let departed = self.stream.departed(step.sockets);
             let oldest = self.unacknowledged().next();
             return Err(
-                match oldest.is_some_and(|it| it.has_missed_fence && it.bytes.start >= departed) {
+                match oldest
+                    .is_some_and(|it| it.arrival.has_missed_fence && it.bytes.start >= departed)
+                {
                     true => Trouble::MissedFence,
                     false => Trouble::Unacknowledged,
                 },
@@ -145,7 +149,7 @@ impl DeviceConnection {
         let was_repeated = repeats.is_some_and(|after| flight.sent_at + 3 * after < send_by);
         let acknowledged_by = (flight.sent_at + ACK_DELAY_MAX).max(answered_at + ACK_DELAY_USUAL);
         overdue.told_by.max(match flight.job.is_write() {
-            true if was_repeated && flight.stalled_at.is_some() => send_by.max(answered_at),
+            true if was_repeated && flight.arrival.stalled_at.is_some() => send_by.max(answered_at),
             true => send_by.max(acknowledged_by),
             false => acknowledged_by,
         })
@@ -157,10 +161,10 @@ impl DeviceConnection {
         let is_quick =
             profile.speed.acknowledges_writes_at_once() && !profile.is_short_of_connections();
         for flight in self.flights.iter_mut().filter(|it| is_quick && !it.is_broadcast) {
-            flight.is_watched |=
+            flight.arrival.is_watched |=
                 now >= (flight.sent_at + ACK_POLL).max(flight.job.send_by() - ACK_POLL);
         }
-        let is_any_watched = self.unacknowledged().any(|it| it.is_watched);
+        let is_any_watched = self.unacknowledged().any(|it| it.arrival.is_watched);
         let oldest = self.unacknowledged().next().map(|flight| Overdue {
             end: flight.bytes.end,
             pinged_at: now,
@@ -187,10 +191,11 @@ impl DeviceConnection {
         let is_the_devices = profile.speed.ack_patience() > ACK_DELAY_USUAL
             || clear_since.is_some_and(|since| now >= since + ACK_POLL);
         for flight in self.flights.iter_mut().filter(|it| it.bytes.end > self.stream.acknowledged) {
-            flight.was_ack_delayed |= is_the_devices && now >= flight.sent_at + ACK_DELAY_USUAL;
-            flight.stalled_at = is_stalled.then_some(now).or(flight.stalled_at);
+            flight.arrival.was_ack_delayed |=
+                is_the_devices && now >= flight.sent_at + ACK_DELAY_USUAL;
+            flight.arrival.stalled_at = is_stalled.then_some(now).or(flight.arrival.stalled_at);
             if is_stalled {
-                flight.missing_at = now;
+                flight.arrival.missing_at = now;
             }
         }
     }

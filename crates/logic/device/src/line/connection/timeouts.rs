@@ -4,13 +4,10 @@ use std::time::Duration;
 
 use super::{DeviceConnection, Shift};
 use crate::border::RequestEvent;
-use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
 use crate::line::step::Step;
 use crate::line::timing::{REACTION_MAX, SILENCES_MAX};
-
-const ABANDONED_MAX: usize = 16;
 
 impl DeviceConnection {
     /// The oldest request has been acknowledged, but not answered in time.
@@ -21,8 +18,8 @@ impl DeviceConnection {
         self.silences += 1;
         let flight = &self.flights[0];
         step.profile.speed.note_timeout(flight.sent_at, flight.timeout_at);
-        let is_hung = self.silences >= SILENCES_MAX && !self.has_answered_late;
-        let has_stopped = self.codec != Codec::Ids
+        let is_hung = self.silences >= SILENCES_MAX && !self.by_id.has_answered_late;
+        let has_stopped = !step.profile.has_ids()
             && self.silences == 1
             && self.answers == 1
             && step.profile.units.last_heard == Some(flight.job.unit())
@@ -47,7 +44,7 @@ impl DeviceConnection {
             && step.profile.units.note_ignored(unit, flight.job.pdu(), now, timeout);
         let is_new = step.profile.health.answered_at.is_none();
         let circumstance = step.profile.health.blame(now, flight.circumstance);
-        let trouble = match self.stray_transaction {
+        let trouble = match self.by_id.stray {
             _ if !self.input.is_empty() => Trouble::CutShort { timeout },
             Some(got) if got != flight.transaction => Trouble::WrongId(got),
             _ if flight.job.is_probe() && is_new => Trouble::never_answered(step.settings()),
@@ -60,7 +57,7 @@ impl DeviceConnection {
         let is_owed = !flight.job.is_probe() && step.profile.units.last_heard == Some(unit);
         step.profile.health.note_timeout(is_owed && !is_ignored);
         // Without ids, most devices then send the late answer to nobody.
-        let is_spoilt = self.codec != Codec::Ids
+        let is_spoilt = !step.profile.has_ids()
             && (self.unanswered.is_empty()
                 || step.profile.is_single_use()
                 || !step.settings().answers_reads);
@@ -72,9 +69,7 @@ impl DeviceConnection {
                 matches!(trouble, Trouble::UnitDown(_) | Trouble::PollIgnored { .. });
             return Err(if is_of_a_unit { trouble } else { Trouble::NoDatagram(unit) });
         }
-        if self.codec != Codec::Ids {
-            step.profile.note_lost(&flight.job);
-        }
+        step.profile.note_lost(&flight.job);
         step.note(trouble);
         self.abandon(step, 0);
         Ok(())
@@ -88,9 +83,7 @@ impl DeviceConnection {
             && oldest.bytes.end <= self.stream.acknowledged
             && step.now >= oldest.sent_at + step.profile.speed.answer_patience()
         {
-            if self.codec != Codec::Ids {
-                step.profile.note_lost(&oldest.job);
-            }
+            step.profile.note_lost(&oldest.job);
             self.silences += 1;
             self.abandon(step, 0);
         }
@@ -101,9 +94,8 @@ impl DeviceConnection {
     pub(super) fn abandon(&mut self, step: &mut Step<'_>, position: usize) {
         let flight = self.flights.take(position);
         assert!(flight.bytes.end <= self.stream.acknowledged, "the fence must keep covering it");
-        if self.codec == Codec::Ids {
-            self.abandoned.truncate(ABANDONED_MAX - 1);
-            self.abandoned.push_front((flight.transaction, flight.sent_at));
+        if step.profile.has_ids() {
+            self.by_id.abandon(&flight);
         }
         self.shift.note_silence(step.profile, &flight.job);
         if flight.is_broadcast && self.shift == Shift::Likely {

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use qgate_types::Instant;
+use qgate_types::{Instant, Timing};
 
 use super::DeviceConnection;
 use super::overdue::Overdue;
-use crate::line::codec::Codec;
 use crate::line::flight::Flight;
 use crate::line::health::Trouble;
 use crate::line::profile::Profile;
@@ -31,6 +30,25 @@ impl DeviceConnection {
         }
     }
 
+    /// A time before which none of a steady connection's timers is due, and no request counts as met
+    /// with silence. An answer usually comes sooner, which saves working those out.
+    pub(crate) fn steady_until(&self, timing: &Timing) -> Instant {
+        if self.is_idle() {
+            return Instant::NEVER;
+        }
+        let patience = (ACK_DELAY_USUAL / 2).min(timing.cutoff() / 4);
+        let due_at = |it: &Flight| {
+            (it.sent_at + patience)
+                .min(it.timeout_at)
+                .min(it.trail.ask_at)
+                .min(it.leaves_by - ACK_POLL)
+        };
+        self.flights
+            .iter()
+            .map(due_at)
+            .fold(self.stream.fence_due_at(self.fence_limit()), Instant::min)
+    }
+
     pub(crate) fn handle_time(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
         let now = step.now;
         if now >= self.due_at(step.profile) {
@@ -39,24 +57,14 @@ impl DeviceConnection {
             self.receive(step)?;
             let is_timed_out = |flight: &Flight| now >= flight.timeout_at;
             if now >= self.short_reply_at || self.flights.front().is_some_and(is_timed_out) {
-                self.take_short_reply(step)?;
+                self.take_input(step, true)?;
             }
             self.check_acknowledgements(step)?;
             while self.flights.front().is_some_and(is_timed_out) {
                 self.time_out_oldest(step)?;
             }
         }
-        if self.codec != Codec::Ids && now >= step.profile.debts.due_at() {
-            self.is_readable = true;
-            self.receive(step)?;
-            let Profile { debts, settings, .. } = &mut *step.profile;
-            debts.advance(now, settings.timeout, settings.answers_reads);
-        }
-        while let Some((unit, request)) = step.profile.slow_commands.pop_overdue(now) {
-            step.note(Trouble::Unfinished { unit, timeout: step.settings().timeout });
-            request.inspect(|pdu| step.profile.debts.enter(unit, pdu));
-            step.profile.debts.probe_next(unit);
-        }
+        self.handle_time_by_order(step)?;
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
         }
@@ -80,7 +88,7 @@ impl DeviceConnection {
                 _ => Instant::NEVER,
             },
             false => {
-                let patience = match flight.was_ack_delayed {
+                let patience = match flight.arrival.was_ack_delayed {
                     true => patience(flight, profile),
                     false => patience(flight, profile).min(ACK_DELAY_USUAL),
                 };

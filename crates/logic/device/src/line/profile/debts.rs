@@ -30,7 +30,7 @@ const SILENCES: u8 = 3;
 /// More probes in a row than this make no progress, or little.
 const HURRIED_MAX: u8 = 6;
 /// A slow unit's backlog may prolong a pause to so many times its length.
-const LULLS_MAX: u32 = 6;
+const DRAIN_TIMES_MAX: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Debts {
@@ -46,7 +46,7 @@ pub(crate) struct Debts {
     /// The units that were first polled after the takeover's end, and have had no silence or second
     /// reply since. Each has the time of its first.
     unheard: BTreeMap<u8, Option<Instant>>,
-    lull: Lull,
+    drain: Drain,
     probe_due: Option<u8>,
     /// The units whose probe waits for their next request.
     put_off: BTreeSet<u8>,
@@ -62,7 +62,7 @@ struct Owed {
     /// How often in a row a withheld reply was all that came.
     silences: u8,
     /// Each request has had a reply, and only a better one might follow.
-    is_faint: bool,
+    had_odd_reply: bool,
     /// How many probes have followed a withheld one at once, since the last silence.
     hurried: u8,
     /// A probe other than the usual one has gone unanswered since then.
@@ -130,7 +130,7 @@ struct Silence {
 /// first two replies of one that has had no silence are each followed by a pause, in which any others
 /// come out. Only the second shows that pace, since the first may come at any time.
 #[derive(Default)]
-struct Lull {
+struct Drain {
     length: Duration,
     ends_at: Instant,
     /// Noise can't prolong it past this.
@@ -168,8 +168,8 @@ impl Debts {
                 timeout.min(now.since(first_at) * 3 / 2)
             }
         };
-        let ends_by = now + timeout.max(length * LULLS_MAX);
-        self.lull = Lull { length, ends_at: now + length, ends_by };
+        let ends_by = now + timeout.max(length * DRAIN_TIMES_MAX);
+        self.drain = Drain { length, ends_at: now + length, ends_by };
     }
 
     /// Notes a request whose reply may yet come. One probe follows, whose answer is unlike it.
@@ -192,7 +192,7 @@ impl Debts {
         };
         self.enter(unit, pdu);
         let owed = self.by_unit.entry(unit).or_default();
-        (owed.is_unsigned, owed.is_faint) = (owed.is_unsigned || is_unsigned, false);
+        (owed.is_unsigned, owed.had_odd_reply) = (owed.is_unsigned || is_unsigned, false);
     }
 
     pub(super) fn note_lost_probe(&mut self, unit: u8, was_usual: bool) {
@@ -236,8 +236,8 @@ impl Debts {
     }
 
     /// Notes that the one request which `unit` owes has been given an odd reply.
-    pub(crate) fn note_faint(&mut self, unit: u8) {
-        self.by_unit.entry(unit).and_modify(|owed| owed.is_faint = true);
+    pub(crate) fn note_odd_reply(&mut self, unit: u8) {
+        self.by_unit.entry(unit).and_modify(|owed| owed.had_odd_reply = true);
     }
 
     /// Notes a request that has had a reply which may have been another's.
@@ -384,7 +384,7 @@ impl Debts {
     /// Has another probe follow at once, if that is likely to help. Says whether it will.
     pub(crate) fn hurry(&mut self, unit: u8) -> bool {
         let is_worth =
-            |it: &&mut Owed| it.hurried < HURRIED_MAX && !it.is_faint && !it.has_ignored_probe;
+            |it: &&mut Owed| it.hurried < HURRIED_MAX && !it.had_odd_reply && !it.has_ignored_probe;
         let Some(owed) = self.by_unit.get_mut(&unit).filter(is_worth) else { return false };
         owed.hurried += 1;
         self.probe_due = Some(unit);
@@ -412,8 +412,8 @@ impl Debts {
 
     /// Notes bytes that went to no request, after which another reply may take a `timeout`.
     pub(super) fn note_stray(&mut self, bytes: &[u8], now: Instant, timeout: Duration) {
-        if now < self.lull.ends_at {
-            self.lull.ends_at = self.lull.ends_by.min(now + self.lull.length);
+        if now < self.drain.ends_at {
+            self.drain.ends_at = self.drain.ends_by.min(now + self.drain.length);
         }
         // A damaged RTU reply still has its unit's id, and a Modbus TCP header has zeros.
         if let Some(it) = &mut self.silence
@@ -452,7 +452,7 @@ impl Debts {
     /// Nothing may be sent before this.
     pub(crate) fn silent_until(&self) -> Instant {
         let alone_at = self.takeover.as_ref().map(|it| it.alone_at);
-        self.silence_ends_at().max(alone_at).unwrap_or_default().max(self.lull.ends_at)
+        self.silence_ends_at().max(alone_at).unwrap_or_default().max(self.drain.ends_at)
     }
 
     /// A silence shows nothing while an earlier leader's request may still be on its way.
@@ -489,7 +489,8 @@ impl Debts {
                 owed.unknown = Unknown::No;
             }
             let needs_proof = has_probes && (owed.needs_proof || self.proofs.contains_key(&unit));
-            if owed.silences >= SILENCES && !needs_proof || owed.silences > 0 && owed.is_faint {
+            if owed.silences >= SILENCES && !needs_proof || owed.silences > 0 && owed.had_odd_reply
+            {
                 return self.clear(unit);
             }
             // A refused probe is followed by one of another function, and then stations get a turn.

@@ -125,6 +125,11 @@ impl RoundTrips {
         }
     }
 
+    /// Whether the last answer came after what seemed a stall.
+    pub(super) fn are_in_question(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
     pub(crate) fn least(&self) -> Option<Duration> {
         self.latest.into_iter().flatten().min()
     }

@@ -1,6 +1,7 @@
 //! What a line knows about its controller. It outlives every connection.
 
 mod adapter;
+mod by_order;
 mod debts;
 mod link;
 mod probe;
@@ -16,10 +17,10 @@ use std::time::Duration;
 
 use qgate_config::{Controller, Protocol};
 use qgate_modbus::function::*;
-use qgate_modbus::{Access, Exception, Frame, rtu};
+use qgate_modbus::{Access, Exception};
 use qgate_types::Instant;
 
-pub(crate) use self::adapter::Adapter;
+pub(crate) use self::by_order::{ByOrder, Next, Ruling, Stray};
 pub(crate) use self::debts::{Debts, Withheld};
 use self::link::Link;
 pub use self::link::Losses;
@@ -30,7 +31,6 @@ pub(crate) use self::reuse::Reuse;
 pub(crate) use self::shapes::{Fit, Shapes};
 pub(crate) use self::slow_commands::SlowCommands;
 pub(crate) use self::speed::Speed;
-use self::strays::Strays;
 pub(crate) use self::units::Units;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
@@ -80,24 +80,64 @@ pub(crate) struct Profile {
     pub(crate) familiar: u128,
     /// The functions and lengths of the requests that it has been shown to read whole even as it refuses them.
     pub(crate) read_whole: BTreeSet<(u8, usize)>,
-    /// These five matter only without ids.
-    pub(crate) debts: Debts,
+    /// With ids this only withdraws what the chain has noted under other settings.
     pub(crate) slow_commands: SlowCommands,
-    pub(crate) shapes: Shapes,
-    pub(crate) adapter: Adapter,
-    pub(super) strays: Strays,
-}
-
-/// A reply that went to no request.
-pub(crate) struct Stray {
-    /// The unit id that it bore.
-    pub(crate) signed: u8,
-    /// The unit that owed it, if that is certain.
-    pub(crate) debtor: Option<u8>,
-    pub(crate) reply: Vec<u8>,
+    /// There is one unless replies are matched by their ids.
+    pub(crate) by_order: Option<Box<ByOrder>>,
+    /// Nothing is under way but ordinary traffic on one connection, so that all the code for faults and
+    /// quirks would do nothing. Whatever is out of the ordinary ends that, and only a review finds it again.
+    pub(crate) is_steady: bool,
 }
 
 impl Profile {
+    pub(crate) fn new(settings: Controller) -> Self {
+        Self { by_order: (!settings.has_ids()).then(Box::default), settings, ..Self::default() }
+    }
+
+    pub(crate) fn has_ids(&self) -> bool {
+        self.by_order.is_none()
+    }
+
+    /// Lets `act` use how replies are matched without ids beside the rest, unless they have ids.
+    pub(crate) fn with_order<T>(
+        &mut self,
+        act: impl FnOnce(&mut ByOrder, &mut Self) -> T,
+    ) -> Option<T> {
+        let mut order = self.by_order.take()?;
+        let result = act(&mut order, self);
+        self.by_order = Some(order);
+        Some(result)
+    }
+
+    /// The replies without ids that the device may still send.
+    pub(crate) fn debts(&self) -> Option<&Debts> {
+        self.by_order.as_ref().map(|it| &it.debts)
+    }
+
+    /// Whether no setting and nothing that it has learnt needs a look at each request and answer.
+    pub(crate) fn is_plain(&self, now: Instant) -> bool {
+        let Self { settings, probe, units, health, round_trips, .. } = self;
+        self.has_ids()
+            && !self.speaks_udp()
+            && (settings.gap + settings.keep_alive + settings.idle_close).is_zero()
+            && settings.max_connections <= Some(1)
+            && !(self.is_single_use() || self.must_reconnect || self.has_unread_broadcast)
+            && (self.hangs_up, self.listener) == (None, None)
+            && now >= self.quiet_until
+            && probe.is_at_rest()
+            && units.are_well()
+            && health.is_well()
+            && !round_trips.are_in_question()
+    }
+
+    /// Whether the device is known to take requests like this one as any other.
+    pub(crate) fn is_ordinary(&self, job: &Job) -> bool {
+        let function = job.pdu()[0];
+        self.familiar & 1 << (function % EXCEPTION_BIT) != 0
+            && function != DIAGNOSTICS
+            && !self.is_broadcast(job.unit())
+    }
+
     pub(crate) fn codec(&self) -> Codec {
         Codec::of(&self.settings)
     }
@@ -168,7 +208,7 @@ impl Profile {
         self.settings.answers_reads
             && !self.is_broadcast(unit)
             && !self.units.is_failing(unit)
-            && (self.codec() == Codec::Ids || self.units.last_probed == Some(unit))
+            && (self.has_ids() || self.units.last_probed == Some(unit))
     }
 
     /// Whether writes must wait until the device has answered a read.
@@ -179,11 +219,6 @@ impl Profile {
     /// Whether a poll on a further connection might pass a write that its station sent before it.
     pub(crate) fn keeps_polls_with_writes(&self) -> bool {
         self.has_unread_broadcast || self.holds_writes() && self.probe.is_draining()
-    }
-
-    /// Whether its adapter sends each request back before the reply.
-    pub(crate) fn echoes(&self) -> bool {
-        self.settings.echoes == Some(true) || self.adapter.echoes
     }
 
     /// Whether the plant file lacks a setting without which the reply to `job` could be mistaken.
@@ -199,104 +234,39 @@ impl Profile {
 
     /// The most requests that a connection of any node can have left unread in the device.
     pub(crate) fn backlog_max(&self) -> usize {
-        let present = match self.codec() {
-            Codec::Ids => self.settings.max_in_flight + SILENCES_MAX as usize - 1,
-            Codec::Order(_) | Codec::Rtu => 1,
+        let present = if self.has_ids() {
+            self.settings.max_in_flight + SILENCES_MAX as usize - 1
+        } else {
+            1
         };
         let has_bursts = self.settings.broadcast_unit_0 && self.codec() != Codec::Rtu;
         (present + if has_bursts { BROADCASTS_MAX } else { 0 }).max(self.former_backlog_max)
     }
 
-    /// Notes a request without an id that has ended while its reply may yet come.
+    /// Notes a request that has ended while its reply may yet come. With an id, that can't be mistaken.
     pub(crate) fn note_lost(&mut self, job: &Job) {
-        self.note_unsure(job);
+        let Some(order) = &mut self.by_order else { return };
+        order.note_unsure(&self.settings, self.units.last_heard, job);
         if !job.is_probe() {
-            self.debts.note_lost_request(job.unit());
-        }
-    }
-
-    /// The same for one that has had a reply, which may have been another unit's.
-    pub(crate) fn note_unsure(&mut self, job: &Job) {
-        let is_unsigned = self.codec() != Codec::Rtu || job.unit() > *rtu::UNITS.end();
-        self.debts.note_lost(job.unit(), job.pdu(), is_unsigned, self.units.last_heard);
-        if job.is_probe() {
-            self.debts.note_lost_probe(job.unit(), job.pdu() == self.settings.probe_pdu());
-        }
-        self.shapes.forget_replies();
-    }
-
-    /// Notes a reply that went to nobody, and bore the first of `senders`. Returns the unit that
-    /// owed it, if that is certain.
-    pub(crate) fn strike_off(&mut self, senders: [u8; 2], reply: &[u8]) -> Option<u8> {
-        let may_be_echo = self.debts.requests(senders[0]).any(|(_, request)| request == reply);
-        if self.echoes() && may_be_echo {
-            return None;
-        }
-        let (dialect, shapes) = (self.settings.dialect(), &self.shapes);
-        self.debts.strike_off(senders, |unit, pdu| shapes.fit(dialect, unit, pdu, reply) > Fit::Odd)
-    }
-
-    /// Notes bytes that went to no request. Returns the whole replies in them.
-    pub(crate) fn note_stray(&mut self, bytes: &[u8], now: Instant) -> Vec<Stray> {
-        let (timeout, is_rtu) = (self.settings.timeout, self.codec() == Codec::Rtu);
-        self.adapter.note_stray(bytes);
-        self.debts.note_stray(bytes, now, timeout);
-        let may_be_follow_up = self.slow_commands.awaits_any();
-        if !self.debts.awaits_any() && !may_be_follow_up {
-            self.strays = Strays::default();
-            return Vec::new();
-        }
-        self.strays.push(bytes);
-        let mut replies = Vec::new();
-        while let Some((signed, reply)) =
-            self.strays.pop(is_rtu, |it| may_be_follow_up || self.debts.awaits(it))
-        {
-            // It isn't late, and so doesn't break the silence that such a device needs.
-            if !self.settings.answers_reads
-                && self.slow_commands.take_declared(&self.settings, signed, &reply)
-            {
-                continue;
-            }
-            let is_unsure = self.debts.is_unsure(signed);
-            let debtor = if is_unsure { None } else { self.strike_off([signed; 2], &reply) };
-            match debtor {
-                Some(_) => self.reuse.note_late_answer(),
-                None => self.note_unexplained(signed, &reply, now),
-            }
-            self.debts.note_stray_reply(signed, debtor, now, timeout);
-            replies.push(Stray { signed, debtor, reply });
-        }
-        replies
-    }
-
-    /// Notes a stray reply that may be an earlier leader's, unless it's a copy.
-    fn note_unexplained(&mut self, unit: u8, pdu: &[u8], now: Instant) {
-        if self.shapes.is_repeat(Frame { transaction: 0, unit, pdu }) {
-            return;
-        }
-        self.debts.note_foreign_reply(now, self.settings.timeout);
-        let fits = |(unit, request)| {
-            self.shapes.fit(self.settings.dialect(), unit, request, pdu) > Fit::Odd
-        };
-        // Any other may be the odd reply of the request in flight.
-        let is_late = now < self.debts.silent_until() || self.debts.requests(unit).any(fits);
-        if is_late && self.debts.is_unsure(unit) {
-            self.debts.renew_unknown(unit);
+            order.debts.note_lost_request(job.unit());
         }
     }
 
     /// The line's own read for `unit`, which is unlike all that it owes unless such reads have failed.
     pub(crate) fn probe_pdu(&self, unit: u8) -> [u8; 5] {
-        let lost = Vec::from_iter(self.debts.requests(unit).map(|(its, pdu)| (its == unit, pdu)));
+        let debts = self.debts();
+        let lost = Vec::from_iter(
+            debts.iter().flat_map(|it| it.requests(unit)).map(|(its, pdu)| (its == unit, pdu)),
+        );
         let is_allowed = |pdu: &[u8; 5]| {
             self.settings.classify(pdu) == Ok(Access::Read)
                 && !self.slow_commands.refuses(&self.settings, unit, pdu[0])
         };
         let usual = self.settings.probe_pdu();
         let unlike = |lead| probe_unlike(&self.settings, &lost, lead, is_allowed);
-        let best = match lost.is_empty() || self.debts.has_ignored_probe(unit) {
-            true => Some(usual).filter(is_allowed),
-            false => unlike(self.debts.lead(unit)),
+        let best = match debts.filter(|it| !lost.is_empty() && !it.has_ignored_probe(unit)) {
+            Some(debts) => unlike(debts.lead(unit)),
+            None => Some(usual).filter(is_allowed),
         };
         best.or_else(|| unlike(Lead::Exception)).unwrap_or(usual)
     }

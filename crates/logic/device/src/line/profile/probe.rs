@@ -84,6 +84,11 @@ impl Probe {
         self.turn
     }
 
+    /// Whether an answer would change nothing here.
+    pub(super) fn is_at_rest(&self) -> bool {
+        !self.is_demanded() && self.failures == 0 && self.closing_since.is_none()
+    }
+
     pub(crate) fn is_demanded(&self) -> bool {
         self.owed > 0
     }

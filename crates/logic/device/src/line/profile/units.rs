@@ -60,6 +60,11 @@ impl Units {
         }
     }
 
+    /// Whether no unit and no poll is under suspicion.
+    pub(super) fn are_well(&self) -> bool {
+        self.failing.is_empty() && self.ignored.is_empty() && self.witness.is_none()
+    }
+
     pub(crate) fn is_failing(&self, unit: u8) -> bool {
         self.failing.contains_key(&unit)
     }
@@ -112,13 +117,17 @@ impl Units {
         now < known.next_at
     }
 
-    pub(crate) fn note_answer(&mut self, unit: u8, request: &[u8]) {
+    pub(crate) fn note_answer(&mut self, unit: u8) {
+        (self.answers, self.last_heard) = (self.answers + 1, Some(unit));
+    }
+
+    /// Ends the suspicion of a unit that has answered `request`, and of that request.
+    pub(crate) fn clear(&mut self, unit: u8, request: &[u8]) {
         self.ignored.retain_mut(|it| {
             it.has_unit_answered |= it.unit == unit;
             it.unit != unit || it.pdu != request
         });
-        self.answers += 1;
-        (self.last_heard, self.witness) = (Some(unit), None);
+        self.witness = None;
         self.failing.remove(&unit);
     }
 

@@ -20,6 +20,7 @@ mod scans;
 mod sequels;
 mod slow;
 mod slow_units;
+mod steady;
 mod udp;
 mod unanswered;
 mod watchdogs;

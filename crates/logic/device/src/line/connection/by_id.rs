@@ -1,0 +1,139 @@
+//! Whose reply it is, where the device echoes the line's own transaction ids.
+//!
+//! Exception 5 ends its request, since many devices say no more. If the real answer follows after
+//! all, it bears the same id, and goes to the same station.
+
+use std::collections::VecDeque;
+
+use qgate_modbus::{Frame, HEADER_LEN};
+use qgate_types::Instant;
+
+use super::DeviceConnection;
+use crate::line::codec::{self, Garbled, Parsed};
+use crate::line::flight::Flight;
+use crate::line::health::Trouble;
+use crate::line::step::Step;
+use crate::{Acknowledged, RequestId};
+
+const ABANDONED_MAX: usize = 16;
+/// More would pass for a garbled header while they stand alone.
+const PADDING_MAX: usize = 4;
+
+/// The ids that a reply on one connection may bear, besides those in flight.
+#[derive(Default)]
+pub(super) struct ById {
+    /// Those of the latest requests that were given up, with their times, newest first.
+    abandoned: VecDeque<(u16, Instant)>,
+    /// Those of the requests that have had exception 5.
+    acknowledged: Acknowledged<(u16, RequestId)>,
+    /// The last that came since the last answer, and that we don't recall having sent.
+    pub(super) stray: Option<u16>,
+    pub(super) has_answered_late: bool,
+}
+
+impl ById {
+    pub(super) fn abandon(&mut self, flight: &Flight) {
+        self.abandoned.truncate(ABANDONED_MAX - 1);
+        self.abandoned.push_front((flight.transaction, flight.sent_at));
+    }
+
+    pub(super) fn note_answer(&mut self, flight: &Flight, answer: &[u8]) {
+        flight.job.id().inspect(|&id| self.acknowledged.note(answer, || (flight.transaction, id)));
+    }
+
+    pub(super) fn awaits_follow_up(&self) -> bool {
+        self.acknowledged.iter().next().is_some()
+    }
+
+    /// Whether a follow-up to exception 5 may begin with these bytes.
+    pub(super) fn may_follow_up(&self, bytes: &[u8]) -> bool {
+        self.acknowledged.iter().any(|it| codec::may_bear_id(bytes, it.0))
+    }
+
+    /// Whether these bytes may begin the reply to a request that has ended.
+    pub(super) fn may_be_late(&self, bytes: &[u8]) -> bool {
+        !self.abandoned.is_empty() || self.may_follow_up(bytes)
+    }
+}
+
+impl DeviceConnection {
+    pub(super) fn parse_by_id<'a>(&self, input: &'a [u8]) -> Result<Parsed<'a>, Garbled> {
+        let mut awaited = self.flights.iter().filter(|it| !it.is_broadcast);
+        let flight =
+            awaited.find(|it| input.len() < 2 || codec::may_bear_id(input, it.transaction));
+        if flight.is_none()
+            && !self.is_padding(input, None)
+            && let Some(length) = self.padding_before_next(input, None)
+        {
+            return Ok(Parsed::Noise(length));
+        }
+        let parsed = self.parse_tcp(input, flight)?;
+        // A frame that was cut short ends with the start of the next, and garbage follows.
+        if let Parsed::Reply { frame, length, padding: 0 } = parsed
+            && length < input.len()
+            && self.flights.len() + self.by_id.abandoned.len() > 1
+            && self.padding_before_next(&input[length..], Some(frame.transaction)).is_none()
+        {
+            Frame::parse(&input[length..])?;
+        }
+        Ok(parsed)
+    }
+
+    /// Gives `reply` to the request with its id, and says whether there is one. The unit id is no
+    /// help: devices fill it in at whim.
+    pub(super) fn take_by_id(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
+        let Some(position) = self.flights.iter().position(|it| it.transaction == reply.transaction)
+        else {
+            return self.take_late_reply(step, reply);
+        };
+        if position > 0 {
+            step.profile.link.note_oddity();
+        }
+        let flight = self.flights.take(position);
+        // The id came back, so the request and all before it have arrived.
+        self.stream.acknowledged = self.stream.acknowledged.max(flight.bytes.end);
+        self.note_answer(step, &flight, reply.pdu);
+        match flight.trail.goes_again {
+            true => self.repeats.push(flight.job),
+            false => flight.finish_arrived(step, Some(reply.pdu)),
+        }
+        true
+    }
+
+    /// The same for a request that has ended. Only one that has had exception 5 takes it.
+    #[cold]
+    fn take_late_reply(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
+        let ById { abandoned, acknowledged, stray, has_answered_late } = &mut self.by_id;
+        step.profile.is_steady = false;
+        match abandoned.iter().position(|&(id, _)| id == reply.transaction) {
+            Some(newer) => {
+                let (_, sent_at) = abandoned.remove(newer).expect("it has just been found");
+                // The newer ones may still lie in the device.
+                (self.silences, *has_answered_late) = (self.silences.min(newer as u32), true);
+                let took = step.now.since(sent_at);
+                step.profile.health.note_gateway_time(reply.pdu, took);
+                if !step.profile.is_broadcast(reply.unit) {
+                    step.note(Trouble::Late { took });
+                }
+            }
+            None => *stray = Some(reply.transaction),
+        }
+        self.unanswered.note_stray_reply(reply.pdu);
+        let mut owner = None;
+        acknowledged.follow(reply.pdu, |it| it.0 == reply.transaction, |it| owner = Some(it.1));
+        owner
+            .inspect(|&id| step.device.pass_on_follow_up(step.cell, step.output, id, reply.pdu))
+            .is_some()
+    }
+
+    /// How many bytes of `input` lie before the reply that is due next, if a few do. That is the
+    /// oldest request's, unless that has just been `answered`.
+    fn padding_before_next(&self, input: &[u8], answered: Option<u16>) -> Option<usize> {
+        let next =
+            self.flights.iter().find(|it| !it.is_broadcast && Some(it.transaction) != answered)?;
+        (1..=PADDING_MAX.min(input.len().saturating_sub(HEADER_LEN + 1))).find(|&at| {
+            codec::may_bear_id(&input[at..], next.transaction)
+                && codec::starts_reply_to(next.job.pdu(), &input[at..])
+        })
+    }
+}
