@@ -51,9 +51,12 @@ fn the_lead_does_not_swing_when_the_load_shifts() {
         }
         let [writer, screen] = if seed % 2 == 0 { [B, C] } else { [C, B] };
         let before = terms(&world)[A];
-        for step in 0..300 {
+        // So light a load takes up to six seconds to draw the lead.
+        let shift = 250 + seed;
+        for step in 0..400 {
+            assert!(step != shift || world.leader(0) == Some(writer), "seed {seed}");
             world.write(writer, 0);
-            for _ in 0..if step < 150 + seed { 0 } else { 2 } {
+            for _ in 0..if step < shift { 0 } else { 2 } {
                 world.poll(screen, 0);
             }
             world.run_for(ms(40));
