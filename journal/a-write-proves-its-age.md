@@ -72,7 +72,7 @@ Each is an assumption, with two histories that bring the node the same packets.
 | No TCP proxy is in between. | The proxy gets a write 6 s late, and passes it on. | Its station sends it then. |
 | A station's segments say what it has sent. | uIP's write is lost, and repeated 3 s later. | It is first sent then. |
 
-A second reader took the second for a choice, since the node could refuse both writes. It is open as bug 2283.
+A second reader took the second for a choice, since the node could refuse both writes. [Bug 2283](bugs/2283-cut-in-a-handshake-runs-abandoned.md) has since ended it.
 
 Through HAProxy, an abandoned dose ran after 6.7 s, and one whose answer was lost ran twice. With the proxy in `unprobed_hosts` that retry was held back, since an undated write earns no `run_once` receipt.
 

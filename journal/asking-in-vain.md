@@ -1,5 +1,7 @@
 # How a holder learns that its stations can't reach it
 
+This rule now serves addresses without a connection. [A quicker one](silent-stations.md) serves the rest.
+
 A holder that was cut from the stations alone kept its floating address until somebody stopped it ([bug 1388](bugs/1388-cuts-that-stop-a-cell.md)). It hears silence, which is also what idle stations send.
 
 But a station that gets no answer broadcasts ARP about once a second, and the other two nodes hear that.

@@ -1,5 +1,7 @@
 # Writers aren't ranked
 
+The way that this entry leaves open has since been closed by [`watchdog_ms`](watchdog-by-address.md).
+
 ## The problem
 Three rounds of rules had tried to tell which of a drive's writers is in command, and [each hid some loss](watchdogs.md#who-may-be-in-command). Five ways were still open (bug 1311): a station that hangs behind a screen that wrote later, one that writes seldom beside one that writes steadily, more than eight writers, a new leader's first 3 s, and two stations that leave together. A model that staged the fault without a gate saw the drive stop in 0.9 s, so this is harm that the gate adds.
 

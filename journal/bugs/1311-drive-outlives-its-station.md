@@ -32,13 +32,13 @@ A third round removed the ranking of steady writers, after a further model had t
 
 A fourth round [removed all ranking](../writers-are-not-ranked.md), which ended a hang behind a later writer, the loss of one that writes seldom, and the three ways under "Attempts".
 
-**Still open:** a second host's writes feed a watchdog that goes by the address. That entry has the attempt on it.
+A fifth round took the last way, in which a second host's requests feed a watchdog that goes by the address. [`watchdog_ms` declares one](../watchdog-by-address.md), and that it is set is an assumption.
 
 ## Test
 `lost_station_keeps_drive_running` and `successors_probes_feed_a_drive` show their faults on 0.5.0, and pass. So do `polls_of_a_dead_unit_draw_no_probes_to_a_drive_whose_station_is_silent` and `a_device_that_was_slow_to_start_gets_its_second_connection`.
 The second round's are `a_station_s_loss_is_shown_while_screens_that_wrote_before_and_after_it_stay`, `a_new_leader_shows_the_loss_of_a_station_that_wrote_under_the_last` and `a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed`. Each fails without its fix.
 The fourth round's are `a_station_that_hangs_is_not_covered_for_by_a_screen_that_wrote_later`, `the_loss_of_a_station_that_wrote_once_is_shown_while_a_screen_writes_steadily`, `the_loss_of_any_of_twelve_steady_writers_is_shown_while_the_others_write_on`, `so_it_does_in_its_first_moment_and_beside_another_writer` and `a_station_that_connects_again_does_not_hide_the_loss_of_one_that_left_with_it`. They replace the third's.
-`a_second_host_s_writes_do_not_feed_a_watchdog_that_goes_by_the_address` is expected to fail.
+The fifth round's are `a_second_host_s_writes_do_not_feed_a_watchdog_that_goes_by_the_address`, which replaces an expected failure of that name, and the case `second_host_feeds_a_watchdog`.
 
 ## Cost
 A follower sends one small message a second for each connection that has written. A pause of 5 s of the station's node ended its drive's connection, and one of 2 s didn't.

@@ -23,7 +23,7 @@ At first the setting came from each record's revision. A second model showed tha
 
 ## Two ports, and two cells
 Ports 5020 and 5021 of a host may be one controller, or two drives behind a router. A write of 5 to the first and of 9 to the second is confirmed alike in both, and leaves 9 in one and 5 in the other.
-A first attempt took all the ports of a host for one device, and was undone: of four drives behind one router, each given its own setpoint 25 times, no value was certain. It is back, because doubt is the only answer that is true in both plants. `gateway = true` declares them separate, also for their past.
+A first attempt took all the ports of a host for one device, and was undone: of four drives behind one router, each given its own setpoint 25 times, no value was certain. It is back, because doubt is the only answer that is true in both plants. `gateway = true` declares them separate, also for their past, and so does [`separate_device = true`](2540-gateway-stood-for-separate-ports.md).
 That made `--changes` on a folder, without `--plant`, show no old value of any such controller, since it knew no twins and the revisions did. It now takes them from the newest revision.
 
 `init` and `apply` refuse one address in two cells. In a plant that has it already, each value of that device is `other_cell` until it is written after that has ended, and a report can't be shown to be guarded.

@@ -15,9 +15,11 @@ Now the event stays `observed`, and its author is "holds another value than was 
 
 In the minute after a restart the leader logs what polls show. Readers judge the first poll by the unanswered write, whose addresses they know. A later change in that minute is only `polled`.
 
-## Not changed
-After a passed connection to another host, a restarted leader's first poll is still `polled`. That value is true, and its author "seen in a poll" claims nothing. The fold that outlines store knows no hosts, so a state and a search would have disagreed.
+## A connection to another controller
+That used to explain any change that a restarted leader's first poll showed, which was then only `polled`. Now only a connection to the controller itself does. After one to another, the change is an alarm whose author is "holds another value than was written", which is true whether or not the two share a host.
+Counting by hosts would have needed them in the records, since the fold that outlines store has no plant file. A flag from the leader would have been false after a controller had left the host. The cost is an alarm that a running leader wouldn't raise, if the connection went to another port of the same host.
 
 ## Test
 `a_value_that_the_device_may_have_rounded_accuses_nobody` in `tests/audit/polls.rs`, and in the watch's own tests `a_record_says_whether_any_poll_had_shown_the_written_value` and the one after it.
 They replace two expected failures, which asked the leader for no alarm and for no blindness.
+`a_connection_that_was_passed_to_another_controller_silences_no_alarm` failed before the last change.

@@ -9,6 +9,8 @@ Three of eight new cells had their second term 5 ms after their first, with no f
 ## Cause
 A node is warm only once it has seen its term's record committed. A second term that begins before two nodes have seen that has a log which isn't empty, and too few warm nodes.
 
+It is no regression, since 0.6.0 logged no breaks at all.
+
 ## Fix
 None. It errs on the safe side, and a new cell has no value that it could make uncertain. `verify` lists the break and passes.
 

@@ -8,7 +8,8 @@ The simulated links take 60 ms. The plant has the default deadline, and its line
 Nine of the other 15 answered all of ten requests through their leader. Six, whose first leader was node b, answered 2 to 8.
 
 ## Cause
-It wasn't traced, and we didn't try the same seeds on 0.6.0.
+It is no regression: 0.6.0 took no write in 13 of the test's 32 seeds.
+By reading, elections go by the plant's deadline, and a controller's own doesn't lengthen them. A candidate waits 20 ms at first, where a round trip takes 120. We didn't trace why doubling that wait fails to end it.
 
 ## Fix
 None. Keep a cell's nodes close together.

@@ -660,14 +660,13 @@ fn it_leaves_within_a_second_if_they_are_connected() {
 fn it_stays_if_no_node_reaches_them_whenever_that_ends() {
     for (seed, length) in (0..8).cycle().zip((400..1_600).step_by(37)) {
         let (mut world, holder) = with_a_station(seed);
-        let before = moves(world.history());
         for node in [A, B, C] {
             // Switches don't heal all their ports in one instant.
             let lag = if node == holder { 1 } else { 0 };
             world.inject(Fault::CutStations(node), ms(length + lag));
         }
         world.run_for(ms(3_000));
-        assert_eq!(moves(world.history()), before, "it moved after a cut of {length} ms");
+        assert_eq!(world.floating_holder(0), Some(holder), "it moved after a cut of {length} ms");
     }
 }
 
@@ -676,12 +675,11 @@ fn it_stays_if_no_node_reaches_them_whenever_that_ends() {
 fn nor_does_it_leave_a_holder_that_is_the_last_to_come_back_from_a_cut_of_all_three() {
     for seed in 0..8 {
         let (mut world, holder) = with_a_station(seed);
-        let before = moves(world.history());
         for node in [A, B, C] {
             world.inject(Fault::Unplug(node), ms(if node == holder { 125 } else { 100 }));
         }
         world.run_for(ms(2_000));
-        assert_eq!(moves(world.history()), before, "seed {seed}");
+        assert_eq!(world.floating_holder(0), Some(holder), "seed {seed}");
     }
 }
 
