@@ -26,6 +26,7 @@ def run(trigger: bool) -> None:
     time.sleep(7)  # The address goes home.
     first = require(within(PATIENCE, holder), "no node holds the address")
     _open = require(within(PATIENCE, served), "no write passed at first")
+    time.sleep(2)  # It answers its first probe.
 
     def is_named() -> bool:
         return "gave it back" in str(plant.status())
@@ -34,7 +35,8 @@ def run(trigger: bool) -> None:
         lose(f'iifname "{FLOOR}-eth0"', f'oifname "{FLOOR}-eth0"')
         time.sleep(2)
         lose()
-        verdict(within(3, is_named), "a sound holder must keep its address")
+        gave_up = within(3, is_named)
+        verdict(gave_up, f"a sound holder gave the address up: {bool(gave_up)}")
     ends = f'{{ "{first}-eth0", "{FLOOR}-eth0" }}'
     lose(f"iifname {ends} oifname {ends}")
     start = time.monotonic()

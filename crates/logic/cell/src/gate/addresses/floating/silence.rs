@@ -13,6 +13,7 @@ use qgate_consensus::{Consensus, Instant, PATIENCE};
 use qgate_types::{Demand, Readiness};
 
 use super::Floating;
+use super::recall::is_unreached;
 use crate::gate::addresses::CellPeers;
 use crate::host::Host;
 use crate::request::Event;
@@ -53,8 +54,14 @@ impl Floating {
         let former = self.recalls.silence.take();
         let may_leave = self.is_claimed() && self.standing.readiness == Readiness::Ready;
         let Some(since) = self.silent_since(silent).filter(|_| may_leave) else { return };
-        let is_sought = self.is_sought_at_a_peer(peers.host, peers.consensus);
-        let step = match former.filter(|it| it.since == since && is_sought) {
+        if is_unreached(peers.host) {
+            self.recalls.is_abandoned = true;
+            return;
+        }
+        // If it couldn't spare a probe of its own, it begins again.
+        let goes_on = self.is_sought_at_a_peer(peers.host, peers.consensus)
+            && self.standing.demand != Demand::Asked;
+        let step = match former.filter(|it| it.since == since && goes_on) {
             Some(former) => former.step,
             None => {
                 peers.post(&Message::Seek { address: self.address, host: silent.witness });
