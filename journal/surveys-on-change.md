@@ -16,4 +16,12 @@ A survey's own changes cause one more, which changes nothing. One that met an er
 Pings now leave in batches of 128, spread over half a second. A cell's addresses go home together, so it takes two turns of 50 ms in place of five.
 
 ## Figures
-FIGURES
+These are one node's threads in a hall of 380 cells at a twentieth of its load, over 10 s on a loaded machine. The build before was a release build, and the one after a debug build.
+
+| thread | percent of a core, before and after | most ms in any 100 ms, before and after |
+| --- | --- | --- |
+| Surveys | 10.7, 0.9 | 81, 4 |
+| ARP, which each survey had stirred | 2.1, 2.3 | 24, 10 |
+| Pings | 3.4, 3.8 | 40, 12 |
+
+The machine was too busy to count lost writes with 380 cells, or to time the moves in batches.

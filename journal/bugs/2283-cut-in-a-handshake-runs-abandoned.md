@@ -10,10 +10,30 @@ A cut lost the handshake's last packet and the first write. The station gave up 
 The cut passes for a round trip, which counts up to 300 ms and three times over. So the first write may be 1.3 s old. A distant or sleeping station's new write brings the node the same packets, but the node could refuse both, so this is a choice and no assumption.
 
 ## Fix
-None yet. From a `station_timeout_ms` of 4,500 on, the allowance fits within the timeout.
+Round trips now get only the time that is left between four fifths of the timeout and one deadline before it. That is 50 ms by default. So no write leaves after its station has given up, if the timeout has six deadlines in it.
 
 ## Test
-The case `cut_in_handshake_runs_abandoned` is expected to fail.
+The case `cut_in_handshake_runs_abandoned`, and `no_round_trip_lets_a_write_leave_after_its_station_s_timeout`.
+
+## Cost
+These are the writes lost of 240, with the default timeout, on a loaded machine. A quarter each came on a kept connection, first on a new one, after a pause, and after a poll.
+
+| station | before | the cap, with an early first probe | and with closer looks and retries, as now | with 1,500 ms stated |
+| --- | --- | --- | --- | --- |
+| Sleeps for 205 ms, and is awake for 20 | 0 | 0 | 0 | 0 |
+| 307 and 20 | 2 | 21 | 0 | 0 |
+| 307 and 2 | 2 | 72 | 37 | 0 |
+| 410 and 20 | 37 | 83 | 26 | 0 |
+| A round trip of 80 ms | 0 | 0 | 0 | 0 |
+| 150 ms | 0 | 18 | 17 | 0 |
+| 200 ms | 0 | 36 | 73 | 0 |
+| 250 ms | 1 | 133 | 152 | 0 |
+
+`status` names each such host, with both `station_timeout_ms` and `unprobed_hosts`. The manual already asked for fifteen round trips in the timeout.
 
 ## Attempts
-The limit could end at the timeout, however long the round trip. A station that follows the manual would lose nothing by that. By a capture, a panel that sleeps for 307 ms would lose writes until its timeout is stated, since its first proof can come 550 ms after its SYN. We didn't try it.
+- A slow handshake may be a sleep, and the station is awake just after it. So the first probe now goes at once. That alone wasn't enough: the node looked for the answer only a whole handshake later. It now looks every 25 ms while a probe is open.
+- We expected probes back to back to carry a station that is 200 ms away. They don't. By reading, each reply's acknowledgement makes the count of answers fall one behind.
+- A cap at the timeout itself would have let a write in at 499 ms, and sent it up to a deadline later. It wasn't built.
+
+Two cases had relied on the allowance. `planned_stop_drops_distant_writes` now states its stations' 5 s. `many_probes_fill_slow_link` still measures the probes under the default timeout, and then states one before it writes. Without that it lost writes in three runs of four.
