@@ -1,5 +1,7 @@
 # What a request costs on the controllers' side
 
+[One queue for a device](one-queue-for-a-device.md) has replaced the visit, and has made a steady line skip more.
+
 ## The problem
 
 Driving the lines and taking their answers was [the largest cost of a full node](capacity.md). In 485148fe it took 21% of all samples in user code, and 17% more in the kernel.

@@ -1,12 +1,13 @@
 //! What a cell tells a device for a drive, and what it does with all that comes back.
 
 use qgate_chain::{Topic, Unread, WriteRef};
-use qgate_consensus::{CONNECT_TIME, PEERS, Progress, drift};
+use qgate_consensus::{CONNECT_TIME, Consensus, PEERS, Progress, drift};
 use qgate_device::{
     CellDetails, CellState, Device, Drive, LineEvent, Quorum, RequestEvent, Sockets, Supersedes,
 };
 
 use super::Replica;
+use crate::gate::Gate;
 use crate::host::Host;
 
 impl Replica {
@@ -68,31 +69,23 @@ impl Replica {
             || self.gate.controllers()[slot].queue.has_news()
     }
 
-    /// Any of these may change a role or a status.
     pub(crate) fn handle_line_event(&mut self, host: &mut Host, slot: usize, event: LineEvent) {
         let Self { consensus, gate, .. } = self;
         let (device, destinations) =
             (&gate.egress.controllers[slot], &mut gate.addresses.destinations);
-        let event = match event {
-            LineEvent::Refused => return destinations.handle_handshake(slot, device),
+        match event {
+            LineEvent::Refused => destinations.handle_handshake(slot, device),
             LineEvent::Resolved(resolution) => {
                 let present = (host.instant(), consensus.log().applied());
-                if !destinations.handle_resolution(
+                if destinations.handle_resolution(
                     present,
                     (slot, &device.config.device),
                     resolution,
                 ) {
-                    return;
+                    self.control(host, |_, _, _| {});
                 }
-                None
             }
-            event => Some(event),
-        };
-        gate.take_own_replies(host);
-        self.disturb(host);
-        let Self { consensus, gate, .. } = self;
-        match event {
-            Some(LineEvent::Reach(reached)) => {
+            LineEvent::Reach(reached) => self.control(host, |gate, host, consensus| {
                 gate.addresses.handle_reach(
                     host,
                     consensus,
@@ -103,19 +96,27 @@ impl Replica {
                 if !consensus.is_open_in(consensus.term()) {
                     gate.egress.drop_unreachable_writes(host, consensus);
                 }
-            }
-            Some(LineEvent::Handshake(began_at, proof)) => {
+            }),
+            LineEvent::Handshake(began_at, proof) => self.control(host, |gate, host, consensus| {
                 gate.egress.handle_handshake(host, consensus, slot, began_at, proof);
                 if proof == Supersedes::AllConnections {
                     gate.addresses.handle_handshake(&gate.egress.controllers, slot);
                 }
+            }),
+            LineEvent::PutOff(news, unit, function) => {
+                let text = news.text(&device.config.device, unit, function);
+                self.control(host, |gate, host, _| {
+                    gate.ingress.note(host, Topic::Exception5, &text)
+                });
             }
-            Some(LineEvent::PutOff(news, unit, function)) => {
-                let text = news.text(&gate.config_of(slot).device, unit, function);
-                gate.ingress.note(host, Topic::Exception5, &text);
-            }
-            _ => {}
         }
+    }
+
+    /// Gives the gate an input that may change a role or a status.
+    fn control(&mut self, host: &mut Host, act: impl FnOnce(&mut Gate, &mut Host, &Consensus)) {
+        self.gate.take_own_replies(host);
+        self.disturb(host);
+        act(&mut self.gate, host, &self.consensus);
         self.follow_consensus(host);
     }
 

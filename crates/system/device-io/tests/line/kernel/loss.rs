@@ -49,6 +49,7 @@ fn the_place_of_a_poll_s_lost_answer_is_filled() {
                 tcp sequence @lost drop
             }
         }'");
+        rig.queue.keeps_order = true;
         let (poll, write) = (rig.queue_poll(1, 5), rig.queue_write(1, AMPLE));
         assert_eq!((rig.fate(&poll), rig.fate(&write)), (Fate::Answered, Fate::Answered));
         assert!(device.log.receipts(&poll).len() > 1 && rig.report().losses.answers > 0);

@@ -44,7 +44,10 @@ impl Rig {
         let poll = Poll::new().unwrap();
         let registry = Arc::new(poll.registry().try_clone().unwrap());
         let sockets = TcpSockets::new(fence, registry, |SocketId(socket)| Token(socket));
-        Self::on(Kernel { sockets, poll }, settings)
+        let mut rig = Self::on(Kernel { sockets, poll }, settings);
+        // These tests are about the sockets. Holds would only add to what real time decides.
+        rig.queue.forgets_holds = true;
+        rig
     }
 }
 
