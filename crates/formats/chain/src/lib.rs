@@ -12,6 +12,7 @@ pub mod level;
 pub mod next_level;
 
 mod assignments;
+mod bypasses;
 mod bytes;
 mod facts;
 mod fields;
@@ -39,6 +40,7 @@ mod write;
 mod writers;
 
 pub use assignments::{Destination, Exemption, Holder, Layout, Members, Names};
+pub use bypasses::{BYPASSED, OpenBypass};
 pub use bytes::DecodeError;
 pub use fields::{LONG_PDU_BYTES_MAX, Origin, PDU_BYTES_MAX, WallTime};
 pub use leaf::{Leaf, SaltPool};

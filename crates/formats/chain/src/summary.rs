@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::assignments::{
     ADDRESSES_MAX, Assignments, Destination, Exemption, Holder, Layout, Members,
 };
+use crate::bypasses::{self, OpenBypass};
 use crate::facts::Facts;
 use crate::fields::{Origin, WallTime};
 use crate::gap::Gap;
@@ -88,6 +89,9 @@ pub struct Summary {
     /// Empty until then.
     #[serde(skip)]
     owed: Box<Owed>,
+    /// So are these.
+    #[serde(skip)]
+    bypasses: Vec<OpenBypass>,
     /// The level that a note has raised the chain to, or 0. The stored format's number stands for it.
     #[serde(skip)]
     raised_to: u16,
@@ -171,6 +175,7 @@ impl Summary {
             Record::Note { .. } => {
                 if self.records_breaks_from.is_some() {
                     self.owed.apply(record);
+                    bypasses::apply(&mut self.bypasses, record, self.len);
                     let raised_to = level::raised_by(record).filter(|&it| it > 7);
                     self.raised_to = self.raised_to.max(raised_to.unwrap_or(0));
                     #[cfg(feature = "next-level")]
@@ -330,7 +335,7 @@ impl Summary {
             put(facts, out);
         }
         if let Some(index) = &self.records_breaks_from {
-            put(&(index, &self.owed), out);
+            put(&(index, &self.owed, &self.bypasses), out);
         }
         #[cfg(feature = "next-level")]
         if version >= crate::next_level::LEVEL {
@@ -368,8 +373,9 @@ impl Summary {
             (summary.facts, rest) = (Some(facts), after);
         }
         if version > 6 {
-            let ((index, owed), after) = postcard::take_from_bytes(rest).ok()?;
+            let ((index, owed, bypasses), after) = postcard::take_from_bytes(rest).ok()?;
             (summary.records_breaks_from, summary.owed, rest) = (Some(index), owed, after);
+            summary.bypasses = bypasses;
         }
         if version > 7 {
             summary.raised_to = version;
@@ -421,6 +427,11 @@ impl Summary {
     /// each unit's newest without an answer, unless that unit has answered a later one.
     pub fn owed_writes(&self) -> impl Iterator<Item = Unread> {
         self.owed.writes.iter().copied().chain(self.unread())
+    }
+
+    /// The bypasses that have begun in format 7, and not ended.
+    pub fn open_bypasses(&self) -> &[OpenBypass] {
+        &self.bypasses
     }
 
     /// The functions that are refused since a unit has given exception 5.

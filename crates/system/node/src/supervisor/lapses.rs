@@ -13,7 +13,9 @@ use std::time::Instant;
 use qgate_address::{State, Watch};
 use qgate_audit::Source;
 use qgate_cell::{CellId, Sightings};
-use qgate_chain::{Origin, RELEASE_REMINDER_SECONDS, Record, Topic, WallTime};
+use qgate_chain::{
+    BYPASSED, OpenBypass, Origin, RELEASE_REMINDER_SECONDS, Record, Topic, WallTime,
+};
 use qgate_config::{Cell, Plant};
 use qgate_durable as durable;
 use qgate_history::BLOCK_RECORDS;
@@ -22,7 +24,6 @@ use super::Supervisor;
 use crate::clock;
 
 const FILE: &str = "guarded";
-const BYPASSED: &str = "on the stations' network, past the gate, or another host had its address";
 const BACK: &str = "guarded again";
 const SECOND: i64 = 1_000_000;
 /// A node that has missed much reads it in steps, so that it goes on taking orders.
@@ -85,8 +86,14 @@ pub(super) fn follow(node: &mut Supervisor) {
         setup.plant.cell(cell).is_some_and(|it| it.has_node(&setup.name))
             || setup.file.cell(cell).is_none()
     });
+    let mut open = open_bypasses(node);
     for cell in setup.plant.cells_of(&setup.name) {
         lapses.take_sightings(node, cell, now);
+        for bypass in open.remove(&CellId::of(&cell.name)).unwrap_or_default() {
+            let listed = retrofitted(cell).find(|it| it.0 == bypass.controller);
+            let account = lapses.cells.entry(cell.name.clone()).or_default();
+            account.adopt(bypass, listed.map(|it| it.1));
+        }
         let Some(account) = lapses.cells.get_mut(&cell.name) else { continue };
         account.update_lines(&cell.name);
         if !account.bypasses.is_empty()
@@ -99,6 +106,21 @@ pub(super) fn follow(node: &mut Supervisor) {
     // A failure is tried again at the next call.
     _ = lapses.save(node.store().dir());
     node.lapses = lapses;
+}
+
+/// Those of the cells that have a retrofitted controller.
+fn open_bypasses(node: &Supervisor) -> BTreeMap<CellId, Vec<OpenBypass>> {
+    let setup = node.setup();
+    let cells = setup.plant.cells_of(&setup.name).filter(|it| retrofitted(it).next().is_some());
+    let cells = Vec::from_iter(cells.map(|it| CellId::of(&it.name)));
+    let asked = node.loops().iter().filter(|_| !cells.is_empty()).map(|it| {
+        let cells = cells.clone();
+        it.with_engine(move |engine, _| {
+            let open = |id| Some((id, engine.applied(id)?.open_bypasses().to_vec()));
+            Vec::from_iter(cells.into_iter().filter_map(open))
+        })
+    });
+    asked.flat_map(|answer| answer.recv().unwrap_or_default()).collect()
 }
 
 impl Lapses {
@@ -224,6 +246,22 @@ impl Account {
                 from,
             });
             (bypass.address, bypass.last_seen) = (Some(address), seen);
+        }
+    }
+
+    /// Takes up a bypass that another node has noted, since that node may not be there to end it.
+    fn adopt(&mut self, open: OpenBypass, address: Option<IpAddr>) {
+        let OpenBypass { controller, since, noted_at, index } = open;
+        // This node's own end of it may still be on its way to the chain.
+        if self.owed.is_empty() && self.ended.get(&controller).is_none_or(|&end| end < noted_at) {
+            self.bypasses.entry(controller).or_insert(Bypass {
+                address,
+                since,
+                first_seen: since,
+                last_seen: since,
+                noted_at: Some(noted_at),
+                from: index,
+            });
         }
     }
 
