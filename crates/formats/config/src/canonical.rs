@@ -78,13 +78,13 @@ pub(crate) fn without_defaults<T: Serialize + Default>(settings: &T) -> Table {
     beyond(&table(&T::default()), settings)
 }
 
-fn beyond(defaults: &Table, settings: &impl Serialize) -> Table {
+pub(crate) fn beyond(defaults: &Table, settings: &impl Serialize) -> Table {
     let mut set = table(settings);
     set.retain(|key, value| defaults.get(key) != Some(value));
     set
 }
 
-fn table(settings: &impl Serialize) -> Table {
+pub(crate) fn table(settings: &impl Serialize) -> Table {
     Table::try_from(settings).expect("settings are TOML values")
 }
 

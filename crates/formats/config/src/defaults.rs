@@ -1,19 +1,50 @@
 //! Hands a controller's settings that stand in a cell, or at the top of the file, to the controllers.
 
+use std::collections::HashMap;
+
 use serde::Deserialize;
-use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer, Error};
+use toml::{Spanned, Table};
 
 use crate::Controller;
 use crate::limits::ITEMS_MAX;
 
 /// No two controllers can share these.
 const OWN: [&str; 5] = ["name", "address", "port", "tls_port", "floating_address"];
+/// The plant has a deadline of its own, which controllers fall back on.
+const PLANTS_OWN: &str = "deadline_ms";
+
+/// The settings that a new controller would inherit.
+#[derive(Clone, Debug, Default)]
+pub struct Defaults {
+    of_plant: Controller,
+    by_cell: HashMap<String, Controller>,
+}
+
+impl Defaults {
+    /// From the keys at the top of a sound plant file, and those of each of its cells.
+    pub(crate) fn new(top: &Table, cells: impl Iterator<Item = Table>) -> Self {
+        let handed_down = |mut settings: Table| -> Controller {
+            settings.retain(|name, _| is_controllers(name) && !OWN.contains(&name));
+            settings.try_into().expect("the plant's defaults are sound")
+        };
+        let mut top = top.clone();
+        top.remove(PLANTS_OWN);
+        let of_cell = |cell: Table| {
+            let name = cell.get("name")?.as_str()?.to_owned();
+            Some((name, handed_down(top.clone().into_iter().chain(cell).collect())))
+        };
+        Self { by_cell: cells.filter_map(of_cell).collect(), of_plant: handed_down(top) }
+    }
+
+    pub(crate) fn of(&self, cell: &str) -> &Controller {
+        self.by_cell.get(cell).unwrap_or(&self.of_plant)
+    }
+}
 
 /// Each value keeps its place in the text, so that a mistake is reported where it was made.
 pub(crate) fn hand_down(plant: &mut DeTable<'_>) -> Result<(), Error> {
-    // The plant has a deadline of its own, which controllers fall back on.
-    let of_plant = take_defaults(plant, &["deadline_ms"])?;
+    let of_plant = take_defaults(plant, &[PLANTS_OWN])?;
     let mut copied = 0;
     for cell in sections(plant, "cell") {
         let of_cell = take_defaults(cell, &[])?;

@@ -7,6 +7,7 @@ mod canonical;
 mod check;
 mod defaults;
 mod differences;
+mod edit;
 mod edition;
 mod entrance;
 mod file;
@@ -26,6 +27,8 @@ mod values;
 
 pub use canonical::Fingerprint;
 pub use check::is_name;
+pub use defaults::Defaults;
+pub use edit::{Change, PlantFiles};
 pub use edition::{Edition, Honoured, Part, Revoked};
 pub use entrance::Entrance;
 pub use file::PlantError;

@@ -3,10 +3,13 @@
 #![forbid(unsafe_code)]
 
 pub mod sheet;
+mod style;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
+
+pub use style::Style;
 
 /// The size of a plant file, a key file or a list.
 pub const FILE_BYTES_MAX: u64 = 4 << 20;

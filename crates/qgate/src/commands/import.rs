@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, anyhow, bail};
 use qgate_config::import::{AddressRange, Imported, Machine, Options, import};
 use qgate_config::sheet::SheetError;
-use qgate_config::{Plant, RuleMode, read_limited};
+use qgate_config::{PlantFiles, RuleMode, read_limited};
 
 /// Print a plant file made from a spreadsheet's list of controllers
 ///
@@ -38,9 +38,12 @@ pub(crate) struct Args {
     /// Leave out the column with this title
     #[arg(long, value_name = "TITLE")]
     ignore: Vec<String>,
-    /// Add to this plant file's settings, so that its controllers keep their ports
+    /// Print this plant file with the list added to it. Its ports, comments and defaults stay
     #[arg(long, value_name = "PLANT")]
     onto: Option<PathBuf>,
+    /// Change the files of --onto, and print nothing
+    #[arg(long, requires = "onto")]
+    write: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -54,14 +57,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         learn_rules,
         ignore,
         onto,
+        write,
     } = args;
     let mut pool: Vec<_> = nodes.into_iter().map(|node| Machine { node, hall: None }).collect();
     if let Some(list) = machines {
         pool.extend(read_list(&list, Machine::read_list)?);
     }
     let rules = if learn_rules { RuleMode::Report } else { RuleMode::Enforce };
-    let options = Options { pool, source_addresses, keep_addresses, rules, ignore };
-    let base = onto.map(Plant::load_as_written).transpose()?.unwrap_or_default();
+    let files = onto.as_deref().map(PlantFiles::load).transpose()?;
+    let (base, defaults) =
+        files.as_ref().map(|it| (it.plant().clone(), it.defaults())).unwrap_or_default();
+    let options = Options { pool, source_addresses, keep_addresses, rules, ignore, defaults };
     let known_cells = base.cells.len();
     let imported = read_list(&csv, |bytes| import(bytes, base, &options))?;
     let lacking = imported.plant.cells[known_cells..].iter().find(|it| it.needs_source_address());
@@ -77,7 +83,22 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     write_notes(&imported);
     super::init::warn_about(&imported.plant);
-    io::stdout().write_all(imported.plant.to_toml().as_bytes())?;
+    let Some(mut files) = files else {
+        io::stdout().write_all(imported.plant.to_toml().as_bytes())?;
+        return Ok(ExitCode::SUCCESS);
+    };
+    let changes = files.update(&imported.plant)?;
+    if write {
+        files.save()?;
+    } else if let Some(change) = changes.iter().find(|it| Some(&it.path) != onto.as_ref()) {
+        let (subject, path) = (&change.subject, change.path.display());
+        bail!("{subject} belongs in the included file {path}; add --write to change that");
+    } else {
+        io::stdout().write_all(&files.main_file())?;
+    }
+    let (changed, added): (Vec<_>, Vec<_>) = changes.iter().partition(|it| it.setting.is_some());
+    changed.iter().for_each(|change| eprintln!("note: {change}"));
+    eprintln!("note: sections added: {}, settings changed: {}", added.len(), changed.len());
     Ok(ExitCode::SUCCESS)
 }
 

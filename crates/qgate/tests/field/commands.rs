@@ -1,9 +1,10 @@
 //! The commands that prepare a plant.
 
-use std::fs;
 use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+use std::{fs, io, thread};
 
-use qgate_config::{AfterException5, MatchReplies, Node};
+use qgate_config::{AfterException5, MatchReplies, Node, Plant};
 
 use crate::recorder::{Recorder, receive, send};
 use crate::rig::{PLANT_FILE, PORT, Rig, controller, eventually, spare_address};
@@ -149,6 +150,79 @@ fn doctor_checks_a_running_cell_through_its_nodes() {
     rig.succeed(&["key", "replace", PLANT_FILE, "--node", "a"]);
     let (_, report) = doctor(&rig, "a");
     assert_eq!(report.matches("has other keys").count(), 2, "{report}");
+}
+
+#[test]
+fn import_changes_an_included_file_only_with_write() {
+    let rig = Rig::on_loopback(Recorder::new().address);
+    let (main, hall) = ("include = ['hall.toml'] # All is there.\r\n", rig.plant.to_toml());
+    let (cells, list) =
+        (&hall[hall.find("[[node]]").unwrap()..], "cell,name,ip\npaint,fan,127.0.0.9\n");
+    for (name, text) in [(PLANT_FILE, main), ("hall.toml", cells), ("list.csv", list)] {
+        fs::write(rig.folder().join(name), text).unwrap();
+    }
+    let import = ["import", "list.csv", "--onto", PLANT_FILE];
+    let refused = rig.qgate(&import);
+    assert!(
+        refused.stdout.is_empty() && String::from_utf8_lossy(&refused.stderr).contains("--write")
+    );
+    assert_eq!(rig.succeed(&[&import[..], &["--write"]].concat()), "");
+    let hall = fs::read_to_string(rig.folder().join("hall.toml")).unwrap();
+    assert!(hall.starts_with(cells) && hall.contains("fan"), "{hall}");
+    assert_eq!(rig.succeed(&import), main);
+}
+
+/// A gateway whose units take 150 ms, and which gives exception 11 for a dead one after 1.2 s.
+fn gateway() -> SocketAddr {
+    let listener = TcpListener::bind((spare_address(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let serve = |mut stream| -> io::Result<()> {
+        loop {
+            let (transaction, unit, pdu) = receive(&mut stream)?;
+            let (ms, exception) = if unit == 1 { (150, 2) } else { (1200, 11) };
+            thread::sleep(Duration::from_millis(ms));
+            send(&mut stream, &(transaction, unit, vec![pdu[0] | 0x80, exception]))?;
+        }
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || serve(it))))
+    });
+    address
+}
+
+#[test]
+fn doctor_writes_settings_that_survive_a_dead_unit_before_the_nodes_run_and_through_them() {
+    for is_running in [false, true] {
+        let mut rig = Rig::on_loopback(gateway());
+        rig.plant.cells[0].controllers[0].gateway = true;
+        let mut words = vec!["doctor", PLANT_FILE, "--write"];
+        if is_running {
+            rig.start_all();
+        } else {
+            rig.init();
+            words.extend(["--node", "a", "--data", "a"]);
+        }
+        let file = rig.folder().join(PLANT_FILE);
+        let before = format!("# Ours\n{}", fs::read_to_string(&file).unwrap());
+        fs::write(&file, &before).unwrap();
+        let is_tuned = || {
+            let said = String::from_utf8(rig.qgate(&words).stdout).unwrap();
+            let plant = Plant::load(&file).unwrap();
+            let device = &plant.cells[0].controllers[0];
+            let outlasts = [device.timeout / 2, plant.deadline_of(device) * 9 / 10];
+            outlasts.iter().all(|it| it.as_millis() >= 1200).then_some(said)
+        };
+        let said = eventually("doctor tunes the gateway", is_tuned);
+        assert!(said.contains("set   plant.toml: paint/oven: deadline_ms = "), "{said}");
+        assert!(fs::read_to_string(&file).unwrap().starts_with(&before));
+        // A stall of this machine may pass for a longer wait.
+        eventually("doctor is content", || {
+            let before = fs::read(&file).unwrap();
+            let said = String::from_utf8(rig.qgate(&words).stdout).unwrap();
+            (said.contains("No file was changed") && fs::read(&file).unwrap() == before)
+                .then_some(())
+        });
+    }
 }
 
 fn doctor(rig: &Rig, data: &str) -> (Option<i32>, String) {

@@ -4,6 +4,8 @@ use std::borrow::Borrow;
 use std::fmt;
 use std::time::Duration;
 
+use crate::Setting;
+
 /// The result of one check.
 #[derive(Clone, Debug)]
 pub struct Finding {
@@ -13,6 +15,10 @@ pub struct Finding {
     pub subject: String,
     /// What was found and, unless it passed, what to do.
     pub detail: String,
+    /// The settings that cure it, where they need nobody's judgement.
+    pub settings: Vec<Setting>,
+    /// Whether it is a problem of the running plant, which lasts until they are applied.
+    pub(crate) is_live: bool,
 }
 
 /// How a check went.
@@ -28,7 +34,23 @@ pub enum Verdict {
 
 impl Finding {
     pub(crate) fn new(verdict: Verdict, subject: &str, detail: impl ToString) -> Self {
-        Self { verdict, subject: subject.to_owned(), detail: detail.to_string() }
+        Self {
+            verdict,
+            subject: subject.to_owned(),
+            detail: detail.to_string(),
+            settings: Vec::new(),
+            is_live: false,
+        }
+    }
+
+    /// Adds the `lines` that its subject, a controller, needs in the plant file.
+    pub(crate) fn advising(mut self, lines: impl IntoIterator<Item = String>) -> Self {
+        for line in lines {
+            self.detail += if self.settings.is_empty() { ", so set " } else { " and " };
+            self.detail += &line;
+            self.settings.push(Setting { controller: self.subject.clone(), line });
+        }
+        self
     }
 
     /// Judges one step of a write's way by its share of the deadline, which covers several steps.

@@ -13,6 +13,7 @@ mod peers;
 mod plant;
 mod retrofit;
 mod takeover;
+mod tuning;
 
 use std::path::Path;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::finding::{Finding, Verdict};
 use self::guards::Guards;
 use self::network::in_parallel;
 use self::retrofit::Held;
+pub use self::tuning::{Setting, tune};
 
 /// Long enough for the resolver to try a second name server.
 const NAME_TIME_MAX: Duration = Duration::from_secs(15);
@@ -112,7 +114,7 @@ mod tests {
                  [[cell.controller]]\nname = 'oven'\naddress = '{device}:502'\nport = 6001",
                 [1, 2, 3].map(node).concat()
             );
-            // `import --onto` writes the file out again, which must keep the statement.
+            // `bundle` writes the file out again, which must keep the statement.
             let text = Plant::parse(&text, "").unwrap().to_toml();
             plant_file(&Plant::parse(&text, "").unwrap())
                 .iter()

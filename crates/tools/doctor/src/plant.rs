@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use qgate_admin::{Client, ClientError, Health, Overview, Problem, Report};
+use qgate_admin::{Client, ClientError, Health, NodeOverview, Overview, Problem, Report};
 use qgate_config::{Node, Plant, RuleMode};
 
-use crate::controllers;
 use crate::finding::{Finding, Verdict, abridged};
 use crate::guards::Guards;
 use crate::network::is_running;
 use crate::retrofit::Held;
+use crate::{Setting, controllers};
 
 /// Records of one cell carry three nodes' times, which should not mislead a reader by more.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
@@ -37,15 +37,23 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
             Finding::timed(node, step, Duration::from_micros(slow), plant.deadline, cure)
         }));
     }
+    findings.extend(overview.nodes.iter().filter_map(headroom));
     if versions.len() > 1 {
         let detail = format!("the nodes run {versions:?}; finish the upgrade");
         findings.push(Finding::new(Verdict::Warn, "versions", detail));
     }
     let is_up = |node: &&Node| reports.get(&node.name).is_some_and(Result::is_ok);
     let guards = Guards::among(plant, plant.nodes.iter().filter(is_up).collect());
-    findings.extend(controllers::examine_through(plant, &guards, &Held::of(&overview)));
+    findings.extend(controllers::examine_through(plant, &guards, &Held::of(&overview), &reports));
     // The leaders have now timed those reads, and name the settings that a slow controller needs.
-    findings.extend(client.overview().problems.iter().map(problem));
+    let reports = client.reports();
+    findings.extend(controllers::judge_by_leaders(
+        plant,
+        &Overview::new(plant, &reports),
+        &reports,
+    ));
+    let overview = client.overview();
+    findings.extend(overview.problems.iter().map(|it| problem(it, &overview)));
     Ok(findings)
 }
 
@@ -63,18 +71,51 @@ pub(crate) fn problems_of(plant: &Plant, overview: &Overview, node: &Node) -> Ve
     };
     let is_its_own = |it: &&Problem| it.nodes.contains(&node.name) || is_of_its_controllers(it);
     let problems = overview.problems.iter().filter(is_its_own);
-    if is_running(node) { problems.map(problem).collect() } else { Vec::new() }
+    if is_running(node) { problems.map(|it| problem(it, overview)).collect() } else { Vec::new() }
 }
 
 /// A node that can't reach a controller fails here, though `status` can still deliver without it.
-fn problem(problem: &Problem) -> Finding {
+fn problem(problem: &Problem, overview: &Overview) -> Finding {
     let is_cut_off = !problem.nodes.is_empty() && !problem.controllers.is_empty();
     let is_failure = problem.severity == Health::Critical || is_cut_off;
     let places = [&problem.nodes, &problem.controllers, &problem.cells];
     let names = places.into_iter().find(|names| !names.is_empty()).into_iter().flatten();
     let subject = abridged(&Vec::from_iter(names.map(String::as_str)));
     let detail = format!("{}. {}", problem.title, problem.advice).replace(char::is_control, " ");
-    Finding::new(if is_failure { Verdict::Fail } else { Verdict::Warn }, &subject, detail)
+    let verdict = if is_failure { Verdict::Fail } else { Verdict::Warn };
+    let settings = problem.controllers.iter().filter(|it| leader_runs_this_file(it, overview));
+    let settings = settings.flat_map(|controller| {
+        problem.settings().map(|it| Setting { controller: controller.clone(), line: it.into() })
+    });
+    Finding {
+        settings: settings.collect(),
+        is_live: true,
+        ..Finding::new(verdict, &subject, detail)
+    }
+}
+
+/// Otherwise its advice on this `CELL/CONTROLLER` may be about settings that are gone.
+fn leader_runs_this_file(controller: &str, overview: &Overview) -> bool {
+    let cell = overview.cells.iter().find(|it| controller.split('/').next() == Some(&it.name));
+    let leader = cell.and_then(|it| it.leader.as_ref());
+    let node = overview.nodes.iter().find(|it| Some(&it.name) == leader);
+    node.and_then(|it| it.fingerprint.as_ref())
+        .is_some_and(|it| it.starts_with(&overview.fingerprint))
+}
+
+/// Whether the node's load would fit if a peer were lost.
+fn headroom(node: &NodeOverview) -> Option<Finding> {
+    let (peer, least) = node.headroom_without.iter().min_by(|a, b| a.1.total_cmp(b.1))?;
+    let (now, then) = (node.headroom? * 100.0, least * 100.0);
+    if then >= 0.0 {
+        let detail = format!("at least {now:.0}% of it is free, and {then:.0}% without {peer}");
+        return Some(Finding::new(Verdict::Pass, &node.name, detail));
+    }
+    let detail = format!(
+        "only {now:.0}% of it is sure to be free, so two nodes may not carry this load without \
+         {peer}; give the nodes more cores and loops, or move cells to others"
+    );
+    Some(Finding::new(Verdict::Warn, &node.name, detail))
 }
 
 /// What a pilot cell can do without, and a plant should not.

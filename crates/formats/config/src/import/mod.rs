@@ -16,7 +16,7 @@ use crate::check::{Checked, Section, is_name_char};
 use crate::limits::CONTROLLERS_MAX;
 use crate::sheet::{Sheet, SheetError};
 use crate::values::ip_of;
-use crate::{Cell, Controller, Node, Plant, RuleMode};
+use crate::{Cell, Controller, Defaults, Node, Plant, RuleMode};
 
 const PEER_PORT: u16 = 7400;
 const ADMIN_PORT: u16 = 7401;
@@ -35,6 +35,8 @@ pub struct Options {
     pub rules: RuleMode,
     /// The titles of columns to leave out.
     pub ignore: Vec<String>,
+    /// What a new controller inherits in the file that it is added to.
+    pub defaults: Defaults,
 }
 
 /// Adds the controllers in `csv` to `base`, or updates those that it has. Nothing is removed.
@@ -123,6 +125,9 @@ impl Builder {
             return Err(format!("line {first} already lists {name} in this cell; rename one"));
         }
         let controller = &mut cell.controllers[k];
+        if controller.name.is_empty() {
+            controller.clone_from(options.defaults.of(&cell.name));
+        }
         let own = ip_of(&controller.address.host);
         let kept = controller.floating_address.filter(|&floating| Some(floating) == own);
         controller.name = name;

@@ -45,10 +45,7 @@ pub(super) fn check_all_read(text: &str) -> Result<(), String> {
             "-----END CERTIFICATE-----" | "-----END X509 CRL-----" if is_inside => {
                 is_inside = false
             }
-            _ if line.contains("BEGIN ")
-                || line.contains("END ")
-                || looks_encoded && !is_inside =>
-            {
+            _ if is_marker(line) || looks_encoded && !is_inside => {
                 let shown = qgate_text::printable(&line[..line.floor_char_boundary(40)]);
                 return Err(format!(
                     "the line \"{shown}\" belongs to no whole CERTIFICATE or X509 CRL; convert that \
@@ -59,6 +56,18 @@ pub(super) fn check_all_read(text: &str) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Whether a line looks like the start or the end of a section, even after a word processor has
+/// changed its dashes. A remark may have the same words, as in `subject=CN = BACKEND CA`.
+fn is_marker(line: &str) -> bool {
+    let is_dash = |c: char| matches!(c, '-' | '\u{2010}'..='\u{2015}' | '\u{2212}');
+    ["BEGIN ", "END "].iter().flat_map(|word| line.match_indices(word)).any(|(start, _)| {
+        let before = line[..start].trim_end();
+        let lead = before.trim_end_matches(is_dash);
+        let is_in_a_word = before.len() - lead.len() < 2 && lead.ends_with(char::is_alphanumeric);
+        lead.len() < before.len() && !is_in_a_word
+    })
 }
 
 pub(super) fn damaged(why: impl Display) -> String {

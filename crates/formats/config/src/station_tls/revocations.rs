@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustls::pki_types::{CertificateRevocationListDer, SubjectPublicKeyInfoDer};
 use webpki::{ALL_VERIFICATION_ALGS, OwnedCertRevocationList, RawPublicKeyEntity};
 use x509_parser::certificate::X509Certificate;
+use x509_parser::num_bigint::BigUint;
+use x509_parser::public_key::PublicKey;
 
 use super::pem::damaged;
 use crate::pedigree::{Mark, mark};
@@ -122,9 +124,21 @@ fn above(authority: &X509Certificate<'_>, all: &[X509Certificate<'_>]) -> Vec<St
     below_root.map(|it| it.issuer().to_string()).collect()
 }
 
+/// The sizes of RSA key that handshakes take.
+const RSA_BITS: std::ops::RangeInclusive<u64> = 2048..=8192;
+
 /// Whether a node could check any signature of this authority.
-pub(super) fn has_known_kind_of_key(authority: &X509Certificate<'_>) -> bool {
-    verdicts(authority, &[], &[]).contains(&Err(webpki::Error::InvalidSignatureForPublicKey))
+pub(super) fn has_usable_key(authority: &X509Certificate<'_>) -> bool {
+    // The library gives a key of the wrong size the same error as a wrong signature.
+    let has_usable_size = match authority.public_key().parsed() {
+        Ok(PublicKey::RSA(key)) => {
+            let modulus = BigUint::from_bytes_be(key.modulus);
+            RSA_BITS.contains(&modulus.bits())
+        }
+        _ => true,
+    };
+    has_usable_size
+        && verdicts(authority, &[], &[]).contains(&Err(webpki::Error::InvalidSignatureForPublicKey))
 }
 
 /// What each algorithm that handshakes use makes of a signature.

@@ -12,7 +12,7 @@ use x509_parser::asn1_rs::FromDer;
 use x509_parser::certificate::X509Certificate;
 
 use super::pem::{self, damaged};
-use super::revocations::{Revocations, Revoker, has_known_kind_of_key, is_root};
+use super::revocations::{Revocations, Revoker, has_usable_key, is_root};
 use super::{CertificateFileError, at, expires_us, read};
 use crate::Plant;
 use crate::pedigree::{Pedigrees, mark};
@@ -224,7 +224,7 @@ impl StationTrust {
                 name: subject.to_string(),
                 identity: [subject.as_raw().into(), parsed.public_key().raw.into()],
                 expires_us: expires_us(parsed),
-                is_usable: has_known_kind_of_key(parsed),
+                is_usable: has_usable_key(parsed),
                 verifier: verifier(std::slice::from_ref(authority))?,
             });
         }
@@ -241,7 +241,7 @@ impl StationTrust {
         self.revocations.check_verified(earlier.into_iter().map(|it| it.revocations))?;
         let unusable = self.authorities.iter().find(|it| !it.is_usable).map(|it| {
             let name = &it.name;
-            format!("{name} has a key that no node can check; use RSA, a NIST curve or Ed25519")
+            format!("{name} has a key that no node can check; use RSA with 2,048 to 8,192 bits, a NIST curve or Ed25519")
         });
         self.unread.take().or(unusable).map_or(Ok(self), Err)
     }

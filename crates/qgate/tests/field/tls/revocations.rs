@@ -24,8 +24,15 @@ fn a_list_that_would_be_passed_over_is_refused() {
         (list.replace("X509 CRL", "PKCS7").into(), "BEGIN PKCS7"),
         (list.replace("-----BEGIN", "\u{2014}BEGIN").into(), "belongs to no whole"),
         (body.into(), "belongs to no whole"),
+        (include_bytes!("rsa-1024.pem").into(), "CN=short has a key that no node can check"),
         (Authority::new("plant").revocation_pem("stolen").into(), "fits no certificate"),
-        (format!("subject=CN = plant\n# Renewed in May\n{list}").into(), "is sound"),
+        (
+            format!(
+                "subject=CN = BACKEND CA\n# Renewed for FRONT-END USE, to BEGIN in May\n{list}"
+            )
+            .into(),
+            "is sound",
+        ),
     ] {
         fs::write(rig.folder().join(CA_FILE), [authority.pem().into(), addition].concat()).unwrap();
         let done = rig.qgate(&["init", PLANT_FILE]);

@@ -80,6 +80,14 @@ impl Clients {
         times.try_fold(Duration::ZERO, |slowest, time| Ok(slowest.max(time?)))
     }
 
+    /// Has the first client read a `unit`, and gives the time of its exception 11, if that comes.
+    pub(super) fn time_dead_unit(&mut self, unit: u8) -> Option<Duration> {
+        self.settings.probe_unit = Some(unit);
+        _ = self.read(0..1);
+        let (took, exception) = self.clients[0].result??;
+        (exception == Some(Exception::GATEWAY_NO_ANSWER)).then_some(took)
+    }
+
     fn run_until(&mut self, end: Instant, is_done: impl Fn(&[Client]) -> bool) -> io::Result<()> {
         let mut events = Events::with_capacity(SocketId::COUNT_MAX);
         loop {

@@ -56,13 +56,13 @@ pub(super) fn survey(settings: &Controller, way: Way) -> io::Result<Survey> {
     }
     times.sort();
     // The slowest may have met a stall, and the first may have come just before a scan.
-    let (usual, slowest) = (times[times.len() - 2], times[times.len() - 1]);
+    let usual = times[times.len() - 2];
     let may_crowd = way == Way::Direct
         && settings.protocol != Protocol::Udp
         && allows_further_connections(settings)
         && clients.are_undisturbed();
     let connections = may_crowd.then(|| count_connections(&mut clients, usual));
-    Ok(Survey { busy: slowest + settings.gap, connections })
+    Ok(Survey { busy: usual + settings.gap, connections })
 }
 
 fn count_connections(clients: &mut Clients, alone: Duration) -> Connections {
