@@ -2,12 +2,13 @@
 
 use std::fmt;
 use std::mem::take;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use toml::{Table, Value};
 
-use crate::{Cell, Plant};
+use crate::{Cell, Controller, Plant};
 
 /// Equal for two plant files, or two cells, that mean the same.
 ///
@@ -63,7 +64,10 @@ fn plant_table(mut plant: Plant) -> Table {
 }
 
 fn cell_table(mut cell: Cell) -> Table {
-    let controllers = Some(sections(take(&mut cell.controllers))).filter(|it| !it.is_empty());
+    static DEFAULTS: LazyLock<Table> = LazyLock::new(|| table(&Controller::default()));
+    let controllers =
+        Vec::from_iter(take(&mut cell.controllers).iter().map(|it| beyond(&DEFAULTS, it)));
+    let controllers = Some(controllers).filter(|it| !it.is_empty());
     let mut table = without_defaults(&cell);
     table.extend(controllers.map(|it| ("controller".into(), it.into())));
     table

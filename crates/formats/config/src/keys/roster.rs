@@ -4,6 +4,7 @@
 //! file can't start a second chain. `qgate init` keeps a roster in the key folder, and each node
 //! keeps one in its data folder.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::Permissions;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -153,7 +154,17 @@ impl Roster {
 
     /// Reads what [`to_text`](Self::to_text) wrote.
     pub fn from_text(text: &str) -> Option<Self> {
-        toml::from_str::<Self>(text).ok().filter(|roster| roster.format == FORMAT)
+        thread_local! {
+            /// A change of revision reads one text several times, and a large plant's is long.
+            static LAST: RefCell<(String, Option<Roster>)> = RefCell::default();
+        }
+        LAST.with_borrow_mut(|last| {
+            if last.0 != text {
+                let roster = toml::from_str::<Self>(text).ok().filter(|it| it.format == FORMAT);
+                *last = (text.to_owned(), roster);
+            }
+            last.1.clone()
+        })
     }
 
     /// The one that a revision holds.

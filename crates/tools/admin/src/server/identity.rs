@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use qgate_config::keys::Roster;
 use qgate_config::revision::RevisionId;
@@ -16,7 +16,7 @@ pub(super) struct Identity {
     pub(super) plant: Arc<Plant>,
     /// The cells that have left the plant file.
     pub(super) removed: Arc<[Cell]>,
-    pub(super) fingerprint: Fingerprint,
+    fingerprint: OnceLock<Fingerprint>,
     /// The one that the plant comes from.
     pub(super) revision: Option<RevisionId>,
     pub(super) node: Node,
@@ -53,6 +53,11 @@ impl NodeKeys {
 }
 
 impl Identity {
+    /// Only a console needs it, and for a large plant it would hold up each revision.
+    pub(super) fn fingerprint(&self) -> Fingerprint {
+        *self.fingerprint.get_or_init(|| self.plant.fingerprint())
+    }
+
     pub(super) fn new(plant: Arc<Plant>, name: &str, keys: NodeKeys) -> Result<Self, StartError> {
         let node = plant.named_node(name).map_err(KeyError::from)?.clone();
         let NodeKeys { tls, secret, access, revision } = keys;
@@ -73,7 +78,7 @@ impl Identity {
             web_authority,
             dialer: Dialer::new(plant.clone(), Credential::Node(tls.clone())),
             tls,
-            fingerprint: plant.fingerprint(),
+            fingerprint: OnceLock::new(),
             revision,
             node,
             plant,

@@ -42,7 +42,7 @@ impl Survey {
             .max(SURVEY_GAP_PER_NODE * plant.nodes.len() as u32)
             .max(SURVEY_GAP_PER_CELL * plant.cells.len() as u32);
         let mut overview =
-            Overview::with_fingerprint(plant, identity.fingerprint.to_string(), &reports);
+            Overview::with_fingerprint(plant, identity.fingerprint().to_string(), &reports);
         if let Some(Ok(mine)) = reports.get(me) {
             overview.add_editions(&mine.snapshot.edition, mine.snapshot.revision, &reports);
         }
