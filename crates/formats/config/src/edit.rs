@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use qgate_text::Style;
 use toml::Table;
-use toml_edit::{ArrayOfTables, DocumentMut, InlineTable, Item, TableLike, Value};
+use toml_edit::{ArrayOfTables, DocumentMut, Item, TableLike, Value};
 
 use crate::canonical::{beyond, table, without_defaults};
 use crate::defaults::Defaults;
@@ -67,9 +67,8 @@ impl PlantFiles {
         let settings = |section: &dyn TableLike| -> Table {
             let values = section.iter().filter(|(key, _)| !SECTIONS.contains(key));
             let values = values.filter_map(|(key, it)| Some((key, it.clone().into_value().ok()?)));
-            let text = format!("all = {}", InlineTable::from_iter(values));
-            let all = text.parse::<Table>().ok().and_then(|mut it| it.remove("all"));
-            all.and_then(|it| it.try_into().ok()).expect("the plant has been read from them")
+            let line = |(key, it): (_, Value)| format!("{key} = {}\n", it.decorated("", ""));
+            String::from_iter(values.map(line)).parse().expect("the plant has been read from them")
         };
         let cells = self.files.iter().flat_map(|file| sections(file.document.as_table(), "cell"));
         Defaults::new(&settings(self.files[0].document.as_table()), cells.map(settings))

@@ -16,12 +16,16 @@ include = [ 'hall.toml' ]
 node = [
   { name = 'a', host = '10.0.1.1', peer_port = 7400, admin_port = 7401 },
   { name = 'b', host = '10.0.1.2', peer_port = 7400, admin_port = 7401 },
+  { name = 'c', host = '10.0.1.3', peer_port = 7400, admin_port = 7401 },
 ]
 
 [[cell]]
 name  = 'paint'
 nodes = ['a', 'b', 'c']
 gap_ms = 5
+run_once = [
+  'coil 7', # the doser
+]
 
   # The old oven
   [[cell.controller]]
@@ -38,12 +42,6 @@ hosts = ['10.0.3.1']
 # That's all.
 ";
 const HALL: &str = "\
-[[node]]
-name = 'c'
-host = '10.0.1.3'
-peer_port = 7400
-admin_port = 7401
-
 [[cell]] # by the gate
 name = 'mix'
 nodes = ['a', 'b', 'c']
@@ -174,6 +172,6 @@ fn a_new_controller_joins_its_cell_in_whichever_file_and_form_that_has() {
     assert_eq!([gap_of("paint", "fan"), gap_of("mix", "pump"), gap_of("dry", "belt")], [5, 0, 0]);
     let text = fs::read_to_string(&path).unwrap();
     let mut lines = text.lines();
-    let mut old = MAIN.lines().filter(|it| !it.contains("name = 'b'"));
+    let mut old = MAIN.lines().filter(|it| !it.contains("name = 'c'"));
     assert!(old.all(|old| lines.any(|line| line == old)), "{text}");
 }

@@ -76,7 +76,8 @@ export function traffic(cells, { logged, refused_per_second: refused, was_paused
   /** @param {Cell} cell */
   const wait = (cell) => logged?.cells[cell.name]?.p99_us ?? cell.wait_p99_us;
   const [worst] = cells.filter((cell) => wait(cell) !== null).toSorted((a, b) => (wait(b) ?? 0) - (wait(a) ?? 0));
-  const where = worst && cells.length > 1 ? ["worst in ", h("a", { href: `#/cell/${worst.name}` }, worst.name)] : "last minute";
+  // The Tab key reaches the problems first, and that cell by its tile.
+  const where = worst && cells.length > 1 ? ["worst in ", h("a", { href: `#/cell/${worst.name}`, tabindex: -1 }, worst.name)] : "last minute";
   return [
     figure("Writes forwarded", tallies.length ? whole(forwarded) : NONE, "a second"),
     refused > 0 && figure("Writes refused", whole(refused), "a second", "critical"),
