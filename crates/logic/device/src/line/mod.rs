@@ -195,8 +195,8 @@ impl Line {
             let also = outage.map(|it| format!("; {it}")).unwrap_or_default();
             (report.diagnosis, report.is_only_slow) = (Some(format!("{refusal}{also}")), false);
         }
-        let answer_time = self.profile.speed.answer_time();
-        let is_slow = answer_time + self.profile.settings.gap >= OWN_TIME_MIN;
+        let answer_time = self.profile.speed.longest_answer_time();
+        let is_slow = self.profile.speed.answer_time() + self.profile.settings.gap >= OWN_TIME_MIN;
         Report { failing_for, answer_time, is_slow, losses: self.profile.link.losses, ..report }
     }
 }

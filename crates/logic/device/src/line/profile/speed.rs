@@ -118,6 +118,11 @@ impl Speed {
         self.latest[0].min(self.latest[1])
     }
 
+    /// The longest of late, hiccups and all.
+    pub(crate) fn longest_answer_time(&self) -> Duration {
+        self.answer_times[0].max(self.answer_times[1]).unwrap_or_default()
+    }
+
     pub(crate) fn longer_answer_time(&self) -> Duration {
         self.latest[0].max(self.latest[1])
     }

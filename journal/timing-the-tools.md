@@ -1,0 +1,36 @@
+# Timing the tools on a small and a large plant
+
+Only the request path had benchmarks. A model timed the other interfaces on a release build, with 3 cells on 3 nodes, and with 380 cells on 27 nodes and 4,000 writes a second.
+All nodes shared one machine, whose load average was 130 on 32 cores. Searches and the console run at low priority, so their wall times say more about that machine than about qgate. Each range is of three runs, after a minute or so of history.
+
+| | 3 cells, s | 380 cells, s | its CPU at 380 cells |
+| --- | --- | --- | --- |
+| `status` | 0.13-0.19 | 0.44-0.68 | 0.28 s in the command |
+| A scrape of the metrics | under 0.01 | 0.05-0.08 | |
+| The console's Plant page | under 0.01 | 1.7-3.3 | |
+| The console's Cell page | 0.01 | 0.9-2.1 | |
+| `log --plant --last 100` | 0.22-0.40 | 6.0-8.3 | 0.3 s on each node, and 0.85 in the command |
+| `log --plant --register N` | 0.24-0.26 | 2.6-5.0 | 0.1 s on each node |
+| `state --hall`, which printed 4 and 60 MB | 0.85-1.3 | 11-14 | 3.7 s in the command |
+| `verify`, of three folders | 0.18-0.24 | 1.3-1.4 | 1.9 s |
+| `verify`, of all 27 | | 7.5-10 | 15 s |
+| `doctor` | 0.38-0.45 | 3.8-5.0 | 1.1 s in the command |
+| `apply` | 0.41-0.50 | 8.8-11 | 0.45 s on each node, and 0.7 in the command |
+
+## The gap that was mended
+
+`apply` is the one whose cost on each node grows with the whole plant, and not with that node's share or with the answer. A profile of six nodes' supervisors showed:
+
+| share | work | what was done |
+| --- | --- | --- |
+| 27% | Parsing the roster, which five readers each load for themselves | A thread keeps the last one that it parsed. Handing one roster to all five would be cleaner, and changes five interfaces. |
+| 24% | Writing the plant out, twice for its fingerprint and once for a file | The console's fingerprint waits until a page asks, and the controllers' defaults are made once. |
+| 25% | Opening each cell's chain twice, for the notes about its rules | Nothing. The length of the signed part is at hand, but an equal, earlier note beyond it would pass for the new one. |
+
+RESULT
+
+## What is left
+
+- A search for the plant's newest 100 writes gets 100 from every cell. Asking for a few first would save most of that.
+- Every command that uses TLS begins with up to 80 ms of CPU, in which a profile shows AWS-LC gathering entropy from timing jitter. That is over half of a small plant's `status`. The library has a build switch for it, which wasn't tried.
+- While that machine was overloaded, `verify` of the 27 live folders said `NOT PROVED`, since signatures were over 30 s behind. It passed once the load had ended. That the signing threads were starved is supposed, and not shown.
