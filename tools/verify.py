@@ -34,7 +34,7 @@ TERMS = 1, 15, BREAK
 WRITES = WRITE_1, WRITE_2, WRITE_3, WRITE_5 = 2, 7, 12, 16
 LATE_MARKS = 8, 14
 GENESIS, LAYOUT, REVISION, OPENED, CLOSED, RENEWED, DESTINATION = 0, 13, 17, 20, 21, 23, 26
-CLOCK_STEP, LOSS_ACCEPTED, RELEASED, RESUMED, PRUNED = 5, 8, 10, 11, 13
+CLOCK_STEP, LOSS_ACCEPTED, RELEASED, RESUMED, PRUNED, UPGRADED = 5, 8, 10, 11, 13, 17
 PATH_MAX = 16
 BLOCK_RECORDS = 4096
 EMPTY_SUMMARY = bytes(37)
@@ -796,6 +796,12 @@ def prove(
             lag = max([lag, *(wait or 0 for of, _, wait in outcomes(record.body) if of < first)])
         if record.body[0] == NOTE and record.body[25] == LOSS_ACCEPTED:
             proof.losses.append(record.index)
+        if record.body[0] == NOTE and record.body[25] == UPGRADED:
+            raised = re.fullmatch(rb"level (\d+)", record.body[27 + record.body[26] :])
+            if raised and int(raised[1]) > FORMATS[-1]:
+                raise NotProved(
+                    f"record {record.index} begins a format that needs a newer verifier"
+                )
         if record.body[0] == BREAK:
             proof.breaks.append(record.index)
         while waiting and waiting[-1].length <= proof.length:

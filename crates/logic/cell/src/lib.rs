@@ -62,4 +62,3 @@ pub use qgate_types::{
 pub use report::{CellStatus, Counters, drop_counts};
 pub use request::{Departure, Event, TIMEOUT_MIN};
 pub use sessions::{Milestone, Sessions, TimedWrite};
-pub use wire::PROTOCOL_VERSION;

@@ -120,8 +120,11 @@ fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
     }
     let (first, verify) = (office.name(0), "verify plant.toml data/");
     office.next_program(&format!("{verify}{first} data/{last}")).succeeds();
-    let old = office.qgate(&format!("{verify}{first} data/{last}"));
-    assert!(old.code != 0 && (old.out.clone() + &old.err).contains("newer version"), "{old:?}");
+    // An old reader must not call the chain damaged, there or in an archive.
+    office.shell(&format!("cp -r data/{first}/history shelf && cp data/{first}/level shelf"));
+    for place in [&format!("data/{first}"), "shelf"] {
+        office.qgate(&format!("verify plant.toml {place}")).ends(2, "level 8 for good");
+    }
 
     office.restart_on(2, RELEASED);
     eventually(|| match office.rig.cluster.nodes[2].ensure_alive() {

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Why a node doesn't start, stops early, or refuses a reload.
@@ -78,14 +77,6 @@ pub enum Error {
          start the node, and run `qgate apply` again"
     )]
     RevocationsLost(qgate_config::revision::RevisionError),
-    #[error(
-        "{} has been upgraded to level {level} for good, so this older program can't run on it; \
-         install the newer one again",
-        data.display()
-    )]
-    Confirmed { data: PathBuf, level: u16 },
-    #[error("can't use {}: {cause}; check the disk and the folder's permissions", file.display())]
-    Level { file: PathBuf, cause: io::Error },
     #[error("the key folder now belongs to another plant")]
     OtherPlant,
     #[error("the node needs {needed} open files but may have {limit}; raise its hard limit")]

@@ -23,6 +23,8 @@ pub enum Error {
     NotAFolder(PathBuf),
     #[error("{}: {cause}; use the version of qgate that wrote it", dir.display())]
     Format { dir: PathBuf, cause: CheckpointError },
+    #[error("{} has been upgraded to level {level} for good, so it needs a newer version of qgate than this", dir.display())]
+    Upgraded { dir: PathBuf, level: u16 },
     #[error("the boot memo {} is open to other users; remove it, or set {} to a private folder in memory", .0.display(), crate::MEMO_DIR_VARIABLE)]
     MemoExposed(PathBuf),
     #[error(

@@ -4,6 +4,7 @@
 //! owner                  the plant and node, for people and as a second copy
 //! runs                   the runs that the log has been through
 //! stamp                  what tells the folder from a copy of it
+//! level                  the level that an upgrade has confirmed, if any
 //! log/checkpoint         the state that the log files continue
 //! log/NUMBER.wal         batches, or room for them
 //! history/CELL/          sealed segments and signed heads

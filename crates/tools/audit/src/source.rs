@@ -59,6 +59,10 @@ impl Source {
         if let Some(path) = archive.and_then(Location::path) {
             fs::read_dir(path).map_err(at(path.display()))?;
         }
+        let folders = [Some(location), archive].into_iter().flatten().filter_map(Location::path);
+        for folder in folders.filter(|it| it.is_dir()) {
+            qgate_store::confirmed_level(folder)?;
+        }
         let (cells, contents) = match location.path() {
             Some(path) if path.is_file() => {
                 let file = fs::File::open(path).map_err(at(location))?;
