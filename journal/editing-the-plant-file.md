@@ -26,8 +26,10 @@ A row for a controller that exists still changes it, in place, and the command n
 | source | what is written |
 | --- | --- |
 | `doctor`'s own reads, where it reaches the device | `deadline_ms` and `max_connections` |
-| The leader's time for an answer | `deadline_ms`. A read through the gate includes the queue, so `doctor` used to pass every such controller until it had lost writes. |
+| Reads through the gate | `deadline_ms`. They include the queue, so `doctor` used to pass every such controller until it had lost writes. Now the quickest counts, unless the leader's longest answer was shorter. |
 | The leader's diagnosis | Each clause that says `set key = value` with no "if" or "or", unless the link loses packets or the leader runs another file. |
+
+The first version went by the shorter of the leader's last two answers. A station's request comes at any point of a scan, so of 32 controllers with a scan of 60 ms, one got half the deadline and one got none. Only reads that follow each other take a whole scan.
 
 Reading the diagnosis as text is the weak part. A typed cure for each trouble would be better, and was left out because that file was being rebuilt.
 
@@ -46,5 +48,8 @@ A write that finds a gateway busy with a dead unit waits for as long as the gate
 
 The advice is twice that wait for `timeout_ms`, and a quarter more than it for `deadline_ms`. The usual doubling would have given mbusd a deadline of over 4 s, which outlasts pymodbus's 3.
 A gateway that passes RTU frames gives no exception, so there the wait is the node's own `timeout_ms`.
+
+With a real mbusd and four units, `doctor --write` chose 4,150 and 2,600 ms, and changed nothing the second time. With one unit then dead, all 29 writes ran, the slowest in 1.6 s against 1.3 s by cable.
+The screen still read a live unit only 5 times against 14, since its polls of the unit that the line skips got silence. No setting of these two cures that.
 
 **The cost:** before a cut-over, each run of `doctor` holds that serial line once for the gateway's wait, beside the running stations. Two polls of dead units in a row can still cost a write.

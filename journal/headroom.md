@@ -33,6 +33,7 @@ A loop's wait for a core counts as busy while the node has its machine to itself
 
 **The first version went by the loops alone, and a flood of writes showed that to be wrong.** At 23,000 writes a second, nodes dropped 133 of them and reported "Node full", with 16 to 19% of headroom. The loop was resting while the flush thread had their one core.
 So the time of all the node's threads counts too, by its cores. Searches are left out, by their priority.
+A later build carried 23,000 writes a second with 18% free and 31,000 with 8%, and lost none. In two lighter runs it dropped writes with 28 to 52% free. Other jobs had those cores in at least one of them, which `status` named.
 
 ## With a peer lost
 

@@ -27,8 +27,6 @@ All nodes shared one machine, whose load average was 130 on 32 cores. Searches a
 | 24% | Writing the plant out, twice for its fingerprint and once for a file | The console's fingerprint waits until a page asks, and the controllers' defaults are made once. |
 | 25% | Opening each cell's chain twice, for the notes about its rules | Nothing. The length of the signed part is at hand, but an equal, earlier note beyond it would pass for the new one. |
 
-RESULT
-
 ## What is left
 
 - A search for the plant's newest 100 writes gets 100 from every cell. Asking for a few first would save most of that.

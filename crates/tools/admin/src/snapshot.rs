@@ -254,7 +254,7 @@ pub struct ControllerSnapshot {
     pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
-    /// How long it has lately taken over a request of this node's.
+    /// The longest that it has lately taken over a request of this node's.
     pub answer_us: u64,
     /// How long it last took to give exception 11 for a dead unit.
     pub dead_unit_us: Option<u64>,

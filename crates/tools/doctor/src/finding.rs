@@ -19,6 +19,8 @@ pub struct Finding {
     pub settings: Vec<Setting>,
     /// Whether it is a problem of the running plant, which lasts until they are applied.
     pub(crate) is_live: bool,
+    /// How long a read of its subject took through the gate.
+    pub(crate) read_time: Option<Duration>,
 }
 
 /// How a check went.
@@ -40,6 +42,7 @@ impl Finding {
             detail: detail.to_string(),
             settings: Vec::new(),
             is_live: false,
+            read_time: None,
         }
     }
 

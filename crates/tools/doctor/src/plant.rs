@@ -47,11 +47,8 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
     findings.extend(controllers::examine_through(plant, &guards, &Held::of(&overview), &reports));
     // The leaders have now timed those reads, and name the settings that a slow controller needs.
     let reports = client.reports();
-    findings.extend(controllers::judge_by_leaders(
-        plant,
-        &Overview::new(plant, &reports),
-        &reports,
-    ));
+    let timed = Overview::new(plant, &reports);
+    findings.extend(controllers::judge_by_leaders(plant, &timed, &reports, &findings));
     let overview = client.overview();
     findings.extend(overview.problems.iter().map(|it| problem(it, &overview)));
     Ok(findings)

@@ -11,6 +11,7 @@ mod gateway;
 mod ports;
 mod survey;
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use qgate_admin::{ControllerSnapshot, Overview, Reports};
@@ -47,48 +48,50 @@ pub(crate) fn examine_through(
     findings
 }
 
-/// Judges each controller by its leader's own measurements, which leave out the wait in its queue.
+/// Judges the controllers that were `read` through the gate, with the help of their leaders.
 pub(crate) fn judge_by_leaders(
     plant: &Plant,
     overview: &Overview,
     reports: &Reports,
+    read: &[Finding],
 ) -> Vec<Finding> {
+    let read_times: HashMap<_, _> =
+        read.iter().filter_map(|it| Some((&it.subject, it.read_time?))).collect();
     let mut findings = Vec::new();
     for (cell, state) in plant.cells.iter().zip(&overview.cells) {
         let leader = state.leader.as_ref().and_then(|it| reports.get(it)?.as_ref().ok());
         let Some(leader) = leader else { continue };
         for view in leader.snapshot.cell(&cell.name).into_iter().flat_map(|it| &it.controllers) {
             let Some(device) = cell.controller(&view.name) else { continue };
-            if !state.controllers_down.contains(&view.name) || view.dead_unit_us.is_some() {
-                findings.extend(judge_by_leader(plant, cell, device, view, leader.was_behind()));
+            let subject = format!("{}/{}", cell.name, device.name);
+            let deadline = plant.deadline_of(device);
+            // A node that was short of CPU may take its own slowness for the device's.
+            let read_time = read_times.get(&subject).filter(|_| !leader.was_behind());
+            findings.extend(
+                read_time.and_then(|&it| judge_speed(&subject, it, view, device, deadline)),
+            );
+            let dead_unit = view.dead_unit_us.map(Duration::from_micros);
+            if dead_unit.is_some() || !state.controllers_down.contains(&view.name) {
+                findings.extend(gateway::judge(&subject, dead_unit, device, deadline));
             }
         }
     }
     findings
 }
 
-fn judge_by_leader(
-    plant: &Plant,
-    cell: &Cell,
+/// Our own `read_time` includes the queue, and the leader's includes any stall, so the shorter counts.
+fn judge_speed(
+    subject: &str,
+    read_time: Duration,
+    leader: &ControllerSnapshot,
     device: &Controller,
-    view: &ControllerSnapshot,
-    was_behind: bool,
-) -> impl Iterator<Item = Finding> {
-    let (subject, deadline) = (format!("{}/{}", cell.name, device.name), plant.deadline_of(device));
-    let busy = Duration::from_micros(view.answer_us) + device.gap;
-    let mut speed =
-        judge(&subject, " from its leader", Survey { busy, connections: None }, device, deadline);
-    // The leader may have given the writes a connection of their own.
-    if speed.verdict == Verdict::Fail {
-        speed.verdict = Verdict::Warn;
-    }
-    let dead_unit =
-        gateway::judge(&subject, view.dead_unit_us.map(Duration::from_micros), device, deadline);
-    // A node that was short of CPU may take its own slowness for the device's.
-    [speed]
-        .into_iter()
-        .filter(move |it| it.verdict != Verdict::Pass && !was_behind)
-        .chain(dead_unit)
+    deadline: Duration,
+) -> Option<Finding> {
+    let busy = read_time.min(Duration::from_micros(leader.answer_us) + device.gap);
+    let found =
+        judge(subject, " from its leader", Survey { busy, connections: None }, device, deadline);
+    // It needn't fail, since the leader may have given the writes a connection of their own.
+    (found.verdict != Verdict::Pass).then_some(Finding { verdict: Verdict::Warn, ..found })
 }
 
 fn examine_cells(
@@ -172,7 +175,7 @@ fn examine_one(
         // This time includes the wait behind other stations' polls. The leader knows the device's own.
         (Ok(Survey { busy, .. }), Some(Node { name, .. })) => {
             let detail = format!("a read through {name} takes {:.2} ms", busy.as_secs_f64() * 1e3);
-            Finding::new(Verdict::Pass, &subject, detail)
+            Finding { read_time: Some(busy), ..Finding::new(Verdict::Pass, &subject, detail) }
         }
         (Err(_), Some(Node { name, .. })) => {
             let detail =

@@ -54,6 +54,7 @@ pub(super) fn survey(settings: &Controller, way: Way) -> io::Result<Survey> {
     for time in later {
         times.push(time?);
     }
+    let quickest = times[1..].iter().copied().min().expect("there are several");
     times.sort();
     // The slowest may have met a stall, and the first may have come just before a scan.
     let usual = times[times.len() - 2];
@@ -62,7 +63,9 @@ pub(super) fn survey(settings: &Controller, way: Way) -> io::Result<Survey> {
         && allows_further_connections(settings)
         && clients.are_undisturbed();
     let connections = may_crowd.then(|| count_connections(&mut clients, usual));
-    Ok(Survey { busy: usual + settings.gap, connections })
+    // Through the gate, the quickest has waited least behind other stations.
+    let busy = if way == Way::ThroughGate { quickest } else { usual };
+    Ok(Survey { busy: busy + settings.gap, connections })
 }
 
 fn count_connections(clients: &mut Clients, alone: Duration) -> Connections {

@@ -20,8 +20,8 @@ impl Found {
             let name = &*controller.name;
             if views.awaits_cable(name) {
                 let title = "Retrofit in progress: stations still reach the controller unlogged";
-                let advice = "Run `qgate doctor PLANT`, and give the controller any setting that it \
-                              prints. Then move its cable to the isolated switch.";
+                let advice = "Run `qgate doctor PLANT --write`, and apply any setting that it \
+                              writes. Then move the cable to the isolated switch.";
                 self.add(Warning, title, advice).controller(views, name);
                 continue;
             }
