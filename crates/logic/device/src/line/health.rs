@@ -42,7 +42,7 @@ pub struct Report {
     pub has_hung_up: bool,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
-    /// What an answer takes at present.
+    /// The longest that it has lately taken over a request.
     pub answer_time: Duration,
     /// How long a gateway last took to say with exception 11 that a unit gave no answer, even past the timeout.
     pub dead_unit_time: Option<Duration>,
