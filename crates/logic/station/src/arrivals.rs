@@ -7,7 +7,7 @@ use qgate_types::{Instant, Now, Pdu, TIMEOUT_MIN, Timing};
 use crate::entry::{Entry, OpenPoll, State, Told, Unjudged, WaitingWrite};
 use crate::input::{Dated, Framing};
 use crate::order::waits_out_polls;
-use crate::pairing::{Incoming, Role, digest};
+use crate::pairing::{FrameRole, NewFrame, digest};
 use crate::{Admitted, Header, LateAt, ReadError, Scratch, Session, Socket, Way, WriteTerms};
 
 /// Enough for a socket's usual buffer, and an end if the station goes on sending.
@@ -72,7 +72,7 @@ impl Session {
         if let Some(last_byte) = result.inspect_err(|_| self.input.end())? {
             self.active_at = now.instant;
             self.presence.handle_heard(last_byte);
-            self.freshness.handle_read(now.instant, self.output.sent);
+            self.freshness.age.handle_read(now.instant, self.output.sent);
         }
         Ok(())
     }
@@ -108,10 +108,10 @@ impl Session {
         let frame = self.examine(dated, socket, has_looked);
         let (style, role) = self.pairing.handle_frame(&mut self.ring, &frame);
         let (first_try, request, barred) = match role {
-            Role::First(request) => (header.number, request, None),
-            Role::Retry(first_try) => (first_try, None, None),
-            Role::Barred(reason) => (header.number, None, Some(reason)),
-            Role::Replayed(place) => {
+            FrameRole::First(request) => (header.number, request, None),
+            FrameRole::Retry(first_try) => (first_try, None, None),
+            FrameRole::Barred(reason) => (header.number, None, Some(reason)),
+            FrameRole::Replayed(place) => {
                 self.replay(came_at, place);
                 (header.number, None, Some(DropReason::Replayed))
             }
@@ -157,7 +157,7 @@ impl Session {
         &Dated { frame, framing, at, came_at, .. }: &Dated<'_>,
         socket: &mut impl Socket,
         has_looked: &mut bool,
-    ) -> Incoming {
+    ) -> NewFrame {
         let Self { ring, evidence, settings, .. } = self;
         let digest = digest(frame.unit, frame.pdu);
         let writes = settings.dialect.classify(frame.pdu) == Ok(qgate_modbus::Access::Write);
@@ -174,7 +174,7 @@ impl Session {
             *has_looked = true;
             evidence.look(ring, socket);
         }
-        Incoming {
+        NewFrame {
             id: (framing == Framing::Mbap).then_some(frame.transaction),
             digest,
             came_from: at.instant,

@@ -41,7 +41,7 @@ pub struct Verdict {
 
 /// What a connection has shown of whether its station takes its replies in time.
 #[derive(Debug, Default, PartialEq)]
-pub(crate) struct Evidence {
+pub(crate) struct DeliveryEvidence {
     /// How many frames have had no reply, broadcasts aside.
     pub(crate) unreplied: u64,
     /// When the newest of those came, unless a reply has left since.
@@ -81,7 +81,7 @@ pub(crate) struct Evidence {
     pub(crate) verdicts: VecDeque<Verdict>,
 }
 
-impl Evidence {
+impl DeliveryEvidence {
     /// Notes any frame.
     pub(crate) fn handle_frame(&mut self, came: Instant, is_broadcast: bool) {
         self.is_pipeline |= self.asked_at.is_some_and(|at| came < at + DELAY_MAX);

@@ -28,7 +28,7 @@ pub enum Dating {
 pub struct Freshness {
     /// Its owner says which applies.
     pub dating: Dating,
-    age: Box<Age>,
+    pub(crate) age: Age,
 }
 
 impl Freshness {
@@ -39,7 +39,7 @@ impl Freshness {
         let is_untimed = state.repeats > 0 && state.round_trip.is_zero();
         let handshake = if is_untimed { HANDSHAKE_TIME_MAX } else { state.round_trip };
         let clear_at = now - state.since_sent - handshake;
-        let age = Box::new(Age::new(clear_at, state.round_trip_min, STATION_TIMEOUT));
+        let age = Age::new(clear_at, state.round_trip_min, STATION_TIMEOUT);
         Self { dating: Dating::Arrival, age }
     }
 
@@ -62,17 +62,9 @@ impl Freshness {
     pub fn earliest_sending(&self, came: Instant) -> Option<Instant> {
         match self.dating {
             Dating::Arrival => Some(came),
-            _ if came >= self.undated_from() => None,
-            _ => Some(self.age.earliest_sending(came)),
-        }
-    }
-
-    /// The writes that come from then on are undated.
-    pub fn undated_from(&self) -> Instant {
-        match self.dating {
-            Dating::Arrival | Dating::Own => Instant::NEVER,
-            Dating::Host => self.age.doubt_at(),
-            Dating::Never => Instant(0),
+            Dating::Never => None,
+            Dating::Host if came >= self.age.doubt_at() => None,
+            Dating::Own | Dating::Host => Some(self.age.earliest_sending(came)),
         }
     }
 
@@ -105,10 +97,6 @@ impl Freshness {
         let (_, probe) = socket.locate()?;
         self.age.handle_extra_probe(socket.instant(), sent);
         socket.probe(probe, false)
-    }
-
-    pub(crate) fn handle_read(&mut self, now: Instant, sent: u64) {
-        self.age.handle_read(now, sent);
     }
 
     /// Works on the proof, now that so many bytes were `sent`, and says when to go on.

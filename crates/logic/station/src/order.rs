@@ -119,7 +119,7 @@ pub struct EndedPoll {
 }
 
 /// Tells the time, and brings `due_at` forward to when time alone would change an answer.
-struct Watch<'a> {
+struct Alarm<'a> {
     now: Instant,
     due_at: &'a mut Instant,
 }
@@ -128,12 +128,12 @@ impl Session {
     /// The next request that waits no longer. Once there is none, `due_at` is no later than the
     /// moment when time alone would bring one.
     pub fn release(&mut self, outlook: &Outlook, due_at: &mut Instant) -> Option<Release<'_>> {
-        let (ring, mut watch) = (&mut self.ring, Watch { now: outlook.now, due_at });
+        let (ring, mut alarm) = (&mut self.ring, Alarm { now: outlook.now, due_at });
         if let Some(oldest) = ring.oldest_poll() {
             // It has one timeout for its turn, and another for the answer. One that waits in a
             // pipeline which moves isn't abandoned.
             let from = self.answered_at.max(ring[oldest].came_from + outlook.timing.deadline);
-            if watch.has_come(from + outlook.timeout + outlook.timeout) {
+            if alarm.has_come(from + outlook.timeout + outlook.timeout) {
                 ring.set(oldest, State::LostPoll);
             }
         }
@@ -142,7 +142,7 @@ impl Session {
             && !self.defers_polls
             && let Some(poll) = ring.first(Phase::WaitingPoll)
             && write.is_none_or(|write| poll < write)
-            && ring.released_writes().all(|it| watch.has_come(ring.kept_back_until(poll, it)))
+            && ring.released_writes().all(|it| alarm.has_come(ring.kept_back_until(poll, it)))
         {
             if !ring.is_passed(poll) {
                 return Some(Release::Poll(release_poll(&mut self.ring, poll)));
@@ -153,7 +153,7 @@ impl Session {
             self.end_in_silence(lost, false);
             return Some(Release::GivenUp(self.ring[lost].header.number));
         }
-        self.release_write(write?, outlook, watch).map(Release::Write)
+        self.release_write(write?, outlook, alarm).map(Release::Write)
     }
 
     /// Notes what the relay calls the write that was just released, if it has kept it.
@@ -303,11 +303,11 @@ impl Session {
         &mut self,
         place: usize,
         outlook: &Outlook,
-        watch: Watch<'_>,
+        alarm: Alarm<'_>,
     ) -> Option<ReleasedWrite<'_>> {
         let State::WaitingWrite(write) = self.ring[place].state else { unreachable!("it waits") };
         let (has_passed, not_before) = match self.ring.oldest_poll().is_some_and(|it| it < place) {
-            true => pass_polls(&self.ring, (place, &write), outlook, watch)?,
+            true => pass_polls(&self.ring, (place, &write), outlook, alarm)?,
             false => (false, Instant(0)),
         };
         let deadline = write.arrival.instant + outlook.timing.deadline;
@@ -365,7 +365,7 @@ fn pass_polls(
     ring: &Ring,
     (place, write): (usize, &WaitingWrite),
     Outlook { timing, is_stranded, spares_polls_until, .. }: &Outlook,
-    mut watch: Watch<'_>,
+    mut alarm: Alarm<'_>,
 ) -> Option<(bool, Instant)> {
     let (arrival, cutoff) = (write.arrival.instant, write.arrival.instant + timing.cutoff());
     let until = |waits_out, wait| if waits_out { cutoff } else { arrival + wait };
@@ -378,10 +378,10 @@ fn pass_polls(
     let Some(poll) = earlier.find(|&it| shows_in(&ring[place], &ring[it])) else {
         // Only its poll's end can save a write that waits until its cutoff.
         let head_start = if polite_until < cutoff { timing.poll_gap } else { Duration::ZERO };
-        return watch.has_come(polite_until - head_start).then_some((false, polite_until));
+        return alarm.has_come(polite_until - head_start).then_some((false, polite_until));
     };
     // After its cutoff it can only be dropped.
-    if watch.has_come(cutoff) {
+    if alarm.has_come(cutoff) {
         return Some((false, polite_until));
     }
     let OpenPoll { was_stranded, has_waited_in_vain, .. } = *ring[poll].poll();
@@ -389,9 +389,9 @@ fn pass_polls(
     let is_spared = *is_stranded || was_stranded || has_waited_in_vain && is_free;
     if !is_free {
         // Only a sweep sees that the write ahead of the poll is slow to commit.
-        watch.has_come(patient_until - LOOK_AHEAD);
+        alarm.has_come(patient_until - LOOK_AHEAD);
     }
-    let may_pass = !is_spared && watch.has_come(patient_until.max(*spares_polls_until));
+    let may_pass = !is_spared && alarm.has_come(patient_until.max(*spares_polls_until));
     may_pass.then_some((true, polite_until))
 }
 
@@ -462,7 +462,7 @@ impl Ring {
     }
 }
 
-impl Watch<'_> {
+impl Alarm<'_> {
     fn has_come(&mut self, time: Instant) -> bool {
         if self.now < time {
             *self.due_at = time.min(*self.due_at);

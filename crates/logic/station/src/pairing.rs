@@ -84,7 +84,7 @@ pub(crate) enum Standing {
 }
 
 /// A frame, as far as the rules care.
-pub(crate) struct Incoming {
+pub(crate) struct NewFrame {
     /// Absent in RTU.
     pub(crate) id: Option<u16>,
     pub(crate) digest: u64,
@@ -98,7 +98,7 @@ pub(crate) struct Incoming {
 }
 
 /// What a frame is among its connection's.
-pub(crate) enum Role {
+pub(crate) enum FrameRole {
     /// A request's first try, unless it is a broadcast that needn't be remembered.
     First(Option<Request>),
     /// A further try of the frame with this number.
@@ -111,7 +111,7 @@ pub(crate) enum Role {
 
 /// What becomes of a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Ruling {
+pub(crate) enum ReplyRuling {
     Leaves,
     /// A request ahead of it under its id is still open.
     Waits,
@@ -121,7 +121,7 @@ pub(crate) enum Ruling {
 
 /// What lies unread under one id.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Unread {
+pub(crate) struct UnreadFrames {
     /// How many frames have the bytes that were asked for.
     pub(crate) equal: u16,
     pub(crate) has_other: bool,
@@ -146,7 +146,11 @@ enum Relation {
 
 impl Pairing {
     /// Says what the frame is that the ring is about to take.
-    pub(crate) fn handle_frame(&mut self, ring: &mut Ring, frame: &Incoming) -> (IdStyle, Role) {
+    pub(crate) fn handle_frame(
+        &mut self,
+        ring: &mut Ring,
+        frame: &NewFrame,
+    ) -> (IdStyle, FrameRole) {
         let is_next = frame.id.is_some_and(|id| self.ids.is_next(id));
         // While all its frames are of the present count, none can have the next id.
         let run = self.counted.min(u16::MAX.into());
@@ -177,20 +181,20 @@ impl Pairing {
         ring: &mut Ring,
         now: Instant,
         (place, told): (usize, Told),
-        unread: impl FnOnce(u64) -> Unread,
-    ) -> Ruling {
-        let Some(first) = first_try(ring, place) else { return Ruling::KeptBack };
+        unread: impl FnOnce(u64) -> UnreadFrames,
+    ) -> ReplyRuling {
+        let Some(first) = first_try(ring, place) else { return ReplyRuling::KeptBack };
         let (is_behind, last) = self.pipeline_around(ring, first);
         let (number, is_answer) = (ring[place].header.number, told == Told::Answer);
         let has_other_try = !is_answer && has_other_try(ring, first);
         let request = ring[first].request_mut();
         if request.standing == Standing::Open && is_behind {
-            return Ruling::Waits;
+            return ReplyRuling::Waits;
         }
         request.may_have_run |= is_answer;
         if request.standing != Standing::Open {
             request.pending -= 1;
-            return Ruling::KeptBack;
+            return ReplyRuling::KeptBack;
         }
         let is_true = match is_answer {
             true => request.is_one_command || number == request.newest,
@@ -203,7 +207,7 @@ impl Pairing {
         let request = ring[first].request_mut();
         if !is_true || request.standing == Standing::Overtaken {
             self.end_try(ring, first);
-            return Ruling::KeptBack;
+            return ReplyRuling::KeptBack;
         }
         let is_refused = told == Told::Refusal && request.is_write;
         request.standing = if is_refused { Standing::Refused } else { Standing::Replied };
@@ -212,7 +216,7 @@ impl Pairing {
             let last = ring[last].request_mut();
             last.room = last.room.saturating_add(1);
         }
-        Ruling::Leaves
+        ReplyRuling::Leaves
     }
 
     /// Whether a second answer to a request that has had its reply can be taken for nothing else.
@@ -220,14 +224,14 @@ impl Pairing {
         &self,
         ring: &Ring,
         Header { number, transaction, .. }: Header,
-        unread: impl FnOnce() -> Unread,
+        unread: impl FnOnce() -> UnreadFrames,
     ) -> bool {
         let last = requests(ring, ..).rfind(|it| it.header.transaction == transaction);
         let is_its_own =
             |it: &Entry| ring.age(it.header.number) >= ring.age(number) && it.request().has_reply();
         !self.is_broken
             && last.map_or(self.ids.are_usable, is_its_own)
-            && unread() == Unread::default()
+            && unread() == UnreadFrames::default()
     }
 
     /// Whether it is broken, and no reply that may still leave is awaited.
@@ -238,17 +242,17 @@ impl Pairing {
     fn begin_request(
         &mut self,
         ring: &Ring,
-        frame: &Incoming,
+        frame: &NewFrame,
         shares: Shares,
         room: u16,
-    ) -> (IdStyle, Role) {
+    ) -> (IdStyle, FrameRole) {
         let (is_first, is_next) = match frame.id {
             Some(id) => (self.ids.is_new(), self.ids.is_next(id)),
             None => (false, false),
         };
         let style = frame.id.map_or(IdStyle::Rtu, |id| self.ids.handle_request(id, shares));
         if self.is_broken {
-            return (style, Role::Barred(DropReason::IdInUse));
+            return (style, FrameRole::Barred(DropReason::IdInUse));
         }
         if !is_next {
             self.counted = 0;
@@ -269,16 +273,16 @@ impl Pairing {
             is_write: frame.is_write,
             is_ignored: false,
         };
-        (style, Role::First(Some(request)))
+        (style, FrameRole::First(Some(request)))
     }
 
     /// Takes a frame whose id the request at `place` has had.
     fn follow_request(
         &mut self,
         ring: &mut Ring,
-        frame: &Incoming,
+        frame: &NewFrame,
         place: usize,
-    ) -> (IdStyle, Role) {
+    ) -> (IdStyle, FrameRole) {
         let (number, relation) = (ring.next_number(), self.relate(ring, frame, &ring[place]));
         let Entry { header, style, digest, .. } = ring[place];
         let may_be_given_up = ring[place].may_be_given_up(frame.came_by);
@@ -298,18 +302,21 @@ impl Pairing {
         match relation {
             Relation::Crossed => {
                 last.crossed -= 1;
-                return (style, Role::Barred(DropReason::Duplicate));
+                return (style, FrameRole::Barred(DropReason::Duplicate));
             }
             Relation::Resend => {
                 let reply = last_reply(ring, header.transaction);
-                return (style, reply.map_or(Role::Barred(DropReason::Duplicate), Role::Replayed));
+                return (
+                    style,
+                    reply.map_or(FrameRole::Barred(DropReason::Duplicate), FrameRole::Replayed),
+                );
             }
             Relation::Retry if self.is_broken => {}
             Relation::Retry => {
                 (last.standing, last.is_ignored) = (Standing::Open, false);
                 (last.newest, last.pending) = (number, last.pending + 1);
                 (last.came_from, last.came_by) = (frame.came_from, frame.came_by);
-                return (style, Role::Retry(header.number));
+                return (style, FrameRole::Retry(header.number));
             }
             Relation::Pipelined => (self.goes_by_order, room) = (true, last.room.saturating_sub(1)),
             Relation::Ambiguous => {
@@ -323,14 +330,16 @@ impl Pairing {
         }
         match self.begin_request(ring, frame, shares, room) {
             // Remembering a broadcast's id would hide the request that lacks a reply.
-            (style, Role::First(_)) if frame.is_broadcast && !ring[place].request().has_reply() => {
-                (style, Role::First(None))
+            (style, FrameRole::First(_))
+                if frame.is_broadcast && !ring[place].request().has_reply() =>
+            {
+                (style, FrameRole::First(None))
             }
             entered => entered,
         }
     }
 
-    fn relate(&self, ring: &Ring, frame: &Incoming, entry: &Entry) -> Relation {
+    fn relate(&self, ring: &Ring, frame: &NewFrame, entry: &Entry) -> Relation {
         let (last, is_equal) = (entry.request(), frame.digest == entry.digest);
         let may_be_resend = frame.is_write && frame.id.is_some_and(|id| !self.ids.is_next(id));
         if last.has_reply() {
@@ -378,7 +387,7 @@ impl Pairing {
 
     /// Has a request overtaken by what lies unread under its id, unless its answer does for all that.
     #[cold]
-    fn mind_unread(&self, first: &mut Entry, is_answer: bool, unread: Unread) {
+    fn mind_unread(&self, first: &mut Entry, is_answer: bool, unread: UnreadFrames) {
         let has_own_id = first.has_own_id();
         let request = first.request_mut();
         let does_for_all = is_answer && request.is_one_command;

@@ -9,7 +9,7 @@ use qgate_types::{Delivery, Instant, Pdu};
 
 use crate::entry::{Entry, Phase, State, Told};
 use crate::input::Framing;
-use crate::pairing::{Ruling, Unread, digest, last_reply};
+use crate::pairing::{ReplyRuling, UnreadFrames, digest, last_reply};
 use crate::{Header, LateAt, Session, Socket};
 
 #[derive(Debug, Default, PartialEq)]
@@ -112,10 +112,10 @@ impl Session {
                 find_unread(framing, bytes, header.transaction, digest)
             };
             match self.pairing.handle_reply(&mut self.ring, now, (place, told), look) {
-                Ruling::Leaves => self.frame_reply((now, framing), (place, told), socket),
+                ReplyRuling::Leaves => self.frame_reply((now, framing), (place, told), socket),
                 // The request ahead of it decides whether that wait is the device's.
-                Ruling::Waits => self.ring[place].late_at = LateAt::NEVER,
-                Ruling::KeptBack => self.end_unanswered(place),
+                ReplyRuling::Waits => self.ring[place].late_at = LateAt::NEVER,
+                ReplyRuling::KeptBack => self.end_unanswered(place),
             }
         }
         if !self.output.late_replies.is_empty() {
@@ -183,10 +183,10 @@ impl Session {
 }
 
 /// What `bytes` hold under an id, compared with a request of the `wanted` digest.
-fn find_unread(framing: Framing, mut bytes: &[u8], id: u16, wanted: u64) -> Unread {
-    let mut unread = Unread::default();
+fn find_unread(framing: Framing, mut bytes: &[u8], id: u16, wanted: u64) -> UnreadFrames {
+    let mut unread = UnreadFrames::default();
     if framing == Framing::Rtu {
-        return Unread { has_other: !bytes.is_empty(), ..unread };
+        return UnreadFrames { has_other: !bytes.is_empty(), ..unread };
     }
     while let Ok(Some(frame)) = Frame::parse(bytes) {
         if frame.transaction == id {
@@ -197,5 +197,5 @@ fn find_unread(framing: Framing, mut bytes: &[u8], id: u16, wanted: u64) -> Unre
         bytes = &bytes[frame.wire_len()..];
     }
     let begun = &bytes[..bytes.len().min(2)];
-    Unread { has_partial: !begun.is_empty() && id.to_be_bytes().starts_with(begun), ..unread }
+    UnreadFrames { has_partial: !begun.is_empty() && id.to_be_bytes().starts_with(begun), ..unread }
 }

@@ -18,13 +18,13 @@ pub(crate) struct Ring {
     next: u32,
     /// How many entries have left the front, modulo 2³².
     popped: u32,
-    phases: [Members; Phase::Settled as usize + 1],
+    phases: [Occupancy; Phase::Settled as usize + 1],
     /// How many requests have yet to end.
     open: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Members {
+struct Occupancy {
     count: u32,
     /// The place of the first, plus [`Ring::popped`]. It isn't kept for settled entries.
     first: u32,
@@ -107,7 +107,7 @@ impl Ring {
 
     /// The place of the oldest entry in a phase.
     pub(crate) fn first(&self, phase: Phase) -> Option<usize> {
-        let Members { count, first } = self.phases[phase as usize];
+        let Occupancy { count, first } = self.phases[phase as usize];
         (count > 0).then_some(first.wrapping_sub(self.popped) as usize)
     }
 

@@ -9,7 +9,7 @@ use qgate_chain::DropReason;
 use qgate_modbus::{Dialect, Exception, Layouts, RequestLength};
 use qgate_types::{Carrier, Delivery, Instant, Now, Pdu, Reply, TIMEOUT_MIN, Timing};
 
-use crate::deliveries::Evidence;
+use crate::deliveries::DeliveryEvidence;
 use crate::entry::{Phase, Told};
 use crate::input::Input;
 use crate::pairing::Pairing;
@@ -35,7 +35,7 @@ pub struct Session {
     pub(crate) ring: Ring,
     pub(crate) output: Output,
     pub(crate) pairing: Pairing,
-    pub(crate) evidence: Evidence,
+    pub(crate) evidence: DeliveryEvidence,
     pub(crate) presence: Presence,
     /// When it began, which may have been on another node.
     pub(crate) opened_at: Instant,
@@ -84,7 +84,7 @@ impl Session {
     /// Begins on a socket that is in this `state`, and can have received nothing before `empty_at`.
     /// Its owner must name its [station](Self::station) before the first read.
     pub fn new(now: Instant, settings: Settings, state: &TcpState, empty_at: Now) -> Self {
-        let mut evidence = Evidence::default();
+        let mut evidence = DeliveryEvidence::default();
         if state.repeats == 0 {
             evidence.brief_until = now + TIMEOUT_MIN - state.since_sent - state.round_trip;
         }

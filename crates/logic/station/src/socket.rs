@@ -98,8 +98,6 @@ pub struct TcpState {
     pub segments_sent: u32,
     /// How many bytes the station has acknowledged.
     pub bytes_acknowledged: u64,
-    /// How many duplicates the station has reported.
-    pub duplicates: u32,
     /// How many segments the kernel has sent again.
     pub repeats: u32,
 }

@@ -124,7 +124,6 @@ impl Env {
             let mut end = state.end.borrow_mut();
             (end.heard_at, end.announced) = (self.now, end.received + state.in_flight(self.now));
             end.counts.bare_segments += 1;
-            end.counts.duplicates += 1;
         } else {
             let action = Action::StationTcp(connection, StationTcp::Probe);
             self.at(self.network.cable_stalled_until[state.node], action);

@@ -191,11 +191,6 @@ impl<J: Journal> Engine<J> {
         self.host.events.pop_front()
     }
 
-    /// The events that [`Self::poll_event`] will give next.
-    pub fn peek_events(&self) -> impl Iterator<Item = &Event> {
-        self.host.events.iter()
-    }
-
     /// When to call [`Self::handle_time`] and [`Self::poll_flush`] next; it may be in the past.
     /// Wake earlier for [`Self::packet_due_at`] of each peer that can be sent to.
     pub fn wake_at(&self) -> Instant {

@@ -62,7 +62,7 @@ impl Stream {
 
 /// What to do after a look.
 #[derive(Clone, Copy, Debug)]
-pub struct Step {
+pub struct NextLook {
     /// Whether to send a probe now.
     pub probes: bool,
     /// When to look again.
@@ -240,7 +240,12 @@ impl Age {
     }
 
     /// Takes a look. `is_read` says whether all that has come was handed on.
-    pub fn look(&mut self, now: Instant, stream: Stream, is_read: impl FnOnce() -> bool) -> Step {
+    pub fn look(
+        &mut self,
+        now: Instant,
+        stream: Stream,
+        is_read: impl FnOnce() -> bool,
+    ) -> NextLook {
         if stream.lacks_bytes() || now >= self.doubt_at() && !self.is_draining() {
             let (rounds_left, expected) = (DRAINING_ROUNDS, stream.expected);
             self.drain = Some(Drain { rounds_left, quiet_rounds: 0, began_at: now, expected });
@@ -302,7 +307,7 @@ impl Age {
         }
     }
 
-    fn plan(&mut self, now: Instant, stream: Stream, is_drawn: bool) -> Step {
+    fn plan(&mut self, now: Instant, stream: Stream, is_drawn: bool) -> NextLook {
         let is_owed = self.probes.owed() > 0;
         let rests_until = match self.probes.lost_at {
             _ if !is_owed => self.due_at(),
@@ -310,7 +315,7 @@ impl Age {
             None => now,
         };
         if !self.is_draining() && now < rests_until {
-            return Step { probes: false, look_at: rests_until };
+            return NextLook { probes: false, look_at: rests_until };
         }
         // Missing bytes bring their own look, as they are read.
         let is_stuck = stream.lacks_bytes() || now < self.hides_until;
@@ -324,7 +329,7 @@ impl Age {
         };
         // An answer that lies unseen renews nothing, and the proof has little time to spare.
         let soon = if now < self.doubt_at() { now + self.limit() / 16 } else { at };
-        Step { probes, look_at: next_tick(at.min(soon)) }
+        NextLook { probes, look_at: next_tick(at.min(soon)) }
     }
 
     /// When a probe follows the last one, unless that is answered.

@@ -14,7 +14,7 @@ pub const PROBES_PER_SECOND_MAX: u32 = 8000;
 
 /// A connection's case for being probed. The strongest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Need {
+pub enum ProbeNeed {
     /// It may write, and its host's proof has lapsed since it last had its own.
     Uncovered,
     /// It has written.
@@ -27,13 +27,13 @@ pub enum Need {
 
 /// What [`share_probes`] knows of a connection, and decides.
 #[derive(Clone, Copy, Debug)]
-pub struct Claim {
+pub struct ProbeClaim {
     /// The caller's name for it. Among equals, the lowest is probed.
     pub id: u64,
     /// Its station's.
     pub host: IpAddr,
     /// Its case.
-    pub need: Need,
+    pub need: ProbeNeed,
     /// How long it goes without a probe, if it's idle.
     pub interval: Duration,
     /// The shortest that it has had, or zero.
@@ -46,8 +46,8 @@ pub struct Claim {
     pub is_probed: bool,
 }
 
-/// Chooses the connections to probe: first one for each host, and then by [`Need`].
-pub fn share_probes(claims: &mut [Claim]) {
+/// Chooses the connections to probe: first one for each host, and then by [`ProbeNeed`].
+pub fn share_probes(claims: &mut [ProbeClaim]) {
     claims.sort_unstable_by_key(|it| (it.host, Reverse(it.doubt_at), it.id));
     claims.chunk_by_mut(|one, next| one.host == next.host).for_each(share_link);
     claims.sort_unstable_by_key(|it| (!it.is_witness, it.need, it.id));
@@ -60,13 +60,13 @@ pub fn share_probes(claims: &mut [Claim]) {
 
 /// Chooses among one host's connections, the freshest of which comes first. All that is known of its
 /// link is that it carries a probe in each round trip. More could fill it, and draw yet more probes.
-fn share_link(claims: &mut [Claim]) {
+fn share_link(claims: &mut [ProbeClaim]) {
     let round_trip = claims.iter().map(|it| it.round_trip).min().unwrap_or_default();
     let Some((witness, others)) = claims.split_first_mut() else { return };
     (witness.is_witness, witness.is_probed) = (true, true);
     others.sort_unstable_by_key(|it| (it.need, it.id));
     let mut share = 0.0;
-    for it in others.iter_mut().filter(|it| it.need != Need::Reader) {
+    for it in others.iter_mut().filter(|it| it.need != ProbeNeed::Reader) {
         share += round_trip.div_duration_f64(it.interval + round_trip);
         it.is_probed = share <= 1.0;
     }
@@ -106,13 +106,13 @@ mod tests {
     }
 
     /// Numbers the connections from 0, and returns those that are probed.
-    fn probed(groups: &[(u8, Need, usize)]) -> Vec<u64> {
+    fn probed(groups: &[(u8, ProbeNeed, usize)]) -> Vec<u64> {
         probed_at(Duration::ZERO, groups)
     }
 
-    fn probed_at(round_trip: Duration, groups: &[(u8, Need, usize)]) -> Vec<u64> {
+    fn probed_at(round_trip: Duration, groups: &[(u8, ProbeNeed, usize)]) -> Vec<u64> {
         let each = groups.iter().flat_map(|&(host, need, count)| vec![(host, need); count]);
-        let mut claims = Vec::from_iter(each.zip(0..).map(|((host, need), id)| Claim {
+        let mut claims = Vec::from_iter(each.zip(0..).map(|((host, need), id)| ProbeClaim {
             id,
             host: [10, 0, 0, host].into(),
             need,
@@ -129,13 +129,21 @@ mod tests {
 
     #[test]
     fn within_the_budget_all_that_may_write_are_probed_and_one_reader_of_each_other_host() {
-        let chosen = probed(&[(1, Need::Idle, 1000), (1, Need::Reader, 9), (2, Need::Reader, 9)]);
+        let chosen = probed(&[
+            (1, ProbeNeed::Idle, 1000),
+            (1, ProbeNeed::Reader, 9),
+            (2, ProbeNeed::Reader, 9),
+        ]);
         assert!(chosen.into_iter().eq((0..1000).chain([1009])));
     }
 
     #[test]
     fn past_it_each_host_keeps_one_and_writers_go_first() {
-        let chosen = probed(&[(1, Need::Idle, 6000), (1, Need::Writer, 2), (2, Need::Idle, 2)]);
+        let chosen = probed(&[
+            (1, ProbeNeed::Idle, 6000),
+            (1, ProbeNeed::Writer, 2),
+            (2, ProbeNeed::Idle, 2),
+        ]);
         assert!(chosen.len().abs_diff(1360) <= 1, "{}", chosen.len());
         assert!(chosen.ends_with(&[6000, 6001, 6002]));
     }
@@ -143,16 +151,20 @@ mod tests {
     /// Bug 2003.
     #[test]
     fn a_slow_link_carries_a_probe_in_each_round_trip_beside_its_witness() {
-        let on_link =
-            |ms, need| probed_at(Duration::from_millis(ms), &[(1, Need::Idle, 20), (1, need, 1)]);
-        assert_eq!(on_link(80, Need::Writer), [0, 1, 2, 20]);
-        assert_eq!(on_link(300, Need::Uncovered), [0, 20]);
-        assert_eq!(on_link(5, Need::Idle).len(), 21);
+        let on_link = |ms, need| {
+            probed_at(Duration::from_millis(ms), &[(1, ProbeNeed::Idle, 20), (1, need, 1)])
+        };
+        assert_eq!(on_link(80, ProbeNeed::Writer), [0, 1, 2, 20]);
+        assert_eq!(on_link(300, ProbeNeed::Uncovered), [0, 20]);
+        assert_eq!(on_link(5, ProbeNeed::Idle).len(), 21);
     }
 
     #[test]
     fn writers_cannot_keep_an_uncovered_connection_from_its_proof() {
-        assert!(probed(&[(1, Need::Writer, 6000), (1, Need::Uncovered, 1)]).ends_with(&[6000]));
+        assert!(
+            probed(&[(1, ProbeNeed::Writer, 6000), (1, ProbeNeed::Uncovered, 1)])
+                .ends_with(&[6000])
+        );
     }
 
     #[test]

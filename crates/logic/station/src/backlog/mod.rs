@@ -23,8 +23,8 @@ use qgate_types::Instant;
 
 pub use qgate_types::STATION_TIMEOUT;
 
-pub use self::age::{Age, REPEAT_MIN, Step, Stream};
-pub use self::budget::{Claim, HostProof, Need, PROBES_PER_SECOND_MAX, share_probes};
+pub use self::age::{Age, NextLook, REPEAT_MIN, Stream};
+pub use self::budget::{HostProof, PROBES_PER_SECOND_MAX, ProbeClaim, ProbeNeed, share_probes};
 
 /// The counts of a connection that rise only if its station hears this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
