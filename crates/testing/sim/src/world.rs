@@ -305,7 +305,7 @@ impl World {
         let theirs = self.machines[from].disk.history(cell).to_vec();
         if let Some(summary) = self.machines[host].disk.install(cell, &theirs) {
             self.env.history.processes[process].has_installed = true;
-            self.give_to_machine(host, Input::Installed { cell, summary });
+            self.give_to_machine(host, Input::Installed { cell, summary: summary.into() });
         }
     }
 

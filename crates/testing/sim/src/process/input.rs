@@ -49,7 +49,7 @@ pub(crate) enum Input {
     },
     Installed {
         cell: CellId,
-        summary: Summary,
+        summary: Box<Summary>,
     },
     Declare {
         lost: Name,
@@ -158,7 +158,7 @@ impl System<'_> {
             Input::Sealed { cell, len } => engine.handle_sealed(now, cell, len),
             Input::Installed { cell, summary } => {
                 trace!(self.env, "{name} installs history of {} records", summary.len());
-                engine.handle_installed(now, cell, summary);
+                engine.handle_installed(now, cell, *summary);
             }
             Input::Declare { lost, accepts_loss } => {
                 for cell in self.env.cell_ids.clone() {
