@@ -37,8 +37,6 @@ pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) full_at: Option<Instant>,
     /// When stations last fell silent just as their floating address came here.
     pub(crate) unreached_at: Option<Instant>,
-    /// Until when some cell may be logging the writes of an outage.
-    pub(crate) aftermath_until: Instant,
     pub(crate) base: qgate_consensus::Host<J>,
 }
 
@@ -68,7 +66,6 @@ impl<J> Host<J> {
             may_move_at: Instant::default(),
             full_at: None,
             unreached_at: None,
-            aftermath_until: Instant::default(),
             base,
         }
     }

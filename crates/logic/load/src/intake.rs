@@ -1,236 +1,209 @@
-//! Which connection is read next, how many in one turn, and whether the loop is overloaded.
+//! The rule for overload: a turn takes on the writes that it reads, but only so many polls as keep
+//! it short. The other polls are *deferred*.
 //!
-//! A turn takes in no more than it can finish, so a loop that falls behind does so in its stations'
-//! sockets. That makes it faster: the requests that gather in one socket share a read, a send to their
-//! controller and a send of their replies. Hosts take turns, and so do each host's ports, so a flood
-//! delays others by one read at a time.
+//! A write waits for about six turns on its way, so short turns let it pass any number of other
+//! stations' polls. Only a read shows which connections have writes, so a turn that has had enough polls
+//! still reads on if connections are waiting long. Otherwise it leaves them, since the requests that
+//! gather in one socket share their system calls.
 //!
-//! So a queue does no harm until it makes writes *late*. A burst, a pause or a failover does that too,
-//! but not for long. The longer it lasts, the less a poll may wait. The loop is *overloaded*, and may
-//! refuse writes, only if that hasn't helped.
+//! A deferred poll is never dropped for the loop's sake. Its station waits for it, and so slows down
+//! until the loop keeps up. Hosts take turns, and so do each host's ports, so a flood delays others by
+//! one connection at a time.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use qgate_types::{Instant, Timing};
+use foldhash::HashSet;
+use qgate_types::Instant;
 
-use crate::admission::Admission;
 use crate::fair_queue::{Queue, RoundRobin};
 
-/// What a short turn admits.
-const ADMITTED_PER_TURN: f32 = 48.0;
-/// One read counts as no more than this, since its requests share their system calls.
-const COUNTED_PER_READ: usize = 8;
-/// How long a short turn may read. It bounds what heartbeats and commits wait for.
+/// The most writes that a turn takes on, and the most polls.
+const WRITES_MAX: usize = 48;
+const POLLS_MAX: f32 = 96.0;
+/// One connection counts as no more than this, since its requests share their system calls.
+const COUNTED_PER_CONNECTION: usize = 8;
+/// How long a turn may read. It bounds what heartbeats and commits wait for.
 const READING_TIME_MAX: Duration = Duration::from_micros(750);
-/// A turn reads as much again for each of these percents of the deadline by which the wait to be read
-/// exceeds the rest of a write's time. Nothing limits what the peers relay, so they would otherwise
-/// crowd out the slowest node's own stations.
-const STRETCH_PERCENT: u32 = 8;
-/// But it does so no more often than this.
-const STRETCH_MAX: f32 = 3.0;
-/// A request that is read this many percent of the deadline after it came has waited for CPU.
-const WAITING_PERCENT: u32 = 12;
-/// Requests have been waiting for this many when the loop is pressed.
+/// The percent of the deadline that a turn should take.
+const TURN_PERCENT: u32 = 3;
+/// A request that is read this many after it came is read late.
+const LATE_PERCENT: u32 = 12;
+/// Of this many connections whose polls go on, all but one may be such as have a write behind those.
+const RESUMED_PER_ROUND: u32 = 4;
+/// The loop has been behind for this many percent of the deadline when it's pressed.
 const PRESSED_PERCENT: u32 = 50;
-/// A wait makes writes late if a slow one then takes this many in all.
-const LATE_PERCENT: u32 = 40;
-/// A slow write takes this many times the average, from its admission on.
-const SLOW_WRITE_FACTOR: u32 = 2;
-/// A connection's polls are refused if a slow write of its own would take this percent of the deadline.
-const ALLOWANCE_PERCENT_MAX: u32 = 60;
-/// That shrinks by half of the time for which writes have been late, down to this.
-const ALLOWANCE_PERCENT_MIN: u32 = 30;
-/// Writes have been late for this percent of the deadline when the loop is overloaded.
+/// It's overloaded once reads have waited twice as long as a late one for this many. A burst or a
+/// failover is over sooner.
 const OVERLOADED_PERCENT: u32 = 275;
-/// No longer spell of waiting or of late writes is remembered.
-const SPELL_PERCENT_MAX: u32 = 375;
-/// After this many, the writes of a connection aren't worth hurrying for.
-const HOPELESS_PERCENT: u32 = 60;
+/// No longer time is remembered of either.
+const REMEMBERED_PERCENT: u32 = 375;
 
-/// The connections of one loop that wait to be read.
+/// A connection's host and port.
+pub type Source = (IpAddr, usize);
+
+type FairQueue<T> = RoundRobin<IpAddr, RoundRobin<usize, VecDeque<T>>>;
+
+/// The connections of one loop that wait for its time.
 pub struct Intake {
-    timing: Timing,
     /// A hundredth of the deadline.
-    percent_ns: u64,
-    /// Each one's id and when it joined, by host and then by port.
-    waiting: RoundRobin<IpAddr, RoundRobin<usize, VecDeque<(u64, Instant)>>>,
-    /// Those whose writes would be refused. One is read in each turn, since reading all of them
-    /// often would itself take all the time there is.
-    set_aside: RoundRobin<IpAddr, VecDeque<(u64, Instant)>>,
+    percent: Duration,
+    /// Those with input, and when each joined.
+    unread: FairQueue<(u64, Instant)>,
+    /// Those with deferred polls, and those among them that have a write waiting for such.
+    deferred: Deferred,
+    ahead_of_writes: Deferred,
+    resumed: u32,
+    /// How many polls a turn takes on.
+    quota: f32,
     turn: Turn,
-    /// Rises while requests wait, and falls while they don't.
+    /// Rises while the loop is behind, and falls while it isn't.
     pressure: Duration,
-    /// The same, for waits that make writes late.
+    /// The same, for reads that are late although polls give way.
     lateness: Duration,
-    /// A moving average of the time from a write's admission to its sending, where it had no other
-    /// of its connection to wait for.
-    write_time: Duration,
-    write_timed_at: Instant,
-    /// When the last pause of the whole process ended.
-    woke_at: Instant,
+}
+
+/// A queue that holds each connection once.
+#[derive(Default)]
+struct Deferred {
+    order: FairQueue<u64>,
+    members: HashSet<u64>,
 }
 
 #[derive(Default, Clone, Copy)]
 struct Turn {
     began: Instant,
-    /// How many short turns' worth it may read beyond its own.
-    stretch: f32,
-    admitted: usize,
-    /// The longest that a connection waited for this turn, and that a read's newest request waited.
-    longest_wait: Duration,
-    greatest_age: Duration,
-    /// More was waiting than a short turn takes.
-    was_full: bool,
-    has_left_unread: bool,
-    reads_set_aside: bool,
-    /// It has read a connection that was set aside, and whose station is still sending.
-    has_met_sender: bool,
+    writes: usize,
+    polls: usize,
+    /// The longest that a connection has waited for it, once it has read one.
+    longest_wait: Option<Duration>,
+    has_just_resumed: bool,
+    has_left_work: bool,
 }
 
-/// A connection's turn to be read.
-#[derive(Clone, Copy, Debug)]
-pub struct Reading {
-    /// The connection.
-    pub connection: u64,
-    /// It has waited for so long that its polls must give way.
-    pub(crate) is_slowed: bool,
-    pub(crate) may_refuse_writes: bool,
-    /// Its input is too old to be worth judging.
-    pub(crate) is_hopeless: bool,
-    pub(crate) woke_at: Instant,
+/// What to do next, and for which connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Read it once, and report that with [`Intake::handle_read`].
+    Read(u64),
+    /// Let its deferred polls go on, and report that with [`Intake::handle_resumed`].
+    Resume(u64),
 }
 
 impl Intake {
-    /// An empty queue, for a plant with this deadline.
+    /// Empty queues, for a plant with this deadline.
     pub fn new(now: Instant, deadline: Duration) -> Self {
         Self {
-            timing: Timing::new(deadline),
-            percent_ns: deadline.as_nanos() as u64 / 100,
-            waiting: RoundRobin::default(),
-            set_aside: RoundRobin::default(),
+            percent: deadline / 100,
+            unread: RoundRobin::default(),
+            deferred: Deferred::default(),
+            ahead_of_writes: Deferred::default(),
+            resumed: 0,
+            quota: POLLS_MAX / 2.0,
             turn: Turn { began: now, ..Turn::default() },
             pressure: Duration::ZERO,
             lateness: Duration::ZERO,
-            write_time: Duration::ZERO,
-            write_timed_at: now,
-            woke_at: Instant::default(),
         }
     }
 
     /// Has a connection with input wait for its turn. It must not be waiting already.
-    pub fn push(
-        &mut self,
-        now: Instant,
-        (host, port): (IpAddr, usize),
-        connection: u64,
-        admission: &Admission,
-    ) {
-        if admission.has_lost_to_overload() && self.is_overloaded() {
-            self.set_aside.push((host, (connection, now)));
-        } else {
-            self.waiting.push((host, (port, (connection, now))));
-        }
+    pub fn push(&mut self, now: Instant, (host, port): Source, connection: u64) {
+        self.unread.push((host, (port, (connection, now))));
+    }
+
+    /// Has a connection's polls wait for a later turn. They go sooner if it `has_write` behind them.
+    pub fn defer(&mut self, source: Source, connection: u64, has_write: bool) {
+        let queue = if has_write { &mut self.ahead_of_writes } else { &mut self.deferred };
+        queue.push(source, connection);
     }
 
     /// Starts a turn's reading.
     pub fn begin_turn(&mut self, now: Instant) {
         let last = std::mem::replace(&mut self.turn, Turn { began: now, ..Turn::default() });
-        let (passed, deadline) = (now.since(last.began), self.timing.deadline);
-        let follow = |spell: Duration, goes_on| match goes_on {
+        let (passed, wait) = (now.since(last.began), last.longest_wait.unwrap_or_default());
+        let follow = |time: Duration, goes_on| match goes_on {
             // A stall of the machine counts for no more than a slow turn.
-            true => (spell + passed.min(deadline / 5)).min(deadline * SPELL_PERCENT_MAX / 100),
-            false => spell.saturating_sub(passed),
+            true => (time + passed.min(self.percent * 20)).min(self.percent * REMEMBERED_PERCENT),
+            false => time.saturating_sub(passed),
         };
-        let has_waited = last.was_full || last.greatest_age > self.share(WAITING_PERCENT);
-        let is_late = has_waited
-            && self.slow_write(last.longest_wait.max(last.greatest_age)) > self.share(LATE_PERCENT);
-        self.pressure = follow(self.pressure, has_waited || !self.set_aside.is_empty());
-        self.lateness = follow(self.lateness, is_late || !self.set_aside.is_empty());
-        let excess = last.longest_wait.saturating_sub(self.write_time);
-        self.turn.stretch = excess.div_duration_f32(self.share(STRETCH_PERCENT)).min(STRETCH_MAX);
-        if passed > self.timing.stall() {
-            self.woke_at = now;
-        }
-        if now.since(self.write_timed_at) > deadline * 2 {
-            self.write_time = Duration::ZERO;
+        self.pressure = follow(self.pressure, last.has_left_work || self.is_late(wait));
+        self.lateness = follow(self.lateness, self.is_late(wait / 2));
+        // Only a turn that the next has followed at once shows how long its work took.
+        if last.has_left_work {
+            let fit = (self.percent * TURN_PERCENT).div_duration_f32(passed).clamp(0.5, 1.1);
+            self.quota = (self.quota * fit).clamp(1.0, POLLS_MAX);
         }
     }
 
-    /// The next connection to read once, unless the turn has had enough.
-    pub fn next(&mut self, now: Instant) -> Option<Reading> {
-        let Turn { began, admitted, stretch, .. } = self.turn;
-        let by_time = now.since(began).div_duration_f32(READING_TIME_MAX);
-        let used = by_time.max(admitted as f32 / ADMITTED_PER_TURN);
-        self.turn.was_full |= used >= 1.0 && !self.waiting.is_empty();
-        if used >= 1.0 + stretch {
-            self.turn.has_left_unread = !self.waiting.is_empty();
-            return None;
+    /// The next task, unless the turn has had enough. Reading and resuming alternate.
+    pub fn next(&mut self, now: Instant) -> Option<Task> {
+        let Turn { began, writes, longest_wait, has_just_resumed, .. } = self.turn;
+        // Reads that defer their polls leave the rest of the turn less to do, so they may take longer.
+        let reading_time = READING_TIME_MAX * if self.takes_polls() { 1 } else { 2 };
+        let has_room = writes < WRITES_MAX && now < began + reading_time;
+        if has_room
+            && self.takes_polls()
+            && (self.unread.is_empty() || !has_just_resumed)
+            && let Some(connection) = self.pop_deferred()
+        {
+            return Some(Task::Resume(connection));
         }
-        loop {
-            let (host, (_, entry)) = self.waiting.pop()?;
-            match self.reading(now, entry) {
-                reading if reading.is_hopeless => self.set_aside.push((host, entry)),
-                reading => return Some(reading),
-            }
+        if has_room
+            && (self.takes_polls() || longest_wait.is_none_or(|it| self.is_late(it)))
+            && let Some((_, (_, (connection, joined_at)))) = self.unread.pop()
+        {
+            self.turn.has_just_resumed = false;
+            self.turn.longest_wait = longest_wait.max(Some(now.since(joined_at)));
+            return Some(Task::Read(connection));
         }
+        self.turn.has_left_work = self.has_work();
+        None
     }
 
-    /// A connection to read until it's empty, at the end of the turn's reading. Those whose stations
-    /// have stopped sending cost just this one read, and keep the overload in force until then.
-    pub fn next_set_aside(&mut self, now: Instant) -> Option<Reading> {
-        let has_had_enough =
-            self.turn.has_met_sender || now.since(self.turn.began) >= READING_TIME_MAX;
-        if std::mem::replace(&mut self.turn.reads_set_aside, true) && has_had_enough {
-            return None;
-        }
-        let (_, entry) = self.set_aside.pop()?;
-        Some(self.reading(now, entry))
-    }
-
-    fn reading(&mut self, now: Instant, (connection, joined_at): (u64, Instant)) -> Reading {
-        let (waited, is_overloaded) = (now.since(joined_at), self.is_overloaded());
-        self.turn.longest_wait = self.turn.longest_wait.max(waited);
-        Reading {
-            connection,
-            is_slowed: self.is_pressed() && self.slow_write(waited) > self.allowance(),
-            may_refuse_writes: is_overloaded,
-            is_hopeless: is_overloaded && waited > self.share(HOPELESS_PERCENT),
-            woke_at: self.woke_at,
+    fn pop_deferred(&mut self) -> Option<u64> {
+        match self.resumed % RESUMED_PER_ROUND {
+            0 => self.deferred.pop().or_else(|| self.ahead_of_writes.pop()),
+            _ => self.ahead_of_writes.pop().or_else(|| self.deferred.pop()),
         }
     }
 
-    /// What a slow write now takes in all, after this wait to be read.
-    fn slow_write(&self, waited: Duration) -> Duration {
-        waited + self.write_time * SLOW_WRITE_FACTOR
+    /// Whether the polls of the next read may go on. Otherwise [defer](Self::defer) them.
+    pub fn takes_polls(&self) -> bool {
+        (self.turn.polls as f32) < self.quota
     }
 
-    /// The most that it may take on a connection whose polls are served.
-    fn allowance(&self) -> Duration {
-        let allowance = self.share(ALLOWANCE_PERCENT_MAX).saturating_sub(self.lateness / 2);
-        allowance.max(self.share(ALLOWANCE_PERCENT_MIN))
+    /// Notes how many requests a read has let go on, and the age of its newest, if any.
+    pub fn handle_read(&mut self, writes: usize, polls: usize, age: Duration) {
+        self.count(writes, polls);
+        self.turn.longest_wait = self.turn.longest_wait.max(Some(age));
     }
 
-    /// Whether requests have long been waiting, so that the loop has no time to spare.
+    /// Notes how many deferred polls have gone on. They may have gone already by the other queue.
+    pub fn handle_resumed(&mut self, polls: usize) {
+        if polls > 0 {
+            self.count(0, polls);
+            (self.turn.has_just_resumed, self.resumed) = (true, self.resumed.wrapping_add(1));
+        }
+    }
+
+    fn count(&mut self, writes: usize, polls: usize) {
+        self.turn.writes += writes.min(COUNTED_PER_CONNECTION);
+        self.turn.polls += polls.min(COUNTED_PER_CONNECTION);
+    }
+
+    fn is_late(&self, wait: Duration) -> bool {
+        wait > self.percent * LATE_PERCENT
+    }
+
+    /// Whether the loop has long been behind, so that it has no time to spare.
     pub fn is_pressed(&self) -> bool {
-        self.pressure >= self.share(PRESSED_PERCENT)
+        self.pressure >= self.percent * PRESSED_PERCENT
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.lateness >= self.share(OVERLOADED_PERCENT)
-    }
-
-    fn share(&self, percent: u32) -> Duration {
-        Duration::from_nanos(self.percent_ns * u64::from(percent))
-    }
-
-    /// Notes how many requests a read has handed to the engine, and the age of its newest, if any.
-    pub fn handle_read(&mut self, admitted: usize, age: Duration) {
-        self.turn.admitted += admitted.min(COUNTED_PER_READ);
-        self.turn.has_met_sender |=
-            self.turn.reads_set_aside && !age.is_zero() && age < self.timing.deadline;
-        self.turn.greatest_age = self.turn.greatest_age.max(age);
+    /// Whether a write of this age has waited for a loop that has long had too many.
+    pub(crate) fn is_overloaded_for(&self, age: Duration) -> bool {
+        self.lateness >= self.percent * OVERLOADED_PERCENT && self.is_late(age)
     }
 
     /// The time, to within a turn.
@@ -238,24 +211,38 @@ impl Intake {
         self.turn.began
     }
 
-    pub(crate) fn handle_write_time(&mut self, took: Duration) {
-        self.write_time = (self.write_time * 15 + took.min(self.timing.deadline)) / 16;
-        self.write_timed_at = self.turn.began;
-    }
-
     /// Whether any connection waits.
-    pub fn has_input(&self) -> bool {
-        !(self.waiting.is_empty() && self.set_aside.is_empty())
+    pub fn has_work(&self) -> bool {
+        !(self.unread.is_empty()
+            && self.deferred.order.is_empty()
+            && self.ahead_of_writes.order.is_empty())
     }
 
-    /// Whether the last turn left connections unread, so that the next should follow at once.
+    /// Whether the last turn left some waiting, so that the next should follow at once.
     pub fn is_behind(&self) -> bool {
-        self.turn.has_left_unread
+        self.turn.has_left_work
     }
 
     /// Frees the room of hosts that have nothing waiting.
     pub fn shrink(&mut self) {
-        self.waiting.shrink();
-        self.set_aside.shrink();
+        self.unread.shrink();
+        for queue in [&mut self.deferred, &mut self.ahead_of_writes] {
+            queue.order.shrink();
+            queue.members.shrink_to_fit();
+        }
+    }
+}
+
+impl Deferred {
+    fn push(&mut self, (host, port): Source, connection: u64) {
+        if self.members.insert(connection) {
+            self.order.push((host, (port, connection)));
+        }
+    }
+
+    fn pop(&mut self) -> Option<u64> {
+        let (_, (_, connection)) = self.order.pop()?;
+        self.members.remove(&connection);
+        Some(connection)
     }
 }

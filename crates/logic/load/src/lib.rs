@@ -4,8 +4,8 @@
 //! | module | job |
 //! | --- | --- |
 //! | `pace` | How much work a turn and a packet gather |
-//! | `intake` | Which connection is read next, and how many in one turn |
-//! | `admission` | Which of a connection's requests are taken on |
+//! | `intake` | Which connection is read next, how many in one turn, and when polls wait |
+//! | `admission` | Which writes a lasting overload refuses |
 //! | `lost_time` | How long the loop was paused, starved or full |
 
 #![forbid(unsafe_code)]
@@ -17,6 +17,6 @@ mod lost_time;
 mod pace;
 
 pub use admission::Admission;
-pub use intake::{Intake, Reading};
+pub use intake::{Intake, Source, Task};
 pub use lost_time::{Lap, LostTime, ThreadTimes};
 pub use pace::{CoreUse, Gaps, Pace};

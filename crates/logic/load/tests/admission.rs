@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use qgate_chain::DropReason;
-use qgate_load::{Admission, Intake, Reading};
+use qgate_load::{Admission, Intake, Task};
 use qgate_types::{Instant, Timing, wait_of_drop};
 
 const DEADLINE: Duration = Duration::from_millis(50);
@@ -31,39 +31,35 @@ impl Loop {
     }
 
     /// A turn that reads the one connection, whose input has this age.
-    fn read(&mut self, now: Instant, age: Duration) -> Reading {
-        self.intake.push(now, (host(1), 0), 0, &self.admission);
+    fn read(&mut self, now: Instant, age: Duration) {
+        self.intake.push(now, (host(1), 0), 0);
         self.intake.begin_turn(now);
-        let reading = self.intake.next(now).or_else(|| self.intake.next_set_aside(now));
-        let reading = reading.expect("it has just joined");
-        self.intake.handle_read(1, age);
-        self.admission.begin_read(now, &self.timing, reading)
+        assert_eq!(self.intake.next(now), Some(Task::Read(0)));
+        self.intake.handle_read(1, 0, age);
     }
 
     fn end(&mut self, write: (Instant, Instant), ahead: u32, end: Result<Duration, DropReason>) {
         if let Some(waited) = end.map_or_else(wait_of_drop, Some) {
-            self.admission.handle_write(&mut self.intake, &self.timing, write, ahead, waited);
+            self.admission.handle_write(&self.intake, &self.timing, write, ahead, waited);
         }
     }
 
-    /// Each millisecond brings a write and a poll, which are read `age_ms` late. Returns how many of
-    /// each were refused.
+    /// Each millisecond brings a write, which is read `age_ms` late. Returns how many were refused.
     fn run(
         &mut self,
         during_ms: std::ops::Range<u64>,
         age_ms: u64,
         end: Result<Duration, DropReason>,
-    ) -> (u32, u32) {
-        let (mut writes, mut polls, age) = (0, 0, Duration::from_millis(age_ms));
+    ) -> u32 {
+        let (mut refused, age) = (0, Duration::from_millis(age_ms));
         for now in during_ms.map(|ms| at_us(ms * 1000)) {
-            let reading = self.read(now, age);
-            polls += u32::from(!self.admission.admit_poll(reading, &self.timing, now - age));
-            match self.admission.admit_write(now, reading, &self.timing, 0, now - age) {
+            self.read(now, age);
+            match self.admission.admit_write(now, &self.intake, &self.timing, 0, now - age) {
                 true => self.end((now - age, now), 0, end),
-                false => writes += 1,
+                false => refused += 1,
             }
         }
-        (writes, polls)
+        refused
     }
 }
 
@@ -78,8 +74,9 @@ fn offer(times_us: impl Iterator<Item = u64>) -> (u32, u32) {
             forwarded += u32::from(waited.is_some());
             node.end((arrival, arrival), ahead, waited.ok_or(DropReason::ControllerBusy));
         }
-        let (reading, ahead) = (node.read(now, Duration::ZERO), queue.len() as u32);
-        if node.admission.admit_write(now, reading, &node.timing, ahead, now) {
+        node.read(now, Duration::ZERO);
+        let ahead = queue.len() as u32;
+        if node.admission.admit_write(now, &node.intake, &node.timing, ahead, now) {
             free_at = free_at.max(now) + Duration::from_micros(100);
             queue.push_back((ahead, now, free_at));
         } else {
@@ -104,109 +101,118 @@ fn bursts_that_overrun_the_deadline_are_not_refused() {
 #[test]
 fn an_outage_is_no_overload() {
     for reason in [DropReason::NoQuorum, DropReason::Held, DropReason::ControllerDown] {
-        assert_eq!(Loop::new().run(0..2000, 7, Err(reason)), (0, 0));
+        assert_eq!(Loop::new().run(0..2000, 7, Err(reason)), 0);
+    }
+}
+
+/// On a slow network or disk every write takes long, and refusing some there saves none.
+#[test]
+fn slow_writes_are_not_refused_while_the_loop_reads_soon_enough() {
+    for age_ms in [1, 5, 11] {
+        assert_eq!(Loop::new().run(0..2000, age_ms, Ok(Duration::from_millis(40))), 0);
     }
 }
 
 #[test]
-fn slow_writes_cost_no_poll_while_the_loop_has_time() {
-    assert_eq!(Loop::new().run(0..2000, 1, Ok(Duration::from_millis(30))), (0, 0));
-}
-
-#[test]
-fn a_late_loop_costs_no_poll_while_writes_are_quick() {
-    assert_eq!(Loop::new().run(0..2000, 7, Ok(Duration::from_millis(9))), (0, 0));
-}
-
-#[test]
-fn polls_give_way_before_writes_and_no_refusal_outlasts_its_cause() {
+fn writes_are_refused_only_in_a_lasting_overload_and_no_refusal_outlasts_its_cause() {
     let (mut node, ms) = (Loop::new(), Duration::from_millis);
-    assert_eq!(node.run(0..25, 7, Ok(ms(25))), (0, 0));
-    assert_eq!(node.run(25..100, 30, Ok(ms(44))), (0, 75));
-    assert_eq!(node.run(100..150, 7, Ok(ms(25))), (0, 50));
-    assert_eq!(node.run(150..250, 30, Ok(ms(44))), (100, 100));
-    node.run(250..300, 0, Ok(ms(1)));
-    assert_eq!(node.run(300..400, 0, Ok(ms(1))), (0, 0));
+    assert_eq!(node.run(0..130, 30, Ok(ms(44))), 0);
+    node.run(130..150, 30, Ok(ms(44)));
+    assert_eq!(node.run(150..250, 30, Ok(ms(44))), 100);
+    assert_eq!(node.run(250..400, 0, Ok(ms(1))), 0);
 }
 
 #[test]
-fn a_flood_is_set_aside_while_another_host_is_served_through_stalls() {
-    let (Loop { mut intake, timing, admission }, mut set_aside) = (Loop::new(), 0);
-    let mut to_queue = Vec::from_iter(1..=8000);
-    for now in (0..550).map(|turn| at_us(turn * 1000 + turn / 50 * 30_000)) {
-        intake.push(now, (host(0), 0), 0, &admission);
-        to_queue
-            .drain(..)
-            .for_each(|connection| intake.push(now, (host(1), 0), connection, &admission));
-        intake.begin_turn(now);
-        let mut is_served = false;
-        while let Some(reading) = intake.next(now) {
-            intake.handle_read(1, Duration::ZERO);
-            match reading.connection {
-                0 => is_served = Admission::default().admit_poll(reading, &timing, now),
-                flooding => to_queue.push(flooding),
+fn a_node_that_wakes_keeps_its_stale_writes() {
+    let mut node = Loop::new();
+    node.read(at_us(0), Duration::ZERO);
+    assert_eq!(node.run(300..340, 300, Err(DropReason::Late)), 0);
+}
+
+/// A loop whose stations poll again as soon as they have an answer.
+struct Polled {
+    intake: Intake,
+    now: Instant,
+    /// Each connection's host, and how many answers it has had.
+    connections: Vec<(IpAddr, u32)>,
+    /// The connections whose polls have a write behind them.
+    writers: std::ops::Range<u64>,
+}
+
+impl Polled {
+    const READ: Duration = Duration::from_micros(4);
+
+    fn new(connections_by_host: &[usize]) -> Self {
+        let hosts = connections_by_host.iter().zip(0..);
+        let connections = Vec::from_iter(hosts.flat_map(|(&n, it)| vec![(host(it), 0); n]));
+        let (mut intake, now) = (Intake::new(at_us(0), DEADLINE), at_us(0));
+        connections.iter().zip(0..).for_each(|(it, id)| intake.push(now, (it.0, 0), id));
+        Self { intake, now, connections, writers: 0..0 }
+    }
+
+    /// Runs for a second, where a poll takes this long after its read. Returns the last turn's length.
+    fn run(&mut self, poll_us: u64) -> Duration {
+        let (until, mut length) = (self.now + Duration::from_secs(1), Duration::ZERO);
+        while self.now < until {
+            let (began, mut served) = (self.now, Vec::new());
+            self.intake.begin_turn(began);
+            while let Some(task) = self.intake.next(self.now) {
+                served.extend(self.carry_out(task));
             }
-        }
-        assert!(is_served);
-        if let Some(reading) = intake.next_set_aside(now) {
-            assert!(!Admission::default().admit_write(now, reading, &timing, 0, now));
-            to_queue.push(reading.connection);
-            set_aside += 1;
-        }
-    }
-    assert!(set_aside > 400, "{set_aside}");
-}
-
-#[test]
-fn a_node_that_wakes_keeps_its_stale_writes_and_only_a_few_stale_polls() {
-    for (pause_ms, kept) in [(100, 40), (300, 4)] {
-        let (mut node, now) = (Loop::new(), at_us(pause_ms * 1000));
-        let reading = node.read(now, Duration::ZERO);
-        let Loop { admission, timing, .. } = &mut node;
-        let polls = (0..40).filter(|_| admission.admit_poll(reading, timing, at_us(0)));
-        assert_eq!(polls.count(), kept);
-        assert!((0..40).all(|n| admission.admit_write(now, reading, timing, n, at_us(0))));
-        assert!(admission.admit_poll(reading, timing, now));
-    }
-}
-
-/// On a slow network every write takes long, and refusing polls there saves none.
-#[test]
-fn stalls_of_a_few_milliseconds_are_no_overload() {
-    assert_eq!(Loop::new().run(0..2000, 5, Ok(Duration::from_millis(25))), (0, 0));
-}
-
-/// Runs turns of 1 ms for so many connections that always have a poll, beside writes that take
-/// `write_ms`. Returns how many polls the last 100 turns served and refused.
-fn poll_without_end(connections: u64, write_ms: u64) -> (u32, u32) {
-    let (mut node, mut counts) = (Loop::new(), (0, 0));
-    let mut to_queue = Vec::from_iter(0..connections);
-    for (turn, now) in (0..500).map(|turn| (turn, at_us(turn * 1000))) {
-        let Loop { intake, admission, timing } = &mut node;
-        to_queue.drain(..).for_each(|it| intake.push(now, (host(1), 0), it, admission));
-        intake.begin_turn(now);
-        while let Some(reading) = intake.next(now) {
-            intake.handle_read(1, Duration::ZERO);
-            if to_queue.is_empty() {
-                assert!(admission.admit_write(now, reading, timing, 0, now));
+            self.now = self.now + Duration::from_micros(poll_us * served.len() as u64);
+            for id in served {
+                let (host, answers) = &mut self.connections[id as usize];
+                *answers += 1;
+                self.intake.push(self.now, (*host, 0), id);
             }
-            to_queue.push(reading.connection);
-            let is_served = admission.admit_poll(reading, timing, now);
-            *if is_served { &mut counts.0 } else { &mut counts.1 } += u32::from(turn >= 400);
+            length = self.now.since(began);
         }
-        node.end((now, now), 0, Ok(Duration::from_millis(write_ms)));
+        length
     }
-    counts
+
+    /// Returns the connection if its poll goes on.
+    fn carry_out(&mut self, task: Task) -> Option<u64> {
+        let id = match task {
+            Task::Read(id) => id,
+            Task::Resume(id) => {
+                self.intake.handle_resumed(1);
+                return Some(id);
+            }
+        };
+        self.now = self.now + Self::READ;
+        let (is_taken, source) = (self.intake.takes_polls(), (self.connections[id as usize].0, 0));
+        if !is_taken {
+            self.intake.defer(source, id, self.writers.contains(&id));
+        }
+        self.intake.handle_read(0, usize::from(is_taken), Duration::ZERO);
+        is_taken.then_some(id)
+    }
+
+    fn fewest_answers(&self, connections: std::ops::Range<usize>) -> u32 {
+        self.connections[connections].iter().map(|it| it.1).min().expect("there are some")
+    }
 }
 
 #[test]
-fn a_lasting_queue_costs_polls_only_if_it_makes_writes_late() {
-    assert_eq!(poll_without_end(480, 5).1, 0);
-    assert_eq!(poll_without_end(480, 9).0, 0);
+fn turns_stay_short_however_much_a_poll_costs() {
+    for poll_us in [20, 100, 400] {
+        let length = Polled::new(&[1_000]).run(poll_us);
+        assert!((1..=2).contains(&length.as_millis()), "{length:?} at {poll_us} µs");
+    }
 }
 
 #[test]
-fn a_turn_reads_more_only_while_the_queue_is_most_of_a_writes_time() {
-    assert_eq!(poll_without_end(240, 5), (4_800, 0));
-    assert!(poll_without_end(1_500, 2).0 > 3 * 4_800);
+fn a_flooding_host_is_slowed_down_and_another_hardly_waits() {
+    let mut node = Polled::new(&[1, 8_000]);
+    node.run(20);
+    assert!(node.fewest_answers(0..1) > 300, "{}", node.fewest_answers(0..1));
+    assert!(node.fewest_answers(1..8_001) >= 2);
+}
+
+#[test]
+fn polls_that_hold_up_a_write_go_first_but_leave_the_others_a_share() {
+    let mut node = Polled { writers: 0..2_000, ..Polled::new(&[4_000]) };
+    node.run(20);
+    let [writers, others] = [0..2_000, 2_000..4_000].map(|it| node.fewest_answers(it));
+    assert!(others >= 1 && writers > 2 * others, "{writers} and {others}");
 }

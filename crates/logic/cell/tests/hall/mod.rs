@@ -143,7 +143,7 @@ impl Hall {
         let open = engine.sessions()[id].outstanding();
         engine.sessions()[id].handle_readable(self.now, false);
         let taken = if is_write { Taken::Write(WriteTerms::default()) } else { Taken::Poll };
-        engine.read_station(self.now, (id, None), (wire, &mut self.scratch), |_, _| taken).unwrap();
+        engine.read_station(self.now, (id, None), (wire, &mut self.scratch), |_| taken).unwrap();
         engine.sessions()[id].outstanding() > open
     }
 

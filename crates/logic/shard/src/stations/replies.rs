@@ -91,7 +91,7 @@ impl<N: Network> Stations<N> {
             if let Some(slot) = self.slot_of(connection) {
                 let (timing, write) = (sessions[connection].timing(), (arrival, admitted.at));
                 let admission = &mut self.endpoints[slot].admission;
-                admission.handle_write(&mut self.intake, &timing, write, admitted.ahead, waited);
+                admission.handle_write(&self.intake, &timing, write, admitted.ahead, waited);
             }
         }
         sessions.timed_writes = timed_writes;

@@ -8,7 +8,7 @@ use qgate_chain::{Outcome, Record};
 use qgate_sim::{Fault, History, Load, Moment, Parting, Settings, Time, World, ms, us};
 use rayon::prelude::*;
 
-use crate::{A, C, FOR_GOOD, hall, passes, plant, records};
+use crate::{A, C, FOR_GOOD, HALL_CELLS, hall, passes, plant, records};
 
 /// These nodes are slow, which keeps the runs short.
 const CPU_COST: u32 = 8;
@@ -76,13 +76,11 @@ fn refusals_end_soon_after_a_flood_of_connections() {
 }
 
 #[test]
-// Open bug 2360.
-#[should_panic(expected = "a write was refused")]
 fn refusals_end_within_400_ms_of_a_flood_of_connections() {
-    for seed in 0..128 {
+    (0..128).into_par_iter().for_each(|seed| {
         let last = last_refusal_after_a_flood_of_connections(seed);
         assert!(last < ms(400), "seed {seed}: a write was refused {last:?} later");
-    }
+    });
 }
 
 /// Offers twice what the nodes can take, mostly in polls. Returns the share of the writes that is lost.
@@ -179,4 +177,107 @@ fn thousands_of_writes_in_doubt_stay_within_the_bound_on_memory() {
     });
     let doubts = lists.flatten().filter(|(_, outcome)| *outcome == Outcome::InDoubt).count();
     assert!(doubts > 3_000, "{doubts} writes are in doubt");
+}
+
+/// A hall whose stations have at most `window` requests open, and queue the others with writes first.
+struct Waiting {
+    world: World,
+    window: usize,
+    /// Each station's open requests, and how many writes and polls it has yet to send.
+    stations: Vec<(Vec<usize>, [usize; 2])>,
+    rng: fastrand::Rng,
+}
+
+impl Waiting {
+    fn new(seed: u64, window: usize) -> Self {
+        let usual = Settings::default();
+        let load = Load { patience: FOR_GOOD, ..usual.load };
+        let settings = Settings {
+            cells: HALL_CELLS,
+            controllers_per_cell: 12,
+            cpu_cost: CPU_COST,
+            controller_timeout: ms(1_000),
+            load,
+            ..usual
+        };
+        let stations = vec![Default::default(); HALL_CELLS * 12 * 3];
+        let rng = fastrand::Rng::with_seed(seed);
+        let mut hall = Self { world: plant(settings, seed), window, stations, rng };
+        // They connect one by one.
+        for station in 0..hall.stations.len() {
+            hall.world.poll(station % 3, station / 3);
+            hall.world.run_for(us(300));
+        }
+        hall.world.run_for(ms(300));
+        hall
+    }
+
+    /// Gives each station so many polls at once, and runs for this span with a write each millisecond.
+    fn scan(&mut self, polls: usize, span_ms: u64) {
+        self.stations.iter_mut().for_each(|(_, [_, due])| *due += polls);
+        for _ in 0..span_ms {
+            let writer = self.rng.usize(..self.stations.len());
+            self.stations[writer].1[0] += 1;
+            for (station, (open, due)) in self.stations.iter_mut().enumerate() {
+                open.retain(|&it| !self.world.history().requests[it].heard);
+                while open.len() < self.window
+                    && let Some(kind) = due.iter().position(|&it| it > 0)
+                {
+                    due[kind] -= 1;
+                    let send = [World::write, World::poll][kind];
+                    open.extend(send(&mut self.world, station % 3, station / 3));
+                }
+            }
+            self.world.run_for(ms(1));
+        }
+    }
+
+    fn polls_due(&self) -> usize {
+        self.stations.iter().map(|(_, [_, polls])| polls).sum()
+    }
+
+    /// Checks that every request was answered within a second, and that no lead has moved. Only a
+    /// later write of its own connection may cost a poll its answer, as in bug 501.
+    fn check(mut self) {
+        self.world.run_for(ms(1_000));
+        assert!((0..HALL_CELLS).all(|cell| self.world.leader(cell) == Some(cell % 3)));
+        let (history, span) = (self.world.history(), ms(0)..self.world.now());
+        let (sent, answered) = served(history, &span, true);
+        assert_eq!(answered, sent, "writes were lost");
+        let times = history.requests.iter().filter_map(|it| Some(it.replies.first()?.0 - it.sent));
+        assert!(times.max() < Some(ms(1_000)));
+        let lost = Vec::from_iter(history.requests.iter().filter(|it| it.answer().is_none()));
+        assert!(lost.len() * 1_000 < history.requests.len(), "{} polls were lost", lost.len());
+        for poll in lost {
+            let open = poll.sent..poll.replies.first().expect("each poll ends").0;
+            let mut own = history.requests.iter().filter(|it| it.connection() == poll.connection());
+            assert!(
+                own.any(|it| it.is_write && open.contains(&it.sent)),
+                "no write passed {poll:?}"
+            );
+        }
+    }
+}
+
+/// Serving one scan takes longer than a write's deadline.
+#[test]
+fn scans_on_a_common_tick_cost_no_write_and_no_poll() {
+    [1, 2].into_par_iter().for_each(|window| {
+        let mut hall = Waiting::new(0, window);
+        (0..3).for_each(|_| hall.scan(2, 400));
+        assert_eq!(hall.polls_due(), 0);
+        hall.check();
+    });
+}
+
+#[test]
+fn stations_that_poll_too_much_are_slowed_down_and_then_catch_up() {
+    [1, 2].into_par_iter().for_each(|window| {
+        let mut hall = Waiting::new(0, window);
+        (0..6).for_each(|_| hall.scan(3, 100));
+        assert!(hall.polls_due() > 5_000, "the nodes kept up");
+        hall.scan(0, 1_000);
+        assert_eq!(hall.polls_due(), 0);
+        hall.check();
+    });
 }

@@ -56,7 +56,7 @@ impl Ingress {
         (host, controller): (&mut Host, &ControllerConfig),
         (id, epoch, is_ending): (u64, Option<u64>, bool),
         (now, io): (Now, (&mut S, &mut Scratch)),
-        mut take: impl FnMut(&Arrived<'_>, &dyn Fn(Instant) -> bool) -> Taken,
+        mut take: impl FnMut(&Arrived<'_>) -> Taken,
     ) -> Result<(), ReadError> {
         let refuses_polls = is_ending || self.agenda.has_its_share(&host.sessions, id);
         let (member, mut trace) = host.sessions.lend(id);
@@ -64,11 +64,8 @@ impl Ingress {
         let meaning = controller.meanings[usize::from(epoch.is_some())][usize::from(has_tls)];
         let (way, open) =
             (Way { device: controller.id, meaning, epoch }, member.session.outstanding());
-        let (outage, aftermath_until) = (&self.outage, host.aftermath_until);
-        let is_spared =
-            |at| outage.has_delayed(at) || outage.is_under_way_at(at) && at < aftermath_until;
         let result = member.session.read(now, io, &way, |arrived| {
-            let mut taken = take(arrived, &is_spared);
+            let mut taken = take(arrived);
             match &mut taken {
                 Taken::Poll if refuses_polls => {
                     (self.polls, self.polls_unanswered) =
@@ -193,7 +190,7 @@ impl Ingress {
             timing: Timing { deadline: config.deadline, poll_gap },
             timeout: config.timeout,
             transit_max: config.transit_max,
-            is_stranded: self.outage.is_under_way() || !self.route().has_leader(),
+            is_stranded: self.stranded_since.is_some() || !self.route().has_leader(),
             spares_polls_until: self.agenda.spares_polls_until.max(sweep_at),
         }
     }
