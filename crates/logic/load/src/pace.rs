@@ -23,7 +23,10 @@ use qgate_types::{Instant, PATIENCE, Timing};
 const CROWDING: Range<f32> = 0.33..0.4;
 /// With fewer connections busy at once, a long turn would gather too little to save anything.
 const MANY_CONNECTIONS: usize = 8;
-/// Shorter turns would save the writes little time for their CPU.
+/// With this many it's a flood. Turns are then so full that a rest saves little CPU, and costs each of a
+/// write's hops its time.
+const FLOOD_CONNECTIONS: usize = 24;
+/// At any other load, shorter turns would save the writes little time for their CPU.
 const TURN_GAP_MIN: Duration = Duration::from_micros(200);
 /// Longer ones would save little more. A write waits for about three of them.
 const TURN_GAP_MAX: Duration = Duration::from_millis(2);
@@ -44,9 +47,10 @@ pub struct Pace {
     /// How many busy connections are many.
     many: usize,
     cores: CoreUse,
-    /// Until when several connections count as busy at once, and until when many do.
+    /// Until when several connections count as busy at once, until when many do, and a flood's.
     several_until: Instant,
     many_until: Instant,
+    flood_until: Instant,
     full_until: Instant,
     turns_without_rest: u32,
 }
@@ -98,6 +102,7 @@ impl Pace {
             cores,
             several_until,
             many_until,
+            flood_until: Instant::default(),
             full_until,
             turns_without_rest,
         }
@@ -115,6 +120,9 @@ impl Pace {
         }
         if connections >= self.many {
             self.many_until = now + self.deadline;
+        }
+        if connections >= FLOOD_CONNECTIONS {
+            self.flood_until = now + self.deadline;
         }
     }
 
@@ -144,7 +152,7 @@ impl Pace {
         let gap = longest.mul_f32(shortage);
         let is_full = now < self.full_until.min(self.many_until);
         Gaps {
-            turn: gap.max(TURN_GAP_MIN.min(longest)),
+            turn: if now < self.flood_until { gap } else { gap.max(TURN_GAP_MIN.min(longest)) },
             poll: if is_full { longest } else { gap } * TURNS_PER_POLL_GAP,
             flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage),
         }
@@ -192,6 +200,11 @@ mod tests {
     fn turns_lengthen_only_as_other_work_takes_the_cores() {
         let all = [0.0, 0.3, 0.365, 0.5].map(|others| gaps(50, others, (8, 0)));
         assert_eq!(all, [[2, 0, 30], [2, 0, 30], [10, 50, 15], [20, 100, 0]]);
+    }
+
+    #[test]
+    fn a_flood_has_no_rests_while_there_are_cores_to_spare() {
+        assert_eq!([0.0, 0.5].map(|others| gaps(50, others, (24, 0))), [[0, 0, 30], [20, 100, 0]]);
     }
 
     #[test]

@@ -10,8 +10,6 @@ use std::time::{Duration, Instant};
 const WEAR_GAP: Duration = Duration::from_millis(2);
 /// but no flush waits for more than this many. A flood is rare, and its writes have no time to spare.
 const WRITES_MAX: u32 = 6;
-/// A flush that takes longer is short of the disk or of a core, so flushes thin out more than in proportion.
-const QUICK_FLUSH: Duration = Duration::from_micros(300);
 /// One stall says little about the next flush.
 const FLUSH_TIME_MAX: Duration = Duration::from_millis(1);
 /// The rate of writes is an average over about this long, so that a short burst waits for nothing.
@@ -73,7 +71,7 @@ impl Schedule {
 
     /// The least time from the start of one flush to the start of the next.
     fn gap_min(&self) -> Duration {
-        2 * self.flush_time.mul_f32(self.flush_time.div_duration_f32(QUICK_FLUSH).max(1.0))
+        2 * self.flush_time
     }
 }
 
@@ -126,7 +124,7 @@ mod tests {
     }
 
     #[test]
-    fn slow_flushes_thin_out_but_never_past_the_longest_wait() {
+    fn flushes_take_at_most_half_of_the_disks_time_unless_it_is_slow() {
         let now = Instant::now();
         let gaps = [100, 300, 450, 5000].map(|us| {
             let mut schedule = Schedule::new(now);
@@ -135,6 +133,6 @@ mod tests {
             ((schedule.due_at(Demand { writes: 100, wait_max: WAIT_MAX }) - now).as_micros() + 5)
                 / 10
         });
-        assert_eq!(gaps, [20, 60, 135, 300]);
+        assert_eq!(gaps, [20, 60, 90, 200]);
     }
 }
