@@ -129,3 +129,24 @@ fn writes_that_come_while_a_connection_is_being_closed_are_counted() {
     node.set_ports(&mut engine, Vec::new()).unwrap();
     assert_eq!(refused(&engine), 54);
 }
+
+/// Bug 2020.
+#[test]
+fn a_write_that_meets_a_leaving_cell_is_kept_for_the_chain_as_dropped() {
+    let (mut node, mut engine, address) = listening_node();
+    let cell = qgate_cell::CellId::of("cell");
+    engine.leave_cell(loopback::now(), cell);
+    let mut station = std::net::TcpStream::connect(address).unwrap();
+    station.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1]).unwrap();
+    node.handle_port_event(0, loopback::now());
+    node.accept(&mut engine, 0, loopback::now());
+    while node.endpoints[0].socket.peek(&mut [0; 12]) < 12 {
+        std::thread::yield_now();
+    }
+    while node.endpoints[0].socket.peek(&mut [0]) > 0 {
+        node.read(&mut engine);
+    }
+    engine.handle_time(loopback::now());
+    let dropped = engine.cell_status(cell).unwrap().counters.dropped;
+    assert_eq!(dropped[qgate_chain::DropReason::LeaderLost as usize], 1);
+}

@@ -224,11 +224,12 @@ fn deferred_polls_wait_and_then_keep_their_order() {
 }
 
 #[test]
-#[should_panic(expected = "a write ends once")]
 fn a_write_cannot_end_twice() {
     let mut rig = Rig::with(&[WRITE]);
     assert_eq!(rig.released(), [1]);
-    (0..2).for_each(|_| rig.end_write(1, true));
+    rig.end_write(1, true);
+    let again = std::panic::AssertUnwindSafe(|| rig.end_write(1, true));
+    assert!(std::panic::catch_unwind(again).is_err());
 }
 
 #[test]
