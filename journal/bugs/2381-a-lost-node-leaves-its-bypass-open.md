@@ -18,6 +18,8 @@ The summary of format 7 lists the bypasses that the chain has begun and not ende
 | Every node reads every retrofitted cell's new records | No. That is a second reading of each write, for a rare event. |
 | **The summary lists them** | Chosen. It is the same on each node, and survives a restart. |
 
+My first version let a node that had taken up a peer's bypass say nothing when it then saw the host itself. The same case failed once in 16 runs, as it waited for that node's note. A node now notes its own sighting as before.
+
 ## Test
 `lost_node_leaves_its_bypass_open` makes the other two nodes deaf to the bypass. It fails without the fix.
 

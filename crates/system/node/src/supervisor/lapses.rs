@@ -67,6 +67,8 @@ struct Bypass {
     noted_at: Option<WallTime>,
     /// No other node's end of it lies before this index.
     from: u64,
+    /// Only other nodes have seen it, so the chain's summary keeps it, and the file needn't.
+    is_adopted: bool,
 }
 
 #[derive(Clone)]
@@ -201,6 +203,7 @@ impl Account {
                     noted_at: time(4),
                     from: fields.get(5).and_then(|it| it.parse().ok()).unwrap_or(u64::MAX),
                     address: fields.get(6).and_then(|it| it.parse().ok()),
+                    is_adopted: false,
                 };
                 self.bypasses.insert(fields[0].into(), bypass);
             }
@@ -223,7 +226,7 @@ impl Account {
             format!("{cell}\t{name} {since} {first} {last} {noted} {} {address}\n", it.from)
         };
         if self.owed.is_empty() {
-            self.lines = self.bypasses.iter().map(line).collect();
+            self.lines = self.bypasses.iter().filter(|it| !it.1.is_adopted).map(line).collect();
         }
     }
 
@@ -236,6 +239,8 @@ impl Account {
     ) {
         let ended = self.ended.get(name).copied();
         if ended < Some(seen) {
+            // Each node notes its own evidence, which may reach further back.
+            self.bypasses.retain(|it, bypass| it != name || !bypass.is_adopted);
             let bypass = self.bypasses.entry(name.into()).or_insert_with(|| Bypass {
                 address: None,
                 // Readers would end it with the last one, if it began before that end.
@@ -244,6 +249,7 @@ impl Account {
                 last_seen: seen,
                 noted_at: None,
                 from,
+                is_adopted: false,
             });
             (bypass.address, bypass.last_seen) = (Some(address), seen);
         }
@@ -261,6 +267,7 @@ impl Account {
                 last_seen: since,
                 noted_at: Some(noted_at),
                 from: index,
+                is_adopted: true,
             });
         }
     }
@@ -485,6 +492,22 @@ mod tests {
             account.hear_of(lapse);
             account.judge_as("oven", &[], 50);
             assert_eq!(account.take_times(), times, "{seen:?}, {lapse:?}");
+        }
+    }
+
+    #[test]
+    fn a_peers_bypass_is_ended_once_and_noted_only_on_this_nodes_own_evidence() {
+        let (since, noted_at) = (WallTime(6), WallTime(21));
+        let open = || OpenBypass { controller: "oven".into(), since, noted_at, index: 0 };
+        for (seen, times) in [(None, &[6, -30][..]), (Some(22), &[7, 25, 7, -30])] {
+            let mut account = Account::default();
+            account.adopt(open(), Some(OVEN));
+            seen.inspect(|&it| account.see(it));
+            account.judge_as("oven", &[], 25);
+            account.judge_as("oven", &[OVEN], 30);
+            assert_eq!(account.take_times(), times);
+            account.adopt(open(), Some(OVEN));
+            assert!(account.bypasses.is_empty());
         }
     }
 
